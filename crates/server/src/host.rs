@@ -1,5 +1,6 @@
 use std::{
     cell::{Cell, RefCell},
+    rc::Rc,
     sync::Arc,
     time::Duration,
 };
@@ -18,6 +19,7 @@ use ledgerline_runtime::{Instant, Runtime, Signal};
 use crate::{
     Histogram, Metrics, Settings,
     halt::{Halt, Reason},
+    health::probes::Prober,
     lost::Lost,
 };
 
@@ -49,6 +51,7 @@ pub struct Host {
     /// When the last stall ended that could make a peer seem late.
     pub stalled_until: Cell<Instant>,
     pub links: RefCell<Links>,
+    pub prober: Rc<RefCell<Prober>>,
     /// How late storage applies batches. Zero except in drills.
     pub storage_lag: Signal<Duration>,
 }

@@ -29,6 +29,10 @@ use crate::{Error, backoff::Backoff, error::Rejection};
 /// A search of the logs is slow and costly, so a second proxy is not asked soon.
 const RESOLVE_HEDGE: Duration = Duration::from_millis(250);
 const RESOLVE_RETRY: Backoff = Backoff::from_millis(10, 500);
+/// A larger commit may itself be why its proxy seems silent, since pings wait behind it. To resolve
+/// it would abort it, and the retry would fare no better. So it bears a longer silence.
+const SMALL_BYTES_MAX: usize = 512 << 10;
+const LARGE_SILENCE_MAX: Duration = Duration::from_millis(500);
 
 type Outcome = Result<Versionstamp, Rejection>;
 
@@ -65,12 +69,26 @@ impl Commits {
         let now = self.runtime().now();
         let (attempt, proxy) = ((commit.id, commit.read_version), proxies.last_to_answer());
         let mut answer = pin!(definite_outcome(proxy.peer.call(&commit)));
+        let parts = [commit.mutations.packed(), commit.reads.packed(), commit.writes.packed()];
+        let is_large = parts.iter().map(|part| part.len()).sum::<usize>() > SMALL_BYTES_MAX;
         drop(commit);
         // A proxy with many requests in flight is asked for fewer read versions, and commits follow those.
         let _in_flight = InFlight::begin(proxy, now);
 
         let proxy_lost = async {
-            self.pipeline.server_lost(proxies.ordinal, proxy).await;
+            let silent = async {
+                loop {
+                    self.pipeline.server_lost(proxies.ordinal, proxy).await;
+                    let before = proxy.peer.signs_of_life();
+                    if is_large {
+                        self.runtime().sleep_patiently(LARGE_SILENCE_MAX).await;
+                    }
+                    if !is_large || proxy.peer.signs_of_life() == before {
+                        break;
+                    }
+                }
+            };
+            race(self.pipeline.generation_after(proxies.ordinal), silent).await;
             probe("client: a commit's proxy stayed silent");
             None
         };

@@ -189,6 +189,9 @@ pub struct Complain {
     pub accused: Address,
     /// What the accused did, as in "did not make a batch durable".
     pub symptom: String,
+    /// On how many links the accuser has lately lost packets. Its heartbeats may be held up by that.
+    #[serde(with = "crate::codec::Since::<10>")]
+    pub lossy_peers: u32,
 }
 
 /// To any node, which pings the asker. If that works, it says what its connection has sent and lost.

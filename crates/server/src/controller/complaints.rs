@@ -18,23 +18,30 @@ impl Controller {
     }
 
     /// Puts whoever is at fault on probation, and gives the reason to recover.
-    pub(super) fn judge(&self, Complain { accuser, accused, symptom, .. }: Complain) -> String {
+    pub(super) fn judge(&self, complaint: Complain) -> String {
+        let Complain { accuser, accused, symptom, lossy_peers, .. } = complaint;
         let (timeout, now) = (self.failure_timeout(), self.host.runtime.now());
         let has_just_recovered = self.has_recovered_within(probation::TERM + timeout);
         self.roster.update(|roster| {
             let is_overdue = |node| roster.get(node).is_some_and(|it| it.is_overdue(timeout, now));
-            // If only one of the two is late with its heartbeat too, the fault is its own.
-            match (is_overdue(&accuser), is_overdue(&accused)) {
-                (true, false) => roster.charge(&accuser, Charge::Stuck, now),
-                (false, true) => roster.charge(&accused, Charge::Stuck, now),
-                _ => {
-                    roster.charge(&accused, Charge::Stuck, now);
-                    if has_just_recovered {
-                        roster.charge(&accuser, Charge::Suspect, now);
-                    }
-                }
+            let losses = |node| roster.get(node).map_or(0, |it| it.report.links.lossy_peers);
+            // If only one of the two is late with its heartbeat too, the fault is its own. Otherwise
+            // it is as with a broken link, where a loss on that link alone says nothing of its ends.
+            let is_clear = is_overdue(&accuser) != is_overdue(&accused);
+            let is_accusers = match is_clear {
+                true => is_overdue(&accuser),
+                false => lossy_peers.max(losses(&accuser)) > losses(&accused).max(1),
+            };
+            let (culprit, other) =
+                if is_accusers { (&accuser, &accused) } else { (&accused, &accuser) };
+            roster.charge(culprit, Charge::Stuck, now);
+            if has_just_recovered && !is_clear {
+                roster.charge(other, Charge::Suspect, now);
             }
-        });
-        format!("{accused} {symptom}")
+            match is_accusers {
+                true => format!("{accuser} is late or loses packets, and so waits for {accused}"),
+                false => format!("{accused} {symptom}"),
+            }
+        })
     }
 }

@@ -77,6 +77,8 @@ pub struct Member {
     pub down_since: Option<Instant>,
     /// When it came back, if this controller has known it to be down, or with another boot.
     returned: Option<Instant>,
+    /// When it was last blamed for a complaint.
+    charged: Option<Instant>,
     pub problem: Option<Problem>,
     unreachable_since: Option<Instant>,
     /// Since when it has reported a disk error, and no vote as a coordinator.
@@ -201,6 +203,7 @@ impl Roster {
             hold,
             down_since: None,
             returned: old.map_or(was_known.then_some(now), |old| old.returned),
+            charged: old.and_then(|old| old.charged),
             problem: old.and_then(|old| old.problem),
             unreachable_since: old.and_then(|old| old.unreachable_since),
             disabled_since,
@@ -349,8 +352,9 @@ impl Roster {
             let is_unreachable = problem == Some(Problem::Unreachable);
             member.unreachable_since =
                 is_unreachable.then(|| member.unreachable_since.unwrap_or(now));
-            // Lost packets may be why it seemed silent, and that verdict takes longer than a term.
-            let is_in_doubt = member.has_returned_within(LOSS_VERDICT_TIME)
+            // Lost packets may be why it seemed silent or stuck, and that verdict takes longer than a term.
+            let is_charged = member.charged.is_some_and(|at| now - at < LOSS_VERDICT_TIME);
+            let is_in_doubt = (is_charged || member.has_returned_within(LOSS_VERDICT_TIME))
                 && member.report.links.lossy_peers as usize >= COPIES;
             let charge = match reported {
                 None if is_in_doubt => Charge::Suspect,
@@ -399,7 +403,8 @@ impl Roster {
 
     /// Puts the node's machine on probation: its other nodes may be in the same trouble, undiscovered.
     pub fn charge(&mut self, address: &Address, charge: Charge, now: Instant) {
-        if let Some(member) = self.members.get(address) {
+        if let Some(member) = self.members.get_mut(address) {
+            member.charged = Some(now);
             self.probations.charge(&member.process().machine, charge, now);
         }
     }

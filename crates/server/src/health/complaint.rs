@@ -18,32 +18,44 @@ pub struct Complainer {
 }
 
 impl Complainer {
-    /// Waits for `work`, and complains for as long as it has taken over `timeouts` failure timeouts.
-    ///
-    /// While the accused's `progress` with earlier work grows, it is only busy, as behind a full
-    /// network it would be anywhere. That excuses it for a few seconds, which a slow machine must not
-    /// be able to stretch.
+    /// Waits for `work`, and complains for as long as it has taken over `timeouts` failure timeouts,
+    /// unless the accused's `answers` excuse it as in [`Self::watch_queue`].
     pub async fn watch<T>(
         &self,
         accused: &Address,
         symptom: impl std::fmt::Display,
         timeouts: f32,
-        progress: impl Fn() -> u64,
+        answers: impl Fn() -> u64,
         work: impl Future<Output = T>,
     ) -> T {
-        race(work, async {
-            let (runtime, mut waited) = (&self.host.runtime, Duration::ZERO);
-            loop {
-                let (before, limit) = (progress(), self.host.timeouts(timeouts));
-                runtime.sleep_patiently(limit).await;
-                waited += limit;
-                if progress() == before || waited >= FAILURE_TIMEOUT_MAX {
-                    break;
-                }
+        let late = self.watch_queue(accused, symptom, timeouts, || 0, answers);
+        race(work, async { match late.await {} }).await
+    }
+
+    /// Complains once nothing has been `done` for `timeouts` failure timeouts. A queue that moves is
+    /// only long, and would be so anywhere.
+    ///
+    /// While the accused's `answers` grow, it is busy, as behind a full network. That excuses it for
+    /// a few seconds, which a slow machine must not be able to stretch.
+    pub async fn watch_queue(
+        &self,
+        accused: &Address,
+        symptom: impl std::fmt::Display,
+        timeouts: f32,
+        done: impl Fn() -> u64,
+        answers: impl Fn() -> u64,
+    ) -> Infallible {
+        let mut waited = Duration::ZERO;
+        loop {
+            let (before, limit) = ((done(), answers()), self.host.timeouts(timeouts));
+            self.host.runtime.sleep_patiently(limit).await;
+            waited += limit;
+            if done() != before.0 {
+                waited = Duration::ZERO;
+            } else if answers() == before.1 || waited >= FAILURE_TIMEOUT_MAX {
+                return self.repeat(accused, &symptom.to_string()).await;
             }
-            match self.repeat(accused, &symptom.to_string()).await {}
-        })
-        .await
+        }
     }
 
     /// Repeats the complaint, to whichever controller there is, until dropped.
@@ -63,6 +75,7 @@ impl Complainer {
             accuser: self.host.address().clone(),
             accused: accused.clone(),
             symptom: symptom.into(),
+            lossy_peers: self.host.prober.borrow().lossy_peers_now(&self.host.runtime),
         }
     }
 }

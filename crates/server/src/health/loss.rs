@@ -114,6 +114,18 @@ impl PacketLoss {
         self.last_losses.values().filter(|&&at| now - at < WINDOW).count() as u32
     }
 
+    /// Likewise, with each link's counts at its last probe and now.
+    pub fn lossy_peers_with<'a>(
+        &'a self,
+        unsampled: impl Iterator<Item = (&'a Machine, Packets, Packets)>,
+        now: Instant,
+    ) -> u32 {
+        let known = self.last_losses.iter().filter(|&(_, &at)| now - at < WINDOW).map(|it| it.0);
+        let new =
+            unsampled.filter(|&(_, before, after)| Traffic::between(before, after).is_lossy());
+        BTreeSet::from_iter(known.chain(new.map(|it| it.0))).len() as u32
+    }
+
     pub fn has_lost_within(&self, time: Duration, now: Instant) -> bool {
         self.last_losses.values().any(|&at| now - at < time)
     }

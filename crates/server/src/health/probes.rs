@@ -25,7 +25,7 @@ use ledgerline_protocol::{
     status::{Links, Packets},
 };
 use ledgerline_rpc::PendingReply;
-use ledgerline_runtime::{Instant, Tasks, probe, race};
+use ledgerline_runtime::{Instant, Runtime, Tasks, probe, race};
 
 use super::{
     loss::PacketLoss,
@@ -41,7 +41,7 @@ const INTERVAL_ALERT: Duration = Duration::from_millis(5);
 const PENDING_MAX: u32 = 8;
 
 #[derive(Default)]
-struct Prober {
+pub struct Prober {
     links: BTreeMap<Address, Link>,
     is_bystander: bool,
     loss: PacketLoss,
@@ -60,7 +60,7 @@ struct Link {
 
 /// Keeps `host.links` up to date.
 pub async fn run(host: Rc<Host>, tasks: Tasks) {
-    let (prober, runtime) = (Rc::new(RefCell::<Prober>::default()), &host.runtime);
+    let (prober, runtime) = (&host.prober, &host.runtime);
     let mut next_choice = Instant::default();
     host.view.wait_until(Option::is_some).await;
     loop {
@@ -104,7 +104,9 @@ async fn until_found_busy(host: &Host, peer: &Address) {
         let is_moving = shared.requests_reached() > reached;
         let answer = |ping: Option<PendingReply<()>>| ping?.now_or_never();
         let is_queued = answer(queued.take()).is_none();
-        if is_moving && is_queued && answer(direct.take()) == Some(Ok(())) {
+        let d = answer(direct.take());
+        tracing::debug!(%peer, is_moving, is_queued, ?d, "BUSY");
+        if is_moving && is_queued && d == Some(Ok(())) {
             return probe("health: a peer was only busy");
         }
         // A peer that is silent is spared a second connection.
@@ -133,7 +135,7 @@ async fn probe_link(host: Rc<Host>, prober: Rc<RefCell<Prober>>, peer: Address) 
     let (answer, was_prompt) = match race(attempts.as_mut().map(Some), given_up).await {
         Some(answer) => (answer, true),
         None => {
-            probe("health: a link is broken");
+            probe("health: a link is broken"); tracing::debug!(%peer, "BROKEN");
             if let Some(link) = prober.borrow_mut().links.get_mut(&peer) {
                 link.works = Some(false);
             }
@@ -156,6 +158,14 @@ async fn probe_link(host: Rc<Host>, prober: Rc<RefCell<Prober>>, peer: Address) 
 }
 
 impl Prober {
+    /// On how many links packets have lately been lost, even if the probes that would tell are held up.
+    pub fn lossy_peers_now(&self, runtime: &Runtime) -> u32 {
+        let working = self.links.iter().filter(|(_, link)| link.works == Some(true));
+        let unsampled =
+            working.map(|(at, it)| (&it.peer.machine, it.packets[0], runtime.packets_to(at)));
+        self.loss.lossy_peers_with(unsampled, runtime.now())
+    }
+
     fn choose_peers(&mut self, own: &Process, view: &View, suspects: &[Process]) {
         let involved = || view.cluster_state.processes().chain(suspects);
         let is_remote = |process: &&Process| process.machine != own.machine;

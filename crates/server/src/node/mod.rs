@@ -201,6 +201,7 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
         present_stall: Cell::default(),
         stalled_until: Cell::default(),
         links: Default::default(),
+        prober: Default::default(),
         storage_lag,
     }
 }

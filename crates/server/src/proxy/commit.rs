@@ -6,7 +6,7 @@
 
 use std::{convert::Infallible, rc::Rc};
 
-use futures::{FutureExt, TryFutureExt};
+use futures::TryFutureExt;
 use ledgerline_protocol::{
     Versionstamp,
     limits::COPIES,
@@ -146,24 +146,28 @@ impl Proxy {
         }
     }
 
-    /// Complains once nothing at all has been committed for a while. If the watermark moves, the
-    /// pipeline is only behind with its work, and would be so anywhere.
+    /// Complains once nothing at all is known to have been committed for a while.
     async fn watch_sequencer(&self) -> Infallible {
-        let (runtime, request) = (&self.host.runtime, GetWatermark { generation: self.id() });
-        loop {
-            let (before, half) = (self.watermark.get(), self.host.timeouts(ORDER_TIMEOUTS) / 2);
-            runtime.sleep_patiently(half).await;
-            // This proxy may have no other request by whose answer it would learn of commits.
-            let asked = self.sequencer.call(&request);
-            runtime.sleep_patiently(half).await;
-            if let Some(Ok(watermark)) = asked.now_or_never() {
-                self.raise_watermark(watermark);
+        // This proxy may have no other request by whose answer it would learn of commits.
+        let ask = async {
+            let request = GetWatermark { generation: self.id() };
+            loop {
+                self.host.runtime.sleep(self.host.timeouts(ORDER_TIMEOUTS) / 3).await;
+                if let Ok(watermark) = self.sequencer.call(&request).await {
+                    self.raise_watermark(watermark);
+                }
             }
-            if self.watermark.get() == before {
-                let symptom = "keeps a proxy waiting, as sequencer";
-                return self.complainer.repeat(self.sequencer.address(), symptom).await;
-            }
-        }
+        };
+        let (sequencer, symptom) = (&self.sequencer, "keeps a proxy waiting, as sequencer");
+        let (done, reached) = (|| self.watermark.get().number.0, || sequencer.requests_reached());
+        let late = self.complainer.watch_queue(
+            sequencer.address(),
+            symptom,
+            ORDER_TIMEOUTS,
+            done,
+            reached,
+        );
+        race(ask, late).await
     }
 
     /// A fourth log that has far more unread than is in flight is behind the three that commit. It

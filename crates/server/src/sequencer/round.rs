@@ -4,7 +4,7 @@
 //! can revive it. Nothing here is retried. If a batch cannot be completed, the watermark stops
 //! before it, and a complaint brings the recovery that decides its fate.
 
-use std::{collections::BTreeMap, convert::Infallible, rc::Rc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, rc::Rc};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use ledgerline_protocol::{
@@ -21,7 +21,6 @@ use ledgerline_rpc::Responder;
 use ledgerline_runtime::{probe, provoke, race};
 
 use super::{Answer, Sequencer, pending};
-use crate::health::verdicts::FAILURE_TIMEOUT_MAX;
 
 /// How many failure timeouts a batch waits for its third log. A disk may take longer than a node.
 const LOG_TIMEOUTS: f32 = 2.0;
@@ -104,29 +103,16 @@ impl Sequencer {
         aborts
     }
 
-    /// Complains once the resolver has answered no batch at all for a failure timeout. One that is
-    /// only behind with its work would be so anywhere, as would one in this process. So would one that
-    /// is still receiving a large batch, which shows by signs of life, but that excuse is bounded.
+    /// One that is still receiving a large batch shows that by signs of life. One in this process
+    /// would be no quicker anywhere else.
     async fn watch_resolver(&self, partition: usize) -> Infallible {
         let (peer, checked) = (&self.resolvers[partition], &self.batches_checked[partition]);
-        let (resolver, mut waited) = (peer.address(), Duration::ZERO);
-        if resolver == self.host.address() {
+        if peer.address() == self.host.address() {
             return std::future::pending().await;
         }
-        loop {
-            let (before, signs, limit) =
-                (checked.get(), peer.signs_of_life(), self.host.timeouts(1.0));
-            self.host.runtime.sleep_patiently(limit).await;
-            waited += limit;
-            if checked.get() != before {
-                waited = Duration::ZERO;
-            } else if peer.signs_of_life() == signs || waited >= FAILURE_TIMEOUT_MAX {
-                return self
-                    .complainer
-                    .repeat(resolver, "keeps the sequencer waiting, as resolver")
-                    .await;
-            }
-        }
+        let symptom = "keeps the sequencer waiting, as resolver";
+        let (checked, signs) = (|| checked.get(), || peer.signs_of_life());
+        self.complainer.watch_queue(peer.address(), symptom, 1.0, checked, signs).await
     }
 
     /// Ends once three logs have the batch on disk.

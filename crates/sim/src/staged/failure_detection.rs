@@ -61,9 +61,8 @@ fn a_lossy_machine_loses_its_roles_once_and_status_names_it() {
     }
 }
 
-/// Known issue: sound-log-blamed. It takes some luck, so the loss is heavy and the seeds are many.
+/// It took some luck, so the loss is heavy and the seeds are many.
 #[test]
-#[should_panic(expected = "a sound log was blamed")]
 fn a_lossy_sequencer_blames_no_sound_log() {
     for seed in (0..300).map(|it| seed() * 300 + it) {
         stage_on(seed, twelve_machines(), async |cluster, story| {

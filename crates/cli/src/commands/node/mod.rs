@@ -117,7 +117,7 @@ struct Tuning {
     /// How long the logs are kept for a backup or a change feed that is behind, such as 1h
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     hold_limit: Option<Duration>,
-    /// Shards larger than this are split
+    /// Shards larger than this are split, unless their bounds would then take megabytes on each server
     #[arg(long, value_name = "SIZE", value_parser = parse_shard_size)]
     shard_size: Option<ByteSize>,
     /// How much a second a busy storage server lets others copy from it, such as 40MiB

@@ -3,6 +3,8 @@
 //! The limit follows the size of the data: a few hundred megabytes need shards of a few megabytes
 //! to be spread evenly, and terabytes need the largest. A split makes pieces of half the limit,
 //! and a merge makes at most a quarter, so neither undoes the other.
+//!
+//! A shard with long bounds may be larger still, so that the map stays small whatever the keys are.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,6 +24,9 @@ use super::{
 /// No shard may have more than this part of a server's fair share of bytes, or of traffic.
 const BYTES_DIVISOR: u64 = 16;
 const TRAFFIC_DIVISOR: u64 = 8;
+/// A server reads the bounds of all its shards in one transaction, and sends them in one message. So
+/// a shard may be as large a part of a server's fair share as its bounds are of this.
+const BOUNDS_BYTES_PER_SERVER: u64 = 1 << 20;
 const PIECES_BY_TRAFFIC_MAX: u64 = 16;
 /// Bounds each of the resizer's two lists. What does not fit comes up again in a later survey.
 const BACKLOG_MAX: usize = 4096;
@@ -55,10 +60,11 @@ impl Resizer {
 impl Planner {
     /// Sorts freshly measured shards into those to cut, to merge, and to keep an eye on.
     pub(super) fn classify(&mut self, measured: Vec<Key>) -> Vec<CutRequest> {
-        let limit = self.shard_limit();
+        let fair = self.fair_share();
         let mut cut_requests = Vec::new();
         for begin in measured {
             let entry = self.map.entry(&begin);
+            let limit = self.shard_limit(fair, &begin, &entry.shard.range.end);
             cut_requests.extend(self.cut_request(entry, limit));
             if entry.load.traffic > limit.traffic / 2 {
                 self.surveyor.watch(begin);
@@ -110,12 +116,12 @@ impl Planner {
     /// Joins all that can be joined before it moves any, or a shard could be sent away from a
     /// neighbour that has just come to join it.
     pub(super) fn merge(&mut self) {
-        let limit = self.shard_limit();
+        let fair = self.fair_share();
         let mut apart = Vec::new();
         while !self.map.edit_is_full()
             && let Some(begin) = self.resizer.small.pop_first()
         {
-            let pairs = self.mergeable_pairs(&begin, limit);
+            let pairs = self.mergeable_pairs(&begin, fair);
             match pairs.iter().find(|(left, right)| left.shard.owners == right.shard.owners) {
                 Some((left, _)) => self.join(left.shard.range.begin.clone()),
                 None if pairs.is_empty() => {}
@@ -123,7 +129,7 @@ impl Planner {
             }
         }
         for begin in apart {
-            let pairs = self.mergeable_pairs(&begin, limit);
+            let pairs = self.mergeable_pairs(&begin, fair);
             if let Some((mover, host)) = pairs.iter().find_map(|&pair| self.move_to_merge(pair)) {
                 probe("distributor: moved a shard to merge it");
                 self.send(&mover.shard.range.begin.clone(), host.shard.owners.clone());
@@ -131,17 +137,18 @@ impl Planner {
         }
     }
 
-    fn mergeable_pairs(&self, begin: &Key, limit: Load) -> Vec<Pair<'_>> {
+    fn mergeable_pairs(&self, begin: &Key, fair: Load) -> Vec<Pair<'_>> {
         let Some(entry) = self.map.get(begin) else { return Vec::new() };
         let before = self.map.before(begin).map(|before| (before, entry));
         let after = self.map.get(&entry.shard.range.end).map(|after| (entry, after));
         let pairs = [before, after].into_iter().flatten();
-        pairs.filter(|(left, right)| self.may_merge(left, right, limit)).collect()
+        pairs.filter(|(left, right)| self.may_merge(left, right, fair)).collect()
     }
 
-    fn shard_limit(&self) -> Load {
-        let (fair, largest) = (self.fair_share(), self.settings.shard_bytes_max);
-        let bytes = (fair.bytes / BYTES_DIVISOR).min(largest);
+    /// The most that a shard with these bounds should carry, if `fair` is a server's share.
+    fn shard_limit(&self, fair: Load, begin: &Key, end: &Key) -> Load {
+        let worth = fair.bytes / BOUNDS_BYTES_PER_SERVER * (begin.len() + end.len()) as u64;
+        let bytes = (fair.bytes / BYTES_DIVISOR).min(self.settings.shard_bytes_max.max(worth));
         Load { bytes: bytes.max(1), traffic: fair.traffic / TRAFFIC_DIVISOR }
     }
 
@@ -189,7 +196,8 @@ impl Planner {
         }
     }
 
-    fn may_merge(&self, left: &Entry, right: &Entry, limit: Load) -> bool {
+    fn may_merge(&self, left: &Entry, right: &Entry, fair: Load) -> bool {
+        let limit = self.shard_limit(fair, &left.shard.range.begin, &right.shard.range.end);
         let is_at_rest = |entry: &Entry| {
             let has_aged = self.now - entry.cut_at >= self.settings.replace_after;
             entry.measured && has_aged && entry.shard.moving.is_none() && !entry.is_system()

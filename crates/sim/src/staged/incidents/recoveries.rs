@@ -39,6 +39,7 @@ fn generations_that_fail_at_once_make_no_burst_of_recoveries() {
                     accuser: generation.sequencer.address.clone(),
                     accused: generation.logs.teams[0][0].address.clone(),
                     symptom: "cannot be reached, as log".into(),
+                    lossy_peers: 0,
                 };
                 _ = node.rpc().call(view.controller.as_ref().unwrap(), &complaint).await;
                 cluster.sleep(SECOND / 1000).await;

@@ -75,6 +75,20 @@ fn a_bulk_load_is_spread_as_it_comes_and_then_left_alone() {
     assert_at_rest(&mut model);
 }
 
+/// A server reads its bounds in one transaction, and all may do so at once.
+#[test]
+fn the_bounds_of_a_servers_shards_are_few_megabytes_although_its_keys_are_long() {
+    let mut model = Model::new(3);
+    model.cut_bytes = 10_000;
+    model.fill(256_000 * MB);
+    model.run(120);
+    let assigned = model.assignments(model.servers[0].replica.node);
+    let bytes: usize = assigned.iter().map(|range| range.begin.len() + range.end.len()).sum();
+    assert!(bytes < 8 << 20, "{} shards have {bytes} bytes of bounds", assigned.len());
+    assert_healthy(&mut model);
+    assert_at_rest(&mut model);
+}
+
 /// What the fullest server holds, as a multiple of the mean.
 fn unevenness(model: &Model) -> f64 {
     let totals = model.totals(|cell| cell.bytes);

@@ -72,6 +72,8 @@ pub struct Model {
     pub growing_end: Option<usize>,
     /// What was in the cells that servers began to copy, when they did.
     pub copied_bytes: u64,
+    /// The length of the keys at which servers offer to cut.
+    pub cut_bytes: usize,
     stored: BTreeMap<Key, Value>,
     revision: u64,
 }
@@ -104,6 +106,7 @@ impl Model {
             edits,
             growing_end: None,
             copied_bytes: 0,
+            cut_bytes: key(0).len(),
             stored,
             revision,
         };
@@ -203,7 +206,7 @@ impl Model {
         self.stored.get(key).map_or(0, |value| shard_map::decode_number(value).unwrap())
     }
 
-    fn assignments(&self, node: NodeId) -> Vec<KeyRange> {
+    pub fn assignments(&self, node: NodeId) -> Vec<KeyRange> {
         let KeyRange { begin, end } = shard_map::assignments(node);
         let rows = self.stored.range(begin..end);
         rows.map(|(key, value)| shard_map::assigned_range(key, value)).collect()
@@ -290,7 +293,8 @@ impl Model {
         let (mut cuts, mut sum) = (Vec::new(), 0);
         for cell in cells_of(range) {
             if sum >= piece.max(1) {
-                cuts.push(key(cell));
+                let padding = vec![0; self.cut_bytes - key(cell).len()];
+                cuts.push([&key(cell)[..], &padding].concat().into());
                 sum = 0;
             }
             sum += size(&self.cells[cell]);
@@ -405,7 +409,7 @@ fn cells_of(range: &KeyRange) -> Range<usize> {
         [] => 0,
         SYSTEM_BEGIN => CELLS,
         [0xff, 0xff] => CELLS + 1,
-        _ => u32::from_be_bytes(key.try_into().unwrap()) as usize,
+        _ => u32::from_be_bytes(*key.first_chunk().unwrap()) as usize,
     };
     cell(&range.begin)..cell(&range.end)
 }
