@@ -135,7 +135,8 @@ async fn probe_link(host: Rc<Host>, prober: Rc<RefCell<Prober>>, peer: Address) 
     let (answer, was_prompt) = match race(attempts.as_mut().map(Some), given_up).await {
         Some(answer) => (answer, true),
         None => {
-            probe("health: a link is broken"); tracing::debug!(%peer, "BROKEN");
+            probe("health: a link is broken");
+            tracing::debug!(%peer, "BROKEN");
             if let Some(link) = prober.borrow_mut().links.get_mut(&peer) {
                 link.works = Some(false);
             }

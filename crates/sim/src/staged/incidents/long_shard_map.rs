@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use ledgerline_client::{Options, Transaction};
+use ledgerline_client::{Options, Transaction, admin::WriteOff};
 use ledgerline_protocol::{
     Key, KeyRange,
     shard_map::{Shard, shard_key},
+    status::NodeClass,
 };
 
 use super::{SECOND, application, stage};
@@ -15,7 +16,7 @@ use crate::{
     world::{Latency, Link},
 };
 
-/// Cuts the one shard of a cluster of three into `count`, as clients see it.
+/// Cuts the one shard of a small cluster into `count`, as clients see it.
 async fn write_map(story: &Story, count: u32) {
     let database = story.operator.database.with_options(Options::system());
     let whole = database.run(|tx| tx.get(shard_key(b""))).await.unwrap().unwrap();
@@ -75,5 +76,30 @@ fn a_list_of_shards_goes_on_where_its_version_became_too_old() {
         let shards = database.begin().locations(KeyRange::USER).await.unwrap();
         assert_eq!(shards.len(), 60_000);
         assert!(shards.is_sorted_by(|this, next| this.range.end == next.range.begin));
+    });
+}
+
+#[test]
+fn the_lost_shards_of_forty_terabytes_can_be_listed() {
+    let mut scenario = Scenario::calm(5);
+    scenario.hardware.network = Latency::steady(Duration::from_micros(1300));
+    scenario.hardware.cold_chance = 0.0;
+    stage(scenario, async |cluster, story| {
+        let database = &story.operator.database;
+        let added = [(); 3].map(|()| cluster.add_machine(&[NodeClass::Storage]));
+        let is_added = |at| added.iter().any(|it| it.nodes[0].address == at);
+        let owners = async || {
+            database.run(|tx| tx.locations(KeyRange::USER)).await.unwrap()[0].addresses.to_vec()
+        };
+        while !owners().await.into_iter().any(is_added) {
+            cluster.sleep(SECOND).await;
+        }
+        story.heal().await.unwrap();
+        owners().await.iter().for_each(|at| cluster.cut_power(&cluster.machine_at(at).unwrap()));
+        cluster.sleep(3 * SECOND).await;
+        write_map(story, 160_000).await;
+        cluster.network.limit_bandwidth(125_000_000);
+        let plan = WriteOff::plan(database, &cluster.file()).await.unwrap().unwrap();
+        assert_eq!(plan.ranges().count(), 160_000);
     });
 }

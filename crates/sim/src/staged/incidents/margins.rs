@@ -5,9 +5,13 @@ use std::{rc::Rc, time::Duration};
 use ledgerline_backup::job;
 use ledgerline_client::{ChangeFeedError, Database, Transaction};
 use ledgerline_protocol::{
-    BatchNumber, KeyRange, Process, Trust, Version, Zone,
+    BatchNumber, CommitId, KeyRange, Process, Trust, Version, Zone,
     limits::VALUE_BYTES_MAX,
-    messages::{control::Configure, log::FetchBatch},
+    messages::{
+        control::Configure,
+        log::FetchBatch,
+        proxy::{Resolution, ResolveCommits},
+    },
     status::{NodeClass, health::is_healthy},
 };
 use ledgerline_server::memory::roles_bytes;
@@ -623,4 +627,37 @@ fn a_retired_log_that_has_found_damage_is_not_whole() {
 #[should_panic(expected = "damaged logs count as copies")]
 fn a_retired_log_that_has_found_damage_is_not_whole_after_a_restart() {
     count_held_logs_that_have_found_damage(true);
+}
+
+#[test]
+fn logs_of_held_commits_that_are_all_gone_hold_up_only_attempts_of_their_time_until_the_hold_moves()
+{
+    stage_at_length(storage_machines(), async |cluster, story| {
+        add_pipeline_machines(cluster, story, 10).await;
+        let (database, old) = (application(cluster), logs(story));
+        let saved = hold_a_commit(&database, story).await;
+        drain_logs(cluster, story).await;
+        destroy(cluster, &old);
+        cluster.sleep(5 * SECOND).await;
+        let resolve = async |read_version| loop {
+            let view = view(story);
+            let proxy = &view.cluster_state.generation.as_ref().unwrap().proxies[0].address;
+            let attempts = vec![(CommitId { client: 0, attempt: 0 }, read_version)];
+            let request = ResolveCommits { ordinal: view.cluster_state.ordinal(), attempts };
+            match database.rpc().call(proxy, &request).await {
+                Ok(Ok(resolutions)) => break resolutions,
+                _ => cluster.sleep(SECOND / 10).await,
+            }
+        };
+        let later = database.run(|tx| tx.read_version()).await.unwrap();
+        let answer = story.within(SECOND, "resolve a later attempt", resolve(later));
+        assert_eq!(answer.await.unwrap(), [Resolution::NotCommitted]);
+
+        let release = async {
+            cluster.sleep(5 * SECOND).await;
+            database.release_changes("reader").await.unwrap();
+        };
+        let answer = story.within(60 * SECOND, "resolve an old attempt", resolve(saved));
+        assert_eq!(futures::join!(answer, release).0.unwrap(), [Resolution::Forgotten]);
+    });
 }
