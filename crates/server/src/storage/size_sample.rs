@@ -6,6 +6,7 @@
 //!
 //! The sample is stored as rows above the key space, so it is written atomically with what it
 //! describes. The unit doubles as data grows, which keeps the sample near the data's square root.
+//! It is then *thinned* a step at a time, in key order. Keys that are yet to come keep the old unit.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included};
@@ -24,6 +25,8 @@ const UNIT_BYTES_MIN: u64 = 64;
 const ROWS_MIN: u64 = 4096;
 /// So many bytes of keys count as another row, or long keys would make the sample huge.
 const ROW_KEY_BYTES: usize = 512;
+/// The least work of one step of thinning.
+const THINNING_WORK: usize = 4096;
 
 /// Is given each change to the stored sample.
 pub type Writer<'a> = &'a mut dyn FnMut(&[u8], Option<&[u8]>);
@@ -40,6 +43,10 @@ pub fn key_stored_at(stored_key: &[u8]) -> &[u8] {
 
 pub struct SizeSample {
     unit: u64,
+    /// The first key that still has half that unit, while the sample is being thinned.
+    unthinned: Option<Vec<u8>>,
+    /// The work of adding rows since the last step of thinning, which must outrun that.
+    growth: Work,
     sizes: BTreeMap<Vec<u8>, u64>,
     /// The hashes of the keys in `sizes`, which spare nearly every write a search of it.
     hashes: FxHashSet<u64>,
@@ -59,6 +66,8 @@ impl SizeSample {
     pub fn new() -> Self {
         Self {
             unit: UNIT_BYTES_MIN,
+            unthinned: None,
+            growth: Work::unlimited(),
             sizes: BTreeMap::new(),
             hashes: FxHashSet::default(),
             size_max: 0,
@@ -71,7 +80,12 @@ impl SizeSample {
     pub fn load(&mut self, stored_key: &[u8], value: &[u8]) {
         let Ok(number) = value.try_into().map(u64::from_le_bytes) else { return };
         match stored_key.strip_prefix(ROW_PREFIX) {
-            Some(key) => self.insert(key, number),
+            Some(key) => {
+                if self.unthinned.is_none() && !admits(self.unit, codec::checksum(key), number) {
+                    self.unthinned = Some(key.to_vec());
+                }
+                self.insert(key, number);
+            }
             None => self.unit = number,
         }
     }
@@ -82,16 +96,18 @@ impl SizeSample {
 
     /// The sampled keys of `range`, and the bytes that each stands for.
     pub fn weights(&self, range: &KeyRange) -> impl Iterator<Item = (&[u8], u64)> + Clone {
-        self.range(&range.begin..&range.end).map(|(key, size)| (&key[..], self.unit.max(*size)))
+        let rows = self.range(&range.begin..&range.end);
+        rows.map(|(key, size)| (&key[..], self.unit_at(key).max(*size)))
     }
 
     pub fn on_put(&mut self, key: &[u8], value_bytes: Option<usize>, write: Writer) {
-        let hash = codec::checksum(key);
+        let (unit, hash) = (self.unit_at(key), codec::checksum(key));
         let size = value_bytes.map_or(0, |bytes| (key.len() + bytes) as u64);
-        if self.admits(hash, size) {
+        if admits(unit, hash, size) {
+            self.growth.spend_on(key.len());
             self.insert(key, size);
             write(&[ROW_PREFIX, key].concat(), Some(&size.to_le_bytes()));
-        } else if self.admits(hash, self.size_max) && self.hashes.contains(&hash) {
+        } else if admits(unit, hash, self.size_max) && self.hashes.contains(&hash) {
             self.remove(key, write);
         }
     }
@@ -118,23 +134,34 @@ impl SizeSample {
         is_done
     }
 
-    /// Doubles the unit if the sample has outgrown it.
+    /// Doubles the unit if the sample has outgrown it, and takes a step of thinning.
     pub fn thin(&mut self, write: Writer) {
-        if (self.sizes.len().max(self.key_bytes / ROW_KEY_BYTES)) as u64 <= ROWS_MIN + self.unit / 8
-        {
-            return;
+        let growth = std::mem::replace(&mut self.growth, Work::unlimited());
+        let rows = self.sizes.len().max(self.key_bytes / ROW_KEY_BYTES) as u64;
+        if self.unthinned.is_none() && rows > ROWS_MIN + self.unit / 8 {
+            (self.unit, self.unthinned) = (2 * self.unit, Some(Vec::new()));
+            write(STORED.start, Some(&self.unit.to_le_bytes()));
         }
-        self.unit *= 2;
-        write(STORED.start, Some(&self.unit.to_le_bytes()));
-        self.total = self.sizes.values().map(|size| self.unit.max(*size)).sum();
-        let rejected =
-            self.sizes.iter().filter(|(key, size)| !self.admits(codec::checksum(key), **size));
-        let rejected: Vec<_> = rejected.map(|(key, _)| key.clone()).collect();
+        let Some(from) = self.unthinned.take() else { return };
+        let mut work = Work::up_to(THINNING_WORK + 2 * growth.spent());
+        let mut rejected = Vec::new();
+        for (key, &size) in self.sizes.range(from..) {
+            if work.is_spent() {
+                self.unthinned = Some(key.clone());
+                break;
+            }
+            work.spend_on(key.len());
+            self.total += self.unit.max(size) - (self.unit / 2).max(size);
+            if !admits(self.unit, codec::checksum(key), size) {
+                rejected.push(key.clone());
+            }
+        }
         rejected.iter().for_each(|key| self.remove(key, write));
     }
 
-    fn admits(&self, hash: u64, size: u64) -> bool {
-        (u128::from(hash) * u128::from(self.unit)) >> 64 < u128::from(size)
+    fn unit_at(&self, key: &[u8]) -> u64 {
+        let is_unthinned = self.unthinned.as_deref().is_some_and(|first| first <= key);
+        if is_unthinned { self.unit / 2 } else { self.unit }
     }
 
     fn range(
@@ -145,10 +172,11 @@ impl SizeSample {
     }
 
     fn insert(&mut self, key: &[u8], size: u64) {
-        self.total += self.unit.max(size);
+        let unit = self.unit_at(key);
+        self.total += unit.max(size);
         self.size_max = self.size_max.max(size);
         match self.sizes.insert(key.to_vec(), size) {
-            Some(old) => self.total -= self.unit.max(old),
+            Some(old) => self.total -= unit.max(old),
             None => self.key_bytes += key.len(),
         }
         self.hashes.insert(codec::checksum(key));
@@ -156,7 +184,7 @@ impl SizeSample {
 
     fn remove(&mut self, key: &[u8], write: Writer) {
         if let Some(size) = self.sizes.remove(key) {
-            self.total -= self.unit.max(size);
+            self.total -= self.unit_at(key).max(size);
             self.key_bytes -= key.len();
             self.hashes.remove(&codec::checksum(key));
             write(&[ROW_PREFIX, key].concat(), None);
@@ -164,9 +192,60 @@ impl SizeSample {
     }
 }
 
+fn admits(unit: u64, hash: u64, size: u64) -> bool {
+    (u128::from(hash) * u128::from(unit)) >> 64 < u128::from(size)
+}
+
 #[cfg(test)]
 mod tests {
+    use std::cell::RefCell;
+
     use super::*;
+
+    fn sum_of_weights(sample: &SizeSample) -> u64 {
+        sample.weights(&KeyRange::ALL).map(|(_, bytes)| bytes).sum()
+    }
+
+    /// Half a terabyte has a quarter of a million rows in its sample.
+    #[test]
+    fn a_large_sample_is_thinned_in_short_steps_and_is_right_between_them() {
+        let (stored, writes) = (RefCell::new(BTreeMap::new()), RefCell::new(0));
+        let write: Writer = &mut |key, value| {
+            *writes.borrow_mut() += 1;
+            match value {
+                Some(value) => _ = stored.borrow_mut().insert(key.to_vec(), value.to_vec()),
+                None => _ = stored.borrow_mut().remove(key),
+            }
+        };
+        let (mut sample, mut restarts) = (SizeSample::new(), 0);
+        for count in 1..=6_000_000u64 {
+            sample.on_put(&(count.reverse_bits() >> 1).to_be_bytes(), Some(99_992), write);
+            writes.take();
+            sample.thin(write);
+            let removed = writes.take();
+            assert!(removed <= 5_000, "{removed} rows were removed in one step");
+            if removed > 1_000 && count > 5_000_000 && count % 8 == 0 {
+                (sample, restarts) = (SizeSample::new(), restarts + 1);
+                stored.borrow().iter().for_each(|(key, value)| sample.load(key, value));
+                assert_eq!(sum_of_weights(&sample), sample.total());
+                assert!(sample.total().abs_diff(count * 100_000) < count * 1_000);
+            }
+        }
+        assert!(restarts > 0 && sample.sizes.len() < 200_000);
+        assert_eq!(sum_of_weights(&sample), sample.total());
+    }
+
+    #[test]
+    fn thinning_outruns_a_load_in_key_order() {
+        let (mut sample, write): (_, Writer) = (SizeSample::new(), &mut |_, _| {});
+        for key in 0..2_000_000u32 {
+            sample.on_put(&key.to_be_bytes(), Some(96), write);
+            if key % 20_000 == 0 {
+                sample.thin(write);
+            }
+        }
+        assert!(sample.sizes.len() < 20_000, "{} rows", sample.sizes.len());
+    }
 
     #[test]
     fn follows_live_bytes_through_overwrites_clears_and_a_restart() {
