@@ -566,7 +566,8 @@ fn a_machine_keeps_its_zone_while_the_node_that_names_it_is_down() {
     });
 }
 
-/// Two retired logs find that held batches are damaged, and then restart if `do_restart`.
+/// Two retired logs find that held batches are damaged, and then restart if `do_restart`. The disks have room
+/// enough to keep the hold, but none for new copies, so the damage stays.
 fn count_held_logs_that_have_found_damage(do_restart: bool) {
     let mut scenario = storage_machines();
     scenario.settings.log_segment_bytes = 4 << 10;
@@ -591,6 +592,8 @@ fn count_held_logs_that_have_found_damage(do_restart: bool) {
         cluster.sleep(2 * SECOND).await;
         let last = newest().await;
         drain_logs(cluster, story).await;
+        let tight = Some(DiskTrouble::Full(cluster.scenario.settings.disk_reserve_bytes * 17 / 2));
+        cluster.nodes().iter().for_each(|node| node.drive.borrow().set_trouble(tight));
 
         let node = cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Node);
         let restart = async |log: &Rc<Node>| {
