@@ -10,11 +10,9 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [crowded-machine](crowded-machine.md) | Hundreds of nodes on few cores stay down after the load has gone, and status advised `force-recover` | open |
 | [dropped-leap-blocks-recovery](dropped-leap-blocks-recovery.md) | A stopped store whose dropped history had leapt holds up the next recovery | open |
 | [feed-position-reached-again](feed-position-reached-again.md) | A feed accepts another cluster's version, if its own versions are just passing that number | open |
-| [held-logs-not-copied](held-logs-not-copied.md) | Held commits are not copied again when their logs are lost, so status stays DEGRADED until the hold moves | open |
 | [large-commit-narrow-network](large-commit-narrow-network.md) | On links of 100 Mbit/s, one commit of 9.5 MB causes recoveries for as long as it is retried | open |
 | [last-copy-given-up](last-copy-given-up.md) | The last copy of a key is given up if its disk refuses to read it for ten minutes while an atomic operation waits | open |
 | [leftover-files](leftover-files.md) | A folder whose identity is damaged is adopted by any cluster | open |
-| [log-damage-forgotten](log-damage-forgotten.md) | A log that restarts counts as a copy of held commits that it had found damaged | open |
 | [moved-coordinator-waits](moved-coordinator-waits.md) | A coordinator that comes back from a power cut at another address needs an operator | open |
 | [old-manifest-cut-short](old-manifest-cut-short.md) | A store of 3cd6cf4 whose MANIFEST is cut short has its later files deleted | open |
 | [old-nodes-counted](old-nodes-counted.md) | Status counts a node that still runs 3cd6cf4, which cannot say that its log is damaged or its disk bad | open |
@@ -22,7 +20,6 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | partly fixed |
 | [slow-resolver-loop](slow-resolver-loop.md) | A resolver that was only behind was replaced again and again, and so were logs behind full links | partly fixed |
 | [sound-log-blamed](sound-log-blamed.md) | A sequencer that loses packets can have a sound log replaced first | open |
-| [unread-log-damage](unread-log-damage.md) | Status counts a log whose damage nobody has read | open |
 | [unreadable-key-stops-replicas](unreadable-key-stops-replicas.md) | If no replica can ever read a key that is added to, they stop serving their other keys too | open |
 | [aborted-commits-memory](aborted-commits-memory.md) | Commits that lost a conflict took all four logs far past their memory | fixed |
 | [ancient-resolves](ancient-resolves.md) | Resolving commits with an old read version starved the logs | fixed |
@@ -63,6 +60,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [grown-timeout](grown-timeout.md) | After machines had stalled in turn, one flapping machine stopped commits, and status said healthy | fixed |
 | [health-flood](health-flood.md) | Anybody could take half of a node's event loop through `/health` | fixed |
 | [healthy-while-starved](healthy-while-starved.md) | Status said healthy while starved machines committed nothing | fixed |
+| [held-logs-not-copied](held-logs-not-copied.md) | Held commits were not copied again when their logs were lost, so status stayed DEGRADED until the hold moved | fixed |
 | [hidden-proxy](hidden-proxy.md) | A log with any problem hid an unreachable proxy, for up to 48 s | fixed |
 | [history-goes-back](history-goes-back.md) | After `force-recover`, versions were used again: the backup spliced two histories, feeds skipped, and nodes crashed in turn | fixed |
 | [holds-stop-trim](holds-stop-trim.md) | A client could stop the trim point, and its holds were never broken | fixed |
@@ -75,6 +73,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [leap-breaks-holds](leap-breaks-holds.md) | An import or a restore broke every hold at once, and gave a backup a gap | fixed |
 | [leftover-store](leftover-store.md) | A node took an earlier founding's store into a new one, which then never started | fixed |
 | [load-passes-reserve](load-passes-reserve.md) | Admitted commits filled the disk, and clearing everything then freed nothing | fixed |
+| [log-damage-forgotten](log-damage-forgotten.md) | A log that restarted counted as a copy of held commits that it had found damaged | fixed |
 | [long-bounds-swell-map](long-bounds-swell-map.md) | With long keys and terabytes of data, the shard map grew too large to read or keep | fixed |
 | [long-keys-memory](long-keys-memory.md) | With long keys, memory grew with the data, even after a restart | fixed |
 | [manifest-grows](manifest-grows.md) | RocksDB's MANIFEST grew with uptime, and so did the next start | fixed |
@@ -117,6 +116,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [trim-starts-over](trim-starts-over.md) | The logs are never trimmed while the distributor is replaced more often than every 30 s | fixed |
 | [turn-over-any-range](turn-over-any-range.md) | Three requests a second kept any range from everybody | fixed |
 | [unknown-engine-layout](unknown-engine-layout.md) | A store of an unknown layout did not stop the node | fixed |
+| [unread-log-damage](unread-log-damage.md) | Status counted a log whose damage nobody had read | fixed, as far as it can be |
 | [until-leaves-hold](until-leaves-hold.md) | `changes --until --hold` did not move the hold, so a periodic reader lost changes | fixed |
 | [vital-zones-empty](vital-zones-empty.md) | Without a controller, `vital_zones` said that any zone could be lost | fixed |
 | [wait-gives-up](wait-gives-up.md) | `status --wait` could fail, or print DEGRADED, after its wait had succeeded | fixed |

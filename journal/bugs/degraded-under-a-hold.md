@@ -12,6 +12,6 @@
 
 **Cost.** A field in protocol version 10.
 
-**Left.** If two logs of a team lack different batches, and one of them has restarted, the count is one too low until the hold moves.
+**Later.** If two logs of a team lacked different batches, the count stayed one too low. They now fetch them: [held-logs-not-copied](held-logs-not-copied.md).
 
-**Second reader.** A log that has found damage does not count as whole (`a_retired_log_that_has_found_damage_is_not_whole`), until it restarts: [log-damage-forgotten](log-damage-forgotten.md).
+**Second reader.** A log that has found damage does not count as whole (`a_retired_log_that_has_found_damage_is_not_whole`). At first a restart made it forget: [log-damage-forgotten](log-damage-forgotten.md).

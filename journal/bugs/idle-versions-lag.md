@@ -9,7 +9,7 @@
 **Fix.** An idle sequencer waits no longer than a batch may move the versions.
 
 **Wrong turn.** 0a460cc had the story release its hold after the storm. That was a weaker test, since no run then showed that the cluster heals by breaking a hold, and it is reverted
-for all runs that draw a limit. Wide runs with the shipped hour still release it: see [held-logs-not-copied](held-logs-not-copied.md).
+for all runs that draw a limit. Wide runs with the shipped hour released it for longer: see [held-logs-not-copied](held-logs-not-copied.md).
 
 **Test.** `an_idle_cluster_with_a_short_window_breaks_a_hold_when_it_is_due` failed without the fix.
 

@@ -16,9 +16,7 @@ every batch of its stripe on its disk.
 **Tests.** In `sim/src/staged/incidents/margins.rs`: `a_retired_log_whose_disk_has_failed_does_not_count_as_a_copy`, `a_log_that_has_found_damage_does_not_count_as_a_copy` and
 `a_held_commit_survives_the_failures_that_status_calls_survivable`. Storms had missed it because they count a machine as damaged while its disk is corrupt, whatever status says.
 
-**Cost.** Two fields in protocol version 10. After a read error, even a passing one, the count is lower for half a minute.
-If a log of held commits is gone, the count is lower, and the cluster is not healthy, until the hold moves on.
+**Cost.** Two fields in protocol version 10. After a read error, even a passing one, the count is lower until the log has read back what it keeps.
+If a log of held commits is gone, the count is lower until [they are copied again](held-logs-not-copied.md).
 
-**Left.** Damage that nobody has read is not known, and a damaged batch is not copied again.
-
-**Found by a second reader.** The fix brought [degraded-under-a-hold](degraded-under-a-hold.md), and uncovered [idle-versions-lag](idle-versions-lag.md). What is left has names: [unread-log-damage](unread-log-damage.md) and [old-nodes-counted](old-nodes-counted.md).
+**Found by a second reader.** The fix brought [degraded-under-a-hold](degraded-under-a-hold.md), and uncovered [idle-versions-lag](idle-versions-lag.md). What was left got names: [unread-log-damage](unread-log-damage.md) and [old-nodes-counted](old-nodes-counted.md).

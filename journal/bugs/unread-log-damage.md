@@ -1,8 +1,23 @@
 # unread-log-damage
 
-**As it stands:** open. `failures_survivable` counts a log whose disk has been damaged until some read finds the damage, and a damaged batch is not copied again.
+**As it stands:** fixed, as far as it can be. A log finds its own damage within a [bounded time](../../docs/operations.md#a-damaged-or-lost-log), stops counting as a copy, and mends it from its team.
 
-**How it showed.** It is what is left of [survivable-counts-bad-logs](survivable-counts-bad-logs.md). With storage behind, bits flip on two logs, status says 2, and the other two logs are destroyed:
-`a_log_with_damage_that_nobody_has_read_does_not_count_as_a_copy`, which is expected to fail. That is four bad machines, where two are promised, but status did not know of the first two.
+**How it showed.** It is what was left of [survivable-counts-bad-logs](survivable-counts-bad-logs.md). With storage behind, bits flipped on two logs, status said 2, and the other two logs were destroyed.
 
-**What a fix needs.** Logs that read back what they keep, and fetch what they lack from their team. That would shorten the time in which damage is unknown, but cannot end it. It has not been tried.
+**Cause.** Nothing read a log's disk but a subscriber that had fallen behind, and a damaged batch was never written again.
+
+**Fix.** `log/scrub.rs` reads back every batch that is only on disk, round after round. At the first damage the log stops vouching for the whole stripe, since damage is seldom alone,
+until a pass has found nothing new. `log/repair.rs` fetches the damaged batches. Reads go past the kernel's cache, which would otherwise answer every round but the first.
+
+**Why some time must be left.** Take two runs that are the same up to some moment, at which a bit flips on a disk in one of them. Until that block is read, every process gets the same inputs in both, so status gives the same answer in both.
+To be right in the second it would have to say 0 always. To read everything for each `status` does not help, since the bit may flip just behind the read. So only the time can be chosen, and it is paid for in reads.
+It is seconds for what storage usually needs, and five minutes or more under a hold of gigabytes. Data is lost in that time only if a batch's three copies all go, which is one machine more than P1 allows.
+
+**Options that lost.** To read the batches that are in memory too would keep an idle cluster's disks busy, and those are sound copies as long as the process lives. To count a log again as soon as the known damage is mended
+is wrong whenever there is more. To mend a batch as often as it fails would fill a disk that takes writes and fails reads, so each is mended once in a boot.
+
+**Tests.** `a_log_with_damage_that_nobody_has_read_does_not_count_as_a_copy` passes as it was written. `sim/src/staged/incidents/log_copies.rs` spoils a single sector of two logs, and then destroys the other two.
+The mutants are `log-never-read-back` and `log-trusts-the-rest`.
+
+**Cost.** A log that keeps more than its cache holds reads 8 MB/s, and up to 64 MB/s under a large hold. What that does to throughput has not been measured. There is a new request, `FetchRun`, in protocol version 10,
+so before `upgrade finalize` nothing is mended. No format has changed.

@@ -98,9 +98,10 @@ pub struct NodeReport {
     /// while it cannot tell.
     #[serde(with = "Since::<10>")]
     pub log_lacks_through: Option<BatchNumber>,
-    /// Retired generations in which its log has every batch of its team that is still kept.
+    /// The retired generations, each with a team, of which its log has every batch that is still kept. It
+    /// has written or read them all since it started, and need not be a member.
     #[serde(with = "Since::<10>")]
-    pub whole_logs: Vec<GenerationId>,
+    pub whole_logs: Vec<(GenerationId, usize)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -30,6 +30,10 @@ pub trait Disk: Send + Sync {
 pub trait File: Send + Sync {
     /// Returns fewer than `len` bytes only at the end of the file.
     fn read(&self, offset: u64, len: usize) -> BoxFuture<'static, io::Result<Bytes>>;
+    /// Likewise, but from the device if it can, and leaves nothing in the system's cache.
+    fn read_uncached(&self, offset: u64, len: usize) -> BoxFuture<'static, io::Result<Bytes>> {
+        self.read(offset, len)
+    }
     /// Writes and syncs, growing the file if need be.
     fn write(&self, offset: u64, bytes: Bytes) -> BoxFuture<'static, io::Result<()>>;
 }

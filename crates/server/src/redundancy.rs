@@ -5,14 +5,14 @@
 //!   has a disk that fails, hangs or crawls.
 //! - A node with a full disk keeps its vote and its copies, but cannot become a log.
 //! - A batch needs its logs until storage has it on disk, and for as long as a hold covers it.
-//! - A log is a copy if it has run without a break and found no damage. One that has restarted may have an old
-//!   disk. It counts only for batches that storage has too, and only if it has found them all on its disk.
-//!   A log that was killed often lacks the last few. That costs no copy if three others say that they lack none.
+//! - A log is a copy if it has run without a break and knows of no damage. One that has restarted may have an old
+//!   disk. It counts only in a retired team, and only if it is *whole*: it has read back or fetched every batch.
+//!   A log that was killed often lacks the last few. That costs no copy if three others are whole.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_protocol::{
-    Address, ClusterState, LogSet, Machine, NodeId, Process, Version, Zone,
+    Address, ClusterState, GenerationId, LogSet, Machine, NodeId, Process, Version, Zone,
     limits::COPIES,
     status::{
         Distribution, NodeStatus, Problem, Status,
@@ -95,7 +95,7 @@ impl<'a> Redundancy<'a> {
     /// Whether some commit above `version` may have no copy left in the retired logs.
     pub fn may_have_lost_commits_above(&self, version: Version) -> bool {
         let mut wanted = self.retired().filter(|(_, next)| next.opening.version > version);
-        wanted.any(|(logs, _)| self.copies_in(logs, Restarted::CountIfWhole) == 0)
+        wanted.any(|(logs, _)| self.copies_in(logs) == 0)
     }
 
     /// The least of the margins in votes, in machines for logs, and in copies of batches. `None` if
@@ -115,48 +115,67 @@ impl<'a> Redundancy<'a> {
     /// The fewest copies that any batch has, of those that need their logs.
     fn copies_of_batches(&self) -> usize {
         let Some(generation) = &self.cluster_state.generation else { return 0 };
-        let Distribution { durable, oldest_hold, .. } = self.distribution;
-        // The tail counts, although the next logs have copied it, since it may commit chunks that only
-        // the retired ones have.
-        let retired = self.retired().filter_map(|(logs, next)| {
-            if next.opening.number > *durable {
-                return Some(self.copies_in(logs, Restarted::DoNotCount));
-            }
-            if !self.distribution.are_holds_known {
-                return Some(self.copies_in(logs, Restarted::CountIfWhole));
-            }
-            let is_held = next.opening.version > oldest_hold.as_ref()?.version;
-            is_held.then(|| self.copies_in(logs, Restarted::CountIfWhole))
-        });
-        retired.fold(self.copies_in(&generation.logs, Restarted::DoNotCount), usize::min)
+        let needed = self.needed().chain([&generation.logs]);
+        needed.map(|logs| self.copies_in(logs)).min().unwrap_or(0)
     }
 
-    /// A batch may be on any three logs of its team, so each that does not count costs a copy. But
-    /// logs that are known to have every batch are copies, whatever has become of the others.
-    fn copies_in(&self, logs: &LogSet, restarted: Restarted) -> usize {
-        let is_copy = |log: &Process| {
-            let Some(node) = self.sound.get(&log.address) else { return false };
-            let (process, lacks_through) = (&node.info.process, node.report.log_lacks_through);
-            let can_tell = restarted == Restarted::CountIfWhole
-                && process.machine == log.machine
-                && lacks_through.is_some();
-            let is_damaged =
-                has_damaged_log(self.status, node) && lacks_through >= Some(logs.first);
-            (process == log || can_tell) && !is_damaged
-        };
-        let is_whole = |log: &&Process| {
-            let node =
-                self.sound.get(&log.address).filter(|_| restarted == Restarted::CountIfWhole);
-            node.is_some_and(|node| {
-                node.info.process.machine == log.machine
-                    && node.report.whole_logs.contains(&logs.generation)
-            })
-        };
-        let copies = logs.teams.iter().map(|team| {
-            let lost = team.iter().filter(|log| !is_copy(log)).count();
-            COPIES.saturating_sub(lost).max(team.iter().filter(is_whole).count().min(COPIES))
+    /// The retired logs that storage or a hold still needs.
+    fn needed(&self) -> impl Iterator<Item = &'a LogSet> {
+        let Distribution { durable, oldest_hold, are_holds_known, .. } = self.distribution;
+        // The tail counts, although the next logs have copied it, since it may commit chunks that only
+        // the retired ones have.
+        self.retired().filter_map(move |(logs, next)| {
+            let is_held = !are_holds_known
+                || oldest_hold.as_ref().is_some_and(|it| next.opening.version > it.version);
+            (is_held || next.opening.number > *durable).then_some(logs)
+        })
+    }
+
+    /// The retired teams that are needed, and have too few copies.
+    pub fn short_teams(&self) -> impl Iterator<Item = ShortTeam<'a>> {
+        let teams =
+            self.needed().flat_map(|logs| (0..logs.teams.len()).map(move |index| (logs, index)));
+        let teams = teams.map(|(logs, index)| ShortTeam {
+            logs,
+            index,
+            standings: self.standings(logs, index),
         });
-        copies.min().unwrap_or(0)
+        teams.filter(|team| copies(&team.standings) < COPIES)
+    }
+
+    pub fn sound_nodes(&self) -> impl Iterator<Item = &'a NodeStatus> {
+        self.sound.values().copied()
+    }
+
+    /// The node that is where `log` was, if it counts.
+    pub fn node_of(&self, log: &Process) -> Option<&'a NodeStatus> {
+        self.sound
+            .get(&log.address)
+            .copied()
+            .filter(|node| node.info.process.machine == log.machine)
+    }
+
+    fn copies_in(&self, logs: &LogSet) -> usize {
+        (0..logs.teams.len()).map(|team| copies(&self.standings(logs, team))).min().unwrap_or(0)
+    }
+
+    fn standings(&self, logs: &LogSet, team: usize) -> Vec<Standing> {
+        let mut counted = BTreeSet::new();
+        let standing = |log| {
+            let Some(node) = self.node_of(log) else { return Standing::Absent };
+            let is_damaged = has_damaged_log(self.status, node)
+                && node.report.log_lacks_through >= Some(logs.first);
+            let standing = if node.report.whole_logs.contains(&(logs.generation, team)) {
+                Standing::Whole
+            } else if node.info.process == *log && !is_damaged {
+                Standing::Unbroken
+            } else {
+                return Standing::Lacking;
+            };
+            // A former member may be found again on the machine of its replacement.
+            if counted.insert(&log.machine) { standing } else { Standing::Absent }
+        };
+        logs.teams[team].iter().map(standing).collect()
     }
 
     /// Each set of retired logs, with the one after it.
@@ -170,9 +189,49 @@ impl<'a> Redundancy<'a> {
     }
 }
 
-/// What to make of logs that have restarted.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Restarted {
-    DoNotCount,
-    CountIfWhole,
+/// What a log is worth to its team, least first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Standing {
+    Absent,
+    Lacking,
+    /// It has all that it acknowledged.
+    Unbroken,
+    Whole,
+}
+
+/// A batch may be on any three logs of its team, so each that does not count costs a copy. But
+/// logs that are known to have every batch are copies, whatever has become of the others.
+fn copies(team: &[Standing]) -> usize {
+    let lost = team.iter().filter(|it| **it < Standing::Unbroken).count();
+    let whole = team.iter().filter(|it| **it == Standing::Whole).count();
+    COPIES.saturating_sub(lost).max(whole.min(COPIES))
+}
+
+pub struct ShortTeam<'a> {
+    pub logs: &'a LogSet,
+    index: usize,
+    standings: Vec<Standing>,
+}
+
+impl ShortTeam<'_> {
+    pub fn id(&self) -> (GenerationId, usize) {
+        (self.logs.generation, self.index)
+    }
+
+    pub fn members(&self) -> &[Process] {
+        &self.logs.teams[self.index]
+    }
+
+    pub fn is_whole_on(&self, node: &NodeStatus) -> bool {
+        node.report.whole_logs.contains(&self.id())
+    }
+
+    /// The member whose place a log on `machine` could take. It is no copy, and no other is on that machine.
+    pub fn place_for(&self, machine: &Machine) -> Option<usize> {
+        let places = 0..self.standings.len();
+        let same = places.clone().filter(|&at| self.members()[at].machine == *machine);
+        let place = same.max_by_key(|&at| self.standings[at]);
+        let place = place.or_else(|| places.min_by_key(|&at| self.standings[at]));
+        place.filter(|&at| self.standings[at] < Standing::Unbroken)
+    }
 }

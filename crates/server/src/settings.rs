@@ -8,6 +8,9 @@ use crate::memory::Share;
 pub const WATCH_POLL: Duration = Duration::from_secs(8);
 /// What a role reads in one transaction of a long scan. It takes storage about a millisecond.
 pub const SCAN_PAGE_BYTES: usize = 256 << 10;
+/// Holds are broken when a log's free disk is under this many times the reserve: long before
+/// commits would stop.
+pub const HOLD_DISK_RESERVES_MIN: u64 = 8;
 
 /// The few numbers that are not constants: an operator sets the memory, and the simulator shrinks
 /// the others to reach in seconds what takes production hours.
@@ -59,6 +62,11 @@ impl Settings {
     /// The most versions between a chunked commit's first chunk and its delivery.
     pub fn chunked_versions_max(&self) -> u64 {
         self.window_versions / 5
+    }
+
+    /// Whether a log may fetch batches that it lacks. That must not be the reason why a hold is broken.
+    pub(crate) fn has_room_for_copies(&self, disk_free_bytes: u64) -> bool {
+        disk_free_bytes / (HOLD_DISK_RESERVES_MIN + 1) >= self.disk_reserve_bytes
     }
 
     /// The length of `count` failure timeouts. The `current` one is the setting plus an allowance for

@@ -5,8 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, BatchId, BatchNumber, BootId, CommitId, GenerationId, Mutations, RangeList, Version,
-    Versionstamp,
+    Address, BatchId, BatchNumber, BootId, CommitId, GenerationId, LogSet, Mutations, RangeList,
+    Version, Versionstamp,
 };
 
 /// The transactions that passed the resolvers together.
@@ -60,6 +60,13 @@ pub struct Stripe {
 }
 
 impl Stripe {
+    /// One for each team.
+    pub fn all_of(logs: &LogSet) -> impl Iterator<Item = Self> {
+        let stride = (logs.teams.len() as u64).try_into().expect("at least one team");
+        let firsts = (0..logs.teams.len() as u64).map(|offset| logs.first.plus(offset));
+        firsts.map(move |first| Self { generation: logs.generation, first, stride })
+    }
+
     /// The index of the team that holds it. Whoever asks about a restarted log names the team that
     /// it means, because another team's disk may have come back at the same address.
     pub fn team(&self) -> usize {
@@ -213,6 +220,24 @@ pub enum Memory {
 pub struct FetchBatch {
     pub generation: GenerationId,
     pub number: BatchNumber,
+}
+
+/// A team's batches from `first` on, up to `last`, one that this log lacks, or about half a megabyte.
+/// Since version 10.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchRun {
+    pub generation: GenerationId,
+    pub team: usize,
+    pub first: BatchNumber,
+    pub last: BatchNumber,
+}
+
+/// Has a log, for the next few seconds, fetch what it lacks of a retired team's batches. It need not be a
+/// member. Answered at once, with whether it will. Since version 10.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fill {
+    pub generation: GenerationId,
+    pub team: usize,
 }
 
 /// Has a log get a batch of the last generation's tail. Answered once the batch is durable.

@@ -15,7 +15,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rustix::{
     buffer::spare_capacity,
-    fs::{Access, OFlags},
+    fs::{Access, Advice, OFlags},
     io::Errno,
 };
 
@@ -177,19 +177,18 @@ impl OpenFile {
 impl File for OpenFile {
     fn read(&self, offset: u64, len: usize) -> BoxFuture<'static, io::Result<Bytes>> {
         let file = self.file.clone();
+        blocking(move || read_at(&file, offset, len))
+    }
+
+    fn read_uncached(&self, offset: u64, len: usize) -> BoxFuture<'static, io::Result<Bytes>> {
+        let file = self.file.clone();
         blocking(move || {
-            let len = file.metadata()?.len().saturating_sub(offset).min(len as u64) as usize;
-            let mut bytes = Vec::with_capacity(len);
-            while bytes.len() < len {
-                let position = offset + bytes.len() as u64;
-                match rustix::io::pread(&*file, spare_capacity(&mut bytes), position) {
-                    Ok(0) => break,
-                    Ok(_) | Err(Errno::INTR) => {}
-                    Err(error) => return Err(error.into()),
-                }
-            }
-            bytes.truncate(len);
-            Ok(bytes.into())
+            // All of the file, since the kernel reads ahead, and keeps a page that is only partly in a range.
+            let evict = || _ = rustix::fs::fadvise(&*file, 0, None, Advice::DontNeed);
+            evict();
+            let bytes = read_at(&file, offset, len);
+            evict();
+            bytes
         })
     }
 
@@ -210,6 +209,21 @@ impl File for OpenFile {
             file.sync_data()
         })
     }
+}
+
+fn read_at(file: &fs::File, offset: u64, len: usize) -> io::Result<Bytes> {
+    let len = file.metadata()?.len().saturating_sub(offset).min(len as u64) as usize;
+    let mut bytes = Vec::with_capacity(len);
+    while bytes.len() < len {
+        let position = offset + bytes.len() as u64;
+        match rustix::io::pread(file, spare_capacity(&mut bytes), position) {
+            Ok(0) => break,
+            Ok(_) | Err(Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    bytes.truncate(len);
+    Ok(bytes.into())
 }
 
 /// A direct write must come from memory that begins on a block.

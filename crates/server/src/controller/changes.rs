@@ -46,6 +46,9 @@ impl Controller {
             } else if let Some(next) = self.with_moved_logs(&cluster_state) {
                 tracing::info!("retired logs have come back at other addresses");
                 self.change_cluster_state(next).await.map_err(deposed)?;
+            } else if let Some(next) = self.with_new_logs(&cluster_state) {
+                probe("controller: replaced a retired log");
+                self.change_cluster_state(next).await.map_err(deposed)?;
             } else if let Some(next) = self.with_better_coordinators(&cluster_state) {
                 probe("controller: changing the coordinators");
                 self.change_cluster_state(next).await.map_err(deposed)?;

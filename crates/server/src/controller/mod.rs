@@ -13,7 +13,7 @@
 //! - The other [`monitor`]s the nodes' health ([`assessment`]), the view's hints and the
 //!   [backlog](crate::pacing::backlog), and decides on the controller's own [`resignation`].
 //!
-//! Two lesser ones look for [`moved_logs`], and keep the list of [`known_nodes`]. All share one [`state`], which
+//! Three lesser ones look for [`moved_logs`], fill [`short_teams`], and keep the list of [`known_nodes`]. All share one [`state`], which
 //! [`requests`] feed too. [`crate::health`] explains failure detection as a whole.
 
 mod assessment;
@@ -32,6 +32,7 @@ mod requests;
 mod resignation;
 mod roster;
 mod shape;
+mod short_teams;
 mod state;
 mod status;
 mod succession;
@@ -74,7 +75,8 @@ pub async fn run(
             current.set(Some(controller.clone()));
             controller.give_up_nodes();
             let listing = async { match controller.keep_known_nodes(database).await {} };
-            let watch = race(controller.monitor(), controller.look_for_moved_logs());
+            let logs = race(controller.look_for_moved_logs(), controller.fill_short_teams());
+            let watch = race(controller.monitor(), logs);
             race(controller.maintain_cluster_state(), race(watch, listing)).await
         });
         let why = why.await;

@@ -14,7 +14,10 @@ use ledgerline_protocol::{
     ClusterState, LogSet, Process, limits::COPIES, messages::control::Survey,
 };
 
-use super::{roster::Health, state::Controller};
+use super::{
+    roster::{Health, Member},
+    state::Controller,
+};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -75,12 +78,16 @@ impl Controller {
             let found = surveyed.holders.get(&(logs.generation, index));
             let holders = team.iter().chain(found.into_iter().flat_map(BTreeMap::values));
             let mut holders = Vec::from_iter(holders.filter(|holder| self.is_running(holder)));
-            // A node at a member's address may be that member, until it has said what it holds.
+            // A node at a member's address may be that member, until it has said what it holds. It may
+            // also have fetched the batches since.
             let unsurveyed = self.roster.read(|roster| {
                 let up =
                     team.iter().filter_map(|it| roster.get(&it.address).filter(|it| it.is_up()));
-                let is_new = |it: &&Process| surveyed.boots.get(&it.address) != Some(&it.boot);
-                Vec::from_iter(up.map(|it| it.process()).filter(is_new).cloned())
+                let may_hold = |it: &&Member| {
+                    surveyed.boots.get(&it.process().address) != Some(&it.process().boot)
+                        || it.report.whole_logs.contains(&(logs.generation, index))
+                };
+                Vec::from_iter(up.filter(may_hold).map(|it| it.process().clone()))
             });
             holders.extend(&unsurveyed);
             // Copies of one data folder have one id. Only one counts: the member, if it is there.

@@ -6,7 +6,7 @@
 //! [`Controller::attempt`] has the steps in order, and [`ending`] the rule for the end. The logs' side
 //! is in `log/mod.rs` and `log/inherit.rs`, and `node/pipeline.rs` starts the new roles.
 
-use std::{cell::Cell, collections::BTreeSet, num::NonZeroU64, pin::pin, time::Duration};
+use std::{cell::Cell, collections::BTreeSet, pin::pin, time::Duration};
 
 use futures::{
     FutureExt, StreamExt, TryFutureExt, TryStreamExt,
@@ -440,10 +440,8 @@ impl Controller {
     }
 
     async fn open(&self, logs: &LogSet, limit: &TimeLimit) -> Result<(), AttemptError> {
-        let stride = NonZeroU64::new(logs.teams.len() as u64).expect("at least one team");
-        let opened = (0..stride.get()).map(|offset| logs.first.plus(offset)).flat_map(|first| {
-            let stripe = Stripe { generation: logs.generation, first, stride };
-            let team = &logs.teams[logs.team_of(first)];
+        let opened = Stripe::all_of(logs).flat_map(|stripe| {
+            let team = &logs.teams[stripe.team()];
             team.iter().map(move |log| self.call_log(log, &Open { boot: log.boot, stripe }, limit))
         });
         try_join_all(opened).await.map(drop)

@@ -56,6 +56,8 @@ pub struct Controller {
     pub(super) distribution: RefCell<Option<Distribution>>,
     pub(super) trim: Cell<BatchNumber>,
     pub(super) surveyed: RefCell<Surveyed>,
+    /// The retired teams that some node was lately ready to join.
+    pub(super) teams_ready: Cell<Vec<(GenerationId, usize)>>,
     pub(super) throttle: RefCell<Throttle>,
     /// For status. `None` while no change to the cluster state is needed.
     pub(super) waiting_for: RefCell<Option<String>>,
@@ -127,6 +129,7 @@ impl Controller {
             distribution: RefCell::default(),
             trim: Cell::new(directives.trim),
             surveyed: RefCell::default(),
+            teams_ready: Cell::default(),
             throttle: RefCell::default(),
             waiting_for: RefCell::new(Some("a new controller to hear from the nodes".into())),
             are_logs_lost: Cell::default(),

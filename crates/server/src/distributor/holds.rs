@@ -20,15 +20,12 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::probe;
 
-use crate::{cursor::Leaps, host::Host};
+use crate::{cursor::Leaps, host::Host, settings::HOLD_DISK_RESERVES_MIN};
 
 const INTERVAL_MAX: Duration = Duration::from_secs(1);
 /// A hold that is written so often that it cannot be marked as broken in this time is ignored all the
 /// same, until the next review.
 const BREAK_TIMEOUT: Duration = Duration::from_secs(2);
-/// Holds are broken when a log's free disk is under this many times the reserve: long before
-/// commits would stop.
-const DISK_RESERVES_MIN: u64 = 8;
 /// Each batch that the logs keep counts as this much of a node's memory. A log really keeps about a
 /// tenth of it.
 const MEMORY_BYTES_PER_BATCH: u64 = 1024;
@@ -64,7 +61,7 @@ impl Holds {
             logs.any(|log| log.address == *address)
         };
         let up = membership.nodes.iter().filter(|node| node.down_for.is_none());
-        let free_min = DISK_RESERVES_MIN * settings.disk_reserve_bytes;
+        let free_min = HOLD_DISK_RESERVES_MIN * settings.disk_reserve_bytes;
         let crowded = up.clone().filter(|node| node.report.disk_free_bytes < free_min);
         let crowded = crowded.map(|node| &node.info.process.address).find(|it| is_log(it));
         let newest = up.map(|node| node.report.watermark).max().unwrap_or_default().number;

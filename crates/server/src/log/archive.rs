@@ -21,7 +21,7 @@ use ledgerline_runtime::probe;
 
 use super::segment::Location;
 
-const SPAN_BYTES_MAX: u64 = 1 << 20;
+pub const SPAN_BYTES_MAX: u64 = 1 << 20;
 /// How many spans stay in memory, besides those that a reader is waiting for.
 const SPANS_KEPT: usize = 4;
 
@@ -71,6 +71,16 @@ impl Archive {
             oldest.first = oldest.first.max(number.next());
         }
         self.kept.borrow_mut().retain(|(numbers, _)| *numbers.end() > number);
+    }
+
+    /// The first span that ends at or above `number`.
+    pub fn span_from(
+        &self,
+        number: BatchNumber,
+    ) -> Option<(RangeInclusive<BatchNumber>, Location)> {
+        let spans = self.spans.borrow();
+        let (&last, span) = spans.range(number..).next()?;
+        Some((span.first..=last, span.location.clone()))
     }
 
     pub async fn batch(&self, number: BatchNumber) -> Option<Rc<Batch>> {

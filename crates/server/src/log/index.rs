@@ -3,7 +3,7 @@
 //! Half a minute of commits can be gigabytes, and nothing commits until the logs have told what
 //! they have. So each segment begins with the index of the one before, which costs no write of its
 //! own. An index only saves time. A segment without one is scanned, and a frame that has been
-//! damaged since is found out when it is read.
+//! damaged since is found out when it is [read back](super::scrub).
 
 use ledgerline_protocol::{BatchId, BatchNumber, GenerationId, messages::log::Stripe};
 

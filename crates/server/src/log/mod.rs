@@ -13,7 +13,8 @@
 //!   counts as damage.
 //!
 //! Each stripe is a [`replica`], whose batches are made in [`staging`]. On disk they share one
-//! [`store`] of [`segment`]s, and [`serve`] reads them back out.
+//! [`store`] of [`segment`]s, and [`serve`] reads them back out. [`scrub`] looks for damage, [`repair`] fetches
+//! what is lacking, and [`coverage`] says what the log can vouch for.
 
 mod archive;
 mod batch_cache;
@@ -22,7 +23,9 @@ mod filter;
 pub mod frame;
 pub mod index;
 mod inherit;
+mod repair;
 mod replica;
+mod scrub;
 mod searches;
 pub mod segment;
 pub mod segment_name;
@@ -39,19 +42,21 @@ use std::{
     time::Duration,
 };
 
+use futures::channel::oneshot;
 use ledgerline_protocol::{
-    BatchId, BatchNumber, ClusterState, GenerationId, Process,
+    BatchId, BatchNumber, ClusterState, GenerationId,
     messages::{
         Request,
         log::{
-            Advance, Append, Batch, ConfirmUnsealed, FetchBatch, FindCommits, FollowStaged,
-            Inherit, LogError, Memory, Open, Seal, SealReply, Stage, Subscribe,
+            Advance, Append, Batch, ConfirmUnsealed, FetchBatch, FetchRun, Fill, FindCommits,
+            FollowStaged, Inherit, LogError, Memory, Open, Seal, SealReply, Stage, Subscribe,
         },
     },
 };
 use ledgerline_rpc::{Incoming, Responder};
 use ledgerline_runtime::{Disk, Signal, Tasks, probe, race};
 
+pub use self::repair::REPAIRS_SINCE;
 use self::{
     batch_cache::BatchCache,
     frame::Frame,
@@ -63,7 +68,7 @@ use self::{
 };
 use crate::{health::DiskHealth, host::Host, memory::Share};
 
-/// A heartbeat names no more. In the others, the log counts only as one that may have skipped batches.
+/// A heartbeat names only the newest. In the others, the log counts only as one that may have skipped batches.
 const WHOLE_GENERATIONS_MAX: usize = 128;
 /// How often the log trims, and tries again a disk that has failed.
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(500);
@@ -86,6 +91,8 @@ pub struct Log {
     /// Of the batches that are on their way to new logs.
     sending_bytes: Cell<usize>,
     trim: Cell<BatchNumber>,
+    /// About how much of the disk holds batches that are wanted.
+    kept_bytes: Cell<u64>,
     searches: Searches,
     pub disk_health: DiskHealth,
 }
@@ -94,6 +101,7 @@ enum Waiter {
     Open(Responder<Open>),
     Append(Responder<Append>),
     Inherit(Responder<Inherit>),
+    Copy(oneshot::Sender<Result<(), LogError>>),
 }
 
 impl Waiter {
@@ -102,6 +110,7 @@ impl Waiter {
             Self::Open(responder) => responder.send(reply),
             Self::Append(responder) => responder.send(reply),
             Self::Inherit(responder) => responder.send(reply),
+            Self::Copy(sender) => _ = sender.send(reply.clone()),
         }
     }
 }
@@ -120,9 +129,12 @@ impl Log {
             searches: Searches::default(),
             sending_bytes: Cell::default(),
             trim: Cell::default(),
+            kept_bytes: Cell::default(),
         });
         tasks.spawn(this.clone().write());
         tasks.spawn(this.clone().follow_generations());
+        tasks.spawn(this.clone().scrub());
+        tasks.spawn(this.clone().repair());
         this
     }
 
@@ -153,19 +165,19 @@ impl Log {
         let (mut lacks_through, mut end) = (BatchNumber(0), None);
         for logs in cluster_state.log_sets().rev() {
             for (team, members) in logs.teams.iter().enumerate() {
-                let Some(log) = members.iter().find(|it| it.address == own.address) else {
-                    continue;
-                };
+                let log = members.iter().find(|it| it.address == own.address);
                 let replica = self.replica_for(logs.generation, team);
                 let coverage = replica.as_ref().map(|replica| replica.coverage.borrow());
                 // What this boot has skipped is on three other logs. A gap from before may be anything.
                 let gap = match &coverage {
-                    _ if log == own => BatchNumber(0),
+                    _ if log.is_none_or(|log| log == own) => BatchNumber(0),
                     Some(coverage) => coverage.last_gap(end?),
                     None => end?,
                 };
-                let damaged = coverage.map(|it| it.damaged_through).unwrap_or_default();
-                lacks_through = lacks_through.max(gap).max(damaged);
+                // Even if the log is no member: it may have been made one, and not have heard yet.
+                let end = end.or(replica.as_ref().map(|it| it.watermark.get().number));
+                let damaged = coverage.zip(end).map(|(it, end)| it.last_damaged(end));
+                lacks_through = lacks_through.max(gap).max(damaged.unwrap_or_default());
             }
             end = Some(logs.first.previous());
         }
@@ -173,20 +185,18 @@ impl Log {
     }
 
     /// See [`NodeReport::whole_logs`](ledgerline_protocol::status::NodeReport).
-    pub fn whole_generations(&self) -> Vec<GenerationId> {
+    pub fn whole_generations(&self) -> Vec<(GenerationId, usize)> {
         let Some(cluster_state) = self.host.cluster_state().filter(|_| self.loaded.get()) else {
             return Vec::new();
         };
         let retired = cluster_state.retired.iter().zip(cluster_state.log_sets().skip(1));
         let whole = retired.filter_map(|(logs, next)| {
-            let is_own = |log: &Process| log.address == *self.host.address();
-            let team = logs.teams.iter().position(|team| team.iter().any(is_own))?;
-            let replica = self.replica_for(logs.generation, team)?;
-            let coverage = replica.coverage.borrow();
-            let lacks = coverage.last_gap(next.first.previous()).max(coverage.damaged_through);
-            (lacks <= self.trim.get()).then_some(logs.generation)
+            let replica = self.replica(logs.generation)?;
+            let is_whole =
+                replica.coverage.borrow().is_whole(self.trim.get(), next.first.previous());
+            is_whole.then_some((logs.generation, replica.stripe.team()))
         });
-        whole.take(WHOLE_GENERATIONS_MAX).collect()
+        Vec::from_iter(whole).into_iter().rev().take(WHOLE_GENERATIONS_MAX).collect()
     }
 
     pub fn handle(self: &Rc<Self>, incoming: Incoming) {
@@ -229,6 +239,12 @@ impl Log {
             FetchBatch::TAG => {
                 incoming.call().map(|(ask, reply)| self.tasks.spawn(this.hand_over(ask, reply)))
             }
+            FetchRun::TAG => {
+                incoming.call().map(|(ask, reply)| self.tasks.spawn(this.hand_over_run(ask, reply)))
+            }
+            Fill::TAG => incoming
+                .call::<Fill>()
+                .map(|(fill, reply)| reply.send(&self.on_fill(fill).is_some())),
             Subscribe::TAG => incoming.stream().map(|(request, feed)| {
                 self.tasks.spawn(async move { _ = this.feed_subscriber(request, feed).await })
             }),
@@ -350,6 +366,7 @@ impl Log {
             let opened = Store::open(runtime.clone(), disk, settings, halt.clone(), visit).await;
             self.disk_health.note(opened.as_ref().err());
             if let Ok(store) = opened {
+                replicas.values().for_each(|replica| replica.coverage.borrow_mut().on_loaded());
                 self.replicas.replace(replicas);
                 self.loaded.set(true);
                 return store;
@@ -397,6 +414,7 @@ impl Log {
             true
         });
         let surplus = store.trim(wanted);
+        self.kept_bytes.set(store.kept_bytes());
         if !surplus.is_empty() {
             let disk = self.disk.clone();
             self.tasks.spawn(async move {

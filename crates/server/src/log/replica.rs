@@ -7,15 +7,21 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    BatchId, BatchNumber, Version,
+    BatchId, BatchNumber, ClusterState, Version,
     messages::log::{Batch, Memory, SealReply, Stripe},
 };
-use ledgerline_runtime::Signal;
+use ledgerline_runtime::{Instant, Signal};
 
 use super::{
-    archive::Archive, coverage::Coverage, filter::MutationFilter, segment::Location,
+    archive::{Archive, SPAN_BYTES_MAX},
+    coverage::Coverage,
+    filter::MutationFilter,
+    segment::Location,
     staged_payloads::StagedPayloads,
 };
+
+/// One step of a scrub looks at no more batches outside the archive.
+const CHECKED_AT_ONCE_MAX: usize = 4096;
 
 pub struct Replica {
     pub stripe: Stripe,
@@ -28,6 +34,9 @@ pub struct Replica {
     pub latest: Signal<BatchNumber>,
     pub filter: MutationFilter,
     pub coverage: RefCell<Coverage>,
+    /// Until then the log fetches every batch that it lacks, and not only the damaged ones.
+    pub fill_until: Cell<Instant>,
+    /// A batch that is here as well as in `archive` has been written again since.
     batches: RefCell<BTreeMap<BatchNumber, Held>>,
     /// Takes over the oldest of `batches`, once they are committed and only on disk.
     archive: Archive,
@@ -51,6 +60,7 @@ impl Replica {
             latest: Signal::default(),
             filter: MutationFilter::default(),
             coverage: Coverage::new(stripe).into(),
+            fill_until: Cell::default(),
             batches: RefCell::default(),
             archive: Archive::new(stripe.generation),
         })
@@ -63,6 +73,21 @@ impl Replica {
             assert!(watermark.version > old.version, "versions must rise with numbers");
             self.watermark.set(watermark);
         }
+    }
+
+    /// The last batch that is known to be committed in this generation. `None` if it is not a chosen one
+    /// that is still kept.
+    pub fn committed_end(&self, cluster_state: &ClusterState) -> Option<BatchNumber> {
+        let mut sets = cluster_state.log_sets();
+        sets.find(|logs| logs.generation == self.stripe.generation)?;
+        Some(sets.next().map_or(self.watermark.get().number, |next| next.first.previous()))
+    }
+
+    /// Whether a peer's batch can be of this generation, by all that the log knows of it.
+    pub fn agrees_with(&self, BatchId { number, version }: BatchId) -> bool {
+        let watermark = self.watermark.get();
+        number.cmp(&watermark.number) == version.cmp(&watermark.version)
+            && self.version_of(number).is_none_or(|known| known == version)
     }
 
     pub fn insert_cached(&self, batch: Rc<Batch>) {
@@ -158,10 +183,60 @@ impl Replica {
         };
         let Some(location) = location else { return self.archive.batch(number).await };
         let frame = location.read().await.ok()?.pop();
-        if frame.is_none() && self.batches.borrow_mut().remove(&number).is_some() {
+        if frame.is_none() && self.is_at(number, &location) {
+            self.batches.borrow_mut().remove(&number);
             tracing::error!(%number, "a batch in the log is damaged; its teammates have copies");
         }
         frame?.batch
+    }
+
+    fn is_at(&self, number: BatchNumber, location: &Location) -> bool {
+        self.batches.borrow().get(&number).is_some_and(|it| it.location.as_ref() == Some(location))
+    }
+
+    /// Reads back the next few batches that are only on disk, and not in the archive. Returns where to go on,
+    /// and the bytes read.
+    pub async fn check_unarchived(&self, from: BatchNumber) -> (Option<BatchNumber>, usize) {
+        let (mut due, mut span, mut next) = (Vec::new(), None::<Location>, None);
+        for (count, (&number, held)) in self.batches.borrow().range(from..).enumerate() {
+            let location = held.location.as_ref().filter(|_| held.cached.is_none());
+            let wider = location.map(|at| match &span {
+                Some(span) => span.joined(at, SPAN_BYTES_MAX),
+                None => Some(at.clone()),
+            });
+            if count == CHECKED_AT_ONCE_MAX || wider == Some(None) {
+                next = Some(number);
+                break;
+            }
+            due.extend(location.map(|at| (number, at.clone())));
+            span = wider.flatten().or(span);
+        }
+        let Some(span) = span else { return (next, 0) };
+        let intact = span.check(self.stripe.generation).await;
+        // One that has been archived meanwhile is checked there.
+        for (number, _) in due.iter().filter(|(number, at)| self.is_at(*number, at)) {
+            self.on_checked(*number, intact.contains(number));
+        }
+        (next, span.len)
+    }
+
+    /// Likewise for the next span of the archive, if there is one.
+    pub async fn check_archived(&self, from: BatchNumber) -> Option<(BatchNumber, usize)> {
+        let (numbers, span) = self.archive.span_from(from)?;
+        let intact = span.check(self.stripe.generation).await;
+        let (first, last) = (self.stripe.number_from(*numbers.start()), *numbers.end());
+        let numbers = (first.0..=last.0).step_by(self.stripe.stride.get() as usize);
+        for number in numbers.map(BatchNumber).filter(|number| !self.has_recent(*number)) {
+            self.on_checked(number, intact.contains(&number));
+        }
+        Some((last.next(), span.len))
+    }
+
+    fn on_checked(&self, number: BatchNumber, is_intact: bool) {
+        match is_intact {
+            true => self.coverage.borrow_mut().on_readable(number),
+            false => self.coverage.borrow_mut().on_unreadable(number),
+        }
     }
 
     /// From now on the replica takes no batch and confirms no read version.

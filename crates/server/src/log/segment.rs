@@ -21,11 +21,11 @@
 //! not tell a torn write from later damage: a log that restarts is never believed alone, and never
 //! writes to an old segment. But a frame that checks out and cannot be decoded stops the node.
 
-use std::{io, rc::Rc, sync::Arc};
+use std::{collections::BTreeSet, io, rc::Rc, sync::Arc};
 
 use bytes::{Buf, Bytes};
 use ledgerline_protocol::{
-    codec,
+    BatchNumber, GenerationId, codec,
     stored::{self, FormatError, Stored},
 };
 use ledgerline_runtime::{BLOCK_BYTES, Disk, File};
@@ -51,6 +51,13 @@ pub struct Location {
     pub len: usize,
 }
 
+impl PartialEq for Location {
+    fn eq(&self, other: &Self) -> bool {
+        Rc::ptr_eq(&self.segment, &other.segment)
+            && (self.offset, self.len) == (other.offset, other.len)
+    }
+}
+
 impl Location {
     /// Reads the frames, leaving out damaged ones. All look damaged if the file has been reused.
     pub async fn read(&self) -> io::Result<Vec<Frame>> {
@@ -58,6 +65,16 @@ impl Location {
         let bytes = file.read(self.offset, self.len).await?;
         let frames = frames(self.offset, &bytes, name.salt).map(|found| found.0).collect();
         Ok(halt.unless_understood(name, frames).await)
+    }
+
+    /// The batches of `generation` that the device can give back intact.
+    pub async fn check(&self, generation: GenerationId) -> BTreeSet<BatchNumber> {
+        let Segment { name, file, halt } = &*self.segment;
+        let bytes = file.read_uncached(self.offset, self.len).await.unwrap_or_default();
+        let frames = frames(self.offset, &bytes, name.salt).map(|found| found.0).collect();
+        let frames: Vec<Frame> = halt.unless_understood(name, frames).await;
+        let own = frames.into_iter().filter(|frame| frame.stripe.generation == generation);
+        own.filter_map(|frame| Some(frame.batch?.batch_id.number)).collect()
     }
 
     /// The run that covers both, if they are that close.

@@ -170,6 +170,11 @@ impl Store {
         written.map(|()| locations)
     }
 
+    /// As if every segment in use were full.
+    pub fn kept_bytes(&self) -> u64 {
+        (self.closed.len() as u64 + 1) * self.segment_bytes
+    }
+
     fn has_space_to_spare(&self) -> bool {
         self.disk.free_bytes() > 2 * self.reserve_bytes
     }

@@ -75,6 +75,10 @@ impl File for Slowed<dyn File> {
         self.inner.read(offset, len)
     }
 
+    fn read_uncached(&self, offset: u64, len: usize) -> Done<Bytes> {
+        self.inner.read_uncached(offset, len)
+    }
+
     fn write(&self, offset: u64, bytes: Bytes) -> Done<()> {
         let (written, delay) = (self.inner.write(offset, bytes), self.delay.get());
         if delay.is_zero() {

@@ -27,11 +27,11 @@ use crate::{
     world::{BucketTrouble, DiskImage, DiskTrouble},
 };
 
-fn logs(story: &Story) -> Vec<Process> {
+pub(super) fn logs(story: &Story) -> Vec<Process> {
     view(story).cluster_state.generation.as_ref().unwrap().logs.teams[0].clone()
 }
 
-fn node_of(cluster: &Cluster, process: &Process) -> Rc<Node> {
+pub(super) fn node_of(cluster: &Cluster, process: &Process) -> Rc<Node> {
     machine_at(cluster, &process.address).nodes[0].clone()
 }
 
@@ -41,7 +41,7 @@ async fn exclude(story: &Story, processes: &[Process]) {
 }
 
 /// Places a hold, commits above it, and returns its version.
-async fn hold_a_commit(database: &Database, story: &Story) -> Version {
+pub(super) async fn hold_a_commit(database: &Database, story: &Story) -> Version {
     let saved = database.run(|tx| tx.read_version()).await.unwrap();
     database.hold_changes("reader", saved).await.unwrap();
     story.commit().await;
@@ -55,7 +55,10 @@ async fn first_commit(database: &Database, saved: Version) -> Result<(), ChangeF
 }
 
 /// Like [`stage`], for incidents that take minutes.
-fn stage_at_length(scenario: Scenario, incident: impl AsyncFnOnce(&Rc<Cluster>, &Story) + 'static) {
+pub(super) fn stage_at_length(
+    scenario: Scenario,
+    incident: impl AsyncFnOnce(&Rc<Cluster>, &Story) + 'static,
+) {
     let report = run(seed(), scenario, async |cluster, history| {
         let story = Story::found(cluster.clone(), history).await?;
         story.heal().await?;
@@ -64,20 +67,20 @@ fn stage_at_length(scenario: Scenario, incident: impl AsyncFnOnce(&Rc<Cluster>, 
     assert_eq!(report.violation, None);
 }
 
-fn storage_machines() -> Scenario {
+pub(super) fn storage_machines() -> Scenario {
     let mut scenario = Scenario::calm(5);
     scenario.machines.fill(vec![NodeClass::Storage]);
     scenario
 }
 
-async fn add_pipeline_machines(cluster: &Rc<Cluster>, story: &Story, count: usize) {
+pub(super) async fn add_pipeline_machines(cluster: &Rc<Cluster>, story: &Story, count: usize) {
     (0..count).for_each(|_| _ = cluster.add_machine(&[NodeClass::Pipeline]));
     cluster.sleep(10 * SECOND).await;
     story.heal().await.unwrap();
 }
 
 /// Excludes the logs' machines, and returns those that status calls safe to remove 20 s later.
-async fn drain_logs(cluster: &Cluster, story: &Story) -> Vec<Process> {
+pub(super) async fn drain_logs(cluster: &Cluster, story: &Story) -> Vec<Process> {
     let mut old = logs(story);
     exclude(story, &old).await;
     cluster.sleep(20 * SECOND).await;
@@ -86,7 +89,7 @@ async fn drain_logs(cluster: &Cluster, story: &Story) -> Vec<Process> {
     old
 }
 
-fn destroy(cluster: &Rc<Cluster>, processes: &[Process]) {
+pub(super) fn destroy(cluster: &Rc<Cluster>, processes: &[Process]) {
     processes.iter().for_each(|it| cluster.destroy(&machine_at(cluster, &it.address)));
 }
 
@@ -271,9 +274,7 @@ fn a_log_that_has_found_damage_does_not_count_as_a_copy() {
     lose_what_status_allows_after_flipping(600);
 }
 
-/// Known issue: unread-log-damage.
 #[test]
-#[should_panic(expected = "serve a read after losing the 2 that it could")]
 fn a_log_with_damage_that_nobody_has_read_does_not_count_as_a_copy() {
     lose_what_status_allows_after_damage(600, false);
 }
@@ -409,9 +410,7 @@ fn a_log_that_ends_early_is_no_copy_of_what_it_lacks() {
     });
 }
 
-/// Known issue: held-logs-not-copied.
 #[test]
-#[should_panic(expected = "did not heal")]
 fn the_cluster_heals_from_a_lost_log_of_held_commits() {
     stage_at_length(storage_machines(), async |cluster, story| {
         add_pipeline_machines(cluster, story, 10).await;
@@ -625,9 +624,7 @@ fn a_retired_log_that_has_found_damage_is_not_whole() {
     count_held_logs_that_have_found_damage(false);
 }
 
-/// Known issue: log-damage-forgotten.
 #[test]
-#[should_panic(expected = "damaged logs count as copies")]
 fn a_retired_log_that_has_found_damage_is_not_whole_after_a_restart() {
     count_held_logs_that_have_found_damage(true);
 }

@@ -1,0 +1,178 @@
+//! Fetching committed batches from a team: those that are damaged here, and those that the controller wants
+//! another copy of (`controller/short_teams.rs`). They are written like any others, and an older release reads them so.
+//!
+//! No recovery can be misled by such a copy:
+//!
+//! - Only a batch that is known to be committed is fetched: up to the log's own watermark, or to the chosen end of a
+//!   retired generation. A generation has one batch of each number, so any copy is the right one.
+//! - So the tail of a seal reply never gains a batch, and its watermark stays one that was committed.
+//! - A log joins only a retired team, whose end is chosen, and its stripe is sealed from the start. It never
+//!   acknowledges a batch, confirms a read version, or claims to have run without a break.
+
+use std::{cell::Cell, ops::RangeInclusive, rc::Rc, time::Duration};
+
+use futures::channel::oneshot;
+use ledgerline_protocol::{
+    Address, BatchNumber, ProtocolVersion,
+    messages::log::{Batch, FetchRun, Fill, Memory, Stripe},
+};
+use ledgerline_rpc::Responder;
+
+use super::{Log, UPKEEP_INTERVAL, Waiter, frame::Frame, replica::Replica};
+
+pub const REPAIRS_SINCE: ProtocolVersion = 10;
+/// A log stops filling a stripe when it has not been asked to for this long.
+const FILL_FOR: Duration = Duration::from_secs(5);
+const BYTES_PER_SECOND: u64 = 32 << 20;
+/// A run that is handed over ends with the batch that passes this size.
+const RUN_BYTES: usize = 512 << 10;
+/// What a batch counts toward that, beyond its mutations and ids.
+const BATCH_OVERHEAD_BYTES: usize = 1024;
+/// After so many runs, the other stripes have their turn.
+const RUNS_IN_A_ROW_MAX: usize = 64;
+const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+
+fn weight(batch: &Batch) -> usize {
+    batch.bytes() + size_of_val(&batch.commits[..]) + BATCH_OVERHEAD_BYTES
+}
+
+impl Log {
+    pub(super) async fn hand_over_run(self: Rc<Self>, ask: FetchRun, reply: Responder<FetchRun>) {
+        let (mut run, mut bytes) = (Vec::new(), 0);
+        if let Some(replica) = self.replica_for(ask.generation, ask.team) {
+            let mut number = replica.stripe.number_from(ask.first);
+            while number <= ask.last
+                && bytes < RUN_BYTES
+                && let Some(batch) = replica.batch(number).await
+            {
+                bytes += weight(&batch);
+                run.push(Batch::clone(&batch));
+                number = number.plus(replica.stripe.stride.get());
+            }
+        }
+        reply.send(&run);
+    }
+
+    /// `None` if the log cannot take the stripe.
+    pub(super) fn on_fill(&self, Fill { generation, team }: Fill) -> Option<()> {
+        let cluster_state = self.host.cluster_state().filter(|_| self.has_room_for_copies())?;
+        let logs = cluster_state.retired.iter().find(|logs| logs.generation == generation)?;
+        let stripe = Stripe::all_of(logs).find(|stripe| stripe.team() == team)?;
+        let mut replicas = self.replicas.borrow_mut();
+        let replica =
+            replicas.entry(generation).or_insert_with(|| Replica::new(stripe, Memory::FromDisk));
+        (replica.stripe == stripe)
+            .then(|| replica.fill_until.set(self.host.runtime.now() + FILL_FOR))
+    }
+
+    fn has_room_for_copies(&self) -> bool {
+        self.disk_health.error().is_none()
+            && self.host.settings.has_room_for_copies(self.disk.free_bytes())
+    }
+
+    pub(super) async fn repair(self: Rc<Self>) {
+        loop {
+            let mut has_copied = false;
+            let replicas = Vec::from_iter(self.replicas.borrow().values().cloned());
+            for replica in replicas {
+                let copied = Cell::new(0);
+                self.repair_stripe(&replica, &copied).await;
+                has_copied |= copied.get() > 0;
+            }
+            if !has_copied {
+                self.host.runtime.tick(UPKEEP_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Ends when nothing is left that can be had now, or after [`RUNS_IN_A_ROW_MAX`] have been `copied`.
+    async fn repair_stripe(&self, replica: &Replica, copied: &Cell<usize>) -> Option<()> {
+        let (runtime, mut from) = (&self.host.runtime, BatchNumber(0));
+        self.next_lack(replica, from)?;
+        let mut teammates = self.teammates(replica)?;
+        while copied.get() < RUNS_IN_A_ROW_MAX && !teammates.is_empty() {
+            let (lack, began) = (self.next_lack(replica, from)?, runtime.now());
+            let run = self.fetch_run(replica, &lack, &mut teammates).await;
+            let bytes = run.iter().map(weight).sum::<usize>() as u64;
+            from = run.last().map_or(*lack.end(), |batch| batch.batch_id.number).next();
+            if !run.is_empty() {
+                self.write_copies(replica, run).await?;
+                copied.update(|copied| copied + 1);
+            }
+            let nanos = bytes.max(RUN_BYTES as u64 / 8) * 1_000_000_000 / BYTES_PER_SECOND;
+            runtime.sleep((began + Duration::from_nanos(nanos)) - runtime.now()).await;
+        }
+        Some(())
+    }
+
+    /// The next run of committed batches that the log should fetch.
+    fn next_lack(
+        &self,
+        replica: &Replica,
+        from: BatchNumber,
+    ) -> Option<RangeInclusive<BatchNumber>> {
+        let cluster_state = self.host.cluster_state()?;
+        let end = replica.committed_end(&cluster_state)?;
+        let (coverage, from) = (replica.coverage.borrow(), from.max(self.trim.get().next()));
+        let is_filling = self.host.runtime.now() < replica.fill_until.get();
+        let gap = coverage.next_gap(from, end).filter(|_| is_filling);
+        let first =
+            gap.into_iter().chain(coverage.next_damage(from, end)).min_by_key(|it| *it.start());
+        first.filter(|_| {
+            cluster_state.cluster_version >= REPAIRS_SINCE && self.has_room_for_copies()
+        })
+    }
+
+    /// In the order in which to ask them.
+    fn teammates(&self, replica: &Replica) -> Option<Vec<Address>> {
+        let (cluster_state, stripe) = (self.host.cluster_state()?, replica.stripe);
+        let logs = cluster_state.log_sets().find(|logs| logs.generation == stripe.generation)?;
+        let mut team =
+            Vec::from_iter(logs.teams.get(stripe.team())?.iter().map(|it| it.address.clone()));
+        let first = self.host.runtime.random_below(team.len());
+        team.rotate_left(first);
+        team.retain(|address| address != self.host.address());
+        let suspects = self.host.directives.get().suspects;
+        team.sort_by_key(|address| suspects.iter().any(|suspect| suspect.address == *address));
+        Some(team)
+    }
+
+    /// The beginning of `lack`, from the first teammate that has it. Those that do not answer are struck off.
+    async fn fetch_run(
+        &self,
+        replica: &Replica,
+        lack: &RangeInclusive<BatchNumber>,
+        teammates: &mut Vec<Address>,
+    ) -> Vec<Batch> {
+        let (stripe, first, last) = (replica.stripe, *lack.start(), *lack.end());
+        let request = FetchRun { generation: stripe.generation, team: stripe.team(), first, last };
+        let is_as_asked = |run: &[Batch]| {
+            let numbers = (first.0..=last.0).step_by(stripe.stride.get() as usize).take(run.len());
+            run.iter().map(|batch| batch.batch_id.number.0).eq(numbers)
+        };
+        for teammate in teammates.clone() {
+            let reply = self.host.rpc.call(&teammate, &request);
+            match self.host.runtime.timeout(FETCH_TIMEOUT, reply).await {
+                Ok(Ok(run)) if run.is_empty() => {}
+                Ok(Ok(run)) if is_as_asked(&run) => return run,
+                _ => teammates.retain(|other| *other != teammate),
+            }
+        }
+        Vec::new()
+    }
+
+    /// Ends once the batches are durable. Only then does the log count them as its own.
+    async fn write_copies(&self, replica: &Replica, run: Vec<Batch>) -> Option<()> {
+        let mut last_written = None;
+        for batch in run {
+            replica.agrees_with(batch.batch_id).then_some(())?;
+            replica.raise_watermark(batch.batch_id);
+            let (watermark, batch) = (replica.watermark.get(), Some(Rc::new(batch)));
+            let frame = Frame { stripe: replica.stripe, watermark, batch };
+            let (sender, written) = oneshot::channel();
+            self.unwritten.update(|unwritten| unwritten.push((frame, Waiter::Copy(sender))));
+            last_written = Some(written);
+        }
+        last_written?.await.ok()?.ok()
+    }
+}

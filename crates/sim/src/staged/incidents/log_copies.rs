@@ -1,0 +1,194 @@
+//! Logs that find their own damage, and copies of batches that are made again.
+
+use std::{rc::Rc, time::Duration};
+
+use ledgerline_client::{Database, Transaction};
+use ledgerline_protocol::{KeyRange, Process, Version, limits::VALUE_BYTES_MAX};
+use ledgerline_server::memory::roles_bytes;
+
+use super::{
+    SECOND, application,
+    margins::{
+        add_pipeline_machines, destroy, drain_logs, hold_a_commit, logs, node_of, stage_at_length,
+        storage_machines,
+    },
+};
+use crate::{
+    cluster::Cluster,
+    staged::inspect::{status, view},
+    story::Story,
+    world::DiskImage,
+};
+
+/// That is 20 MB, most of which no log has in memory.
+const ROWS: u8 = 200;
+/// One round at 8 MB a second, the pause after it, and a heartbeat.
+const FOUND_WITHIN: Duration = Duration::from_millis(3500);
+
+async fn write_rows(database: &Database) {
+    for row in 0..ROWS {
+        let fill = async |transaction: Transaction| {
+            transaction.set([row], vec![1; VALUE_BYTES_MAX]);
+            Ok(())
+        };
+        database.run(fill).await.unwrap();
+    }
+}
+
+/// Plays `incident` with the logs of some held rows. After it, a feed must give every row.
+fn stage_held_rows(incident: impl AsyncFnOnce(&Rc<Cluster>, &Story, Vec<Process>) + 'static) {
+    let mut scenario = storage_machines();
+    scenario.settings.memory_bytes = roles_bytes(128 << 20);
+    scenario.settings.log_segment_bytes = 16 << 20;
+    stage_at_length(scenario, async |cluster, story| {
+        add_pipeline_machines(cluster, story, 10).await;
+        let (database, old) = (application(cluster), logs(story));
+        let saved = hold_a_commit(&database, story).await;
+        write_rows(&database).await;
+        cluster.sleep(15 * SECOND).await;
+        incident(cluster, story, old).await;
+        story.within(30 * SECOND, "feed the held rows", read_rows(&database, saved)).await.unwrap();
+    });
+}
+
+async fn read_rows(database: &Database, saved: Version) {
+    let (mut feed, mut rows) = (database.changes(KeyRange::USER, saved), 0);
+    while rows < ROWS as usize {
+        let commits = feed.next().await.unwrap().commits;
+        let mutations = commits.iter().flat_map(|commit| commit.mutations.iter());
+        rows += mutations.filter(|mutation| mutation.key.len() == 1).count();
+    }
+}
+
+async fn await_margin(cluster: &Cluster, story: &Story, is_awaited: fn(u32) -> bool) {
+    while !is_awaited(status(story).await.failures_survivable) {
+        cluster.sleep(SECOND / 20).await;
+    }
+}
+
+async fn await_healing(cluster: &Cluster, story: &Story) {
+    let healed = await_margin(cluster, story, |margin| margin == 2);
+    story.within(60 * SECOND, "survive two failures again", healed).await.unwrap();
+}
+
+/// One sector of each of two logs goes bad, and no reader comes. After one round, the other two logs are
+/// destroyed as soon as status allows it.
+fn spoil_a_sector_of_two_logs(are_retired: bool, do_restart: bool) {
+    stage_held_rows(async move |cluster, story, old| {
+        if are_retired {
+            drain_logs(cluster, story).await;
+        }
+        let spoilt = Vec::from_iter(old[..2].iter().map(|log| node_of(cluster, log)));
+        spoilt.iter().for_each(|node| node.drive.borrow().spoil_sector("log", 10 << 20));
+        cluster.sleep(FOUND_WITHIN).await;
+        if do_restart {
+            spoilt.iter().for_each(|node| cluster.take_down(node));
+            await_margin(cluster, story, |margin| margin < 2).await;
+            spoilt.iter().for_each(|node| cluster.bring_up(node));
+        }
+        await_healing(cluster, story).await;
+        destroy(cluster, &old[2..]);
+    });
+}
+
+#[test]
+fn logs_find_and_mend_damage_that_nobody_reads() {
+    spoil_a_sector_of_two_logs(false, false);
+}
+
+#[test]
+fn retired_logs_find_and_mend_damage_that_nobody_reads() {
+    spoil_a_sector_of_two_logs(true, false);
+}
+
+#[test]
+fn logs_that_have_mended_their_damage_are_copies_after_a_restart() {
+    spoil_a_sector_of_two_logs(true, true);
+}
+
+/// The damage is in a full segment, whose index is trusted, and comes while the logs are down.
+#[test]
+fn a_log_that_has_restarted_is_no_copy_until_it_has_read_its_batches() {
+    stage_held_rows(async |cluster, story, old| {
+        drain_logs(cluster, story).await;
+        let spoilt = Vec::from_iter(old[..2].iter().map(|log| node_of(cluster, log)));
+        spoilt.iter().for_each(|node| cluster.take_down(node));
+        await_margin(cluster, story, |margin| margin < 2).await;
+        for node in &spoilt {
+            node.drive.borrow().spoil_sector("log", 10 << 20);
+            cluster.bring_up(node);
+        }
+        await_healing(cluster, story).await;
+        destroy(cluster, &old[2..]);
+    });
+}
+
+/// Two logs are lost, again and again, each time as soon as status allows it.
+#[test]
+fn held_commits_outlive_all_their_first_logs() {
+    stage_held_rows(async |cluster, story, old| {
+        for pair in old.chunks(2) {
+            await_healing(cluster, story).await;
+            destroy(cluster, pair);
+            await_margin(cluster, story, |margin| margin < 2).await;
+        }
+        await_healing(cluster, story).await;
+        let mut team = view(story).cluster_state.retired[0].teams[0].clone();
+        team.retain(|log| !old.contains(log));
+        assert_eq!(team.len(), 3);
+        destroy(cluster, &team[..2]);
+    });
+}
+
+#[test]
+fn logs_that_come_back_empty_fetch_the_held_commits() {
+    stage_held_rows(async |cluster, story, old| {
+        for node in old[..2].iter().map(|log| node_of(cluster, log)) {
+            cluster.take_down(&node);
+            node.drive.borrow_mut().restore(&DiskImage::default());
+            cluster.bring_up(&node);
+        }
+        await_margin(cluster, story, |margin| margin < 2).await;
+        await_healing(cluster, story).await;
+        destroy(cluster, &old[2..]);
+    });
+}
+
+/// Three logs are away for long, and the fourth cannot read. Nobody may take their places.
+#[test]
+fn logs_that_are_away_stay_in_their_team_while_nobody_has_their_batches() {
+    stage_held_rows(async |cluster, story, old| {
+        drain_logs(cluster, story).await;
+        let nodes = Vec::from_iter(old.iter().map(|log| node_of(cluster, log)));
+        nodes[3].drive.borrow().spoil_sector("log", 10 << 20);
+        nodes[..3].iter().for_each(|node| cluster.take_down(node));
+        cluster.sleep(60 * SECOND).await;
+        assert_eq!(status(story).await.failures_survivable, 0);
+        assert_eq!(view(story).cluster_state.retired[0].teams[0], old);
+        destroy(cluster, &old[3..]);
+        cluster.bring_up(&nodes[0]);
+        await_healing(cluster, story).await;
+        destroy(cluster, &old[..1]);
+    });
+}
+
+#[test]
+fn commits_that_storage_has_yet_to_apply_outlive_all_their_first_logs() {
+    let mut scenario = storage_machines();
+    scenario.settings.replace_after = SECOND / 2;
+    stage_at_length(scenario, async |cluster, story| {
+        let storage = cluster.nodes();
+        let lag = |by| storage.iter().for_each(|it| it.handle().unwrap().hold_storage_back(by));
+        add_pipeline_machines(cluster, story, 10).await;
+        let (database, old) = (application(cluster), logs(story));
+        lag(4 * SECOND);
+        write_rows(&database).await;
+        lag(30 * SECOND);
+        destroy(cluster, &old[..2]);
+        cluster.sleep(10 * SECOND).await;
+        destroy(cluster, &old[2..]);
+        lag(Duration::ZERO);
+        let read = database.run(|tx: Transaction| tx.get([ROWS - 1]));
+        story.within(30 * SECOND, "serve a read", read).await.unwrap().unwrap().unwrap();
+    });
+}
