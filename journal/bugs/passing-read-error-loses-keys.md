@@ -1,6 +1,6 @@
 # passing-read-error-loses-keys
 
-**As it stands:** fixed. A quarantined store gives nothing up for a read error alone, unless another replica has read it, or for ten minutes [no other has had it](last-copy-given-up.md). The bug came with the fix of [bad-sector](bad-sector.md), and was in no release.
+**As it stands:** fixed. A quarantined store gives nothing up for a read error alone, unless another replica has read it. Since [last-copy-given-up](last-copy-given-up.md) it does not wait for such a key either, and the ten minutes below are gone. The bug came with the fix of [bad-sector](bad-sector.md), and was in no release.
 
 **How it showed.** With real processes, reads of value files failed with EIO on all three replicas for eight seconds, during which a key was added to. That key was gone for good, and the cluster stayed unavailable after a restart too.
 When the tables failed instead, no store opened again until the nodes were restarted. Had the shard map been on other servers, the logs would have been trimmed past those stores meanwhile.

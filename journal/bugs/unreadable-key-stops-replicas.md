@@ -1,11 +1,11 @@
 # unreadable-key-stops-replicas
 
-**As it stands:** open. It is what is left of [bad-sector](bad-sector.md), and the price of the fix of [passing-read-error-loses-keys](passing-read-error-loses-keys.md). Nothing is lost.
+**As it stands:** fixed, once the cluster is at protocol version 10. It was what was left of [bad-sector](bad-sector.md), and the price of the fix of [passing-read-error-loses-keys](passing-read-error-loses-keys.md).
 
-**How it shows.** The same key is on a bad sector of every replica, and an atomic operation needs its value. Each replica waits for another to read it, and applies nothing later, for any of its shards.
+**How it showed.** The same key was on a bad sector of every replica, and an atomic operation needed its value. Each replica waited for another to read it, and applied nothing later, for any of its shards.
 
-**What was tried.** Giving the key up after ten minutes. That lost it when the errors passed later, which is worse.
+**Cause, fix and cost** are those of [last-copy-given-up](last-copy-given-up.md): the key's operations wait on the disk, and the other keys go on. Replicas still wait, and lose nothing, if none can read thousands of such keys, or before an upgrade is finalized.
 
-**To try.** Go on with the other keys, and keep this one's operations until it can be read. Or a command by which an operator gives the key up.
+**Wrong guess.** Giving the key up after ten minutes. That lost it when the errors passed later, which is worse.
 
-**Test.** `a_key_that_no_replica_can_ever_read_does_not_stop_the_others` is expected to fail.
+**Test.** `a_key_that_no_replica_can_ever_read_does_not_stop_the_others` failed before.

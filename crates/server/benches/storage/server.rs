@@ -41,7 +41,7 @@ impl Server {
         let filling = engine.clone().keep_filling().boxed_local();
         wait(engine.open());
         let held = [KeyRange::ALL].into_iter().collect();
-        let manifest = Manifest { position: BatchId::ORIGIN, held };
+        let manifest = Manifest { position: BatchId::ORIGIN, held, ..Manifest::default() };
         let store = Store::new(manifest, SizeSample::new(), WINDOW_VERSIONS, window_bytes);
         let (writing, freeing, synced) = Default::default();
         Self { store, engine, filling, writing, freeing, synced, cold_reads: 0, sent_bytes: 0 }

@@ -1,16 +1,32 @@
 //! The metadata that storage keeps in its engine.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use ledgerline_protocol::{KeyRange, Version, stored::Stored};
+use ledgerline_protocol::{
+    KeyRange, Version, codec,
+    stored::{FormatError, Stored},
+};
 use serde::{Deserialize, Serialize};
 
 use super::cluster_state::BatchIdLayout;
-use crate::storage::parts::Manifest;
+use crate::storage::parts::{Manifest, Operations};
 
 #[derive(Serialize, Deserialize)]
 pub struct ManifestLayout {
     position: BatchIdLayout,
     held: Vec<HeldLayout>,
+    deferred: Vec<DeferredLayout>,
+}
+
+/// Version 2 has no deferred keys.
+type SecondLayout = (BatchIdLayout, Vec<HeldLayout>);
+
+#[derive(Serialize, Deserialize)]
+struct DeferredLayout {
+    key: Bytes,
+    id: u64,
+    count: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -21,25 +37,57 @@ struct HeldLayout {
 }
 
 /// Storage reads the manifest before any row. So its version also covers the rows: those of users,
-/// which are stored as they are, and those of the size sample.
+/// which are stored as they are, those of the size sample, and those of deferred operations.
 impl Stored for Manifest {
     const NAME: &'static str = "manifest";
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
     type Layout = ManifestLayout;
 
     fn to_layout(&self) -> ManifestLayout {
-        let Self { position, held } = self;
+        let Self { position, held, deferred } = self;
         let held = held.entries().iter().cloned().map(|(KeyRange { begin, end }, version)| {
             HeldLayout { begin, end, version: version.0 }
         });
-        ManifestLayout { position: (*position).into(), held: held.collect() }
+        let deferred = deferred.iter().map(|(key, &Operations { id, count })| DeferredLayout {
+            key: key.clone().into(),
+            id,
+            count,
+        });
+        ManifestLayout {
+            position: (*position).into(),
+            held: held.collect(),
+            deferred: deferred.collect(),
+        }
     }
 
-    fn from_layout(ManifestLayout { position, held }: ManifestLayout) -> Option<Self> {
-        let mut manifest = Self { position: position.into(), held: Default::default() };
+    fn from_layout(ManifestLayout { position, held, deferred }: ManifestLayout) -> Option<Self> {
+        let deferred = deferred
+            .into_iter()
+            .map(|DeferredLayout { key, id, count }| (key.into(), Operations { id, count }));
+        let deferred = Arc::new(deferred.collect());
+        let mut manifest = Self { position: position.into(), held: Default::default(), deferred };
         for HeldLayout { begin, end, version } in held {
             manifest.held.insert(KeyRange { begin, end }, Version(version));
         }
         Some(manifest)
+    }
+
+    fn encode_earlier(&self) -> Option<Vec<u8>> {
+        self.deferred.is_empty().then(|| {
+            let ManifestLayout { position, held, deferred: _ } = self.to_layout();
+            let (mut bytes, layout): (_, SecondLayout) = (vec![2], (position, held));
+            codec::encode_into(&layout, &mut bytes);
+            bytes
+        })
+    }
+
+    fn decode_earlier(version: u8, layout: &[u8]) -> Option<Result<Self, FormatError>> {
+        (version == 2).then(|| {
+            let manifest =
+                codec::decode::<SecondLayout>(layout).ok().and_then(|(position, held)| {
+                    Self::from_layout(ManifestLayout { position, held, deferred: Vec::new() })
+                });
+            manifest.ok_or(FormatError::Malformed { name: Self::NAME, version })
+        })
     }
 }

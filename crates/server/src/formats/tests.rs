@@ -40,7 +40,7 @@ use crate::{
         segment_name::SegmentName,
     },
     node::Identity,
-    storage::parts::{Manifest, SizeSample, encode_manifest},
+    storage::parts::{Manifest, Operations, SizeSample, encode_manifest},
     twin_file,
 };
 
@@ -255,7 +255,13 @@ fn manifest() {
     let mut manifest = Manifest { position: batch_id(9), ..Manifest::default() };
     manifest.held.insert(KeyRange::new("a", "b"), Version(5));
     manifest.held.insert(KeyRange::new("b", "d"), Version(6));
-    let mut context = vec![("metadata", encode_manifest(&manifest))];
+    let operations = Operations { id: 7, count: 8 };
+    manifest.deferred = Arc::new([(b"c".to_vec(), operations)].into());
+    let mut context = vec![
+        ("metadata", encode_manifest(&manifest)),
+        ("operation-key", operations.row_key(3)),
+        ("operation-value", Operations::encode_row(MutationKind::Add, &[1, 0])),
+    ];
     SizeSample::new().on_put(b"key", Some(1000), &mut |key, value| {
         context.extend([("size-key", key.to_vec()), ("size-value", value.unwrap().to_vec())]);
     });

@@ -8,8 +8,7 @@ use futures::future::try_join_all;
 use ledgerline_client::Database;
 use ledgerline_engine::EngineError;
 use ledgerline_protocol::messages::log::Entry;
-use ledgerline_protocol::{Key, KeyRange, key_after};
-use ledgerline_runtime::{Instant, probe, yield_now};
+use ledgerline_runtime::{probe, yield_now};
 
 use super::reads::Reads;
 use super::shared::Shared;
@@ -151,30 +150,19 @@ impl<'s> Applier<'s> {
     }
 
     async fn gather<'a>(&mut self, entries: &'a [Entry], bases: &mut Bases<'a>) {
-        let mut failing_since = None;
         while let Err(error) = self.try_gather(entries, bases).await {
+            let mut has_set_aside = false;
             if self.shared.is_quarantined
                 && matches!(error, EngineError::Corrupt(_) | EngineError::Io(_))
             {
-                let since = failing_since.get_or_insert(self.shared.host.runtime.now());
-                self.drop_unreadable_bases(entries, since).await;
+                let keys = self.shared.store.borrow().bases_wanted(entries, bases);
+                for key in keys {
+                    has_set_aside |= unreadable::set_aside(self.shared, self.database, key).await;
+                }
             }
             self.shared.on_read_error(error);
-            self.shared.host.runtime.sleep(READ_RETRY_AFTER).await;
-        }
-    }
-
-    /// An atomic operation on a key in a bad block has no known result. The key becomes a hole in
-    /// what is held, so that the stream can go on for the sake of the others.
-    async fn drop_unreadable_bases(&self, entries: &[Entry], since: &mut Instant) {
-        for entry in entries {
-            let keys = self.shared.store.borrow().bases_wanted(entry);
-            for key in keys {
-                if unreadable::may_give_up(self.shared, self.database, key, since).await {
-                    probe("storage: dropped a key that it could not read");
-                    let hole = KeyRange::new(Key::copy_from_slice(key), key_after(key));
-                    self.shared.store.borrow_mut().drop_range(&hole);
-                }
+            if !has_set_aside {
+                self.shared.host.runtime.sleep(READ_RETRY_AFTER).await;
             }
         }
     }

@@ -332,6 +332,10 @@ impl Storage {
             Some(metadata) => persist::load_manifest(&self.host.halt, metadata).await?,
             None => self.first_manifest(may_found).await,
         };
+        if !manifest.deferred.is_empty() {
+            let error = "a store with deferred keys has been taken out of quarantine";
+            return Err(EngineError::Corrupt(error.into()).into());
+        }
         let sizes = self.load_sizes().await?;
         Ok(Tasks::run(&self.host.runtime, async |tasks| {
             let (host, engine) = (self.host.clone(), self.engine.clone());
@@ -353,6 +357,7 @@ impl Storage {
             return Manifest {
                 position: BatchId::ORIGIN,
                 held: [KeyRange::ALL].into_iter().collect(),
+                ..Manifest::default()
             };
         }
         self.state.replace(State::Blank);
@@ -378,6 +383,6 @@ pub mod parts {
     pub use super::cache::Cache;
     pub use super::persist::{decode_manifest, encode_manifest};
     pub use super::size_sample::SizeSample;
-    pub use super::store::{Bases, Manifest, Store, Unwritten};
+    pub use super::store::{Bases, Manifest, Operations, Store, Unwritten};
     pub use super::window::{Progress, Scan};
 }

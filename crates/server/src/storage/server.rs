@@ -30,6 +30,7 @@ use super::reads::Reads;
 use super::shared::{Ending, Shared};
 use super::size_sample::SizeSample;
 use super::store::{Manifest, Store};
+use super::unreadable;
 use crate::host::Host;
 use crate::memory::Share;
 
@@ -87,6 +88,9 @@ impl Server {
             Follower::new(shared, reads, shards).run(&database).await
         });
         self.spawn(async move |server| server.persister.run(on_disk).await);
+        if self.shared.is_quarantined {
+            self.spawn(async |server| unreadable::recover_deferred(&server.shared).await);
+        }
         self.shared.ended().await
     }
 

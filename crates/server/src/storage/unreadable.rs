@@ -1,9 +1,11 @@
-//! When a quarantined store may give up a key that it cannot read, to go on with the stream.
+//! What a quarantined store does about a key that it cannot read, when an atomic operation needs it.
 //!
-//! A value that fails its checksum is gone. One that the disk refuses to read may be back in a moment,
-//! and disks that share a cause of trouble refuse it on every replica at once. If each gave the key up,
-//! it would be lost. So that is done only once another replica has read it, or when for a long time no
-//! other has seemed to be waiting for it too.
+//! A value that fails its checksum is gone, and the key becomes a hole in what is held. One that the
+//! disk refuses to read may be back later, and this may be its last copy. So it is
+//! [deferred](super::store::Deferred), and tried again for as long as it takes.
+//!
+//! If it cannot be deferred, the stream waits until this replica or another has read it. No timer
+//! ever gives it up.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,67 +14,129 @@ use futures::future::join_all;
 use ledgerline_client::Database;
 use ledgerline_engine::EngineError;
 use ledgerline_protocol::messages::storage::{Get, ReadError};
-use ledgerline_protocol::{Address, Key, KeyRange};
-use ledgerline_runtime::{Instant, probe};
+use ledgerline_protocol::{Address, Key, KeyRange, ProtocolVersion, atomic};
+use ledgerline_runtime::{probe, yield_now};
 
 use super::shared::Shared;
+use super::store::Operations;
+use super::window::LATEST;
 use crate::host::Host;
 
+/// An earlier release would not store a deferred key's operations.
+const DEFERRED_SINCE: ProtocolVersion = 10;
 /// A disk that fails at random seldom fails so many reads in a row.
 const ATTEMPTS: u32 = 8;
 const ATTEMPT_PAUSE: Duration = Duration::from_millis(25);
 const INQUIRY_TIMEOUT: Duration = Duration::from_secs(2);
-/// For so long, all else that the store holds waits for a key that nobody else seems to have.
-const PATIENCE: Duration = Duration::from_secs(10 * 60);
+const RECOVER_EVERY: Duration = Duration::from_millis(500);
+/// Each operand may be as large as a value.
+const OPERATIONS_AT_ONCE: u64 = 64;
 
-/// What another replica says of a key. Of several answers, the greatest counts.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Elsewhere {
-    NotFound,
-    MayBeAwaited,
-    Readable,
+/// Defers or drops `key` if it cannot be read and that is safe. Says whether it has.
+pub async fn set_aside(shared: &Shared, database: &Database, key: &[u8]) -> bool {
+    let may_defer =
+        || shared.host.cluster_state().is_some_and(|it| it.cluster_version >= DEFERRED_SINCE);
+    let is_given_up = match read(shared, key).await {
+        Err(EngineError::Io(_)) if may_defer() && shared.store.borrow_mut().defer(key) => {
+            probe("storage: deferred a key that it could not read");
+            let key = key.escape_ascii();
+            tracing::warn!(%key, "storage cannot read a key, and keeps its atomic operations");
+            shared.changed.set(());
+            return true;
+        }
+        Err(EngineError::Io(_)) => may_give_up(shared, database, key).await,
+        outcome => matches!(outcome, Err(EngineError::Corrupt(_))),
+    };
+    if is_given_up {
+        probe("storage: dropped a key that it could not read");
+        shared.store.borrow_mut().drop_range(&KeyRange::single(key));
+    }
+    is_given_up
 }
 
-/// `since` is when the stream first had to wait for a read that failed, or when another replica last
-/// seemed to wait too.
-pub async fn may_give_up(
-    shared: &Shared,
-    database: &Database,
-    key: &[u8],
-    since: &mut Instant,
-) -> bool {
-    let (runtime, read) = (&shared.host.runtime, || shared.engine.get(vec![key.to_vec()]));
-    for _ in 0..ATTEMPTS {
-        match read().await {
-            Err(EngineError::Io(_)) => runtime.sleep(ATTEMPT_PAUSE).await,
-            outcome => return matches!(outcome, Err(EngineError::Corrupt(_))),
+async fn read(shared: &Shared, key: &[u8]) -> Result<Option<Vec<u8>>, EngineError> {
+    let value = shared.engine.get(vec![key.to_vec()]).await?.remove(0);
+    shared.check_engine().map(|()| value)
+}
+
+/// Keeps trying to read the deferred keys. Never ends.
+pub async fn recover_deferred<T>(shared: &Shared) -> T {
+    loop {
+        let keys = shared.wait_for(|store| {
+            let keys = store.deferred.keys();
+            (!keys.is_empty()).then(|| keys.clone())
+        });
+        for (key, Operations { id, .. }) in keys.await {
+            if recover(shared, &key, id).await.is_none() {
+                shared.host.runtime.sleep(ATTEMPT_PAUSE).await;
+            }
+        }
+        shared.host.runtime.sleep(RECOVER_EVERY).await;
+    }
+}
+
+/// `None` if something cannot be read, or the key no longer waits for the operations of `id`.
+async fn recover(shared: &Shared, key: &[u8], id: u64) -> Option<()> {
+    let (mut value, mut done) = (read(shared, key).await.ok()?, 0);
+    loop {
+        shared.between_entries().await;
+        let operations = shared.store.borrow().deferred.keys().get(key).copied();
+        let operations = operations.filter(|it| it.id == id)?;
+        let end = operations.count.min(done + OPERATIONS_AT_ONCE);
+        let row_keys = (done..end).map(|index| operations.row_key(index)).collect();
+        for row in read_rows(shared, row_keys).await? {
+            let (kind, operand) = Operations::decode_row(&row)?;
+            value = atomic::apply(kind, value.as_deref(), operand);
+        }
+        done = end;
+        // The last rows come from the window without a wait, so even a hot key is caught up with.
+        let applied = Operations { id, count: done };
+        if shared.store.borrow().deferred.keys().get(key) == Some(&applied) {
+            shared.store.borrow_mut().recover(key, applied, value);
+            return Some(());
+        }
+        yield_now().await;
+    }
+}
+
+/// A row of operations never changes, and is in the engine before it leaves the window.
+async fn read_rows(shared: &Shared, keys: Vec<Vec<u8>>) -> Option<Vec<Vec<u8>>> {
+    let in_window =
+        |key: &Vec<u8>| shared.store.borrow().window.get(key, LATEST).flatten().map(<[u8]>::to_vec);
+    let mut newer = Vec::from_iter(keys.iter().rev().map_while(in_window));
+    newer.reverse();
+    let older = match &keys[..keys.len() - newer.len()] {
+        [] => Vec::new(),
+        older => shared.engine.get(older.to_vec()).await.ok()?,
+    };
+    shared.check_engine().ok()?;
+    older.into_iter().chain(newer.into_iter().map(Some)).collect()
+}
+
+async fn may_give_up(shared: &Shared, database: &Database, key: &[u8]) -> bool {
+    for _ in 1..ATTEMPTS {
+        shared.host.runtime.sleep(ATTEMPT_PAUSE).await;
+        if !matches!(read(shared, key).await, Err(EngineError::Io(_))) {
+            return false;
         }
     }
-    let elsewhere = ask_others(&shared.host, database, key).await;
-    if elsewhere == Elsewhere::MayBeAwaited {
-        *since = runtime.now();
-    }
-    if elsewhere != Elsewhere::Readable && runtime.now() - *since < PATIENCE {
+    if !is_readable_elsewhere(&shared.host, database, key).await {
         probe("storage: kept a key that no replica could read");
         return false;
     }
     // The other's disk may have answered because the trouble is over, here too.
-    matches!(read().await, Err(EngineError::Io(_) | EngineError::Corrupt(_)))
+    matches!(read(shared, key).await, Err(EngineError::Io(_) | EngineError::Corrupt(_)))
 }
 
-async fn ask_others(host: &Host, database: &Database, key: &[u8]) -> Elsewhere {
+async fn is_readable_elsewhere(host: &Host, database: &Database, key: &[u8]) -> bool {
     let Host { runtime, rpc, .. } = host;
     let present = runtime.timeout(INQUIRY_TIMEOUT, database.run(|tx| tx.read_version()));
-    let Ok(Ok(present)) = present.await else { return Elsewhere::MayBeAwaited };
+    let Ok(Ok(present)) = present.await else { return false };
     // The map cannot be read if its own holders are waiting like this, so those are always asked.
     let shards = database.run(|tx| tx.locations(KeyRange::single(key)));
     let shards = runtime.timeout(INQUIRY_TIMEOUT, shards).await.ok().and_then(Result::ok);
     let mut others = BTreeSet::new();
     others.extend(host.view.get().iter().flat_map(|view| view.map_holders.iter().cloned()));
-    let holds_map = others.contains(host.address());
-    // Any other server can wait until the map is back, and tells it whom to ask.
-    let unasked =
-        if shards.is_some() || holds_map { Elsewhere::NotFound } else { Elsewhere::MayBeAwaited };
     others.extend(shards.into_iter().flatten().flat_map(|shard| shard.addresses));
     others.remove(host.address());
 
@@ -86,11 +150,7 @@ async fn ask_others(host: &Host, database: &Database, key: &[u8]) -> Elsewhere {
             Some(Err(ReadError::Behind(reached))) => get(reached).await,
             answer => answer,
         };
-        match answer {
-            Some(Ok(_)) => Elsewhere::Readable,
-            Some(Err(ReadError::Overloaded)) => Elsewhere::MayBeAwaited,
-            _ => Elsewhere::NotFound,
-        }
+        matches!(answer, Some(Ok(_)))
     };
-    join_all(others.iter().map(ask)).await.into_iter().fold(unasked, Ord::max)
+    join_all(others.iter().map(ask)).await.contains(&true)
 }

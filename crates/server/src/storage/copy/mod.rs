@@ -34,6 +34,10 @@ const CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
 const SOURCE_LAG_POLL: Duration = Duration::from_millis(20);
 const SOURCE_LAG_MAX: Duration = Duration::from_secs(2);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
+/// A row that no source can read may stay so for days. So the pause grows by [`RETRY_AFTER`] with
+/// every so many failures in a row, up to a limit.
+const FAILURES_IN_A_STEP: u32 = 10;
+const RETRY_AFTER_MAX: Duration = Duration::from_secs(3);
 
 /// The sources that have lately failed to answer, newest last. They are asked last, or every shard
 /// of a dead server would begin by waiting for it.
@@ -94,6 +98,7 @@ impl Copier {
     }
 
     async fn copy_one_by_one(&self, database: &Database) {
+        let mut failures = 0;
         loop {
             self.is_halted.wait_until(|is_halted| !is_halted).await;
             let mut claim = self.claim().await;
@@ -106,11 +111,13 @@ impl Copier {
                 is_done = self.copy_range(database, job).await;
                 tracing::debug!(range = %claim, is_done, "copied");
             }
+            failures = if is_done { 0 } else { failures + 1 };
             if !is_done {
                 probe("storage: a copy must start again");
                 self.shared.store.borrow_mut().cancel_copies(|range| *range == claim);
                 self.shared.changed.set(());
-                self.shared.host.runtime.sleep(RETRY_AFTER).await;
+                let pause = RETRY_AFTER * (failures / FAILURES_IN_A_STEP).max(1);
+                self.shared.host.runtime.sleep(pause.min(RETRY_AFTER_MAX)).await;
             }
             self.change_claim(&claim, None);
         }

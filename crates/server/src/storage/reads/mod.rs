@@ -283,6 +283,9 @@ impl Reads {
 
     fn get(self: &Rc<Self>, get: Get, responder: Responder<Get>) {
         self.shared.traffic.borrow_mut().on_read(&get.key);
+        if self.shared.store.borrow().deferred.hides_key(&get.key, get.version) {
+            return responder.send(&Err(ReadError::Overloaded));
+        }
         if let Some(value) = self.shared.store.borrow().window.get(&get.key, get.version) {
             return responder.send_as(&Ok::<_, ReadError>(value.map(Raw)));
         }
@@ -339,9 +342,10 @@ impl Reads {
         let mut scan = scan.pausing_after(self.shared.host.settings.step_work);
         let mut rows = self.rows.borrow_mut();
         rows.clear();
-        let window = &mut self.shared.store.borrow_mut().window;
-        match scan.run(window, &*self.shared.engine, &mut rows) {
-            Ok(Progress::Exhausted | Progress::Stopped) => read.finish(&rows),
+        let progress =
+            scan.run(&mut self.shared.store.borrow_mut().window, &*self.shared.engine, &mut rows);
+        match progress {
+            Ok(Progress::Exhausted | Progress::Stopped) => self.finish(read, &rows),
             Ok(progress) if self.reserve_cold(read.caller(), cold_bytes(&scan, &rows)) => {
                 self.tasks.spawn(self.clone().finish_scan(scan, progress, rows.clone(), read));
             }
@@ -367,9 +371,25 @@ impl Reads {
         }
         self.cold_bytes.borrow_mut().release(read.caller(), reserved_bytes);
         match outcome {
-            Ok(_) => read.finish(&rows),
+            Ok(_) => self.finish(read, &rows),
             Err(error) => read.refuse(error),
         }
+    }
+
+    /// A deferred key is like a bad sector: it fails only the scans that get as far as it.
+    fn finish(&self, read: Read, rows: &Rows) {
+        let is_wrong = {
+            let deferred = &self.shared.store.borrow().deferred;
+            let (range, direction) = read.range();
+            let passed = match (rows.last_key().filter(|_| rows.is_limited()), direction) {
+                (None, _) => &range.begin[..]..&range.end[..],
+                (Some(last), Direction::Forward) => &range.begin[..]..last,
+                (Some(last), Direction::Reverse) => last..&range.end[..],
+            };
+            deferred.hides_part_of(passed, read.version())
+                || rows.last_key().is_some_and(|last| deferred.hides_key(last, read.version()))
+        };
+        if is_wrong { read.refuse(ReadError::Overloaded) } else { read.finish(rows) }
     }
 
     async fn scan_step(

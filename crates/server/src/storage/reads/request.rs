@@ -1,6 +1,6 @@
 //! A read with the duty to answer it, and replies that are encoded straight from borrowed bytes.
 
-use ledgerline_engine::Rows;
+use ledgerline_engine::{Direction, Rows};
 use ledgerline_protocol::messages::storage::{Digest, Digested, Fetch, Get, ReadError, Scan};
 use ledgerline_protocol::{Key, KeyRange, Trust, Version, codec, key_after};
 use ledgerline_rpc::{CallerId, Responder};
@@ -23,6 +23,19 @@ impl Read {
             | Self::Part(Scan { version, .. }, _)
             | Self::Digest(Digest { version, .. }, _)
             | Self::Fetch(Fetch { version, .. }, _) => *version,
+        }
+    }
+
+    /// Only for a range read.
+    pub fn range(&self) -> (&KeyRange, Direction) {
+        match self {
+            Self::Get(..) => unreachable!("not a range read"),
+            Self::Scan(Scan { range, reverse, .. }, _)
+            | Self::Part(Scan { range, reverse, .. }, _)
+            | Self::Fetch(Fetch { range, reverse, .. }, _) => {
+                (range, if *reverse { Direction::Reverse } else { Direction::Forward })
+            }
+            Self::Digest(Digest { range, .. }, _) => (range, Direction::Forward),
         }
     }
 

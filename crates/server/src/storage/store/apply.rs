@@ -36,6 +36,7 @@ impl Store {
             assert!(entry.batch_id.version > self.applied.version, "versions must rise");
             let mut partial = self.partial.take().unwrap_or(Partial::new(entry.batch_id.version));
             assert_eq!(partial.version, entry.batch_id.version, "another entry is half applied");
+            self.write_recovered(partial.version);
             if !self.apply_mutations(entry, &mut partial, bases, work) {
                 self.partial = Some(partial);
                 break;
@@ -121,8 +122,11 @@ impl Store {
         bases: &Bases,
         work: &mut Work,
     ) -> bool {
-        let Some(mut old) = self.latest(key, bases) else { return false };
         work.spend_on(operand.len());
+        if self.deferred.push(key, (kind, operand), version, &mut self.window) {
+            return true;
+        }
+        let Some(mut old) = self.latest(key, bases) else { return false };
         if old.is_some_and(|old| atomic::keeps(kind, old, operand)) {
             return true;
         }
@@ -150,12 +154,13 @@ impl Store {
 
     pub(super) fn note_write(&mut self, key: &[u8], bytes: Option<usize>, version: Version) {
         self.watches.on_write(key);
+        self.deferred.on_write(key, version, &mut self.window);
         self.sizes.on_put(key, bytes, &mut |key, value| self.window.put(key, value, version));
     }
 
     /// Each part skips what it has done before, so the same call goes on where this one stops.
     fn clear(&mut self, range: Range<&[u8]>, partial: &mut Partial, work: &mut Work) -> bool {
-        let Self { window, sizes, held, watches, .. } = self;
+        let Self { window, sizes, held, watches, deferred, .. } = self;
         let version = partial.version;
         let hide_what_is_held = |hole: Range<&[u8]>, work: &mut Work| {
             for (held, snapshot) in held.overlapping(hole.start, hole.end) {
@@ -172,12 +177,16 @@ impl Store {
         };
         let is_cleared = |key: &[u8]| held.get(key).is_some_and(|snapshot| snapshot < version);
         // The top segment has no keys of a range whose snapshot is ahead.
-        partial.cleared.cover(range.clone(), work, hide_what_is_held)
+        let is_done = partial.cleared.cover(range.clone(), work, hide_what_is_held)
             && window.delete_keys(range.clone(), version, work)
             && watches.on_clear(range.clone(), work)
-            && sizes.clear_some(range, is_cleared, work, &mut |key, value| {
+            && sizes.clear_some(range.clone(), is_cleared, work, &mut |key, value| {
                 window.put(key, value, version)
-            })
+            });
+        if is_done {
+            deferred.on_clear(range, is_cleared, version, window);
+        }
+        is_done
     }
 }
 

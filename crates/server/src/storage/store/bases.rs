@@ -4,6 +4,8 @@
 //! no more than any other key. That needs the key's last value, its *base*, which may be on disk.
 //! So bases are gathered first, waiting if need be.
 
+use std::collections::BTreeSet;
+
 use ledgerline_engine::{Cached, Engine, Result};
 use ledgerline_protocol::messages::log::Entry;
 use ledgerline_protocol::{KeyRange, Mutation, MutationKind, Version};
@@ -113,10 +115,12 @@ impl Store {
         Ok(cold)
     }
 
-    /// The keys whose last values applying `entry` would need from the engine.
-    pub fn bases_wanted<'a>(&self, entry: &'a Entry) -> Vec<&'a [u8]> {
-        let lacks = |m: &Mutation| self.lacks_base(*m, entry.batch_id.version, &Bases::default());
-        entry.mutations.iter().filter(lacks).map(|mutation| mutation.key).collect()
+    /// The keys that `entries` need from the engine, and that are not in `bases` yet.
+    pub fn bases_wanted<'a>(&self, entries: &'a [Entry], bases: &Bases) -> BTreeSet<&'a [u8]> {
+        let wanted = self.unapplied(entries).filter(|&(mutation, version)| {
+            self.lacks_base(mutation, version, bases) && !bases.values.contains_key(mutation.key)
+        });
+        wanted.map(|(mutation, _)| mutation.key).collect()
     }
 
     /// Whether the entry that is half applied cannot go on without more `bases`.
@@ -153,6 +157,7 @@ impl Store {
         !matches!(kind, MutationKind::Set | MutationKind::Clear | MutationKind::ClearRange)
             && bases.slice.as_ref().is_none_or(|slice| slice.contains(key))
             && self.held.get(key).is_some_and(|snapshot| snapshot < version)
+            && !self.deferred.keys().contains_key(key)
     }
 
     /// Whether gathering has stopped short, and less must be tried. Mid-entry it is too late, and

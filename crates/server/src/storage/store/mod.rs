@@ -11,6 +11,7 @@ mod apply;
 mod bases;
 mod commit_chunks;
 mod copies;
+mod deferred;
 mod drops;
 mod heavy;
 #[cfg(test)]
@@ -26,6 +27,7 @@ use ledgerline_protocol::{BatchId, KeyRange, Version};
 
 pub use self::bases::Bases;
 pub use self::commit_chunks::CommitChunks;
+pub use self::deferred::{Deferred, DeferredKeys, Operations};
 pub use self::heavy::SliceKeys;
 use self::transfer::Transfer;
 use super::range_map::{RangeMap, RangeSet};
@@ -41,6 +43,8 @@ const BACKLOG_BUDGET_DIVISOR: usize = 4;
 pub struct Manifest {
     pub position: BatchId,
     pub held: RangeMap<Version>,
+    /// The held keys whose rows are older than that: see [`deferred`].
+    pub deferred: Arc<DeferredKeys>,
 }
 
 /// A frozen segment on its way to the engine.
@@ -54,7 +58,12 @@ pub struct Unwritten {
 pub enum Source {
     /// The commit stream up to `position`, during which some ranges were dropped. Those
     /// `ahead` have had the next batch too: see [`heavy`].
-    Stream { position: BatchId, dropped: RangeSet, ahead: RangeMap<Version> },
+    Stream {
+        position: BatchId,
+        dropped: RangeSet,
+        ahead: RangeMap<Version>,
+        deferred: Arc<DeferredKeys>,
+    },
     /// A chunk copied from another server. A move may be waiting for it to be durable.
     Copy { range: KeyRange, version: Version, is_awaited: bool },
 }
@@ -63,6 +72,7 @@ pub struct Store {
     pub window: Window,
     pub sizes: SizeSample,
     pub watches: Rc<Watches>,
+    pub deferred: Deferred,
     window_versions: u64,
     budget_bytes: usize,
     held: RangeMap<Version>,
@@ -104,9 +114,9 @@ impl Manifest {
     /// Takes note that the engine has been given a segment from `source`.
     pub fn advance(&mut self, source: &Source) {
         match source {
-            Source::Stream { position, dropped, ahead } => {
+            Source::Stream { position, dropped, ahead, deferred } => {
                 assert!(*position >= self.position, "the engine's position went back");
-                self.position = *position;
+                (self.position, self.deferred) = (*position, deferred.clone());
                 dropped.ranges().for_each(|range| self.held.remove(range));
                 ahead.entries().iter().for_each(|(range, at)| self.bring_forward(range, *at));
                 self.held.forget_up_to(position.version);
@@ -139,6 +149,7 @@ impl Store {
             applied: manifest.position,
             partial: None,
             watches: Rc::default(),
+            deferred: Deferred::new(manifest.deferred),
             oldest: manifest.position.version,
             top_ends: manifest.position.version.plus(window_versions),
             top_dropped: RangeSet::default(),
@@ -269,6 +280,7 @@ impl Store {
             self.oldest = position.version;
             self.held.forget_up_to(self.oldest);
             self.formerly_held.retain(|(_, dropped)| dropped > self.oldest);
+            self.deferred.forget_up_to(self.oldest);
         }
         Some(unwritten)
     }
@@ -295,7 +307,8 @@ impl Store {
         assert!(!self.is_mid_entry(), "the engine must never get part of an entry");
         self.top_ends = self.applied.version.plus(self.window_versions);
         let dropped = std::mem::take(&mut self.top_dropped);
-        let source = Source::Stream { position: self.applied, dropped, ahead };
+        let deferred = self.deferred.list();
+        let source = Source::Stream { position: self.applied, dropped, ahead, deferred };
         self.unwritten.push_back(Unwritten { segment: self.window.freeze(), source });
     }
 }

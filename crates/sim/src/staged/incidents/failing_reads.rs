@@ -41,7 +41,7 @@ fn a_disk_whose_reads_keep_failing_is_reported_until_it_heals() {
 }
 
 const KEYS: [&str; 3] = ["count/a", "count/b", "count/c"];
-/// Longer than a store waits for a key that no other replica has.
+/// A store once gave a key up after ten minutes.
 const LONG: Duration = Duration::from_secs(11 * 60);
 
 fn restart_all(cluster: &Rc<Cluster>) {
@@ -214,9 +214,7 @@ fn read_errors_that_come_and_go_lose_no_key() {
     });
 }
 
-/// Known issue: last-copy-given-up.
 #[test]
-#[should_panic(expected = "read the counters")]
 fn the_last_copy_of_a_key_is_kept_although_it_cannot_be_read_for_long() {
     counters_survive(3, async |cluster, story| {
         let nodes = cluster.nodes();
@@ -303,9 +301,7 @@ fn read_errors_that_return_while_stores_are_rebuilt_lose_no_key() {
     });
 }
 
-/// Known issue: unreadable-key-stops-replicas.
 #[test]
-#[should_panic(expected = "serve its other keys")]
 fn a_key_that_no_replica_can_ever_read_does_not_stop_the_others() {
     counters_survive(3, async |cluster, story| {
         let nodes = cluster.nodes();
