@@ -9,7 +9,7 @@
 **Fix.** Storage reports twice the size of its window, and the room that its next compaction needs. The collector and the distributor count that too. Nodes say which volume they are on. The controller adds up those bytes for each volume, with
 what each server is behind, and takes the sum from the free space (`pacing/backlog.rs`). Clears are still refused only by the real free space. A log's disk counts promises only if the log could not move.
 
-A server whose disk *something else* has filled still writes its segments in order, so a clear does not help it until there is room for those. Its shards [can move](full-disks-keep-shards.md).
+A server whose disk *something else* has filled still writes its segments in order, so a clear of other rows does not help it until there is room for those. Its shards [can move](full-disks-keep-shards.md).
 
 **Wrong guess.** To count the window once. With small rows, the flushed tables then took more than was left free, and a minute after a clear commits were still refused.
 

@@ -46,6 +46,8 @@ pub enum Fault {
     Full,
     /// A write fails if its values have more bytes than this, until [`ModelDisk::heal`].
     RoomFor(usize),
+    /// Likewise, together with the values that are stored before it.
+    RoomInAll(usize),
     /// Everything fails, until [`ModelDisk::heal`].
     Io,
     /// Only reads fail, until [`ModelDisk::heal`].
@@ -64,7 +66,10 @@ pub enum Fault {
 impl Fault {
     /// Whether the fault is in the stored data, and not in the device.
     fn is_damage(&self) -> bool {
-        !matches!(self, Self::Full | Self::RoomFor(_) | Self::Io | Self::FailingReads)
+        !matches!(
+            self,
+            Self::Full | Self::RoomFor(_) | Self::RoomInAll(_) | Self::Io | Self::FailingReads
+        )
     }
 
     fn is_lasting(&self) -> bool {
@@ -248,7 +253,14 @@ impl Disk {
         assert!(batch.clears().is_sorted_by(|a, b| a.end <= b.start), "clears out of order");
         assert!(batch.rows().is_sorted_by(|a, b| a.0 < b.0), "rows out of order");
         let bytes = || batch.rows().filter_map(|(_, value)| value).map(<[u8]>::len).sum::<usize>();
-        if self.faults.iter().any(|it| matches!(it, Fault::RoomFor(room) if *room < bytes())) {
+        let lacks_room = |fault: &Fault| match *fault {
+            Fault::RoomFor(room) => room < bytes(),
+            Fault::RoomInAll(room) => {
+                room < bytes() + self.rows.values().map(Vec::len).sum::<usize>()
+            }
+            _ => false,
+        };
+        if self.faults.iter().any(lacks_room) {
             self.write_error.get_or_insert(EngineError::DiskFull);
         }
         self.check_writable()?;

@@ -6,17 +6,18 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_engine::{Engine, EngineError};
+use ledgerline_engine::{Batch, Engine, EngineError};
 use ledgerline_protocol::BatchId;
 use ledgerline_protocol::stored::{self, FormatError};
-use ledgerline_runtime::{probe, yield_now};
+use ledgerline_runtime::{probe, provoke, yield_now};
 
 use super::shared::{Ending, Shared};
-use super::store::{Manifest, Source, Unwritten};
+use super::store::{Manifest, Source, Unwritten, merged};
 use super::window::Segment;
 use crate::halt::{Halt, Unreadable};
 
 pub const DISK_RETRY_AFTER: Duration = Duration::from_secs(1);
+const ROWS_COUNTED_IN_A_STEP: usize = 1024;
 const STORE: &str = "a store in the folder `storage`";
 
 pub fn encode_manifest(manifest: &Manifest) -> Vec<u8> {
@@ -107,18 +108,41 @@ impl Persister {
             self.shared.wait_for(|store| store.wants_write().then_some(())).await;
             let unwritten = self.shared.store.borrow_mut().begin_write().expect("it is due");
             written.advance(&unwritten.source);
-            let metadata = encode_manifest(&written);
-            let must_sync = self.shared.store.borrow().needs_sync(&unwritten.source)
+            let mut must_sync = self.shared.store.borrow().needs_sync(&unwritten.source)
                 && !self.can_share_next_sync(&unwritten);
-            while let Err(error) = self.write(&unwritten, metadata.clone(), must_sync).await {
+            let mut segments = vec![unwritten];
+            // How many later segments were due when it was last considered to merge them in.
+            let mut considered = 0;
+            let mut is_full = provoke("storage: took its disk for full");
+            let metadata = loop {
+                let later = is_full.then(|| self.shared.store.borrow().due_after(&segments));
+                if let Some(later) = later.filter(|later| later.len() != considered) {
+                    considered = later.len();
+                    if saves_room(&segments, &later).await {
+                        probe("storage: merged segments that it had no room for");
+                        for unwritten in later {
+                            self.shared.store.borrow_mut().add_to_write(&unwritten);
+                            written.advance(&unwritten.source);
+                            segments.push(unwritten);
+                        }
+                        (must_sync, considered) = (true, 0);
+                    }
+                }
+                let metadata = encode_manifest(&written);
+                let Err(error) = self.write(merged(&segments), metadata.clone(), must_sync).await
+                else {
+                    break metadata;
+                };
+                is_full = error == EngineError::DiskFull;
                 match self.reopen(error).await {
                     Ok(found) if found == on_disk || found.as_ref() == Some(&metadata) => {
+                        on_disk = found;
                         self.shared.is_suspect.set(false)
                     }
                     Ok(_) => return Ending::RolledBack,
                     Err(error) => return error.into(),
                 }
-            }
+            };
             on_disk = Some(metadata);
             self.disk_error.take();
             if must_sync {
@@ -128,9 +152,11 @@ impl Persister {
                 );
                 self.durable.replace(written.clone());
             }
-            self.shared.store.borrow_mut().finish_write(&unwritten);
+            segments.iter().for_each(|it| self.shared.store.borrow_mut().finish_write(it));
             self.shared.changed.set(());
-            free(unwritten.segment).await;
+            for Unwritten { segment, .. } in segments {
+                free(segment).await;
+            }
         }
     }
 
@@ -147,12 +173,12 @@ impl Persister {
 
     async fn write(
         &self,
-        unwritten: &Unwritten,
+        batch: Arc<dyn Batch>,
         metadata: Vec<u8>,
         must_sync: bool,
     ) -> Result<(), EngineError> {
         let write = async {
-            self.shared.engine.write(unwritten.batch(), metadata).await?;
+            self.shared.engine.write(batch, metadata).await?;
             if must_sync { self.shared.engine.make_durable().await } else { Ok(()) }
         };
         self.shared.host.timed(&self.shared.host.metrics.stages.engine_write, write).await
@@ -176,6 +202,27 @@ impl Persister {
         }
         Err(error)
     }
+}
+
+/// Whether `segments` need less room if they are written together with the `later` ones. So a write
+/// never grows by merging.
+async fn saves_room(segments: &[Unwritten], later: &[Unwritten]) -> bool {
+    let alone = bytes_set(&*merged(segments), usize::MAX).await;
+    bytes_set(&*merged(&[segments, later].concat()), alone).await < alone
+}
+
+/// The size of the rows that `batch` sets. It stops counting at `enough`.
+async fn bytes_set(batch: &dyn Batch, enough: usize) -> usize {
+    let mut bytes = 0;
+    for (index, (key, value)) in batch.rows().enumerate() {
+        bytes += value.map_or(0, |value| key.len() + value.len());
+        if bytes >= enough {
+            break;
+        } else if index % ROWS_COUNTED_IN_A_STEP == 0 {
+            yield_now().await;
+        }
+    }
+    bytes
 }
 
 async fn free(segment: Arc<Segment>) {

@@ -17,6 +17,7 @@ use ledgerline_engine::{Batch, Change};
 use ledgerline_protocol::{Key, KeyRange};
 use ledgerline_runtime::probe;
 
+use super::merged::union;
 use super::{Source, Store, Unwritten};
 use crate::storage::range_map::{RangeMap, RangeSet};
 use crate::storage::size_sample;
@@ -119,21 +120,9 @@ impl Batch for WithDrops {
         self.segment.bytes() + bounds.sum::<usize>()
     }
 
-    /// The segment's own and the dropped ranges, joined on the way: there may be a million.
     fn clears(&self) -> Box<dyn Iterator<Item = Range<&[u8]>> + '_> {
-        let mut own = self.segment.clears().peekable();
-        let mut dropped = self.dropped.ranges().map(|it| &it.begin[..]..&it.end[..]).peekable();
-        Box::new(std::iter::from_fn(move || {
-            let is_first = |next: &Range<&[u8]>| own.peek().is_none_or(|it| next.start < it.start);
-            let mut joined = dropped.next_if(is_first).or_else(|| own.next())?;
-            loop {
-                let touches = |next: &Range<&[u8]>| next.start <= joined.end;
-                match own.next_if(touches).or_else(|| dropped.next_if(touches)) {
-                    Some(next) => joined.end = joined.end.max(next.end),
-                    None => return Some(joined),
-                }
-            }
-        }))
+        let dropped = self.dropped.ranges().map(|it| &it.begin[..]..&it.end[..]);
+        Box::new(union(self.segment.clears(), dropped))
     }
 
     fn rows(&self) -> Box<dyn Iterator<Item = Change<'_>> + '_> {

@@ -14,6 +14,7 @@ mod copies;
 mod deferred;
 mod drops;
 mod heavy;
+mod merged;
 #[cfg(test)]
 mod tests;
 mod transfer;
@@ -29,6 +30,7 @@ pub use self::bases::Bases;
 pub use self::commit_chunks::CommitChunks;
 pub use self::deferred::{Deferred, DeferredKeys, Operations};
 pub use self::heavy::SliceKeys;
+pub use self::merged::merged;
 use self::transfer::Transfer;
 use super::range_map::{RangeMap, RangeSet};
 use super::size_sample::SizeSample;
@@ -274,6 +276,12 @@ impl Store {
     pub fn begin_write(&mut self) -> Option<Unwritten> {
         let unwritten = self.due()?.clone();
         self.is_writing = true;
+        self.add_to_write(&unwritten);
+        Some(unwritten)
+    }
+
+    /// Likewise for each of [`Self::due_after`], to be written together with what has been begun.
+    pub fn add_to_write(&mut self, unwritten: &Unwritten) {
         if let Source::Stream { position, .. } = unwritten.source {
             assert!(position <= self.applied, "would persist what has not been applied");
             assert!(position.version >= self.oldest, "would answer reads that the engine cannot");
@@ -282,7 +290,6 @@ impl Store {
             self.formerly_held.retain(|(_, dropped)| dropped > self.oldest);
             self.deferred.forget_up_to(self.oldest);
         }
-        Some(unwritten)
     }
 
     pub fn finish_write(&mut self, written: &Unwritten) {

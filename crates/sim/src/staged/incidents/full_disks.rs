@@ -64,9 +64,7 @@ fn an_idle_cluster_writes_little_whether_or_not_disks_are_nearly_full() {
     });
 }
 
-/// Known issue: clear-behind-unwritten-rows.
 #[test]
-#[should_panic(expected = "storage still has no room for rows that were cleared")]
 fn a_clear_frees_storage_that_has_no_room_for_the_rows_before_it() {
     stage(Scenario::calm(3), async |cluster, story| {
         let database = application(cluster);
@@ -90,5 +88,40 @@ fn a_clear_frees_storage_that_has_no_room_for_the_rows_before_it() {
             .operator
             .with_status(|status| status.nodes.iter().all(|it| it.report.disk_error.is_none()));
         assert_eq!(is_well, Some(true), "storage still has no room for rows that were cleared");
+    });
+}
+
+/// Known issue: clear-behind-unwritten-rows.
+#[test]
+#[should_panic(expected = "storage still has no room, although older rows were cleared")]
+fn a_clear_of_older_rows_makes_room_for_those_that_wait() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        let database = application(cluster);
+        for node in cluster.nodes() {
+            node.drive.borrow().corrupt_engine(Fault::RoomInAll(80_000));
+        }
+        for key in ["old", "new"] {
+            let fill = async |transaction: Transaction| {
+                transaction.set(key, vec![7; 50_000]);
+                Ok(())
+            };
+            database.run(fill).await.unwrap();
+            cluster.sleep(12 * SECOND).await;
+        }
+        let clear = async |transaction: Transaction| {
+            transaction.clear_range("old", "old0");
+            Ok(())
+        };
+        race(async { database.run(clear).await.unwrap() }, cluster.sleep(5 * SECOND)).await;
+        cluster.sleep(20 * SECOND).await;
+        story.operator.look_again().await;
+        let is_well = story
+            .operator
+            .with_status(|status| status.nodes.iter().all(|it| it.report.disk_error.is_none()));
+        assert_eq!(
+            is_well,
+            Some(true),
+            "storage still has no room, although older rows were cleared"
+        );
     });
 }
