@@ -128,7 +128,7 @@ impl Scenario {
         scenario
     }
 
-    /// For a wide run: a storm of one of three kinds, often on larger or worse hardware.
+    /// For a wide run: a storm of one of four kinds, often on larger or worse hardware.
     pub fn draw_wide(rng: &SimRng) -> Self {
         let mut this = Self { lasting_fault: false, backup: false, ..Self::draw(rng) };
         this.hardware.worsen(rng);
@@ -170,6 +170,10 @@ impl Scenario {
                 rng.magnitude(170.0, 6000.0)
             }
         };
+        if rng.chance(0.1) {
+            (this.fault_mix, this.settings.cache_bytes_max) = (FaultMix::draw_unreadable(rng), 0);
+            this.clients.push(vec![Workload::Totals, Workload::Operations(Mix::draw(rng))]);
+        }
         let workers = this.clients.iter().map(Vec::len).sum::<usize>() as f64;
         Self { pace: this.fault_mix.duration.mul_f64(workers / transactions), ..this }
     }

@@ -92,6 +92,8 @@ enum Fault {
     /// Some of a disk's last synced writes never happened.
     LostWrites,
     BadSector,
+    /// Stores cannot read some keys, perhaps on all machines: for a while, or on two for good.
+    ReadErrors,
     /// Nodes come back with what their disks held when the storm began.
     AncientDisk,
     /// Machines are destroyed, and declared lost before status asks for that.
@@ -310,6 +312,7 @@ impl FaultInjector {
             Fault::Rot => self.rot(victims).await,
             Fault::LostWrites => self.lose_writes(victims).await,
             Fault::BadSector => self.spoil_sectors(victims).await,
+            Fault::ReadErrors => self.fail_reads(victims).await,
             Fault::AncientDisk => self.bring_back_ancient_disks(victims).await,
             Fault::EagerLoss => self.lose_eagerly(victims).await,
             Fault::Rejoining => self.lose_and_rejoin(victims).await,

@@ -3,10 +3,12 @@
 //! In an ordinary storm the cluster seldom heals in time to be damaged again. So wide storms are of
 //! three other kinds: long ones, with a wave of damage as soon as status allows it; short ones that
 //! lie in wait for the steps of elections and recoveries; and the same on a busy pipeline of many parts.
+//! One in ten is instead of disks that refuse to read.
 
 use std::{rc::Rc, time::Duration};
 
 use futures::future::join_all;
+use ledgerline_engine::Fault as EngineFault;
 use ledgerline_protocol::{Version, messages::control::Configure};
 use ledgerline_runtime::race;
 
@@ -104,6 +106,22 @@ impl FaultMix {
         Self { duration, aims_at_control, has_many_roles: true, ..dense }
     }
 
+    /// Read errors may strike every replica at once, so nothing else in this storm loses data.
+    pub fn draw_unreadable(rng: &SimRng) -> Self {
+        let harmless = [Crash, PowerCut, Blackout, Pause, Isolation, Lag, Stutter, Join, Exclusion];
+        let others = rng.sample(harmless, rng.within(0..=4)).into_iter().map(|fault| (fault, 1));
+        Self {
+            duration: rng.millis(8000.0, 40_000.0),
+            mean_gap: rng.millis(300.0, 3000.0),
+            duration_max: rng.pick(&[2000.0, 8000.0]),
+            follow_up_chance: rng.pick(&[0.0, 0.3]),
+            aim_at_probe_chance: rng.pick(&[0.0, 0.3, 0.8]),
+            mix: others.chain([(ReadErrors, 3), (Burst, 2)]).collect(),
+            is_wide: true,
+            ..Self::default()
+        }
+    }
+
     /// By how much a fault that begins as the storm ends may outlast those of an ordinary one. The
     /// cluster's own time to do what it owes is the same in both.
     pub fn overrun(&self) -> Duration {
@@ -148,6 +166,31 @@ impl FaultInjector {
             }
         });
         join_all(stutters).await;
+    }
+
+    pub(super) async fn fail_reads(&self, victims: Vec<Rc<Machine>>) {
+        let is_lasting = self.rng.chance(0.2);
+        let victims = if is_lasting { self.spend_on(victims) } else { self.or_everybody(&victims) };
+        let (nodes, is_shared) = (self.nodes_of(&victims), self.rng.chance(0.6));
+        let ranges = [("model/", "model0"), ("model/0", "model/c"), ("model/key/", "model/key/05")];
+        let shared = self.rng.pick(&ranges);
+        for node in &nodes {
+            let (begin, end) = if is_shared { shared } else { self.rng.pick(&ranges) };
+            let drive = node.drive.borrow();
+            drive.corrupt_engine(EngineFault::UnreadableRange(begin.into()..end.into()));
+            // This also reaches a store that is in quarantine already.
+            if !is_lasting && self.rng.chance(0.2) {
+                drive.corrupt_engine(EngineFault::FailingReads);
+            }
+        }
+        self.start_transactions().await;
+        if !is_lasting {
+            self.fault_duration().await;
+            for drive in nodes.iter().map(|node| node.drive.borrow()) {
+                drive.set_trouble(drive.trouble());
+            }
+        }
+        self.note_degraded();
     }
 
     pub(super) async fn hold_most_storage_far_back(&self) {
