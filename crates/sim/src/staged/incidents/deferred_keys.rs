@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, rc::Rc, time::Duration};
 use ledgerline_client::{Scan, Transaction};
 use ledgerline_engine::Fault;
 use ledgerline_protocol::{KeyRange, MutationKind, MutationKind::*, ProtocolRange, atomic};
+use ledgerline_runtime::race;
 
 use super::{SECOND, TIME_LIMIT, seed};
 use crate::{
@@ -181,7 +182,15 @@ fn keys_whose_operations_wait_are_never_read_wrongly() {
         table.commit(&Vec::from_iter((0..ROWS).map(|index| (Add, row(index), vec![1])))).await;
         table.cluster.sleep(5 * SECOND).await;
         for _ in 0..60 {
-            table.commit(&Vec::from_iter((0..rng.within(1..=4)).map(write))).await;
+            // No commits are promised while every disk reports errors.
+            let cluster = table.cluster.clone();
+            let heal_if_stuck = async {
+                cluster.sleep(10 * SECOND).await;
+                cluster.nodes().iter().for_each(|node| node.drive.borrow().set_trouble(None));
+                std::future::pending().await
+            };
+            let writes = Vec::from_iter((0..rng.within(1..=4)).map(write));
+            race(table.commit(&writes), heal_if_stuck).await;
             table.cluster.sleep(rng.millis(10.0, 15_000.0)).await;
             if rng.chance(0.1) {
                 table.restart();
