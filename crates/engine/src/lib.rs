@@ -117,7 +117,13 @@ pub trait Engine {
     /// A closed engine over the first store that was quarantined. It takes writes despite bad blocks.
     fn quarantine(&self) -> Pending<Option<Rc<dyn Engine>>>;
 
-    /// Durably destroys all that was quarantined.
+    /// Ends once an opening has found files that it could not tell from a crash's leftovers, and has
+    /// kept them. They may have writes that the store has lost, which only a person can get back.
+    fn has_set_aside(&self) -> LocalBoxFuture<'static, ()> {
+        Box::pin(std::future::pending())
+    }
+
+    /// Durably destroys all that was quarantined or set aside.
     fn discard_quarantined(&self) -> Pending<()>;
 
     /// Appends the value of `key` to `value`, and says whether there was one.

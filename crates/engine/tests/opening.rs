@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use futures::executor::block_on;
+use futures::{FutureExt, executor::block_on};
 use ledgerline_engine::{Engine, EngineError, RocksEngine, SimpleBatch};
 
 const MEMORY_BYTES: usize = 32 << 20;
@@ -174,10 +174,71 @@ fn an_old_store_whose_manifest_a_crash_has_torn_is_sound() {
     }
 }
 
-/// Known issue: old-manifest-cut-short.
 #[test]
-#[should_panic(expected = "bytes of tables and of values")]
 fn an_old_store_whose_manifest_is_cut_short_keeps_its_files() {
     let folder = of_the_last_release(|bytes, records| bytes.truncate(records[records.len() / 2]));
     block_on(check_that_opening_deletes_nothing(folder.path()));
+}
+
+fn cut_manifest(store: &Path, bytes: usize) {
+    let manifest = store.join(fs::read_to_string(store.join("CURRENT")).unwrap().trim());
+    fs::write(&manifest, &fs::read(&manifest).unwrap()[..bytes]).unwrap();
+}
+
+#[test]
+fn what_a_cut_manifest_has_lost_outlasts_later_writes_until_it_is_discarded() {
+    for lost in 1..8 {
+        let folder = of_the_last_release(|bytes, records| {
+            bytes.truncate(records[records.len() - lost]);
+        });
+        let mut before = contents(&folder.path().join("live"));
+        before.retain(|name, _| {
+            name.to_str().unwrap().ends_with(".sst") || name.to_str().unwrap().ends_with(".values")
+        });
+        let engine = RocksEngine::new(folder.path(), MEMORY_BYTES);
+        let has_lost = block_on(engine.open()).unwrap() != Some(vec![4]);
+        assert_eq!(engine.has_set_aside().now_or_never().is_some(), has_lost);
+        let rows = [(numbered_key(0), Some(vec![8; 9000]))].into();
+        block_on(engine.write(Arc::new(SimpleBatch { clears: Vec::new(), rows }), vec![9]))
+            .unwrap();
+        block_on(engine.make_durable()).unwrap();
+        drop(engine);
+
+        let engine = RocksEngine::new(folder.path(), MEMORY_BYTES);
+        assert_eq!(block_on(engine.open()).unwrap(), Some(vec![9]));
+        assert_eq!(engine.has_set_aside().now_or_never().is_some(), has_lost);
+        let folders = || fs::read_dir(folder.path()).unwrap().flatten();
+        let kept = Vec::from_iter(folders().flat_map(|it| contents(&it.path()).into_values()));
+        for (name, bytes) in before {
+            assert!(kept.contains(&bytes), "{name:?} has gone with {lost} records");
+        }
+        block_on(engine.discard_quarantined()).unwrap();
+        assert!(engine.has_set_aside().now_or_never().is_none() && folders().count() == 1);
+    }
+}
+
+/// The older release goes on in a new MANIFEST, and leaves `DURABLE` as it is.
+#[test]
+fn a_manifest_that_is_cut_short_after_a_rollback_costs_no_files() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = block_on(five_flushes(folder.path()));
+    let mut options = rust_rocksdb::Options::default();
+    options.set_disable_auto_compactions(true);
+    let index = rust_rocksdb::DB::open(&options, &store).unwrap();
+    let manifest = store.join(fs::read_to_string(store.join("CURRENT")).unwrap().trim());
+    let bytes = fs::metadata(manifest).unwrap().len();
+    index.put(b"later", b"").unwrap();
+    index.flush().unwrap();
+    drop(index);
+    cut_manifest(&store, bytes as usize);
+    block_on(check_that_opening_deletes_nothing(folder.path()));
+}
+
+/// It may be what has filled the disk.
+#[test]
+fn an_unfinished_table_of_an_old_store_is_not_set_aside() {
+    let folder = of_the_last_release(|_, _| {});
+    fs::write(folder.path().join("live/000099.sst"), [7; 5000]).unwrap();
+    block_on(RocksEngine::new(folder.path(), MEMORY_BYTES).open()).unwrap();
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
 }

@@ -6,12 +6,14 @@ use std::{
     path::{Path, PathBuf},
     process::Stdio,
     sync::Arc,
+    time::Duration,
 };
 
 use ledgerline_cli::local::Plan;
 use ledgerline_engine::{Engine, RocksEngine, SimpleBatch};
 use ledgerline_protocol::codec;
 use tempfile::TempDir;
+use tokio::sync::Mutex;
 
 use crate::{Fixture, LEDGERLINE, command, increment, run};
 
@@ -24,6 +26,8 @@ const OLD_CLUSTER: &str = "1f0c83b8e4bcff10";
 const LAST_RELEASE: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operations/3cd6cf4-cluster.tar.gz");
 const LAST_RELEASE_HOST: Ipv4Addr = Ipv4Addr::new(127, 60, 205, 4);
+/// Only one test at a time can run nodes there.
+static LAST_RELEASE_ADDRESSES: Mutex<()> = Mutex::const_new(());
 
 /// The plan has addresses of its own, which do for a node that is to refuse its folder.
 fn last_release() -> (Plan, TempDir) {
@@ -160,12 +164,45 @@ async fn a_folder_of_another_cluster_is_refused_although_its_identity_is_damaged
     }
 }
 
+#[tokio::test]
+async fn what_a_cut_manifest_has_lost_is_kept_until_the_node_has_caught_up() {
+    let (plan, _dir) = last_release();
+    let plan = Plan { host: LAST_RELEASE_HOST, ..plan };
+    let _addresses = LAST_RELEASE_ADDRESSES.lock().await;
+    let storage = plan.data_dir(0).join("storage");
+    let (manifest, bytes) = files_named(&storage.join("live"), "MANIFEST").remove(0);
+    // Into the record of the last flush.
+    fs::write(manifest, &bytes[..bytes.len() - 50]).unwrap();
+    let start = |index| command(&plan.argv(index)[1..]).stderr(Stdio::null()).spawn().unwrap();
+    let is_kept = || storage.join("set-aside-1/000026.sst").exists();
+    let wait_until = async |wanted| {
+        for _ in 0..1200 {
+            if is_kept() == wanted {
+                return;
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        panic!("the table is {}", if wanted { "not set aside" } else { "never discarded" });
+    };
+    let first = start(0);
+    wait_until(true).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(is_kept(), "the node cannot have caught up alone");
+    let nodes = [first, start(1), start(2)];
+    wait_until(false).await;
+    run(&["check", "--cluster", plan.nodes_cluster_file().to_str().unwrap()]).await.output();
+    for mut node in nodes {
+        node.kill().await.unwrap();
+    }
+}
+
 /// Rows 0 to 59 were set, 10 to 39 cleared, and all that made durable. Then `last` was set, and the
 /// nodes were killed at once, so that only the logs have it.
 #[tokio::test]
 async fn the_folders_of_the_last_release_are_read_and_written() {
     let (plan, _dir) = last_release();
     let plan = Plan { host: LAST_RELEASE_HOST, ..plan };
+    let _addresses = LAST_RELEASE_ADDRESSES.lock().await;
     let start = |index| command(&plan.argv(index)[1..]).stderr(Stdio::null()).spawn().unwrap();
     let cluster = plan.nodes_cluster_file();
     let run_there = async |arguments: &[&str]| {

@@ -1,13 +1,17 @@
 //! The engine's folder, which has the store in `live`, and those quarantined in `quarantine`, `quarantine-2` and
-//! so on.
+//! so on. Files that were [set aside](set_aside) have folders of their own.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::task::{Context, Poll};
 
+use futures::task::AtomicWaker;
 use parking_lot::RwLock;
 
 use super::budget::Budget;
-use super::sectors;
 use super::store::{Condition, Store};
+use super::{sectors, set_aside};
 use crate::Result;
 
 const LIVE: &str = "live";
@@ -21,11 +25,32 @@ pub(super) struct Slot {
     tidy: fn(),
     /// Locked for writing only to open and close.
     pub store: RwLock<Option<Store>>,
+    pub set_aside: Arc<SetAside>,
+}
+
+/// Whether an opening has found files set aside. An engine's slots share it.
+#[derive(Default)]
+pub(super) struct SetAside {
+    exists: AtomicBool,
+    waiting: AtomicWaker,
+}
+
+impl SetAside {
+    pub fn poll(&self, context: &Context) -> Poll<()> {
+        self.waiting.register(context.waker());
+        if self.exists.load(SeqCst) { Poll::Ready(()) } else { Poll::Pending }
+    }
 }
 
 impl Slot {
-    pub fn new(folder: PathBuf, condition: Condition, budget: Budget, tidy: fn()) -> Self {
-        Self { folder, condition, budget, tidy, store: RwLock::default() }
+    pub fn new(
+        folder: PathBuf,
+        condition: Condition,
+        budget: Budget,
+        tidy: fn(),
+        set_aside: Arc<SetAside>,
+    ) -> Self {
+        Self { folder, condition, budget, tidy, store: RwLock::default(), set_aside }
     }
 
     pub fn open(&self) -> Result<Option<Vec<u8>>> {
@@ -44,13 +69,20 @@ impl Slot {
             Condition::Sound => sectors::read(&self.path(), attempt)?,
             Condition::Damaged => attempt()?,
         };
+        if !self.folders_named(set_aside::PREFIX)?.is_empty() {
+            self.set_aside.exists.store(true, SeqCst);
+            self.set_aside.waiting.wake();
+        }
         *open = Some(store);
         Ok(metadata)
     }
 
     pub fn discard_all_quarantined(&self) -> Result<()> {
         *self.store.write() = None;
-        self.all_quarantined()?.iter().try_for_each(|path| self.destroy(path))
+        let all = [self.all_quarantined()?, self.folders_named(set_aside::PREFIX)?].concat();
+        all.iter().try_for_each(|path| self.destroy(path))?;
+        self.set_aside.exists.store(false, SeqCst);
+        Ok(())
     }
 
     pub fn wipe(&self) -> Result<()> {
@@ -72,11 +104,15 @@ impl Slot {
     }
 
     pub fn all_quarantined(&self) -> Result<Vec<PathBuf>> {
+        self.folders_named(QUARANTINE)
+    }
+
+    fn folders_named(&self, prefix: &str) -> Result<Vec<PathBuf>> {
         let mut paths = Vec::new();
         if self.folder.try_exists()? {
             for entry in std::fs::read_dir(&self.folder)? {
                 let name = entry?.file_name();
-                if name.as_encoded_bytes().starts_with(QUARANTINE.as_bytes()) {
+                if name.as_encoded_bytes().starts_with(prefix.as_bytes()) {
                     paths.push(self.folder.join(name));
                 }
             }

@@ -5,9 +5,12 @@
 //! has torn. It then comes back at some earlier write, and all that is later looks like leftovers.
 //!
 //! So the index counts its changes, and the file `DURABLE` says how many are known to be durable:
-//! the count in eight bytes, and their XXH3 in eight more, both little-endian. An index that has
-//! fewer is damaged. The file is only a lower bound, so it does no harm if it is stale or lost.
-//! Without it, as in a store of an older release, only the [`manifest`] itself can tell of damage.
+//! the count, its XXH3, and that of the file `CURRENT`, in eight bytes each, little-endian. An index
+//! that has fewer is damaged. The count is only a lower bound, so it does no harm if it is stale or lost.
+//!
+//! An older release does not keep that file, and begins a new MANIFEST when it opens a store. So `DURABLE`
+//! *vouches* only for the MANIFEST under which it was written. Of another, only the [`manifest`]
+//! itself can tell of damage, and what it does not know of is [set aside](super::set_aside).
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -52,13 +55,20 @@ pub(super) fn open_index(folder: &Path, budget: Budget) -> Result<DB> {
     if found != LAYOUT {
         return Err(EngineError::UnknownLayout { found, known: LAYOUT });
     }
-    let Some(durable) = durable_count(folder) else { return check_manifest(folder).map(|()| db) };
+    if !is_vouched_for(folder) {
+        check_manifest(folder)?;
+    }
+    let Some((durable, _)) = read_durable(folder) else { return Ok(db) };
     let count = index::count_of_changes(&db)?;
     if count < durable {
         let loss = format!("the index ends at change {count}, but change {durable} was durable");
         return Err(EngineError::Corrupt(loss));
     }
     Ok(db)
+}
+
+pub(super) fn is_vouched_for(folder: &Path) -> bool {
+    read_durable(folder).is_some_and(|(_, current)| Some(current) == hash_of_current(folder))
 }
 
 fn check_manifest(folder: &Path) -> Result<()> {
@@ -81,13 +91,20 @@ pub(super) fn check_value_files(db: &DB, folder: &Path) -> Result<()> {
 
 /// Notes that the index is durable through `count` changes, if the disk allows.
 pub(super) fn note_durable(folder: &Path, count: u64) {
-    let bytes = [count, XxHash3_64::oneshot(&count.to_le_bytes())].map(u64::to_le_bytes);
+    let current = hash_of_current(folder).unwrap_or(0);
+    let bytes = [count, XxHash3_64::oneshot(&count.to_le_bytes()), current].map(u64::to_le_bytes);
     let file = File::options().write(true).create(true).truncate(false).open(folder.join(DURABLE));
     _ = file.and_then(|file| file.write_all_at(bytes.as_flattened(), 0).and(file.sync_data()));
 }
 
-fn durable_count(folder: &Path) -> Option<u64> {
+/// The count, and the hash of `CURRENT`.
+fn read_durable(folder: &Path) -> Option<(u64, u64)> {
     let bytes = fs::read(folder.join(DURABLE)).ok()?;
-    let (count, checksum) = bytes.split_first_chunk()?;
-    (checksum == XxHash3_64::oneshot(count).to_le_bytes()).then(|| u64::from_le_bytes(*count))
+    let &[count, checksum, current] = bytes.as_chunks().0 else { return None };
+    let is_intact = checksum == XxHash3_64::oneshot(&count).to_le_bytes();
+    is_intact.then(|| (u64::from_le_bytes(count), u64::from_le_bytes(current)))
+}
+
+fn hash_of_current(folder: &Path) -> Option<u64> {
+    Some(XxHash3_64::oneshot(&fs::read(folder.join("CURRENT")).ok()?))
 }

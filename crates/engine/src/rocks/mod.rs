@@ -26,6 +26,7 @@ mod manifest;
 mod pool;
 mod room;
 mod sectors;
+mod set_aside;
 mod store;
 mod sweep;
 mod usage;
@@ -38,7 +39,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures::{FutureExt, TryFutureExt};
+use futures::{FutureExt, TryFutureExt, future::LocalBoxFuture};
 use rust_rocksdb::{ErrorKind, ReadOptions, ReadTier};
 
 use self::budget::Budget;
@@ -78,7 +79,10 @@ impl RocksEngine {
         tidy: fn(),
     ) -> Self {
         let (folder, budget) = (folder.into(), Budget { memory_bytes, disk_reserve_bytes });
-        let slot = |condition, budget| Arc::new(Slot::new(folder.clone(), condition, budget, tidy));
+        let set_aside = Arc::default();
+        let slot = |condition, budget| {
+            Arc::new(Slot::new(folder.clone(), condition, budget, tidy, Arc::clone(&set_aside)))
+        };
         Self {
             own: slot(Condition::Sound, budget),
             quarantine: slot(
@@ -145,6 +149,11 @@ impl Engine for RocksEngine {
         let quarantine = self.quarantine.clone();
         let exists = self.writer.run(move || Ok(!quarantine.all_quarantined()?.is_empty()));
         exists.map_ok(|exists| exists.then_some(engine)).boxed_local()
+    }
+
+    fn has_set_aside(&self) -> LocalBoxFuture<'static, ()> {
+        let set_aside = self.own.set_aside.clone();
+        std::future::poll_fn(move |context| set_aside.poll(context)).boxed_local()
     }
 
     fn discard_quarantined(&self) -> Pending<()> {

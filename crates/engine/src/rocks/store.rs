@@ -18,7 +18,7 @@ use super::index::{self, Entry, METADATA_KEY, Tombstones};
 use super::room::Room;
 use super::values::{Pointer, Reads, ValueFiles};
 use super::writer::Writer;
-use super::{inspection, sectors};
+use super::{inspection, sectors, set_aside};
 use crate::{Batch, Cached, Direction, EngineError, Limit, Result, Rows, Visitor};
 
 /// A cached scan runs on the event loop, which counts only the rows that it is shown. So it turns
@@ -62,10 +62,15 @@ impl Store {
         tidy: fn(),
     ) -> Result<(Self, Option<Vec<u8>>)> {
         let is_blank = inspection::is_blank(path)?;
+        let mut may_delete = Ok(());
         if !is_blank {
             let index = inspection::open_index(path, budget)?;
             if condition == Condition::Sound {
                 inspection::check_value_files(&index, path)?;
+            }
+            if !inspection::is_vouched_for(path) {
+                // A damaged store never deletes values.
+                may_delete = set_aside::unknown_files(&index, path, condition == Condition::Sound);
             }
         } else if condition == Condition::Damaged {
             return Err(EngineError::Corrupt("the store is empty".into()));
@@ -77,13 +82,16 @@ impl Store {
         options.add_event_listener(AfterJob { tidy, flushed_sequence: flushed_sequence.clone() });
         options.set_disable_auto_compactions(condition == Condition::Damaged);
         options.create_if_missing(is_blank);
-        let (db, is_full) = match DB::open(&options, path).map_err(EngineError::from) {
+        let (db, is_full) = match may_delete.clone().and_then(|()| Ok(DB::open(&options, path)?)) {
             // Opening for writing takes a little space, and what is there should be readable without.
             Err(EngineError::DiskFull) => {
                 (inspection::open_index(path, budget).map_err(|_| EngineError::DiskFull)?, true)
             }
             opened => (opened?, false),
         };
+        if !is_full {
+            inspection::note_durable(path, index::count_of_changes(&db)?);
+        }
         let metadata = db.get(METADATA_KEY)?;
         let (values, tombstones) = (ValueFiles::open(path)?, Tombstones::count(&db, budget)?);
         let disk = Disk {
@@ -99,8 +107,8 @@ impl Store {
         let writer = match condition {
             // Recover on a full disk too: the leftovers of a failed write may be what has filled
             // it.
-            Condition::Sound => Writer::recover(&disk)?,
-            Condition::Damaged => Writer::without_checks(&disk)?,
+            Condition::Sound if may_delete.is_ok() => Writer::recover(&disk)?,
+            _ => Writer::without_checks(&disk)?,
         };
         let writer = if is_full { Err(EngineError::DiskFull) } else { Ok(writer) };
         let shared = Arc::new((disk, Collector::new(writer, condition == Condition::Sound)));

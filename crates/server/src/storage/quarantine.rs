@@ -16,6 +16,8 @@
 //! - It never counts as a copy: the inventory tells only of the new store.
 //! - It holds back the trim point while it follows the stream, or it could not go on answering. So it
 //!   does while a disk error keeps it from opening, since that may pass.
+//!
+//! Files that the engine has set aside answer nothing, and are discarded by the first of those rules.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -127,15 +129,27 @@ impl Quarantine {
             let needless = race(self.rebuilt(new), self.confirmed_by_others());
             race(needless, race(self.watch_free_space(), self.serve(&engine))).await;
             self.state.replace(State::Unreadable);
-            while self.engine.discard_quarantined().await.is_err() {
-                self.host.runtime.sleep(DISK_RETRY_AFTER).await;
-            }
+            self.discard().await;
             self.is_copying_halted.set(false);
             probe("storage: discarded what it had quarantined");
             tracing::info!("storage no longer needs the store that it had quarantined");
         }
         self.state.replace(State::None);
-        pending().await
+        loop {
+            self.engine.has_set_aside().await;
+            tracing::info!(
+                "storage keeps files that its index does not know, until it has caught up"
+            );
+            self.rebuilt(new).await;
+            self.discard().await;
+            tracing::info!("storage no longer needs the files that it had set aside");
+        }
+    }
+
+    async fn discard(&self) {
+        while self.engine.discard_quarantined().await.is_err() {
+            self.host.runtime.sleep(DISK_RETRY_AFTER).await;
+        }
     }
 
     async fn rebuilt(&self, new: NewServer<'_>) {

@@ -106,8 +106,10 @@ impl ValueFiles {
         Ok(Appender::new(number, file))
     }
 
+    /// Leaves a file alone that has another link, as it has while it is [set aside](super::set_aside).
     pub fn truncate(&self, number: FileNumber, bytes: u64) -> io::Result<()> {
-        File::options().write(true).open(self.path(number))?.set_len(bytes)
+        let file = File::options().write(true).open(self.path(number))?;
+        if file.metadata()?.nlink() > 1 { Ok(()) } else { file.set_len(bytes) }
     }
 
     /// Removes a file. Its space is freed once the result has been dropped, and its last reader has
@@ -144,7 +146,7 @@ impl ValueFiles {
         Ok(())
     }
 
-    fn path(&self, number: FileNumber) -> PathBuf {
+    pub fn path(&self, number: FileNumber) -> PathBuf {
         self.folder.join(format!("{number:06}.{EXTENSION}"))
     }
 }

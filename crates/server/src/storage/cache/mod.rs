@@ -25,7 +25,7 @@ use std::ops::{ControlFlow, Range};
 use std::rc::Rc;
 use std::sync::{Arc, Weak};
 
-use futures::FutureExt;
+use futures::{FutureExt, future::LocalBoxFuture};
 use ledgerline_engine::{
     Batch, Cached, Direction, Engine, KEY_END, Limit, Pending, Result, Rows, Visitor,
 };
@@ -178,6 +178,10 @@ impl Engine for Cache {
 
     fn quarantine(&self) -> Pending<Option<Rc<dyn Engine>>> {
         self.0.engine.quarantine()
+    }
+
+    fn has_set_aside(&self) -> LocalBoxFuture<'static, ()> {
+        self.0.engine.has_set_aside()
     }
 
     fn discard_quarantined(&self) -> Pending<()> {

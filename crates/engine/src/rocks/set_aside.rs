@@ -1,0 +1,79 @@
+//! Keeping what the index does not know of, while it may be more than the leftovers of a crash.
+//!
+//! Unless [`inspection`](super::inspection) can vouch for a MANIFEST, one that has lost its end is
+//! exactly what a crash in a flush leaves. To refuse the store would stop all replicas after a power
+//! cut. So it is opened, but what that would delete goes to a folder beside it first, and stays there
+//! until the owner has all its data again.
+//!
+//! A write that was durable is in a whole table. So if all unknown tables are unfinished, nothing is
+//! set aside, and the leftovers of a write that has filled the disk are deleted as ever.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use rust_rocksdb::DB;
+
+use super::usage::Usage;
+use super::values::ValueFiles;
+use crate::Result;
+
+/// The folders are named by this and a number.
+pub(super) const PREFIX: &str = "set-aside-";
+/// The last bytes of a table.
+const TABLE_MAGIC: u64 = 0x88e2_41b7_85f4_cff7;
+
+/// Sets aside the tables of `store` that `index` does not know, and with `has_values` the values too.
+/// It only renames and links, so it needs no room for them.
+pub(super) fn unknown_files(index: &DB, store: &Path, has_values: bool) -> Result<()> {
+    let known = index.live_files()?.into_iter();
+    let known = BTreeSet::from_iter(known.map(|it| store.join(it.name.trim_start_matches('/'))));
+    let mut tables = Vec::new();
+    for entry in fs::read_dir(store)? {
+        let path = entry?.path();
+        if path.extension().is_some_and(|it| it == "sst") && !known.contains(&path) {
+            tables.push(path);
+        }
+    }
+    if tables.iter().all(|table| is_whole(table).is_ok_and(|is_whole| !is_whole)) {
+        return Ok(());
+    }
+    let folder = new_folder(store.parent().expect("a store is in the engine's folder"))?;
+    let there = |path: &Path| folder.join(path.file_name().expect("it is a file"));
+    if has_values {
+        let (known, values) = (Usage::load_files(index)?, ValueFiles::open(store)?);
+        for (number, bytes) in values.list()? {
+            let path = values.path(number);
+            match known.get(&number) {
+                None => fs::rename(&path, there(&path))?,
+                // A file that has another link is never cut.
+                Some(file) if file.bytes < bytes => {
+                    let link = there(&path).with_added_extension("link");
+                    fs::hard_link(&path, &link).or_else(|_| fs::copy(&path, &link).map(drop))?;
+                }
+                Some(_) => {}
+            }
+        }
+        File::open(&folder)?.sync_all()?;
+    }
+    // The tables go last, since after a crash they are what brings us here again.
+    tables.iter().try_for_each(|table| fs::rename(table, there(table)))?;
+    Ok(File::open(&folder)?.sync_all()?)
+}
+
+fn is_whole(table: &Path) -> io::Result<bool> {
+    let (file, mut end) = (File::open(table)?, [0; 8]);
+    let Some(offset) = file.metadata()?.len().checked_sub(8) else { return Ok(false) };
+    file.read_exact_at(&mut end, offset)?;
+    Ok(end == TABLE_MAGIC.to_le_bytes())
+}
+
+fn new_folder(parent: &Path) -> io::Result<PathBuf> {
+    let mut paths = (1..).map(|number: u64| parent.join(format!("{PREFIX}{number}")));
+    let free = paths.find(|path| !path.exists()).expect("the names never end");
+    fs::create_dir(&free)?;
+    File::open(parent)?.sync_all()?;
+    Ok(free)
+}
