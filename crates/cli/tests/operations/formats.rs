@@ -147,9 +147,45 @@ async fn a_store_without_its_identity_is_refused() {
     }
 }
 
-/// Known issue: leftover-files.
 #[tokio::test]
-#[should_panic(expected = "the node has adopted the folder")]
+async fn a_log_or_a_register_without_its_identity_is_refused() {
+    for prefix in ["log-", "register."] {
+        let (plan, _dir) = last_release();
+        let (folder, old) = (plan.data_dir(0), plan.data_dir(1));
+        fs::remove_dir_all(&folder).unwrap();
+        copy_files(&old, prefix, &folder);
+        let outcome = run(&plan.argv(0)[1..]).await;
+        assert!(outcome.stderr.contains("erase the whole folder"), "{outcome:#?}");
+    }
+}
+
+/// A folder of the last release gets its label at its first start.
+#[tokio::test]
+async fn a_labelled_folder_whose_identity_is_damaged_serves_only_its_own_cluster() {
+    let (plan, _dir) = last_release();
+    let folder = plan.data_dir(0);
+    let run_until = async |is_done: &dyn Fn() -> bool| {
+        let mut node = command(&plan.argv(0)[1..]).stderr(Stdio::null()).spawn().unwrap();
+        while !is_done() {
+            assert!(node.try_wait().unwrap().is_none(), "the node has refused its own folder");
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        node.kill().await.unwrap();
+    };
+    run_until(&|| !files_named(&folder, "founding-").is_empty()).await;
+    let identity = || files_named(&folder, "identity.");
+    identity().iter().for_each(|(path, bytes)| fs::write(path, vec![7; bytes.len()]).unwrap());
+    let (damaged, own) = (identity(), fs::read(plan.nodes_cluster_file()).unwrap());
+
+    fs::write(plan.nodes_cluster_file(), format!("ledgerline:{OLD_CLUSTER}@{}", plan.address(0)))
+        .unwrap();
+    let outcome = run(&plan.argv(0)[1..]).await;
+    assert!(outcome.stderr.contains("belongs to cluster") && identity() == damaged, "{outcome:#?}");
+    fs::write(plan.nodes_cluster_file(), own).unwrap();
+    run_until(&|| identity() != damaged).await;
+}
+
+#[tokio::test]
 async fn a_folder_of_another_cluster_is_refused_although_its_identity_is_damaged() {
     let (plan, _dir) = last_release();
     fs::write(plan.nodes_cluster_file(), format!("ledgerline:{OLD_CLUSTER}@{}", plan.address(0)))

@@ -10,13 +10,13 @@ use std::{sync::Arc, time::Duration};
 
 use ledgerline_client::founding;
 use ledgerline_protocol::{
-    Address, ClusterId, ClusterState, FoundingId, NodeId,
+    Address, ClusterState,
     messages::control::{DiskContents, Identify},
 };
 use ledgerline_rpc::RpcError;
 use ledgerline_runtime::{probe, race};
 
-use super::state::Node;
+use super::{identity::Identity, state::Node};
 use crate::twin_file::TwinFile;
 
 const SAVE_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -25,18 +25,6 @@ const SAVE_RETRY_DELAY: Duration = Duration::from_secs(1);
 const REMEMBER_TIMEOUT: Duration = Duration::from_secs(10);
 const INQUIRY_TIMEOUT: Duration = Duration::from_secs(1);
 const REFUSAL_LOGGED_EVERY: Duration = Duration::from_secs(60);
-
-/// What a node remembers of itself.
-pub(crate) struct Identity {
-    pub cluster: ClusterId,
-    /// The node's founding. `None` until it has joined one, and the folder holds nothing else until
-    /// then.
-    pub founding: Option<FoundingId>,
-    pub node: NodeId,
-    /// A cluster state that was chosen, perhaps long ago. It helps to find the cluster when the
-    /// seeds have left it.
-    pub cluster_state: Option<Arc<ClusterState>>,
-}
 
 impl Node {
     /// Saves each new cluster state. Ends when the folder has moved to another founding, and the
@@ -78,12 +66,16 @@ impl Node {
         }
     }
 
-    /// Saves twice, so that damage to one copy cannot take the folder back to before its founding.
+    /// Saves twice, so that damage to one copy cannot take the folder back to before its founding,
+    /// and then labels the folder.
     async fn save_both_copies(&self, file: &mut TwinFile<Identity>, identity: &Identity) {
         for _ in 0..2 {
             while file.save(identity).await.is_err() {
                 self.host.runtime.sleep(SAVE_RETRY_DELAY).await;
             }
+        }
+        while identity.save_label(&*self.disk).await.is_err() {
+            self.host.runtime.sleep(SAVE_RETRY_DELAY).await;
         }
     }
 

@@ -8,6 +8,7 @@ mod address;
 mod diagnosis;
 mod disk_test;
 mod founding;
+mod identity;
 mod load;
 mod membership;
 mod observation;
@@ -22,9 +23,8 @@ use std::{cell::Cell, rc::Rc, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt};
 use ledgerline_client::Database;
-use ledgerline_engine::Engine;
 use ledgerline_protocol::{
-    BatchNumber, BootId, ClusterId, ClusterState, NodeId, Process, Release, Trust, View,
+    BatchNumber, BootId, ClusterState, Process, Release, Trust, View,
     messages::{
         Request,
         control::{Admission, Directives},
@@ -35,9 +35,9 @@ use ledgerline_protocol::{
     status::NodeInfo,
 };
 use ledgerline_rpc::{Intake, Rpc};
-use ledgerline_runtime::{Accepted, ClientId, Disk, Listener, Runtime, Signal, Tasks, race};
+use ledgerline_runtime::{Accepted, ClientId, Listener, Signal, Tasks, race};
 
-pub(crate) use self::founding::Identity;
+pub(crate) use self::identity::Identity;
 use self::{load::Load, pipeline::Pipelines, state::Node};
 pub use self::{
     observation::{NodeHandle, Observation},
@@ -55,8 +55,7 @@ use crate::{
     log::Log,
     memory::Share,
     proxy::ClientLines,
-    storage::{self, Storage},
-    twin_file::TwinFile,
+    storage::Storage,
 };
 
 /// A node that cannot hand over its roles in this time stops anyway.
@@ -76,7 +75,7 @@ pub async fn run(
 ) -> Result<Exit, NodeError> {
     let NodeOptions { cluster, address, machine, zone, class, settings } = options;
     let Hardware { runtime, listener, disk, engine, object_stores } = hardware;
-    let (file, identity) = load_identity(&runtime, &*disk, &*engine, cluster.id).await?;
+    let (file, identity) = Identity::load(&runtime, &*disk, &*engine, cluster.id).await?;
     let release = Release::speaking(runtime.protocols());
     // Before any role opens its files.
     identity.cluster_state.iter().try_for_each(|it| release.check(it.cluster_version))?;
@@ -146,32 +145,6 @@ pub async fn run(
         race(failed, race(moved, node.run_until_left().map(|()| Exit::Left)).map(Ok)).await
     })
     .await
-}
-
-async fn load_identity(
-    runtime: &Runtime,
-    disk: &dyn Disk,
-    engine: &dyn Engine,
-    expected: ClusterId,
-) -> Result<(TwinFile<Identity>, Identity), NodeError> {
-    // The store may be of any founding. This comes first, since opening makes the missing files.
-    let has_identity = disk.list().await?.iter().any(|name| name.starts_with("identity."));
-    if !has_identity && storage::has_usable_store(engine).await? {
-        return Err(NodeError::StoreWithoutIdentity);
-    }
-    match TwinFile::<Identity>::open(disk, "identity").await? {
-        (_, Some(Identity { cluster: found, .. })) if found != expected => {
-            Err(NodeError::WrongCluster { found, expected })
-        }
-        (file, Some(identity)) => Ok((file, identity)),
-        (mut file, None) => {
-            let node = NodeId(runtime.random());
-            let identity =
-                Identity { cluster: expected, founding: None, node, cluster_state: None };
-            file.save(&identity).await?;
-            Ok((file, identity))
-        }
-    }
 }
 
 fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Duration>) -> Host {

@@ -48,10 +48,10 @@ pub enum NodeError {
     )]
     WrongCluster { found: ClusterId, expected: ClusterId },
     #[error(
-        "the data folder has a store in `storage`, but no `identity.0` or `identity.1` to say \
-         whose it is: put those back, or erase the whole folder"
+        "the data folder has a store, a log or a register, but no intact `identity.0` or \
+         `identity.1`, and no `founding-` file, to say whose it is: put one back, or erase the whole folder"
     )]
-    StoreWithoutIdentity,
+    DataWithoutIdentity,
     #[error(
         "another node, on machine {machine}, already answers at {address}: \
          give each node an --address of its own"

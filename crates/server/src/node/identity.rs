@@ -1,0 +1,100 @@
+//! Whose data a folder holds.
+//!
+//! The identity's twin files say so, and both can be damaged. So the *name* of an empty file, the
+//! label, repeats the cluster and the founding. With it, a node that has lost its identity goes on as
+//! a new node of the same founding. A folder with neither is used only if it holds no data.
+
+use std::{io, sync::Arc};
+
+use ledgerline_engine::Engine;
+use ledgerline_protocol::{ClusterId, ClusterState, FoundingId, NodeId};
+use ledgerline_runtime::{Disk, Runtime};
+
+use super::setup::NodeError;
+use crate::{
+    coordinator::acceptor::Register, halt::Unreadable, log::segment_name::SegmentName, storage,
+    twin_file::TwinFile,
+};
+
+const LABEL_PREFIX: &str = "founding-";
+
+/// What a node remembers of itself.
+pub(crate) struct Identity {
+    pub cluster: ClusterId,
+    /// The node's founding. `None` until it has joined one, and the folder holds nothing else until
+    /// then.
+    pub founding: Option<FoundingId>,
+    pub node: NodeId,
+    /// A cluster state that was chosen, perhaps long ago. It helps to find the cluster when the
+    /// seeds have left it.
+    pub cluster_state: Option<Arc<ClusterState>>,
+}
+
+impl Identity {
+    pub(super) async fn load(
+        runtime: &Runtime,
+        disk: &dyn Disk,
+        engine: &dyn Engine,
+        expected: ClusterId,
+    ) -> Result<(TwinFile<Self>, Self), NodeError> {
+        let names = disk.list().await?;
+        let (mut file, saved) = TwinFile::<Self>::open(disk, "identity").await?;
+        let is_saved = saved.is_some();
+        let mut identity = saved.unwrap_or_else(|| {
+            let node = NodeId(runtime.random());
+            Self { cluster: expected, founding: None, node, cluster_state: None }
+        });
+        let labels = Vec::from_iter(names.iter().filter_map(|name| parse_label(name)));
+        match (identity.founding, &labels[..]) {
+            (None, &[(cluster, founding)]) => {
+                (identity.cluster, identity.founding) = (cluster, Some(founding));
+            }
+            (None, _) if !is_saved && holds_data(disk, &names, engine).await? => {
+                return Err(NodeError::DataWithoutIdentity);
+            }
+            _ => {}
+        }
+        if identity.cluster != expected {
+            return Err(NodeError::WrongCluster { found: identity.cluster, expected });
+        }
+        if !is_saved {
+            file.save(&identity).await?;
+        }
+        // An older release keeps no label. A full disk must not keep the node from starting.
+        _ = identity.replace_labels(disk, &names).await;
+        Ok((file, identity))
+    }
+
+    pub(super) async fn save_label(&self, disk: &dyn Disk) -> io::Result<()> {
+        self.replace_labels(disk, &disk.list().await?).await
+    }
+
+    async fn replace_labels(&self, disk: &dyn Disk, names: &[String]) -> io::Result<()> {
+        let Some(founding) = self.founding else { return Ok(()) };
+        let label = format!("{LABEL_PREFIX}{founding}-of-{}", self.cluster);
+        let old = Vec::from_iter(names.iter().filter(|name| parse_label(name).is_some()));
+        if old.is_empty() {
+            disk.create(&label).await?;
+        }
+        for name in old.into_iter().filter(|name| **name != label) {
+            disk.rename(name, &label).await?;
+        }
+        Ok(())
+    }
+}
+
+fn parse_label(name: &str) -> Option<(ClusterId, FoundingId)> {
+    let (founding, cluster) = name.strip_prefix(LABEL_PREFIX)?.split_once("-of-")?;
+    let number = |text| u64::from_str_radix(text, 16).ok();
+    Some((ClusterId(number(cluster)?), FoundingId(number(founding)?)))
+}
+
+/// Whether any role would find something in the folder. Another release's data is an error.
+async fn holds_data(disk: &dyn Disk, names: &[String], engine: &dyn Engine) -> io::Result<bool> {
+    if let Some((name, segment)) = names.iter().find_map(|it| Some((it, SegmentName::parse(it)?))) {
+        return segment.map(|_| true).map_err(|reason| Unreadable::new(name, reason).into());
+    }
+    let has_register = names.iter().any(|name| name.starts_with("register."))
+        && TwinFile::<Register>::open(disk, "register").await?.1.is_some();
+    Ok(has_register || storage::has_usable_store(engine).await?)
+}
