@@ -14,6 +14,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use super::index;
 use super::room::Room;
 use super::store::Disk;
+use super::turn;
 use super::writer::Writer;
 use crate::{Batch, EngineError, Result};
 
@@ -101,9 +102,24 @@ impl Collector {
             let compact = || compact_deletions(disk, &mut last_table) == Ok(true);
             if (is_due && MutexGuard::unlocked(&mut state, compact)) || has_swept {
                 self.rest(&mut state, disk, began.elapsed());
-            } else if state.is_collecting {
-                _ = self.changed.wait_for(&mut state, IDLE_WAIT_MAX);
+            } else {
+                self.wait_for_work(&mut state);
             }
+        }
+    }
+
+    fn wait_for_work(&self, state: &mut MutexGuard<State>) {
+        let deadline = Instant::now() + IDLE_WAIT_MAX;
+        while state.writer.as_ref().is_ok_and(|writer| writer.turn.is_awaited()) {
+            if !self.changed.wait_for(state, turn::POLL).timed_out()
+                || Instant::now() >= deadline
+                || state.writer.as_mut().is_ok_and(|writer| writer.turn.take())
+            {
+                return;
+            }
+        }
+        if state.is_collecting {
+            _ = self.changed.wait_until(state, deadline);
         }
     }
 

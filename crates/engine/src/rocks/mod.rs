@@ -12,7 +12,7 @@
 //! ```
 //!
 //! [`writer`] has the rules that make a crash safe, [`inspection`] and [`sectors`] find damage, and
-//! [`room`] keeps the collector from filling the disk.
+//! [`room`] and [`turn`] keep collectors from filling the disk.
 
 mod budget;
 mod collector;
@@ -29,6 +29,7 @@ mod sectors;
 mod set_aside;
 mod store;
 mod sweep;
+mod turn;
 mod usage;
 mod values;
 mod writer;

@@ -5,7 +5,7 @@
 //!
 //! - A lap with many victims stays above the reserve. As room shrinks, it lets victims go.
 //! - One victim may use the reserve, but not its last quarter, which lets clears commit. A store
-//!   moves on only while it could finish, so of those that share a disk, one always can.
+//!   moves on only while it could finish, and those that share a disk take [turns](super::turn).
 #![allow(clippy::disallowed_types, reason = "real stores must not all draw the same")]
 
 use std::hash::{BuildHasher, RandomState};
@@ -54,7 +54,7 @@ impl Room {
         if self.is_scarce() { (self.reserve / 64) as usize } else { usize::MAX }
     }
 
-    /// The most that may be left to write to free one file. Stores that step at the same moment can
+    /// The most that may be left to write to free one file. Stores that cannot take turns can
     /// each take what the other needed to finish, so each draws its own limit, and one gets ahead.
     pub fn for_one_file(self) -> u64 {
         self.free.saturating_sub(self.kept).max(self.free / 8)

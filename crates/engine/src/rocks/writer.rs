@@ -22,6 +22,7 @@ use super::inspection;
 use super::room::Room;
 use super::store::{Condition, Disk};
 use super::sweep::Sweep;
+use super::turn::Turn;
 use super::usage::{FileUsage, Usage};
 use super::values::{Appender, FileNumber, Reads};
 use crate::{Batch, Direction, EngineError, Limit, Result, Rows};
@@ -56,6 +57,7 @@ pub(super) struct Writer {
     writes_left: u32,
     /// That of the last step, if it has left victims.
     last_room: Option<Room>,
+    pub turn: Turn,
 }
 
 /// A file that must stay until the index is durable without any pointer to it.
@@ -121,6 +123,7 @@ impl Writer {
             count: index::count_of_changes(&disk.db)?,
             writes_left: UNMERGED_WRITES_MAX,
             last_room: None,
+            turn: Turn::on_disk_of(disk.folder()),
         })
     }
 
@@ -225,10 +228,16 @@ impl Writer {
         Ok(self.usage.files.values().any(FileUsage::is_victim))
     }
 
-    /// Takes one step of the sweep, unless there is too little garbage. Returns the size of the live
-    /// data that it has passed over.
+    /// Takes one step of the sweep, unless there is too little garbage, or it is another store's turn.
+    /// Returns the size of the live data that it has passed over.
     pub fn collect(&mut self, disk: &Disk) -> Result<Option<u64>> {
         let mut changes = Changes::default();
+        if !disk.room()?.is_scarce() {
+            self.turn.end();
+        } else if !self.turn.take() {
+            return Ok(None);
+        }
+        // Measured again, since another store may have taken a step before the turn came.
         let room = disk.room()?;
         let room = self.last_room.take().map_or(room, |last| room.limited_as(last));
         if !self.choose_victims(disk, room, &mut changes)? {
@@ -236,6 +245,7 @@ impl Writer {
             if !changes.batch.is_empty() {
                 self.apply(disk, changes)?;
             }
+            self.turn.end();
             return Ok(None);
         }
         let (rows, next, passed_bytes) = disk.read(|| self.read_ahead(disk, room))?;
@@ -251,6 +261,7 @@ impl Writer {
         self.apply(disk, changes)?;
         self.last_room = self.usage.files.values().any(FileUsage::is_victim).then_some(room);
         let (sequence, count) = (disk.db.latest_sequence_number(), self.count);
+        let has_emptied = !empty.is_empty();
         self.emptied.extend(empty.into_iter().map(|(number, bytes)| Emptied {
             number,
             bytes,
@@ -267,6 +278,9 @@ impl Writer {
         let waiting_max = (self.usage.file_bytes() as f64 * EMPTIED_SHARE_MAX) as u64;
         if emptied_bytes > waiting_max.min(room.above_reserve()) {
             self.make_durable(disk)?;
+        }
+        if has_emptied {
+            self.turn.on_file_freed();
         }
         Ok(Some(passed_bytes))
     }
