@@ -53,6 +53,11 @@ pub enum Error {
          nothing was written: pass --overwrite to clear them and begin again"
     )]
     KeysChanged(KeyRange),
+    #[error(
+        "this restore cannot go on without sorting its log in a scratch file, and nothing was \
+         written: {0}. Set TMPDIR to a folder with room, or pass --overwrite to begin again"
+    )]
+    Scratch(String),
     #[error("another command has taken over this restore")]
     RestoreTakenOver,
     #[error("a system key cannot be read: {0}")]

@@ -11,4 +11,5 @@ mod http;
 pub mod local;
 mod object_stores;
 pub mod resources;
+mod scratch;
 mod terminal;

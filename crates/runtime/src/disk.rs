@@ -1,7 +1,8 @@
-use std::{io, sync::Arc};
+use std::{future::ready, io, sync::Arc};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 
 /// A write of whole blocks is the cheapest, and takes no room in the system's cache. It is not even
 /// copied if its address in memory is a multiple of this too.
@@ -36,4 +37,25 @@ pub trait File: Send + Sync {
     }
     /// Writes and syncs, growing the file if need be.
     fn write(&self, offset: u64, bytes: Bytes) -> BoxFuture<'static, io::Result<()>>;
+}
+
+/// A file that is only in memory, for scratch data in tests.
+#[derive(Default)]
+pub struct MemoryFile(Mutex<Vec<u8>>);
+
+impl File for MemoryFile {
+    fn read(&self, offset: u64, len: usize) -> BoxFuture<'static, io::Result<Bytes>> {
+        let all = self.0.lock();
+        let rest = all.get(offset as usize..).unwrap_or_default();
+        Box::pin(ready(Ok(Bytes::copy_from_slice(&rest[..len.min(rest.len())]))))
+    }
+
+    fn write(&self, offset: u64, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {
+        let (mut all, end) = (self.0.lock(), offset as usize + bytes.len());
+        if all.len() < end {
+            all.resize(end, 0);
+        }
+        all[offset as usize..end].copy_from_slice(&bytes);
+        Box::pin(ready(Ok(())))
+    }
 }

@@ -19,7 +19,7 @@ mod time;
 
 use std::{sync::Arc, time::Duration};
 
-pub use disk::{BLOCK_BYTES, Disk, File};
+pub use disk::{BLOCK_BYTES, Disk, File, MemoryFile};
 use futures::{FutureExt, future::BoxFuture};
 use ledgerline_protocol::{Address, ProtocolRange, status::Packets};
 pub use network::{Accepted, ClientId, Listener, Socket};

@@ -12,7 +12,7 @@ use ledgerline_backup::{
 };
 use ledgerline_client::Database;
 use ledgerline_protocol::{KeyRange, Version};
-use ledgerline_runtime::{Signal, probe, race};
+use ledgerline_runtime::{MemoryFile, Signal, probe, race};
 
 use crate::{
     audit,
@@ -25,6 +25,10 @@ use crate::{
 };
 
 pub const URL: &str = "sim://bucket";
+
+pub fn scratch() -> Arc<MemoryFile> {
+    Arc::default()
+}
 
 pub struct BackupDrill {
     cluster: Rc<Cluster>,
@@ -166,6 +170,7 @@ impl BackupDrill {
             moment: Moment::Version(version),
             may_overwrite: false,
             sizes,
+            scratch: scratch(),
         };
         let injector = FaultInjector::new(&cluster, &story.operator, &story.start_clients());
         let stormy =
@@ -191,8 +196,13 @@ impl BackupDrill {
         let mut bounds = rng.sample(keys.chain([KeyRange::USER.begin, KeyRange::USER.end]), 2);
         bounds.sort();
         let range = KeyRange::new(bounds[0].clone(), bounds[1].clone());
-        let some =
-            Request { range: range.clone(), moment: Moment::Newest, may_overwrite: false, sizes };
+        let some = Request {
+            range: range.clone(),
+            moment: Moment::Newest,
+            may_overwrite: false,
+            sizes,
+            scratch: scratch(),
+        };
         let is_occupied = restored.iter().any(|(key, _)| range.contains(key));
         let attempts = async {
             if is_occupied {

@@ -24,7 +24,7 @@ use ledgerline_runtime::{probe, race};
 
 use crate::{
     audit,
-    backup::URL,
+    backup::{URL, scratch},
     cluster::{Cluster, Machine},
     model::{self, History, Row},
     operator::Operator,
@@ -233,7 +233,8 @@ impl Drill {
         for (from, to) in catalog.windows().into_iter().map(|window| window.into_inner()) {
             for version in [from, to.minus(rng.below(5_000_000) as u64).max(from), to] {
                 let (range, moment) = (KeyRange::USER, Moment::Version(version));
-                let request = Request { range, moment, may_overwrite: true, sizes };
+                let request =
+                    Request { range, moment, may_overwrite: true, sizes, scratch: scratch() };
                 restore(database, &catalog, &request, drop).await.map_err(failed)?;
                 restored = audit::read_all(database, KeyRange::USER).await?;
                 if !is_one_chain(&restored) {

@@ -12,12 +12,14 @@ mod audit;
 mod checkpoint;
 mod lanes;
 mod plan;
+mod sorted_log;
 
 use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
 use ledgerline_client::{Database, Options, Priority};
 use ledgerline_protocol::{KeyRange, Version, limits::VERSIONS_PER_SECOND};
+use ledgerline_runtime::File;
 
 use self::{
     audit::Audit,
@@ -45,12 +47,20 @@ pub struct Request {
     /// Whether to clear the range if it has data, and to give up another unfinished restore.
     pub may_overwrite: bool,
     pub sizes: Sizes,
+    /// Where a restore that is resumed sorts the log that it had replayed, if that is long. It need
+    /// not be durable.
+    pub scratch: Arc<dyn File>,
 }
 
 /// How far a restore has got, in bytes of the backup's files.
 #[derive(Clone, Copy, Debug)]
 pub enum Progress {
     Verifying {
+        done: u64,
+        total: u64,
+    },
+    /// Reading the log that an interrupted restore had replayed.
+    Sorting {
         done: u64,
         total: u64,
     },
@@ -128,12 +138,9 @@ async fn resume(
 
     let checkpoint = checkpoint.take_over(database).await?;
     let audit = Audit::new(database, &catalog.repository, &plan, &checkpoint).await?;
-    if request.may_overwrite && audit.costs_more_than_beginning_again() {
-        return Ok(None);
-    }
-    match audit.passes(on_progress).await {
+    match audit.passes(&*request.scratch, on_progress).await {
         Ok(true) => Ok(Some((plan, checkpoint))),
-        Ok(false) | Err(Error::Damaged(_)) if request.may_overwrite => Ok(None),
+        Ok(false) | Err(Error::Damaged(_) | Error::Scratch(_)) if request.may_overwrite => Ok(None),
         Ok(false) => Err(Error::KeysChanged(request.range.clone())),
         Err(error) => Err(error),
     }

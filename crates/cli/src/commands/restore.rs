@@ -1,6 +1,9 @@
 //! `ledgerline restore`: loads a backup into a cluster.
 
-use std::time::{Instant, SystemTime, UNIX_EPOCH};
+use std::{
+    sync::Arc,
+    time::{Instant, SystemTime, UNIX_EPOCH},
+};
 
 use anyhow::{Result, bail};
 use bytesize::ByteSize;
@@ -12,7 +15,10 @@ use ledgerline_backup::{
 use ledgerline_protocol::Version;
 
 use super::{ClusterArgs, backup, range::RangeArgs};
-use crate::terminal::{Progress, say};
+use crate::{
+    scratch::Scratch,
+    terminal::{Progress, say},
+};
 
 #[derive(Args)]
 #[command(after_help = "If it is interrupted, run the same command again, and it goes on.")]
@@ -45,14 +51,17 @@ impl Restore {
             (None, Some(time)) => Moment::Time(time.duration_since(UNIX_EPOCH)?),
             (None, None) => Moment::Newest,
         };
-        let request =
-            Request { range, moment, may_overwrite: self.overwrite, sizes: Sizes::default() };
+        let (sizes, scratch) = (Sizes::default(), Arc::new(Scratch::default()));
+        let request = Request { range, moment, may_overwrite: self.overwrite, sizes, scratch };
         let database = self.cluster.connect_available().await?;
 
         let (mut line, began, mut first_write) = (Progress::default(), Instant::now(), None);
         let on_progress = |progress| match progress {
             restore::Progress::Verifying { done, total } => {
                 line.show(format!("Verified {} of {}", ByteSize(done), ByteSize(total)))
+            }
+            restore::Progress::Sorting { done, total } => {
+                line.show(format!("Sorted {} of {} of log", ByteSize(done), ByteSize(total)))
             }
             restore::Progress::Auditing { done, total } => line.show(format!(
                 "Checked what is there for {} of {}",

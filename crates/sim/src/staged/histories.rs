@@ -20,7 +20,7 @@ use ledgerline_runtime::race;
 
 use super::incidents::{SECOND, seed};
 use crate::{
-    backup::BackupDrill,
+    backup::{BackupDrill, scratch},
     cluster::{Cluster, Machine},
     dropped_history,
     model::History,
@@ -168,7 +168,7 @@ fn a_restored_cluster_refuses_a_feed_from_what_its_backup_lacked() {
         let second = Story::found(target, History::default()).await.unwrap();
         let sizes = Sizes { transaction_bytes: 100_000, log_stage_bytes: 1 << 20 };
         let (range, moment, new) = (KeyRange::USER, Moment::Newest, &second.operator.database);
-        let request = Request { range, moment, may_overwrite: false, sizes };
+        let request = Request { range, moment, may_overwrite: false, sizes, scratch: scratch() };
         restore(new, &catalog.unwrap(), &request, drop).await.unwrap();
         cluster.sleep(10 * SECOND).await;
         let first = new.changes(KeyRange::USER, saved).next().await;

@@ -15,7 +15,7 @@ use ledgerline_runtime::{Signal, race};
 use super::{SECOND, stage};
 use crate::{
     audit,
-    backup::URL,
+    backup::{URL, scratch},
     cluster::Cluster,
     model::Row,
     scenario::Scenario,
@@ -35,7 +35,7 @@ fn keys() -> KeyRange {
 
 fn request(moment: Moment, may_overwrite: bool) -> Request {
     let sizes = Sizes { transaction_bytes: 200, log_stage_bytes: 1000 };
-    Request { range: keys(), moment, may_overwrite, sizes }
+    Request { range: keys(), moment, may_overwrite, sizes, scratch: scratch() }
 }
 
 impl Site {
@@ -315,9 +315,7 @@ fn a_time_in_an_outage_is_refused_only_if_its_keys_changed_around_it() {
     });
 }
 
-/// Known issue: restore-audit-rereads-log.
 #[test]
-#[should_panic(expected = "it began again")]
 fn a_restore_that_has_replayed_many_stages_of_log_goes_on() {
     stage(scenario(), async |cluster, story| {
         let site = Site::new(cluster, story);
