@@ -1,15 +1,17 @@
 """Disks fill up, or give back other bytes than were written."""
 
 import contextlib
+import hashlib
 import random
 import shutil
 from pathlib import Path
+from time import monotonic as now
 from time import sleep
 
 import xxhash
 
 import model
-from rig import Rig
+from rig import Rig, sh
 
 from .common import DAMAGE, scenario
 
@@ -46,6 +48,84 @@ def disks(folder):
             rig.wait("a commit", rig.commits, 40)
             sleep(2)
         rig.settle("D3")
+    return rig
+
+
+@scenario
+def loaded(folder, ways=("clear", "free", "add"), value=8000, apart=True):
+    """A load fills the disks until it is refused, once for each way out that the guide gives (D1, D2)."""
+    count, size = (8, 320 << 20) if apart else (5, 450 << 20)
+    classes = {m: "pipeline" if m < 5 else "storage" for m in range(count + 3)} if apart else {}
+    rig = Rig(folder, count, 3, "--shard-size 8MiB --disk-reserve 64MiB", str(size), classes, 1, "1024MiB")
+    for m in range(5 if apart else 0):
+        sh(f"mount -o remount,size=1g {rig.disk(m)}")
+    small = rig.machines[5:] if apart else list(rig.machines)
+    for m in small:
+        rig.leave_free(m, size - (64 << 20))
+    db, acknowledged, in_doubt = rig.database(), set(), set()
+    import fdb
+
+    value_of = lambda key: hashlib.shake_128(key).digest(value)
+    free = lambda: f"MiB free: {[shutil.disk_usage(rig.disk(m)).free >> 20 for m in rig.machines]}"
+
+    def write():
+        """Half a megabyte, with keys from all over, so that a clear empties no file."""
+        keys, tr = {b"row/%016x" % random.getrandbits(64) for _ in range(500_000 // value)}, db.create_transaction()
+        tr.options.set_timeout(3000)
+        for key in keys:
+            tr[key] = value_of(key)
+        try:
+            tr.commit().wait()
+        except fdb.FDBError:
+            in_doubt.update(keys)
+            sleep(0.2)
+            return False
+        acknowledged.update(keys)
+        return True
+
+    def read_back():
+        missing, begin = set(acknowledged), b"row/"
+        while rows := db.get_range(begin, b"row0", limit=4_000_000 // value, streaming_mode=fdb.StreamingMode.want_all):
+            keys, begin = {row.key for row in rows}, rows[-1].key + b"\0"
+            is_right = keys - acknowledged <= in_doubt and all(row.value == value_of(row.key) for row in rows)
+            rig.demand("P2", is_right, f"wrong or cleared rows before {begin}")
+            missing -= keys
+        rig.demand("P1", not missing, f"{len(missing)} acknowledged rows are missing")
+        rig.say(f"read back {len(acknowledged)} rows; {free()}")
+
+    for way in ways:
+        last = now()
+        while now() < last + 20:
+            last = now() if write() else last
+        status = rig.command("status").stdout
+        rig.say(f"the load is refused; {free()}; {status.splitlines()[:1]}")
+        rig.demand("D1", "disk" in status.lower().replace("disk free", ""), f"status names no disk: {status}")
+        read_back()
+        if way == "clear":
+            result = rig.command("shell", "--timeout", "10s", "--exec", "clearrange row/ row/4")
+            if not rig.demand("D2", result.returncode == 0, f"a clear was refused: {result.stderr}"):
+                break
+            for keys in acknowledged, in_doubt:
+                keys -= {key for key in keys if key < b"row/4"}
+        elif way == "free":
+            for m in small:
+                rig.leave_free(m, None)
+        else:
+            rig.machines += range(count, count + 3)
+            rig.start(*rig.machines[count:])
+        began, before = now(), len(acknowledged)
+        is_back = rig.wait("commits", lambda: write() and (len(acknowledged) - before) * value > 10 << 20, 120)
+        rig.say(f"{way}: 10 MiB more took {now() - began:.0f} s; {free()}")
+        if not rig.demand("D1", is_back, f"{way} did not help:\n{rig.command('status').stdout}"):
+            break
+        read_back()
+    # So that the rows come from the disks.
+    rig.kill(*rig.machines)
+    rig.start(*rig.machines)
+    read_back()
+    for m in rig.machines:
+        sh(f"mount -o remount,size=2g {rig.disk(m)}")
+    rig.settle("D1")
     return rig
 
 
