@@ -1,6 +1,6 @@
 # collector-fills-disk
 
-**As it stands:** fixed, but for a rare standstill of stores that share a disk, which is [collectors-stop-each-other](collectors-stop-each-other.md). The collector looks at the free space before every step, and a compaction that has no room no longer hangs the store.
+**As it stands:** fixed, and so is the rare standstill of stores that share a disk, [collectors-stop-each-other](collectors-stop-each-other.md). The collector looks at the free space before every step, and a compaction that has no room no longer hangs the store.
 
 **How it showed.** Three storage nodes shared a disk with 149 MiB free. After a clear of 29% of the rows it had none, and all three stayed at `DISK ERROR`.
 
@@ -19,4 +19,4 @@ With real processes the case above now left 28 MiB free at the least, with a res
 
 **Found by a second reader.** Stores that shared a full disk could still stop each other for good: `a_small_clear_frees_a_full_disk_that_several_stores_share` failed in 2 of 19 runs.
 Steps were as large as the differences between the stores' limits, and each limit was drawn anew for every step. Now a store keeps its limit until its victims are gone, the highest limits are rare, and near a full disk a step moves at most a 64th of the reserve.
-Smaller steps alone, with a limit for each step, made the test slow, and it still failed. As it stands, it failed once in 234 runs, and steps of a 128th did no better. The stores still agree by chance alone, so a standstill is now unlikely rather than impossible.
+Smaller steps alone, with a limit for each step, made the test slow, and it still failed. Then it failed once in 234 runs, and steps of a 128th did no better. The stores agreed by chance alone, until they [took turns](collectors-stop-each-other.md).

@@ -10,7 +10,7 @@ Without CURRENT, RocksDB made a blank store over the old one.
 **Fix.** [`inspection.rs`](../../crates/engine/src/rocks/inspection.rs). A store is created only in a folder without tables and value files. The index counts its changes, and the file `DURABLE` has the last count that was
 flushed. An index that is behind that is corrupt, and is opened for writing neither as the live store nor in quarantine. Missing value files are also found before anything is written.
 
-A store of 3cd6cf4 has no `DURABLE` until this build first flushes it, some seconds after its start. So a MANIFEST that was cut short before the upgrade is [still taken for a crash](old-manifest-cut-short.md).
+A store of 3cd6cf4 has no `DURABLE` until this build first opens it. So a MANIFEST that was cut short before the upgrade looks like a crash, and [its later files are set aside](old-manifest-cut-short.md).
 
 **Tests.** `crates/engine/tests/opening.rs`, whose tests of damage failed before. The earlier tests damaged only tables and value files.
 `the_folders_of_the_last_release_are_read_and_written` starts this build on a cluster's folders of 3cd6cf4.

@@ -6,7 +6,7 @@
 
 **Cause.** A folder without an identity got a new one, whatever else it held.
 
-**Fix.** `load_identity` first asks the engine whether it has a store that would answer reads. Quarantine would not do, since a store there goes on answering.
+**Fix.** Loading the identity first asks the engine whether it has a store that would answer reads. Quarantine would not do, since a store there goes on answering.
 
 **Wrong guess.** To refuse identity files that are there but both damaged, too. Seed 95 of the simulator showed that such a node heals by itself, as a new one, so it still starts.
 And to refuse a store that cannot be opened at all: it answers nothing, and about one seed in a hundred left a node down for it.
@@ -15,4 +15,4 @@ And to refuse a store that cannot be opened at all: it answers nothing, and abou
 
 **Cost.** None.
 
-**Second reader.** What the fix leaves is [leftover-files](leftover-files.md).
+**Second reader.** What the fix left was [leftover-files](leftover-files.md).

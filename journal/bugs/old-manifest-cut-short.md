@@ -1,11 +1,26 @@
 # old-manifest-cut-short
 
-**As it stands:** open. It is what is left of [damaged-store-deleted](damaged-store-deleted.md).
+**As it stands:** fixed. What such a MANIFEST does not know of is set aside, and is deleted only once the node has all its data again. It was what was left of [damaged-store-deleted](damaged-store-deleted.md).
 
-**How it shows.** A store that only 3cd6cf4 has written has no file `DURABLE`. If its MANIFEST has lost its end, it opens at an earlier write, and the later tables and values are deleted.
-The node then catches up from the logs or is rebuilt, so data is lost only if that store was the last copy. It cannot happen once this build has flushed the store, some seconds after its start.
+**How it showed.** A store that only 3cd6cf4 had written has no file `DURABLE`. If its MANIFEST had lost its end, it opened at an earlier write, and the later tables and values were deleted.
+That lost data if the store was the last copy.
 
-**What was tried.** A damaged length is now told from a torn tail by the checksums of the records. But a MANIFEST that is cut short is, byte for byte, one that a crash has left. And a crash also leaves
-tables and value files that the index does not know, in any number. To refuse such stores would quarantine all three replicas after an ordinary power cut.
+**Cause.** A MANIFEST that is cut short is, byte for byte, one that a crash has left, and a crash also leaves files that the index does not know.
 
-**Test.** `an_old_store_whose_manifest_is_cut_short_keeps_its_files`, which is expected to fail.
+**Fix.** [`set_aside.rs`](../../crates/engine/src/rocks/set_aside.rs). If there is a whole table that the index does not know, all unknown tables and value files are renamed into `storage/set-aside-N`, and a value file with an unknown end is linked there and not cut.
+The store then opens as before, and catches up from the logs or is quarantined. The folder is discarded by the quarantine's rule: when this node holds all that is assigned to it, durably and up to date.
+As with a store whose MANIFEST is known to be damaged, nothing is served from those files. If they are the last copy, it takes a person and RocksDB's tools to read them.
+
+**Sibling.** After a rollback, 3cd6cf4 writes on and leaves `DURABLE` stale, which hid a cut just as well. Now that file names the MANIFEST that it speaks for, and is written at each opening too.
+
+| not chosen | why |
+|---|---|
+| Refusing a store with unknown tables | It would quarantine all three replicas after an ordinary power cut |
+| Refusing it only with two unknown flushes, which no one crash leaves | The last flush alone may have been durable, and trimmed from the logs |
+| Setting aside unfinished tables too | They hold nothing that was durable, and may be what has filled the disk |
+
+**Tests.** `an_old_store_whose_manifest_is_cut_short_keeps_its_files`, which failed before, and the three after it in `crates/engine/tests/opening.rs`.
+`what_a_cut_manifest_has_lost_is_kept_until_the_node_has_caught_up` runs real nodes on folders of 3cd6cf4. The simulator's engine has no files, so it cannot see this.
+
+**Cost.** One more small sync at a start. A store that 3cd6cf4 left in the middle of a compaction keeps that compaction's tables until it has caught up. If its disk has no room even for the folder, it is only read until there is.
+3cd6cf4 ignores the folders, so after a rollback they stay until the next upgrade.

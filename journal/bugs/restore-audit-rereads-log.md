@@ -1,18 +1,21 @@
 # restore-audit-rereads-log
 
-**As it stands:** open. A restore that is interrupted after some gigabytes of log does not go on where it stopped, as the guide says, in any useful time. The result is never wrong.
+**As it stands:** fixed. The audit of a resumed restore reads the log once, and sorts it in a scratch file.
 
-**How it shows.** With `--overwrite`, it begins again: from about 2 GB of replayed log if the snapshot is small, and from about 45 GB if it has a terabyte.
-Without, it first reads that log once for each 256 MB of changes, where each key counts 128 bytes more: 50 GB are read some 200 times, or more often if rows are small. These figures are computed, not measured.
+**How it showed.** With `--overwrite`, a restore that was interrupted after some gigabytes of log began again. Without, it first read that log once for each 256 MB of changes: by computation, 50 GB some 200 times. The result was never wrong.
 
-**Cause.** The fix of [restore-resumes-stale](restore-resumes-stale.md). Its audit needs the last word on each key, the log is in the order of time, and the audit has only its memory in which to sort.
+**Cause.** The fix of [restore-resumes-stale](restore-resumes-stale.md). Its audit needs the last word on each key, the log is in the order of time, and the audit had only its memory in which to sort.
 
-| considered | why not yet |
+**Fix.** [`sorted_log.rs`](../../crates/backup/src/restore/sorted_log.rs) is a merge sort, whose runs are the stages of the log. The audit replays the merged runs on the range files, key by key.
+That replaces the overlay, its special case for hot keys, and the estimate by which `--overwrite` began again.
+
+| not chosen | why |
 |---|---|
 | Digests of the values, in place of the values | It gains only a constant factor, and atomic operations need the values |
-| Sorting the log once, in a scratch folder | This is linear, and the fix to try. It needs a disk as large as the log, which the command does not ask for today |
 | No audit for a long log | A wrong answer is worse |
 
-**Test.** `a_restore_that_has_replayed_many_stages_of_log_goes_on` is expected to fail.
+**Tests.** `a_restore_that_has_replayed_many_stages_of_log_goes_on`, which failed before, and `a_sorted_log_of_any_size_does_what_its_lanes_do`.
+On real processes, a restore that was killed after some 470 MiB of log resumed and ended in 6.4 s, with a counter and a sample of its rows right.
 
-**To avoid it,** pass `--overwrite`, which takes the faster way, or keep the log short by `--snapshot-every`.
+**Cost.** Beyond 256 MB of replayed log, resuming needs a scratch file as large as the rest, less what each stage overwrote itself, in `TMPDIR` or `/var/tmp`. Without room it fails and says so, or with `--overwrite` begins again.
+The merge may take up to 256 MB more memory, or one mutation for each 64 MB of log if that is more. No format changes.
