@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import random
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from time import monotonic as now
 from time import sleep
@@ -52,7 +53,7 @@ def disks(folder):
 
 
 @scenario
-def loaded(folder, ways=("clear", "free", "add"), value=8000, apart=True):
+def loaded(folder, ways=("clear", "free", "add"), value=8000, apart=True, writers=8):
     """A load fills the disks until it is refused, once for each way out that the guide gives (D1, D2)."""
     count, size = (8, 320 << 20) if apart else (5, 450 << 20)
     classes = {m: "pipeline" if m < 5 else "storage" for m in range(count + 3)} if apart else {}
@@ -93,10 +94,15 @@ def loaded(folder, ways=("clear", "free", "add"), value=8000, apart=True):
         rig.demand("P1", not missing, f"{len(missing)} acknowledged rows are missing")
         rig.say(f"read back {len(acknowledged)} rows; {free()}")
 
-    for way in ways:
+    def load():
         last = now()
         while now() < last + 20:
             last = now() if write() else last
+
+    for way in ways:
+        with ThreadPoolExecutor(writers) as pool:
+            for it in [pool.submit(load) for _ in range(writers)]:
+                it.result()
         status = rig.command("status").stdout
         rig.say(f"the load is refused; {free()}; {status.splitlines()[:1]}")
         rig.demand("D1", "disk" in status.lower().replace("disk free", ""), f"status names no disk: {status}")
