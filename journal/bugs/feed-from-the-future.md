@@ -6,12 +6,12 @@
 
 **Cause.** Every cluster counted from zero, and a cursor waited for a future version.
 
-**Fix.** The feed compares the version with a fresh read version, and so does `ledgerline changes`, which does not ask the feed if `--until` is no later. That alone would fail once the versions had passed the saved one.
+**Fix.** The feed compares the version with a fresh read version, and so does `ledgerline changes`. That alone would fail once the versions had passed the saved one.
 So the first batch has twice the microseconds since 2025 (`server/src/history.rs`), and readers need save nothing new. Version 0 still means the beginning.
 
 **Sibling.** A restore that had to leap went just past the backup's end, where the lost cluster's last seconds lay. It now goes a day further.
 
-**What is left.** If a clock was wrong at `init`, or the earlier cluster had leapt ahead of the time of day, the new cluster may reach the saved version one day. It is then accepted for the 30 seconds that the logs keep: [feed-position-reached-again](feed-position-reached-again.md).
+**What is left.** If a clock was wrong at `init`, or the earlier cluster had leapt ahead of the time of day, the new cluster may reach the saved version one day. A bare version is then accepted for the 30 seconds that the logs keep, but a position is not: [feed-position-reached-again](feed-position-reached-again.md).
 
 **Tests.** `a_feed_refuses_a_version_that_is_still_to_come`, `a_feed_refuses_a_version_from_before_an_init_however_long_it_waits`, `a_restored_cluster_refuses_a_feed_from_what_its_backup_lacked`. The simulator's reader never outlived its cluster.
 

@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use ledgerline_client::{
-    ChangeFeedError, Database, KeyRange, Mutation, MutationKind, Scan, Transaction, Version,
+    ChangeFeedError, Database, KeyRange, Mutation, MutationKind, Position, Scan, Transaction,
     key_after,
 };
 use ledgerline_protocol::limits::KEY_BYTES_MAX;
@@ -36,8 +36,8 @@ const NOTE_ENTRY_BYTES_MAX: usize = 2_000_000;
 async fn main() -> Result<()> {
     let db = Database::open(std::env::args().nth(1).context("name a cluster file")?)?;
     let saved = db.run(|tx| tx.get(POSITION)).await?;
-    let mut position = match saved.and_then(|saved| saved.first_chunk().copied()) {
-        Some(saved) => Version(u64::from_be_bytes(saved)),
+    let mut position = match saved.and_then(|saved| str::from_utf8(&saved).ok()?.parse().ok()) {
+        Some(saved) => saved,
         None => rebuild(&db).await?,
     };
     loop {
@@ -49,18 +49,19 @@ async fn main() -> Result<()> {
     }
 }
 
-async fn follow(db: &Database, after: Version) -> Result<std::convert::Infallible> {
-    let (mut feed, mut held) = (db.changes(NOTES, after), after);
+async fn follow(db: &Database, after: Position) -> Result<std::convert::Infallible> {
+    let (mut feed, mut held) = (db.changes(NOTES, after), after.version());
     loop {
         let changes = &feed.next().await?;
+        let position = feed.position().await?;
         let is_due = changes.through.time_since(held).as_secs() >= 5;
         if is_due || !changes.commits.is_empty() {
             let mutations = changes.commits.iter().flat_map(|commit| commit.mutations.iter());
-            apply_all(db, &Vec::from_iter(mutations), Some(changes.through)).await?;
+            apply_all(db, &Vec::from_iter(mutations), Some(position)).await?;
         }
         if is_due {
             // If the hold is broken, the feed will say whether anything was lost by that.
-            _ = db.hold_changes(HOLD, changes.through).await;
+            _ = db.hold_changes(HOLD, position).await;
             held = changes.through;
         }
     }
@@ -70,7 +71,7 @@ async fn follow(db: &Database, after: Version) -> Result<std::convert::Infallibl
 async fn apply_all(
     db: &Database,
     mut changes: &[Mutation<'_>],
-    position: Option<Version>,
+    position: Option<Position>,
 ) -> Result<()> {
     loop {
         let step = |tx: Transaction| async move {
@@ -85,7 +86,7 @@ async fn apply_all(
                 }
             }
             if let Some(position) = position.filter(|_| rest.is_empty()) {
-                tx.set(POSITION, position.0.to_be_bytes());
+                tx.set(POSITION, position.to_string());
             }
             Ok(rest)
         };
@@ -144,14 +145,14 @@ fn words(text: &[u8]) -> BTreeSet<Vec<u8>> {
     words.map(<[u8]>::to_ascii_lowercase).collect()
 }
 
-/// Indexes every note afresh, and returns the version after which to follow. Notes that change
+/// Indexes every note afresh, and returns the position after which to follow. Notes that change
 /// meanwhile come through the feed as well, which leaves each as it last was.
-async fn rebuild(db: &Database) -> Result<Version> {
+async fn rebuild(db: &Database) -> Result<Position> {
     let clear = |tx: Transaction| {
         tx.clear_range("search/", "search0");
         tx.read_version()
     };
-    let start = db.run(clear).await?;
+    let start = db.position_at(db.run(clear).await?).await?;
     db.hold_changes(HOLD, start).await?;
     let mut begin = NOTES.begin;
     loop {

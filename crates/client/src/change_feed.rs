@@ -3,15 +3,16 @@
 use std::time::Duration;
 
 use ledgerline_protocol::{
+    GenerationId,
     limits::KEY_BYTES_MAX,
     messages::{
         changes::{Changes, FollowChanges, HoldChanges, HoldError, TooFarBehind},
-        control::GetStatus,
+        control::{FollowView, GetStatus},
     },
 };
 use ledgerline_rpc::{Replies, RpcError};
 
-use crate::{Address, Database, Error, KeyRange, Version, backoff::Backoff};
+use crate::{Address, Database, Error, KeyRange, Position, Version, backoff::Backoff};
 
 /// A node reports progress several times a second even when nothing changes. One that is silent for
 /// this long is left, and each one after it gets twice as long, up to the limit.
@@ -24,7 +25,7 @@ const DROPS_BEFORE_ANY_NODE: u32 = 8;
 pub enum ChangeFeedError {
     #[error(
         "the reader is too far behind: the cluster no longer has all changes after version {0}, \
-         or that version is from before an `init` or was dropped by `force-recover`. Read the keys afresh, and follow them from that read's version"
+         or that version is of another cluster, is from before an `init`, or was dropped by `force-recover`. Read the keys afresh, and follow them from that read's version"
     )]
     TooFarBehind(Version),
     #[error("a change feed's range must hold some key, and lie below \\xff")]
@@ -39,38 +40,68 @@ pub enum ChangeFeedError {
 /// recoveries, and never skips anything.
 ///
 /// ```
-/// # use ledgerline_client::{ChangeFeedError, Database, KeyRange, Version};
-/// # async fn follow(db: &Database, saved: Version) -> Result<(), ChangeFeedError> {
+/// # use ledgerline_client::{ChangeFeedError, Database, KeyRange, Position};
+/// # async fn follow(db: &Database, saved: Position) -> Result<(), ChangeFeedError> {
 /// let mut feed = db.changes(KeyRange::new("notes/", "notes0"), saved);
 /// loop {
 ///     let changes = feed.next().await?;
 ///     for commit in &changes.commits {
 ///         commit.mutations.iter().for_each(|change| println!("{} {change:?}", commit.version));
 ///     }
-///     // Save `changes.through` together with whatever was made of the changes.
+///     let position = feed.position().await?;
+///     // Save `position` together with whatever was made of the changes.
 /// }
 /// # }
 /// ```
 pub struct ChangeFeed {
     database: Database,
-    /// What nodes are asked for. Its `after` is how far the caller has got.
-    request: FollowChanges,
-    stream: Option<Replies<Result<Changes, TooFarBehind>>>,
+    range: KeyRange,
+    /// How far the caller has got.
+    position: Position,
+    /// Whether some node has found that position in its history.
+    is_confirmed: bool,
+    source: Option<Source>,
+    /// The next stretch, and where it leads.
+    ready: Option<(Changes, Position)>,
+}
+
+/// A node that serves a feed.
+struct Source {
+    node: Address,
+    replies: Replies<Result<Changes, TooFarBehind>>,
+    /// Whether it has shown that its history is the feed's. Until then nothing of it is passed on.
+    is_checked: bool,
+    /// A stretch from a node of protocol version 9, which names no generation.
+    unnamed: Option<Changes>,
 }
 
 impl Database {
     /// Follows `range`, from the first commit above `after`. The cluster keeps about the last 30
     /// seconds of changes, and more for a reader with a [hold](Self::hold_changes).
-    pub fn changes(&self, range: KeyRange, after: Version) -> ChangeFeed {
-        ChangeFeed { database: self.clone(), request: FollowChanges { range, after }, stream: None }
+    ///
+    /// A bare [`Version`] will do only if it has just come from this database. Save a [`Position`].
+    pub fn changes(&self, range: KeyRange, after: impl Into<Position>) -> ChangeFeed {
+        let (database, position) = (self.clone(), after.into());
+        ChangeFeed { database, range, position, is_confirmed: false, source: None, ready: None }
     }
 
-    /// Asks the cluster to keep all changes above `version`, so that a reader can be away for a
-    /// while. Call it again with the same name every few seconds, with the version last saved.
+    /// The position at a read version or a commit's version that has just come from this database.
+    pub async fn position_at(&self, version: Version) -> Result<Position, ChangeFeedError> {
+        self.changes(KeyRange::single(b""), version).position().await
+    }
+
+    /// Asks the cluster to keep all changes after `position`, so that a reader can be away for a
+    /// while. Call it again with the same name every few seconds, with the position last saved.
     ///
-    /// A hold is broken when it is an hour old, or sooner if the logs run short of room.
-    pub async fn hold_changes(&self, name: &str, version: Version) -> Result<(), ChangeFeedError> {
-        self.change_hold(HoldChanges { name: name.into(), version: Some(version) }).await
+    /// A hold is broken when it is an hour old, or sooner if the logs run short of room. It does not
+    /// say that the position is of this history, or still in the logs: the feed does.
+    pub async fn hold_changes(
+        &self,
+        name: &str,
+        position: impl Into<Position>,
+    ) -> Result<(), ChangeFeedError> {
+        let version = Some(position.into().version);
+        self.change_hold(HoldChanges { name: name.into(), version }).await
     }
 
     /// Removes a hold, if it exists.
@@ -122,38 +153,101 @@ impl ChangeFeed {
     /// The next changes. It returns a few times a second even if there are none, with a higher
     /// [`Changes::through`]. Safe to cancel.
     pub async fn next(&mut self) -> Result<Changes, ChangeFeedError> {
-        let Self { database, request, stream } = self;
-        let KeyRange { begin, end } = &request.range;
-        if request.range.is_empty() || !KeyRange::USER.covers(&request.range) {
+        let mut retries = Retries::default();
+        loop {
+            if let Some((changes, position)) = self.ready.take() {
+                self.position = position;
+                return Ok(changes);
+            }
+            self.receive(&mut retries).await?;
+        }
+    }
+
+    /// Where to go on from, after all that [`next`](Self::next) has returned. It waits, and can fail,
+    /// only before the first of those. Safe to cancel.
+    pub async fn position(&mut self) -> Result<Position, ChangeFeedError> {
+        let mut retries = Retries::default();
+        while !self.is_confirmed {
+            self.receive(&mut retries).await?;
+        }
+        Ok(self.position)
+    }
+
+    async fn open(&self, retries: &Retries) -> Result<Source, ChangeFeedError> {
+        let Self { database, range, position, .. } = self;
+        if range.is_empty() || !KeyRange::USER.covers(range) {
             return Err(ChangeFeedError::BadRange);
         }
-        if let bytes = begin.len().max(end.len().saturating_sub(1))
+        if let bytes = range.begin.len().max(range.end.len().saturating_sub(1))
             && bytes > KEY_BYTES_MAX
         {
             return Err(Error::KeyTooLarge { bytes, limit: KEY_BYTES_MAX }.into());
         }
-        let mut retries = Retries::default();
-        loop {
-            let replies = match stream {
-                Some(replies) => replies,
-                None => {
-                    let node = database.feed_node(&request.range, &retries).await?;
-                    stream.insert(database.rpc().stream(&node, request))
+        let node = database.feed_node(range, retries).await?;
+        let request = FollowChanges { range: range.clone(), after: position.version };
+        let replies = database.rpc().stream(&node, &request);
+        Ok(Source { node, replies, is_checked: false, unnamed: None })
+    }
+
+    /// Takes in one reply, or gives up on one node.
+    async fn receive(&mut self, retries: &mut Retries) -> Result<(), ChangeFeedError> {
+        if self.source.is_none() {
+            self.source = Some(self.open(retries).await?);
+        }
+        let (source, after) = (self.source.as_mut().expect("just opened"), self.position.version);
+        let Some(reply) = source.next(&self.database, after, retries).await else {
+            self.source = None;
+            return Ok(());
+        };
+        let (changes, generation_before) = reply?;
+        if let Some(generation) = generation_before.filter(|_| !source.is_checked) {
+            if !self.position.may_be_of(generation) {
+                self.source = None;
+                return Err(ChangeFeedError::TooFarBehind(after));
+            }
+            self.position = Position::new(after, generation);
+            (source.is_checked, self.is_confirmed) = (true, true);
+        }
+        // Without progress, the node may be waiting for logs that are gone, and will say if they are.
+        if changes.through != after {
+            match changes.generation.filter(|_| source.is_checked) {
+                Some(generation) => {
+                    let position = Position::new(changes.through, generation);
+                    self.ready = Some((changes, position));
                 }
-            };
-            match retries.answer(database, replies.next()).await {
-                // The node is waiting for logs that may be gone, and will say if they are.
-                Some(Ok(changes)) if changes.through == request.after => {}
-                Some(Ok(changes)) => {
-                    request.after = changes.through;
-                    return Ok(changes);
-                }
-                Some(Err(TooFarBehind)) => {
-                    return Err(ChangeFeedError::TooFarBehind(request.after));
-                }
-                None => *stream = None,
+                None => self.source = None,
             }
         }
+        Ok(())
+    }
+}
+
+impl Source {
+    /// The stretch that follows `after`, and that version's generation if the node has told it.
+    /// `None` once it is time to ask another node. Safe to cancel.
+    async fn next(
+        &mut self,
+        database: &Database,
+        after: Version,
+        retries: &mut Retries,
+    ) -> Option<Result<(Changes, Option<GenerationId>), ChangeFeedError>> {
+        if self.unnamed.is_none() {
+            match retries.answer(database, self.replies.next()).await? {
+                Err(TooFarBehind) => return Some(Err(ChangeFeedError::TooFarBehind(after))),
+                Ok(changes @ Changes { generation, through, .. })
+                    if through == after || generation.is_some() =>
+                {
+                    return Some(Ok((changes, generation.filter(|_| through == after))));
+                }
+                Ok(changes) => self.unnamed = Some(changes),
+            }
+        }
+        // The client's own view may be older than the stretch, but that of its sender is not.
+        let mut views = database.rpc().stream(&self.node, &FollowView);
+        let cluster_state = retries.answer(database, views.next()).await?.cluster_state;
+        let mut changes = self.unnamed.take()?;
+        changes.generation = cluster_state.generation_at(changes.through);
+        Some(Ok((changes, cluster_state.generation_at(after))))
     }
 }
 

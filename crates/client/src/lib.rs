@@ -36,6 +36,7 @@ mod database;
 mod error;
 pub mod founding;
 mod options;
+mod position;
 mod scan;
 mod transaction;
 
@@ -54,6 +55,7 @@ pub use ledgerline_protocol::{
     },
 };
 pub use options::{Options, SystemKeys};
+pub use position::{BadPosition, Position};
 pub use scan::{KeySelector, Page, Scan};
 pub use transaction::{Claims, Epoch, Transaction};
 

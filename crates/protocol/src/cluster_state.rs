@@ -6,7 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 use crate::{
     Address, BatchId, BatchNumber, BootId, FoundingId, Key, Machine, NodeId, Process,
-    ProtocolVersion, codec,
+    ProtocolVersion, Version, codec,
     limits::{COPIES, LOG_TEAM_SIZE},
     shard_map::Replica,
     status::NodeInfo,
@@ -75,11 +75,24 @@ impl ClusterState {
         None
     }
 
-    /// Adds the current generation's `logs` to the retired ones. They are left out if their
-    /// `successor` holds all that they did, so that recoveries between which nothing commits do not
-    /// lengthen the list. The oldest set always stays, since it tells what has been trimmed.
+    /// The generation that took the versions as far as `version`. Its id is random, and it began from
+    /// one chosen end, so two histories that agree on this agree on every commit up to there.
+    ///
+    /// The answer never changes while the logs have the batches after `version`, provided that this
+    /// cluster state is no older than that generation.
+    pub fn generation_at(&self, version: Version) -> Option<GenerationId> {
+        match self.log_sets().rfind(|logs| logs.opening.version < version) {
+            Some(logs) => Some(logs.generation),
+            None => self.log_sets().next().map(|it| it.predecessor.unwrap_or(it.generation)),
+        }
+    }
+
+    /// Adds the current generation's `logs` to the retired ones. They are left out if they added no
+    /// batch and their `successor` holds all that they did, so that recoveries between which nothing
+    /// commits do not lengthen the list. The oldest set always stays, since it tells what has been trimmed.
     pub fn retire(&mut self, logs: &LogSet, successor: &LogSet) {
-        if logs.first < successor.first || self.retired.is_empty() {
+        let is_needed = logs.first < successor.first || logs.opening < successor.opening;
+        if is_needed || self.retired.is_empty() {
             self.retired.push(logs.clone());
         }
     }

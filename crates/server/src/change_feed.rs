@@ -148,6 +148,9 @@ impl ChangeFeeds {
         let open = async || CommitReader::after(&self.host, self.rpc.clone(), after, &range).await;
         let reader = race(persist(open), self.give_up_if_lost(feed, after)).await?;
         let mut reader = reader.sharing(&self.fetching);
+        if feed.send(&Ok(self.stretch(Vec::new(), after))).await.is_err() {
+            return Ok(());
+        }
         let mut reservation = Reservation { memory: &self.memory, caller: feed.caller(), bytes: 0 };
         let (mut commits, mut sent) = (Vec::new(), after);
         loop {
@@ -169,8 +172,7 @@ impl ChangeFeeds {
             let is_due = !commits.is_empty() || version.since(sent) >= PROGRESS_VERSIONS;
             if is_due && (!reader.has_more() || bytes >= self.host.settings.batch_bytes) {
                 let sent_bytes = commits.iter().map(|it| it.mutations.packed().len()).sum();
-                let changes =
-                    Ok(Changes { commits: std::mem::take(&mut commits), through: version });
+                let changes = Ok(self.stretch(std::mem::take(&mut commits), version));
                 let mut sending = pin!(feed.send(&changes));
                 let outcome = match poll_immediate(&mut sending).await {
                     Some(outcome) => outcome,
@@ -186,6 +188,12 @@ impl ChangeFeeds {
                 sent = version;
             }
         }
+    }
+
+    /// The node has read the logs as far as `through`, and so knows that version's generation.
+    fn stretch(&self, commits: Vec<Committed>, through: Version) -> Changes {
+        let generation = self.host.cluster_state().and_then(|it| it.generation_at(through));
+        Changes { commits, through, generation }
     }
 
     /// Runs while a feed that has been sent everything `through` some version waits for the logs.
@@ -209,7 +217,7 @@ impl ChangeFeeds {
             }
             for _ in 0..KEEP_ALIVES_PER_INQUIRY {
                 if may_be_lost {
-                    _ = feed.send(&Ok(Changes { commits: Vec::new(), through })).await;
+                    _ = feed.send(&Ok(Changes { through, ..Changes::default() })).await;
                 }
                 runtime.sleep(KEEP_ALIVE).await;
                 waited = if may_be_lost { waited + KEEP_ALIVE } else { Duration::ZERO };

@@ -1,8 +1,9 @@
 //! Keeping the versions of different histories apart.
 //!
-//! A feed's reader saves a bare version, and applications keep versionstamps. Neither says which
-//! history it is of, and there can be several: `force-recover` drops commits that were acknowledged,
-//! and `init` starts afresh. So no two histories use the same versions:
+//! A feed's position names its history, by [`ClusterState::generation_at`]. But a reader may save a
+//! bare version, and applications keep versionstamps. Neither says which history it is of, and there
+//! can be several: `force-recover` drops commits that were acknowledged, and `init` starts afresh.
+//! So as far as can be, no two histories use the same versions:
 //!
 //! - A new cluster's versions begin at twice the time of day. Versions rise no faster than time, so
 //!   an earlier cluster's are lower by at least its age, even if it still runs.

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use ledgerline_client::{ChangeFeedError, Changes, Mutation, MutationKind, Version};
+use ledgerline_client::{ChangeFeedError, Changes, Mutation, MutationKind, Position, Version};
 use serde_json::{Value, json};
 
 use super::{ClusterArgs, range::RangeArgs};
@@ -18,16 +18,16 @@ const CHECKPOINT_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 #[command(after_help = "\
-Each line is a mutation, or {\"through\": VERSION} once all up to that version are printed.
-Save such a version, and pass it to --after to go on. In keys and values, \\xNN stands for any byte.")]
+Each line is a mutation, or {\"position\": POSITION, \"through\": VERSION} once all up to that version are printed.
+Save such a position, and pass it to --after to go on. In keys and values, \\xNN stands for any byte.")]
 pub struct FollowChanges {
     #[command(flatten)]
     cluster: ClusterArgs,
     #[command(flatten)]
     range: RangeArgs,
-    /// Begin with the first commit above this version [default: the present]
-    #[arg(long, value_name = "VERSION")]
-    after: Option<u64>,
+    /// Begin with the first commit after this position. A bare version is taken to be this cluster's [default: the present]
+    #[arg(long, value_name = "POSITION")]
+    after: Option<Position>,
     /// End once all commits up to this version are printed
     #[arg(long, value_name = "VERSION")]
     until: Option<u64>,
@@ -54,35 +54,44 @@ impl FollowChanges {
             return Ok(database.release_changes(name).await?);
         }
         let present = database.run(|tx| tx.read_version()).await?;
-        let mut through = self.after.map_or(present, Version);
-        // The feed would say so too, but it is not asked if `--until` is no later.
-        ensure!(through <= present, ChangeFeedError::TooFarBehind(through));
+        let after = self.after.unwrap_or(present.into());
+        // The feed would say so too, but the hold comes first: a broken one tells why the feed fails.
+        ensure!(after.version() <= present, ChangeFeedError::TooFarBehind(after.version()));
+        if let Some(name) = &self.hold {
+            database.hold_changes(name, after).await?;
+        }
         let until = Version(self.until.unwrap_or(u64::MAX));
-        let (mut feed, mut out) = (database.changes(range, through), BufWriter::new(io::stdout()));
+        let (mut feed, mut out) = (database.changes(range, after), BufWriter::new(io::stdout()));
+        let mut position = feed.position().await?;
         let (mut last_checkpoint, mut has_news) = (None::<Instant>, false);
         loop {
+            let through = position.version();
             let is_due = through >= until
                 || last_checkpoint.is_none_or(|last| last.elapsed() >= CHECKPOINT_EVERY);
             if is_due || has_news {
-                writeln!(out, "{}", json!({"through": through}))?;
+                writeln!(out, "{}", json!({"position": position.to_string(), "through": through}))?;
                 out.flush()?;
             }
             if is_due {
                 last_checkpoint = Some(Instant::now());
                 if let Some(name) = &self.hold {
-                    database.hold_changes(name, through).await?;
+                    database.hold_changes(name, position).await?;
                 }
             }
             if through >= until {
                 return Ok(());
             }
-            let Changes { commits, through: reached } = feed.next().await?;
+            let Changes { commits, through: reached, .. } = feed.next().await?;
             for commit in commits.iter().filter(|commit| commit.version <= until) {
                 for mutation in commit.mutations.iter() {
                     writeln!(out, "{}", line(commit.version, mutation))?;
                 }
             }
-            (through, has_news) = (reached.min(until), !commits.is_empty());
+            has_news = !commits.is_empty();
+            position = match reached <= until {
+                true => feed.position().await?,
+                false => database.position_at(until).await?,
+            };
         }
     }
 }

@@ -85,6 +85,22 @@ async fn a_run_that_ends_at_a_version_moves_its_hold_there_and_refuses_a_later_s
 }
 
 #[tokio::test]
+async fn the_command_goes_on_from_a_position_that_it_printed_and_from_none_of_another_history() {
+    let fixture = Fixture::start(|_| {}).await;
+    let database = fixture.cluster.database();
+    let present = async || eventually(database.run(|tx| tx.read_version())).await.unwrap();
+    let run = async |after: &str| {
+        let until = present().await.to_string();
+        fixture.run(&["changes", "--after", after, "--until", &until]).await
+    };
+    let printed = run(&present().await.to_string()).await.output();
+    let last: Value = serde_json::from_str(printed.lines().last().unwrap()).unwrap();
+    fixture.shell("set later 1").await.output();
+    assert!(run(last["position"].as_str().unwrap()).await.output().contains("later"));
+    run(&format!("{}@0123456789abcdef", last["through"])).await.fails_with(&["another cluster"]);
+}
+
+#[tokio::test]
 async fn the_example_keeps_its_search_index_current_across_a_restart() {
     let fixture = Fixture::start(|_| {}).await;
     let (database, example) = (fixture.cluster.database(), built("examples/search_index"));

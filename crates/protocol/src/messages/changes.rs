@@ -2,10 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{KeyRange, Mutations, Version};
+use crate::{GenerationId, KeyRange, Mutations, Version, codec::Since};
 
 /// Every commit above `after` that touches `range`, in order. A node that cannot go on just ends
-/// the stream, and the client asks another.
+/// the stream, and the client asks another. Once it has found `after` in the logs, it sends an empty
+/// stretch through that version, by which the client tells whether this is its own history.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FollowChanges {
     /// The keys to follow, within the user keys.
@@ -18,8 +19,11 @@ pub struct FollowChanges {
 pub struct Changes {
     /// The commits, oldest first. There may be none, when only other keys have changed.
     pub commits: Vec<Committed>,
-    /// The feed is complete through this version. It is the one to save, and to go on after.
+    /// The feed is complete through this version.
     pub through: Version,
+    /// Names the history up to `through`: see [`generation_at`](crate::ClusterState::generation_at).
+    #[serde(with = "Since::<10>")]
+    pub generation: Option<GenerationId>,
 }
 
 /// What took effect at one version: one transaction, or several, one after another.

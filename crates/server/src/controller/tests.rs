@@ -377,6 +377,30 @@ fn a_generation_that_holds_no_batch_of_its_own_is_not_retired() {
     assert_eq!(Vec::from_iter(state.retired.iter().map(|it| it.generation.ordinal)), [1, 2, 5]);
 }
 
+/// The second generation's only batch is in the third's tail, and the fourth has none.
+#[test]
+fn a_version_keeps_its_generation_while_the_logs_have_what_follows() {
+    let mut state = cluster_state(Configuration::default());
+    let id = |ordinal| GenerationId { ordinal, attempt: 0 };
+    let sets = Vec::from_iter((1..).zip([0, 4, 5, 8, 8, 9]).zip([1, 5, 5, 9, 9, 10]).map(
+        |((ordinal, opening), first)| LogSet {
+            generation: id(ordinal),
+            predecessor: (ordinal > 1).then(|| id(ordinal - 1)),
+            first: BatchNumber(first),
+            opening: BatchId { number: BatchNumber(opening), version: Version(opening) },
+            ..logs(1)
+        },
+    ));
+    sets.windows(2).for_each(|pair| state.retire(&pair[0], &pair[1]));
+    while let Some(oldest) = state.retired.first() {
+        for (version, ordinal) in (1..).zip([1, 1, 1, 1, 2, 3, 3, 3, 5]) {
+            let found = state.generation_at(Version(version));
+            assert!(version < oldest.first.0 || found == Some(id(ordinal)), "{version}: {found:?}");
+        }
+        state.retired.remove(0);
+    }
+}
+
 #[test]
 fn a_node_without_a_zone_is_in_that_of_its_machine() {
     for is_heard_first in [false, true] {

@@ -8,11 +8,11 @@ use ledgerline_backup::{
     restore::{Moment, Request, Sizes, restore},
 };
 use ledgerline_client::{
-    ChangeFeedError, Database, Transaction,
-    admin::{Refounding, declare_lost, status},
+    ChangeFeedError, Database, Position, Transaction,
+    admin::{Refounding, configure, declare_lost, status},
 };
 use ledgerline_protocol::{
-    KeyRange, Version,
+    KeyRange, ProtocolRange, Version,
     messages::{control::Configure, storage::Get},
     status::NodeClass,
 };
@@ -49,6 +49,11 @@ fn play(scenario: Scenario, plot: impl AsyncFn(&Rc<Cluster>, &Story) + Copy + 's
 
 async fn present(database: &Database) -> Version {
     database.run(|tx| tx.read_version()).await.unwrap()
+}
+
+/// The present, as a reader would read it back from a file.
+async fn position(database: &Database) -> Position {
+    database.position_at(present(database).await).await.unwrap().to_string().parse().unwrap()
 }
 
 async fn set(database: &Database, value: &str) {
@@ -217,6 +222,107 @@ async fn back_up_and_stop(
     machines.iter().for_each(|machine| cluster.cut_power(machine));
     let disks = machines.iter().map(|machine| image(machine)).collect();
     (machines, disks)
+}
+
+/// Two histories have parted at `shared`, and `database` follows the one that `other` is not of.
+async fn assert_tells_apart(database: &Database, shared: Position, other: Position) {
+    while present(database).await < other.version() {
+        database.runtime().sleep(SECOND).await;
+    }
+    let first = async |after| database.changes(KeyRange::USER, after).next().await.map(drop);
+    assert_eq!(first(other.version().into()).await, Ok(()), "the version is not within reach");
+    assert_eq!(first(other).await, Err(ChangeFeedError::TooFarBehind(other.version())));
+    assert_eq!(first(shared).await, Ok(()));
+}
+
+/// Copies the disks, and stops the cluster a little later. Returns a position before and one after.
+async fn copy_and_go_on(cluster: &Cluster, story: &Story) -> (Position, Vec<DiskImage>, Position) {
+    let (database, machines) = (&story.operator.database, cluster.machines());
+    let shared = position(database).await;
+    let disks = machines.iter().map(|machine| image(machine)).collect();
+    set(database, "not in the copy").await;
+    cluster.sleep(5 * SECOND).await;
+    let later = position(database).await;
+    machines.iter().for_each(|machine| cluster.cut_power(machine));
+    (shared, disks, later)
+}
+
+#[test]
+fn a_clone_takes_the_originals_positions_only_from_before_it_was_copied() {
+    play(Scenario::calm(3), async |cluster, story| {
+        let (shared, disks, later) = copy_and_go_on(cluster, story).await;
+        assert_tells_apart(&start_clone(cluster, &disks).await.1, shared, later).await;
+    });
+}
+
+/// Nothing tells such a cluster that it has gone back, and its founding is the same.
+#[test]
+fn a_cluster_that_is_put_back_in_time_refuses_a_later_position() {
+    play(Scenario::calm(3), async |cluster, story| {
+        let (shared, disks, later) = copy_and_go_on(cluster, story).await;
+        cluster.machines().iter().zip(&disks).for_each(|(machine, disk)| put_in(machine, disk));
+        cluster.machines().iter().for_each(|machine| cluster.restore_power(machine));
+        assert_tells_apart(&Operator::new(cluster).database, shared, later).await;
+    });
+}
+
+#[test]
+fn a_held_position_stays_good_through_recoveries_and_trimming() {
+    play(Scenario::calm(5), async |cluster, story| {
+        let (database, mut positions) = (&story.operator.database, Vec::new());
+        let mut feed = database.changes(KeyRange::USER, present(database).await);
+        database.hold_changes("first", feed.position().await.unwrap()).await.unwrap();
+        let follow = async {
+            loop {
+                let through = feed.next().await.unwrap().through;
+                positions.push(feed.position().await.unwrap());
+                assert_eq!(positions.last().unwrap().version(), through);
+            }
+        };
+        let write = async {
+            loop {
+                commit(database).await;
+            }
+        };
+        // Some of these generations commit nothing, and some only a tail.
+        let recover = async {
+            for round in 0..12 {
+                let change = Configure::Resolvers(Some(1 + round % 2));
+                _ = configure(database.rpc(), &cluster.file(), change).await;
+                cluster.sleep(cluster.rng.millis(1.0, 500.0)).await;
+            }
+        };
+        race(recover, race(follow, write)).await;
+        cluster.sleep(35 * SECOND).await;
+        for &position in positions.iter().step_by(positions.len().div_ceil(12)) {
+            database.hold_changes("first", position).await.unwrap();
+            cluster.sleep(7 * SECOND).await;
+            assert_eq!(database.changes(KeyRange::USER, position).position().await, Ok(position));
+        }
+    });
+}
+
+#[test]
+fn positions_are_checked_and_stay_good_from_protocol_version_9_on() {
+    let report = run(seed(), Scenario::calm(3), async |cluster, history| {
+        let install = |protocols| {
+            for node in cluster.nodes() {
+                cluster.take_down(&node);
+                node.protocols.set(protocols);
+                cluster.bring_up(&node);
+            }
+        };
+        install(ProtocolRange { oldest: 9, newest: 9 });
+        let story = Story::found(cluster.clone(), history).await?;
+        let database = &story.operator.database;
+        let own = position(database).await;
+        let other = format!("{}@0123456789abcdef", own.version()).parse().unwrap();
+        assert_tells_apart(database, own, other).await;
+        install(ProtocolRange::OWN);
+        assert_tells_apart(database, own, other).await;
+        Ok(())
+    });
+    assert_eq!(report.violation, None);
 }
 
 async fn assert_backup_is_left_alone(cluster: &Cluster, database: &Database) {
