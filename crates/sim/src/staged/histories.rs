@@ -110,18 +110,16 @@ fn a_feed_refuses_a_version_from_before_an_init_however_long_it_waits() {
     });
 }
 
-/// Known issue: feed-position-reached-again.
 #[test]
-#[should_panic(expected = "took another cluster's version")]
 fn a_feed_refuses_the_version_of_an_earlier_cluster_that_had_leapt() {
     play(Scenario::calm(3), async |cluster, story| {
         let old = &story.operator.database;
         old.advance_version_past(present(old).await.plus(60_000_000)).await.unwrap();
-        let saved = present(old).await;
+        let saved = position(old).await;
         cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
         let new = Cluster::new(Scenario::calm(3), cluster.executor.clone(), cluster.rng.fork());
         let new = Story::found(new, History::default()).await.unwrap();
-        while present(&new.operator.database).await < saved {
+        while present(&new.operator.database).await < saved.version() {
             cluster.sleep(SECOND).await;
         }
         let told = new.operator.database.changes(KeyRange::USER, saved).next().await;
