@@ -1,13 +1,25 @@
 # dropped-leap-blocks-recovery
 
-**As it stands:** open. After a forced recovery, the next ordinary one can wait for ever, and say that more disks were lost than the cluster can survive. No data is lost.
+**As it stands:** fixed. Once a forced recovery is over, no position from before it is reported or remembered.
 
-**How it shows.** The dropped commits must include a leap of over nine years, as in an import or a restore. A store that has them was running, and was stopped so that the forced recovery could go on.
-By reading, the same happens if that store comes back during a recovery, and the ways on are to start it while the cluster commits, or else to run `force-recover` again with it stopped.
+**How it showed.** After a forced recovery, the next ordinary one waited for ever, and said that more disks were lost than the cluster can survive. No data was lost.
+The dropped commits had to include a leap of over nine years, as in an import or a restore. A store that had them was stopped so that the forced recovery could go on, or came back during a later recovery.
 
-**Cause.** An ordinary recovery refuses to end below any position that a store has reported, even one that is down by now. Positions compare by version, and the dropped leap is above the new history.
+**Cause.** An ordinary recovery refuses to end below any position that a node has reported, even one that is down by now. Positions compare by version, and the dropped leap is above the new history.
 
-**What was tried.** Nothing was changed. To ignore such stores would weaken the check that keeps a recovery from shortening the history.
-The controller could remember the positions that its forced recovery went past, but that would not help its successor.
+**Fix.**
 
-**Test.** `a_stopped_store_whose_dropped_history_had_leapt_holds_up_no_later_recovery`, which is expected to fail.
+- A node marks its stores as *inherited*, by two empty files, before it moves to a forced founding (`server/src/inherited.rs`). A store loses its mark, durably, before it applies a batch of the new history.
+  Once the forced recovery is over, a marked store reports no position.
+- The controller that forces a recovery forgets the reports that are beyond its leap. A successor never hears them.
+
+The check is as strong as it was. A position from before the forced recovery was either kept, and so is below every later end, or was dropped at the operator's word.
+
+**Sibling.** A log of the forced generation that came back reported the dropped watermark from its disk, with the same effect. It now leaves that generation out.
+
+**Wrong guesses.** To ignore stores that are down, or that have applied nothing since they started. After a power cut, those are the only witnesses that the logs have gone back.
+To have the forced recovery leap past what it has heard of does not help with a store that was off. And a position cannot be judged by itself, since the new history may leap too.
+
+**Tests.** In `staged/histories.rs`: the three `..._whose_dropped_history_had_leapt_holds_up_no_...`, and for the check itself, `stores_still_keep_a_recovery_from_shortening_the_history_after_a_forced_one`, with the mutant `history-store-stays-inherited`.
+
+**Cost.** Two empty files in a data folder, which 3cd6cf4 ignores. No format or message changes. A node that joins the forced founding while it runs 3cd6cf4 gets no mark.

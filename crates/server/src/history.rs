@@ -41,6 +41,11 @@ pub fn was_forced(cluster_state: &ClusterState) -> bool {
     cluster_state.founding.forced_generation.is_some()
 }
 
+/// The generation that a forced recovery has ended, once its successor is chosen.
+pub fn forced_to_end(cluster_state: &ClusterState) -> Option<u64> {
+    cluster_state.founding.forced_generation.filter(|&forced| forced < cluster_state.ordinal())
+}
+
 /// Whether a forced recovery has dropped `batch`, and used its number again.
 pub fn is_dropped(batch: BatchId, cluster_state: &ClusterState) -> bool {
     let mut openings = cluster_state.log_sets().map(|logs| logs.opening);

@@ -20,6 +20,7 @@ use crate::{
     Histogram, Metrics, Settings,
     halt::{Halt, Reason},
     health::probes::Prober,
+    inherited::Inherited,
     lost::Lost,
 };
 
@@ -44,6 +45,7 @@ pub struct Host {
     pub controller: Signal<Option<Address>>,
     /// What an operator has declared about the machines in `view`'s cluster state.
     pub lost: Signal<Lost>,
+    pub inherited: Inherited,
     pub halt: Halt,
     pub stalls: Cell<Stalls>,
     /// The longest of the last few seconds.

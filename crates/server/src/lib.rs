@@ -18,6 +18,7 @@ mod halt;
 mod health;
 mod history;
 mod host;
+mod inherited;
 mod log;
 mod lost;
 pub mod memory;

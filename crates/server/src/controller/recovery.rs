@@ -101,7 +101,10 @@ impl Controller {
         let copied = self.host.runtime.now();
         let generation = next.ordinal();
         probe("controller: about to swap the cluster state");
+        let is_forced = history::forced_to_end(&next) == Some(cluster_state.ordinal());
+        let leap = next.generation.as_ref().filter(|_| is_forced).map(|it| it.logs.opening);
         self.change_cluster_state(next).await?;
+        leap.inspect(|&leap| self.roster.update(|roster| roster.forget_dropped(leap)));
 
         let (copy_tail, swap) = (copied - start - seal, self.host.runtime.now() - copied);
         tracing::info!(generation, ?seal, ?copy_tail, ?swap, reason, "recovery is complete");

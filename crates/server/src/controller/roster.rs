@@ -443,6 +443,15 @@ impl Roster {
         self.members().map(|member| member.report.watermark).max().unwrap_or_default()
     }
 
+    /// Forgets the positions that a forced recovery has dropped, if they are beyond its `leap`.
+    pub fn forget_dropped(&mut self, leap: BatchId) {
+        let reported = self.members.values_mut().flat_map(|Member { report, .. }| {
+            report.storage.iter_mut().map(|it| &mut it.applied).chain([&mut report.watermark])
+        });
+        let dropped = reported.chain([&mut self.committed]).filter(|it| **it > leap);
+        dropped.for_each(|position| *position = BatchId::ORIGIN);
+    }
+
     /// A clause for each node that cannot be a log.
     pub fn describe_unusable(&self) -> String {
         let describe = |member: &Member| match &member.report.disk_error {

@@ -66,7 +66,7 @@ use self::{
     segment::{Location, Segment},
     store::{Store, Wanted},
 };
-use crate::{health::DiskHealth, host::Host, memory::Share};
+use crate::{health::DiskHealth, history, host::Host, memory::Share};
 
 /// A heartbeat names only the newest. In the others, the log counts only as one that may have skipped batches.
 const WHOLE_GENERATIONS_MAX: usize = 128;
@@ -153,9 +153,12 @@ impl Log {
         self.replicas.borrow().iter().map(|(id, replica)| (*id, replica.stripe.team())).collect()
     }
 
+    /// Leaves out a generation that a forced recovery has ended, whose last commits may be dropped.
     pub fn watermark(&self) -> BatchId {
+        let forced = self.host.cluster_state().and_then(|it| history::forced_to_end(&it));
         let replicas = self.replicas.borrow();
-        replicas.values().map(|replica| replica.watermark.get()).max().unwrap_or_default()
+        let kept = replicas.iter().filter(|(generation, _)| Some(generation.ordinal) != forced);
+        kept.map(|(_, replica)| replica.watermark.get()).max().unwrap_or_default()
     }
 
     /// See [`NodeReport::log_lacks_through`](ledgerline_protocol::status::NodeReport).

@@ -54,6 +54,10 @@ impl Node {
             if identity.founding.replace(cluster_state.founding.id)
                 != Some(cluster_state.founding.id)
             {
+                let forced = |it: &ClusterState| it.founding.forced_generation;
+                if host.cluster_state().is_some_and(|old| forced(&old) != forced(&cluster_state)) {
+                    host.inherited.mark_all().await;
+                }
                 self.save_both_copies(&mut file, &identity).await;
                 probe("node: moved to a new founding");
                 tracing::warn!(founding = %cluster_state.founding.id, "the cluster goes on as a new founding: restarting");

@@ -52,6 +52,7 @@ use crate::{
     distributor,
     health::{probes, stalls},
     host::Host,
+    inherited::Inherited,
     log::Log,
     memory::Share,
     proxy::ClientLines,
@@ -84,7 +85,8 @@ pub async fn run(
     let process = Process { address, machine, boot: BootId(runtime.random()) };
     let info = NodeInfo { id: identity.node, process, class, zone, release };
     tracing::info!(node = %info.id, boot = %info.process.boot, release = info.release.name, "starting");
-    let host = Rc::new(new_host(rpc, info, settings, handle.storage_lag.clone()));
+    let inherited = Inherited::load(runtime.clone(), disk.clone()).await?;
+    let host = Rc::new(new_host(rpc, info, settings, inherited, handle.storage_lag.clone()));
     identity.cluster_state.iter().for_each(|cluster_state| host.learn(cluster_state.clone()));
 
     Tasks::run(&host.runtime.clone(), async |tasks| {
@@ -147,7 +149,13 @@ pub async fn run(
     .await
 }
 
-fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Duration>) -> Host {
+fn new_host(
+    rpc: Rpc,
+    info: NodeInfo,
+    settings: Settings,
+    inherited: Inherited,
+    storage_lag: Signal<Duration>,
+) -> Host {
     let directives = Directives {
         hold: Duration::ZERO,
         failure_timeout: settings.failure_timeout,
@@ -169,6 +177,7 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
         directives: Signal::new(directives),
         controller: Signal::default(),
         lost: Signal::default(),
+        inherited,
         halt: Default::default(),
         stalls: Cell::default(),
         present_stall: Cell::default(),

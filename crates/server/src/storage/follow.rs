@@ -94,6 +94,9 @@ impl<'s> Follower<'s> {
             return Err(NoEntry::Trimmed);
         }
         self.is_position_checked.set(true);
+        if self.shared.is_inherited() {
+            Box::pin(host.inherited.unmark(self.shared.slot())).await;
+        }
         Ok(())
     }
 

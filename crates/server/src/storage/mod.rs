@@ -65,6 +65,7 @@ use self::size_sample::SizeSample;
 use self::store::Manifest;
 use crate::cursor;
 use crate::host::Host;
+use crate::inherited::Slot;
 use crate::memory::Share;
 
 pub struct Storage {
@@ -279,6 +280,9 @@ impl Storage {
             .await;
             tracing::warn!(reason = %ending, "storage quarantines its store, and starts afresh");
             self.quarantine.expect_store();
+            if !self.host.inherited.is_marked(Slot::Current) {
+                self.host.inherited.unmark(Slot::Quarantined).await;
+            }
             self.retry_forever(|| self.engine.put_in_quarantine()).await;
         }
     }

@@ -15,9 +15,9 @@ use std::rc::Rc;
 
 use ledgerline_client::Database;
 use ledgerline_engine::Engine;
-use ledgerline_protocol::KeyRange;
 use ledgerline_protocol::messages::storage::{Measure, Measurement};
 use ledgerline_protocol::status::StorageReport;
+use ledgerline_protocol::{BatchId, KeyRange};
 use ledgerline_runtime::{Signal, Tasks};
 
 use super::assignment::{Assignment, Shards};
@@ -113,7 +113,7 @@ impl Server {
         StorageReport {
             read_age_min,
             is_refusing_reads,
-            applied: store.applied(),
+            applied: if self.shared.is_inherited() { BatchId::ORIGIN } else { store.applied() },
             durable: self.persister.durable_position(),
             holds_map: store.check_range(&KeyRange::SYSTEM, store.applied().version).is_ok(),
             holds_shards: !self.shards.followed().1.is_empty(),

@@ -11,7 +11,9 @@ use ledgerline_runtime::{Instant, Signal};
 
 use super::store::Store;
 use super::traffic::Traffic;
+use crate::history;
 use crate::host::Host;
+use crate::inherited::Slot;
 
 /// A disk error costs a node its roles, so one failed read is only logged.
 const READ_ERROR_REPORTED_AFTER: Duration = Duration::from_secs(2);
@@ -53,6 +55,16 @@ struct FailingReads {
 }
 
 impl Shared {
+    pub fn slot(&self) -> Slot {
+        if self.is_quarantined { Slot::Quarantined } else { Slot::Current }
+    }
+
+    /// Whether the store has followed nothing since a forced recovery that is over.
+    pub fn is_inherited(&self) -> bool {
+        self.host.inherited.is_marked(self.slot())
+            && self.host.cluster_state().is_some_and(|it| history::forced_to_end(&it).is_some())
+    }
+
     pub fn new(host: Rc<Host>, engine: Rc<dyn Engine>, store: Store, is_quarantined: bool) -> Self {
         Self {
             store: RefCell::new(store),

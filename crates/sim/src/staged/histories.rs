@@ -634,9 +634,7 @@ fn a_forced_recovery_names_a_running_store_that_is_ahead_and_goes_on_once_that_i
     });
 }
 
-/// Known issue: dropped-leap-blocks-recovery.
 #[test]
-#[should_panic(expected = "the recovery waits")]
 fn a_stopped_store_whose_dropped_history_had_leapt_holds_up_no_later_recovery() {
     play(ten_machines(), async |cluster, story| {
         let ahead = leave_a_store_ahead(cluster, story, Some(Version(1 << 55))).await;
@@ -659,6 +657,82 @@ fn a_stopped_store_whose_dropped_history_had_leapt_holds_up_no_later_recovery() 
             panic!("the recovery waits for {:?}", said.waiting_for);
         };
         race(commit(&database), gives_up).await;
+    });
+}
+
+/// Cuts the power of all machines, and expects commits once it is back.
+async fn assert_recovers_from_power_cut(cluster: &Rc<Cluster>, database: &Database) {
+    cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
+    cluster.machines().iter().for_each(|machine| cluster.restore_power(machine));
+    let gives_up = async {
+        cluster.sleep(60 * SECOND).await;
+        let said = status(database.rpc(), &cluster.file()).await.unwrap();
+        panic!("the recovery waits for {:?}", said.waiting_for);
+    };
+    race(commit(database), gives_up).await;
+}
+
+#[test]
+fn a_store_whose_dropped_history_had_leapt_holds_up_no_recovery_that_it_comes_back_to() {
+    play(ten_machines(), async |cluster, story| {
+        let ahead = leave_a_store_ahead(cluster, story, Some(Version(1 << 55))).await;
+        let database = force_recovery_without(cluster, story, &ahead).await;
+        // It has joined the new founding by the time that a recovery can go on.
+        let view = database.view().wait_for(Option::clone).await;
+        let log = &view.cluster_state.generation.as_ref().unwrap().logs.teams[0];
+        let logs = Vec::from_iter(log.iter().map(|it| cluster.machine_at(&it.address).unwrap()));
+        logs.iter().for_each(|log| cluster.cut_power(log));
+        cluster.restore_power(&ahead);
+        cluster.sleep(10 * SECOND).await;
+        logs.iter().for_each(|log| cluster.restore_power(log));
+        assert_recovers_from_power_cut(cluster, &database).await;
+        assert_store_comes_round(cluster, &database, &ahead).await;
+        assert_recovers_from_power_cut(cluster, &database).await;
+    });
+}
+
+#[test]
+fn a_log_whose_dropped_history_had_leapt_holds_up_no_later_recovery() {
+    play(ten_machines(), async |cluster, story| {
+        let (database, logs) = (&story.operator.database, logs(cluster, story).await);
+        cluster.sleep(40 * SECOND).await;
+        let machines = cluster.machines();
+        let disks = Vec::from_iter(machines.iter().map(|machine| image(machine)));
+        database.advance_version_past(Version(1 << 55)).await.unwrap();
+        cluster.sleep(2 * SECOND).await;
+        machines.iter().for_each(|machine| cluster.cut_power(machine));
+        let others = || machines.iter().zip(&disks).filter(|(it, _)| it.id != logs[0].id);
+        others().for_each(|(machine, disk)| put_in(machine, disk));
+        logs[1..3].iter().for_each(|log| put_in(log, &DiskImage::default()));
+        others().for_each(|(machine, _)| cluster.restore_power(machine));
+        cluster.sleep(5 * SECOND).await;
+
+        let database = force_recovery(cluster).await;
+        cluster.restore_power(&logs[0]);
+        cluster.sleep(3 * SECOND).await;
+        assert_recovers_from_power_cut(cluster, &database).await;
+    });
+}
+
+/// The stores have restarted, so only their disks know what the logs have lost.
+#[test]
+fn stores_still_keep_a_recovery_from_shortening_the_history_after_a_forced_one() {
+    play(ten_machines(), async |cluster, story| {
+        let ahead = leave_a_store_ahead(cluster, story, None).await;
+        let database = force_recovery_without(cluster, story, &ahead).await;
+        cluster.sleep(60 * SECOND).await;
+        let pipeline = cluster.machines().split_off(5);
+        let disks = Vec::from_iter(pipeline.iter().map(|machine| image(machine)));
+        set(&database, "acknowledged").await;
+        cluster.sleep(15 * SECOND).await;
+        cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
+        pipeline.iter().zip(&disks).for_each(|(machine, disk)| put_in(machine, disk));
+        cluster.machines()[..5].iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(5 * SECOND).await;
+        pipeline.iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(10 * SECOND).await;
+        let said = status(database.rpc(), &cluster.file()).await.unwrap().waiting_for;
+        assert!(said.as_ref().is_some_and(|it| it.contains("was committed")), "{said:?}");
     });
 }
 
