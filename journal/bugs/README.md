@@ -12,7 +12,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [feed-position-reached-again](feed-position-reached-again.md) | A feed accepts another cluster's version, if its own versions are just passing that number | fixed |
 | [large-commit-narrow-network](large-commit-narrow-network.md) | On links of 100 Mbit/s, one commit of 9.5 MB causes recoveries for as long as it is retried | open |
 | [leftover-files](leftover-files.md) | A folder whose identity is damaged is adopted by any cluster | fixed |
-| [moved-coordinator-waits](moved-coordinator-waits.md) | A coordinator that comes back from a power cut at another address needs an operator | open |
+| [moved-coordinator-waits](moved-coordinator-waits.md) | A coordinator that comes back from a power cut at another address needed an operator | fixed |
 | [old-manifest-cut-short](old-manifest-cut-short.md) | A store of 3cd6cf4 whose MANIFEST is cut short has its later files deleted | fixed |
 | [old-nodes-counted](old-nodes-counted.md) | Status counts a node that still runs 3cd6cf4, which cannot say that its log is damaged or its disk bad | open |
 | [restore-audit-rereads-log](restore-audit-rereads-log.md) | A restore that is interrupted after gigabytes of log begins again, or checks for very long | fixed |
@@ -73,6 +73,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [leftover-store](leftover-store.md) | A node took an earlier founding's store into a new one, which then never started | fixed |
 | [load-passes-reserve](load-passes-reserve.md) | Admitted commits filled the disk, and clearing everything then freed nothing | fixed |
 | [log-damage-forgotten](log-damage-forgotten.md) | A log that restarted counted as a copy of held commits that it had found damaged | fixed |
+| [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |
 | [long-bounds-swell-map](long-bounds-swell-map.md) | With long keys and terabytes of data, the shard map grew too large to read or keep | fixed |
 | [long-keys-memory](long-keys-memory.md) | With long keys, memory grew with the data, even after a restart | fixed |
 | [manifest-grows](manifest-grows.md) | RocksDB's MANIFEST grew with uptime, and so did the next start | fixed |

@@ -1,9 +1,23 @@
 # moved-coordinator-waits
 
-**As it stands:** open. Nothing is lost, and status now advises `readdress`, which cures it. But the guide promises that one or two nodes may move with no command.
+**As it stands:** fixed, where three coordinators stay where they were. After a power cut they hear from the one or two that have moved. The rest is [moved-coordinator-is-needed](moved-coordinator-is-needed.md).
 
-**How it showed.** By reading, beside [readdress-refuses](readdress-refuses.md), and then in the simulator: `a_coordinator_that_moves_in_a_power_cut_needs_no_command`, which is expected to fail.
+**How it showed.** By reading, beside [readdress-refuses](readdress-refuses.md), and then in the simulator. Nothing was lost, but the cluster stayed down until `readdress`.
 
-**Cause.** After a power cut every coordinator must answer, and is asked at the address in the cluster state. There is no controller that could look for it.
+**Cause.** After a power cut every coordinator must answer, and was asked only at the address in the cluster state. There is no controller that could look for it.
 
-**What a fix needs.** The moved node must tell the others where its disk is, and they must ask it there. One member must never be counted both there and at its old address, so the model check has to cover it. It has not been tried.
+**Fix.** A node that has a coordinator's disk, and no coordinator's address, says so as it asks them for a controller. One that is catching up asks it too, after giving the member a second at its own address.
+What is there may be a copy, and the member may be voting meanwhile. So (`coordinator/acceptor.rs`):
+
+- It answers only for the member that was appointed with its disk, and only if that one is silent. No member counts twice.
+- It never votes. The others elect a controller, which replaces the member after `--replace-after`, as it does without a power cut.
+- It counts with the blank and the lost, of which there must be fewer than three. So the disks of a clone cannot stand in for the cluster.
+
+An old copy that is heard in place of a silent member is an old disk, of which P1 allows two.
+
+**Wrong guess.** To let it vote. A member and its copy could then be in two majorities that share nobody.
+
+**Tests.** `a_coordinator_that_moves_in_a_power_cut_needs_no_command`, the same with two, and `a_copy_of_a_coordinator_does_not_answer_for_another_after_a_power_cut`.
+The model check has disks that move, are copied, or lose their address to an empty node, and finds the rollback if one may answer for any member. The mutant is `recovery-moved-disk-is-any-member`.
+
+**Cost.** One field of `FindController`, from protocol version 10. While a moved disk is known, a coordinator that restarts may take a second or two longer to vote.

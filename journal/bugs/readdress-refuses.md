@@ -14,7 +14,7 @@ or else of one whose address another node has taken, and only then of a silent o
 
 **Tests.** `logs_that_move_in_a_power_cut_are_found` and `nodes_that_take_each_others_addresses_are_readdressed`, and both cases on real processes.
 
-**Cost.** None. A sibling is open: [moved-coordinator-waits](moved-coordinator-waits.md).
+**Cost.** None. A sibling: [moved-coordinator-waits](moved-coordinator-waits.md).
 
 **Found by a second reader.** A log that was still loading could not say what it held, so its address counted as taken, and a moved log could take its place. The recovery then did not wait for it, and beside two old disks lost an acknowledged commit.
 A node at a member's address now keeps that place until it has said what it holds. `a_log_that_has_moved_never_takes_the_place_of_one_that_is_loading` failed before.

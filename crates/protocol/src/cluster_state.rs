@@ -206,6 +206,18 @@ impl Coordinators {
         self.members.iter().map(|member| &member.address)
     }
 
+    /// The place of the member that was appointed with `disk`. Members whose folders are copies of
+    /// one cannot be told apart, and have none.
+    pub fn place_of(&self, disk: NodeId) -> Option<usize> {
+        let mut places = (0..self.disks.len()).filter(|&place| self.disks[place] == disk);
+        places.next().filter(|_| places.next().is_none())
+    }
+
+    /// Whether a node at `address` that has `disk` is a member that has moved, or a copy of one.
+    pub fn has_moved(&self, disk: NodeId, address: &Address) -> bool {
+        self.place_of(disk).is_some() && !self.includes(address)
+    }
+
     pub fn includes(&self, address: &Address) -> bool {
         self.addresses().any(|member| member == address)
     }

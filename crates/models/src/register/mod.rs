@@ -1,5 +1,5 @@
 //! The coordinators' register: the shipped [`Acceptor`] and [`Votes`], under racing controllers,
-//! restarts, old and empty disks, a power cut, and a change of coordinators.
+//! restarts, old and empty disks, a power cut, disks that move or are copied, and a change of coordinators.
 //!
 //! Each controller serves one term: it takes over the register, and then tries to make one change.
 //! A question may be lost or late. An answer that arrives does so at once, because a late one looks
@@ -23,7 +23,7 @@ use ledgerline_server::modelled::{
 };
 use stateright::{Model, Property};
 
-use self::state::{Node, State, Term, boot_id, changes, member_node, member_place};
+use self::state::{Node, Origin, State, Term, boot_id, changes, member_node, member_place};
 use super::{Checkable, first_cluster_state, process};
 
 const ONE_HISTORY: &str = "each chosen cluster state extends those of lower revision";
@@ -54,6 +54,8 @@ struct Register {
     power_cut: bool,
     /// The last two nodes may be destroyed, and then declared lost.
     two_lost: bool,
+    /// How many disks, or copies of them, turn up at other addresses.
+    moves: u8,
     flaw: Option<Flaw>,
 }
 
@@ -75,6 +77,8 @@ enum Flaw {
     BlanksAreWitnesses,
     /// A member does not remember over a restart that its disk was empty.
     BlankUntilRestart,
+    /// A disk at another address answers for any member that is silent.
+    MovedDiskIsAnyMember,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -120,6 +124,11 @@ enum Action {
         term: usize,
         question: usize,
     },
+    /// A node's disk, as it is now, can from now on be asked at another address.
+    Move {
+        node: usize,
+        origin: Origin,
+    },
     PowerCut,
     LoseTwo,
 }
@@ -144,6 +153,8 @@ impl Model for Register {
                 )
             }),
             heard: Vec::new(),
+            moved: None,
+            is_gone: false,
         };
         let mut state = State {
             nodes: (0..self.members + usize::from(self.replacement)).map(node).collect(),
@@ -151,6 +162,7 @@ impl Model for Register {
             chosen: vec![cluster_state],
             restarts_left: self.restarts,
             bad_disks_left: self.bad_disks,
+            moves_left: self.moves,
             power_cut_left: self.power_cut,
             lost: Vec::new(),
             miniature: self.miniature,
@@ -176,7 +188,12 @@ impl Model for Register {
         for node in 0..state.nodes.len() - state.lost.len() {
             self.questions(state, node, actions);
             self.restarts(state, node, actions);
-            let Node { acceptor, heard, .. } = &state.nodes[node];
+            let Node { acceptor, heard, moved, .. } = &state.nodes[node];
+            if state.moves_left > 0 && moved.is_none() && acceptor.is_some() {
+                let bad = (state.bad_disks_left > 0).then_some(Origin::MayBeSilent);
+                let origins = [Origin::Gone, Origin::Answers].into_iter().chain(bad);
+                actions.extend(origins.map(|origin| Action::Move { node, origin }));
+            }
             if acceptor.as_ref().is_some_and(|acceptor| !acceptor.caught_up) {
                 let done = heard.iter().fold(1 << node, |done, (from, _)| done | 1 << from);
                 let size = |from: &u8| match self.slow_catch_up {
@@ -213,7 +230,8 @@ impl Model for Register {
                     let all_vote =
                         state.nodes.iter().flat_map(|n| &n.acceptor).all(|a| a.caught_up);
                     (changes(last).count_ones() as usize == model.terms && all_vote)
-                        && (state.restarts_left, state.bad_disks_left) == (0, 0)
+                        && (state.restarts_left, state.bad_disks_left, state.moves_left)
+                            == (0, 0, 0)
                         && !state.power_cut_left
                         && state.lost.is_empty() != model.two_lost
                 },
@@ -240,6 +258,10 @@ impl Register {
     }
 
     fn restarts(&self, state: &State, node: usize, actions: &mut Vec<Action>) {
+        if state.nodes[node].is_gone && state.bad_disks_left > 0 {
+            // Another node takes its address.
+            actions.push(Action::RestartEmpty { node, known: 0 });
+        }
         let Some(acceptor) = &state.nodes[node].acceptor else { return };
         if state.restarts_left > state.bad_disks_left {
             actions.push(Action::Restart { node });
@@ -314,6 +336,7 @@ impl Register {
             Action::RestartEmpty { node, known } => {
                 let known = state.chosen[known].clone();
                 self.lose_disk(state, node);
+                state.nodes[node].is_gone = false;
                 state.nodes[node].disk = NodeId(boot_id(node, state.nodes[node].restarts).0);
                 self.consult(state, node, &known, &Question::Inspect)?;
             }
@@ -328,6 +351,24 @@ impl Register {
                 old.answer(&question);
                 old.caught_up = self.flaw == Some(Flaw::NoCatchUp);
                 state.nodes[node].acceptor = Some(old);
+            }
+            Action::Move { node, origin } => {
+                let this = &mut state.nodes[node];
+                let register = this.acceptor.as_ref()?.register.clone();
+                let answer =
+                    Acceptor::restarted(register, BootId(u64::MAX)).answer(&Question::Inspect);
+                this.moved = Some((origin, this.disk, answer));
+                state.moves_left -= 1;
+                match origin {
+                    Origin::Gone => {
+                        (this.is_gone, this.acceptor, this.heard) = (true, None, Vec::new())
+                    }
+                    Origin::Answers => {}
+                    Origin::MayBeSilent => {
+                        state.restarts_left -= 1;
+                        state.bad_disks_left -= 1;
+                    }
+                }
             }
             Action::LoseTwo => {
                 for node in self.members - 2..self.members {
@@ -351,7 +392,7 @@ impl Register {
         known: &Arc<ClusterState>,
         question: &Question,
     ) -> Option<Answer> {
-        member_place(known, node)?;
+        member_place(known, node).filter(|_| !state.nodes[node].is_gone)?;
         let (epoch, this) = (known.coordinators.epoch, &mut state.nodes[node]);
         if this.acceptor.as_ref().is_none_or(|old| old.coordinators().epoch < epoch) {
             let mut new =
@@ -369,12 +410,26 @@ impl Register {
         let known = behind.register.appointment.clone();
         let mut answer = self.consult(state, from, &known, &Question::Inspect)?;
         answer.caught_up |= self.flaw == Some(Flaw::CatchUpFromAnyone);
+        state.nodes[node].heard.push((from, answer));
+        let heard = &state.nodes[node].heard;
+        let is_silent = |other| other != node && heard.iter().all(|(from, _)| *from != other);
+        let answers = Vec::from_iter(heard.iter().map(|(_, answer)| answer.clone()));
+        let mut silent = Vec::from_iter(0..self.members);
+        silent.retain(|&place| is_silent(member_node(&known, place)));
+        let mut moved = Vec::new();
+        for (other, Node { moved: found, .. }) in state.nodes.iter().enumerate() {
+            match found {
+                Some((Origin::Answers, ..)) if is_silent(other) => {}
+                Some((_, _, answer)) if self.flaw == Some(Flaw::MovedDiskIsAnyMember) => {
+                    moved.extend(known.coordinators.disks.iter().map(|&it| (it, answer.clone())))
+                }
+                Some((_, disk, answer)) => moved.push((*disk, answer.clone())),
+                None => {}
+            }
+        }
         let Node { acceptor, heard, .. } = &mut state.nodes[node];
-        heard.push((from, answer));
-        let answers: Vec<_> = heard.iter().map(|(_, answer)| answer.clone()).collect();
         let acceptor = acceptor.as_mut()?;
-        let silent = |lost: usize| heard.iter().all(|(from, _)| *from != self.members - 1 - lost);
-        acceptor.catch_up(&answers, (0..state.lost.len()).filter(|&lost| silent(lost)).count());
+        acceptor.catch_up(&answers, &silent, &state.lost, &moved);
         if acceptor.caught_up {
             heard.clear();
         }

@@ -22,6 +22,7 @@ pub struct State {
     pub chosen: Vec<Arc<ClusterState>>,
     pub restarts_left: u8,
     pub bad_disks_left: u8,
+    pub moves_left: u8,
     pub power_cut_left: bool,
     /// Destroyed, and declared so. They are the last nodes.
     pub lost: Vec<Machine>,
@@ -39,6 +40,21 @@ pub struct Node {
     pub acceptor: Option<Acceptor>,
     /// The answers so far to its catching up.
     pub heard: Vec<(usize, Answer)>,
+    /// A disk of its that is at another address, and what that answers.
+    pub moved: Option<(Origin, NodeId, Answer)>,
+    /// Nothing answers at its address.
+    pub is_gone: bool,
+}
+
+/// What becomes of a node whose disk turns up at another address.
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+pub enum Origin {
+    /// The disk has moved. That is no fault.
+    Gone,
+    /// It was copied, and the node is heard wherever the copy is. That is no fault either.
+    Answers,
+    /// It was copied, and the copy may be heard in the node's place. That is an old disk.
+    MayBeSilent,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -81,7 +97,7 @@ impl State {
 
     /// All that bears on the future and concerns this node alone.
     fn digest(&self, node: usize) -> u64 {
-        let Node { restarts, disk, acceptor, heard } = &self.nodes[node];
+        let Node { restarts, disk, acceptor, heard, moved, is_gone } = &self.nodes[node];
         let register = acceptor.as_ref().map(|Acceptor { caught_up, register, .. }| {
             let appointment = record_digest(&register.appointment);
             let votes = (register.promised.round, proposal_digest(&register.accepted));
@@ -99,6 +115,11 @@ impl State {
         let named = (!self.symmetric).then_some((restarts, disk));
         (named, register, promised, accepted.map(proposal_digest), voters, blanks)
             .hash(&mut hasher);
+        let moved = moved.as_ref().map(|(origin, disk, answer)| {
+            let is_appointed = disk.0 % BOOTS_MAX == 0;
+            (origin, is_appointed, answer.promised.round, proposal_digest(&answer.accepted))
+        });
+        (moved, is_gone, self.moves_left > 0 && disk.0 % BOOTS_MAX == 0).hash(&mut hasher);
 
         for Term { asked, votes } in &self.terms {
             let (Some(votes), Some((known, question))) = (votes, asked.last()) else { continue };
@@ -142,7 +163,13 @@ impl Hash for State {
             }
         }
         self.chosen.iter().for_each(|cluster_state| record_digest(cluster_state).hash(hasher));
-        (self.restarts_left, self.bad_disks_left, self.power_cut_left, self.lost.len())
+        (
+            self.restarts_left,
+            self.bad_disks_left,
+            self.moves_left,
+            self.power_cut_left,
+            self.lost.len(),
+        )
             .hash(hasher);
     }
 }

@@ -47,6 +47,25 @@ fn five_coordinators_with_a_power_cut_and_two_bad_disks() {
     Register { power_cut: true, ..five() }.assert_safe();
 }
 
+fn a_disk_moves() -> Register {
+    Register { moves: 1, power_cut: true, slow_catch_up: true, incumbent: true, ..three() }
+}
+
+#[test]
+fn three_coordinators_with_a_power_cut_a_bad_disk_and_one_that_moves_or_is_copied() {
+    a_disk_moves().assert_safe();
+}
+
+#[test]
+fn five_coordinators_with_a_power_cut_and_two_disks_that_move_or_are_copied() {
+    Register { moves: 2, power_cut: true, restarts: 0, bad_disks: 0, ..five() }.assert_safe();
+}
+
+#[test]
+fn a_moved_disk_answers_only_for_its_own_member() {
+    assert_needed(Flaw::MovedDiskIsAnyMember, a_disk_moves());
+}
+
 #[test]
 fn the_coordinators_change() {
     replacement().assert_safe();

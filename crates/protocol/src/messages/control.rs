@@ -5,8 +5,8 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Ballot, BatchNumber, BootId, ClusterState, FoundingId, GenerationId, Machine, Process,
-    ProtocolVersion, Version, View,
+    Address, Ballot, BatchNumber, BootId, ClusterState, FoundingId, GenerationId, Machine, NodeId,
+    Process, ProtocolVersion, Version, View,
     codec::Since,
     messages::coordinator::Answer,
     status::{Distribution, NodeInfo, NodeReport, NodeStatus},
@@ -103,6 +103,9 @@ pub struct FindController {
     /// What the asker has been told about that revision.
     #[serde(with = "crate::codec::Since::<10>")]
     pub lost: Declarations,
+    /// The asker, if it has a coordinator's disk and no coordinator's address.
+    #[serde(with = "Since::<10>")]
+    pub moved: Option<(NodeId, Process)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -9,6 +9,10 @@
 //!   was on three disks, and at most two go bad. An old disk cannot be told from a good one, but an
 //!   empty one can, and with three of those nothing is proved: see `ledgerline force-recover`.
 //!
+//! A member that is silent may be heard at another address, to which its disk has *moved*. That may be
+//! a copy, while the member goes on voting. So a moved disk never votes, answers only for the member
+//! that was appointed with it, and counts among the fewer than three as a lost one does.
+//!
 //! That still lets a vote be counted after its voter has forgotten it, if the others had not voted
 //! yet when it caught up. The controller closes that hole by asking twice: see `controller/paxos/votes.rs`.
 //!
@@ -18,7 +22,7 @@
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Ballot, BootId, ClusterState, Coordinators, NodeId,
+    Ballot, BootId, ClusterState, Coordinators, Machine, NodeId,
     limits::COPIES,
     messages::coordinator::{Answer, Proposal, Question},
 };
@@ -91,17 +95,31 @@ impl Acceptor {
     }
 
     /// Catches up if `answers` suffice. They must come from different other members, all asked
-    /// since this boot. `lost` counts the silent members that an operator has declared lost.
-    pub fn catch_up(&mut self, answers: &[Answer], lost: usize) {
+    /// since this boot, and `silent` has the places of the rest. Each of those must be among the
+    /// machines declared `lost`, or the disks that have `moved`, unless a majority can vote.
+    pub fn catch_up(
+        &mut self,
+        answers: &[Answer],
+        silent: &[usize],
+        lost: &[Machine],
+        moved: &[(NodeId, Answer)],
+    ) {
         let coordinators = self.coordinators();
-        assert!(answers.len() + lost < coordinators.members.len(), "a member was counted twice");
+        let others = coordinators.members.len() - 1;
+        assert_eq!(answers.len() + silent.len(), others, "a member was counted twice");
+        let found = |&place: &usize| {
+            let own = moved.iter().find(|(disk, _)| coordinators.place_of(*disk) == Some(place));
+            own.map(|(_, answer)| answer)
+        };
         let voters = answers.iter().filter(|answer| answer.caught_up).count();
-        let all_answered = answers.len() + lost + 1 == coordinators.members.len();
+        let is_lost = |&place: &usize| lost.contains(&coordinators.members[place].machine);
+        let all_answered = silent.iter().all(|place| is_lost(place) || found(place).is_some());
         let blank = answers.iter().filter(|answer| answer.is_blank).count();
-        let has_witness = usize::from(self.register.is_blank) + blank + lost < COPIES;
+        let has_witness = usize::from(self.register.is_blank) + blank + silent.len() < COPIES;
         if voters < coordinators.majority() && !(all_answered && has_witness) {
             return;
         }
+        let answers = Vec::from_iter(answers.iter().chain(silent.iter().filter_map(found)));
         let Register { promised, accepted, .. } = &mut self.register;
         for answer in answers {
             *promised = answer.promised.max(*promised);

@@ -5,6 +5,7 @@ pub mod acceptor;
 
 use std::{
     cell::{Cell, RefCell},
+    collections::BTreeMap,
     io,
     rc::Rc,
     sync::Arc,
@@ -12,9 +13,13 @@ use std::{
 };
 
 use acceptor::{Acceptor, Register};
-use futures::{StreamExt, lock::Mutex, stream::FuturesUnordered};
+use futures::{
+    StreamExt,
+    lock::Mutex,
+    stream::{self, FuturesUnordered},
+};
 use ledgerline_protocol::{
-    Ballot, ClusterState, Machine,
+    Ballot, ClusterState, Machine, NodeId, Process,
     limits::COPIES,
     messages::coordinator::{Answer, AskCoordinator, CoordinatorReply, Question},
 };
@@ -29,6 +34,8 @@ const CONTROLLER_LOSS_WAIT: Duration = Duration::from_millis(150);
 /// turn. Otherwise one that fails as controller could be elected again and again.
 const ROTATION_WAIT: Duration = Duration::from_secs(1);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+/// A member has this long to answer at its own address, since a disk elsewhere may be an old copy.
+const MOVED_WAIT: Duration = Duration::from_secs(1);
 const SAVE_RETRY: Duration = Duration::from_secs(2);
 const CATCH_UP_RETRY: Duration = Duration::from_millis(50);
 
@@ -45,6 +52,14 @@ pub struct Coordinator {
     /// The machines that last stood for controller, the latest first. There are as many as may be
     /// faulty at once.
     last_candidates: RefCell<[Option<Machine>; COPIES - 1]>,
+    /// Where members' disks have last said that they are, if not at a member's address.
+    moved: RefCell<BTreeMap<NodeId, Process>>,
+}
+
+/// Whom a coordinator that is catching up has asked.
+enum Asked {
+    Member(usize),
+    Moved(NodeId, Process),
 }
 
 impl Coordinator {
@@ -59,6 +74,7 @@ impl Coordinator {
             host,
             tasks: tasks.clone(),
             last_candidates: RefCell::default(),
+            moved: RefCell::default(),
             acceptor: RefCell::new(acceptor),
             is_saved_blank: Cell::new(register.as_ref().is_none_or(|it| it.is_blank)),
             saved: Mutex::new((file, register)),
@@ -81,6 +97,14 @@ impl Coordinator {
         let acceptor = acceptor.as_mut()?;
         let is_own = self.host.rpc.founding() == Some(acceptor.register.appointment.founding.id);
         is_own.then(|| (acceptor.coordinators().epoch, acceptor.answer(&Question::Inspect)))
+    }
+
+    /// Keeps at most one address for each member.
+    pub fn note_moved(&self, disk: NodeId, process: Process) {
+        let Some(known) = self.host.cluster_state() else { return };
+        let mut moved = self.moved.borrow_mut();
+        moved.insert(disk, process);
+        moved.retain(|disk, process| known.coordinators.has_moved(*disk, &process.address));
     }
 
     pub fn on_ask(
@@ -130,7 +154,13 @@ impl Coordinator {
         {
             return None;
         }
-        let answer = self.with_acceptor(&cluster_state, |acceptor| acceptor.answer(&question))?;
+        let answer = |acceptor: &mut Acceptor| acceptor.answer(&question);
+        let has_moved =
+            cluster_state.coordinators.has_moved(self.host.info.id, self.host.address());
+        let answer = match has_moved && question == Question::Inspect {
+            true => self.with_register(&cluster_state, answer)?,
+            false => self.with_acceptor(&cluster_state, answer)?,
+        };
         self.save().await.then_some(CoordinatorReply::Answer(answer))
     }
 
@@ -148,10 +178,17 @@ impl Coordinator {
         cluster_state: &Arc<ClusterState>,
         action: impl FnOnce(&mut Acceptor) -> T,
     ) -> Option<T> {
+        let is_member = cluster_state.coordinators.includes(self.host.address());
+        is_member.then(|| self.with_register(cluster_state, action))?
+    }
+
+    /// Likewise, also for a member that has moved. That never catches up, and so never votes.
+    fn with_register<T>(
+        &self,
+        cluster_state: &Arc<ClusterState>,
+        action: impl FnOnce(&mut Acceptor) -> T,
+    ) -> Option<T> {
         let epoch = cluster_state.coordinators.epoch;
-        if !cluster_state.coordinators.includes(self.host.address()) {
-            return None;
-        }
         let mut acceptor = self.acceptor.borrow_mut();
         let is_outdated = |old: &Acceptor| {
             old.register.appointment.founding != cluster_state.founding
@@ -207,19 +244,24 @@ impl Coordinator {
     async fn catch_up(&self, cluster_state: &Arc<ClusterState>) {
         let inspect = self.host.ask_coordinator(cluster_state.clone(), Question::Inspect);
         let lost = self.host.lost.get().coordinators;
-        let others = cluster_state.coordinators.members.iter();
-        let mut silent: Vec<_> = others.filter(|m| m.address != *self.host.address()).collect();
-        let mut replies: FuturesUnordered<_> = (silent.iter().copied())
-            .map(|member| {
-                let reply = self.host.rpc.call(&member.address, &inspect);
-                async move { (member, reply.await) }
-            })
-            .collect();
-        let mut answers = Vec::new();
+        let (members, rpc, inspect) =
+            (&cluster_state.coordinators.members, &self.host.rpc, &inspect);
+        let mut silent = Vec::from_iter(0..members.len());
+        silent.retain(|&place| members[place].address != *self.host.address());
+        let in_place = FuturesUnordered::from_iter(silent.iter().map(|&place| {
+            let reply = rpc.call(&members[place].address, inspect);
+            async move { (Asked::Member(place), reply.await) }
+        }));
+        let elsewhere = self.moved.borrow().clone().into_iter().map(async |(disk, process)| {
+            self.host.runtime.sleep(MOVED_WAIT).await;
+            let reply = rpc.call(&process.address, inspect).await;
+            (Asked::Moved(disk, process), reply)
+        });
+        let mut replies = stream::select(in_place, FuturesUnordered::from_iter(elsewhere));
+        let (mut answers, mut moved) = (Vec::new(), Vec::new());
         loop {
-            let lost = silent.iter().filter(|member| lost.contains(&member.machine)).count();
             let caught_up = self.with_acceptor(cluster_state, |acceptor| {
-                acceptor.catch_up(&answers, lost);
+                acceptor.catch_up(&answers, &silent, &lost, &moved);
                 acceptor.caught_up
             });
             if caught_up == Some(true) {
@@ -227,9 +269,13 @@ impl Coordinator {
                 return tracing::info!("coordinator has caught up, and votes again");
             }
             match replies.next().await {
-                Some((member, Ok(CoordinatorReply::Answer(answer)))) => {
+                Some((Asked::Member(place), Ok(CoordinatorReply::Answer(answer)))) => {
                     answers.push(answer);
-                    silent.retain(|other| *other != member);
+                    silent.retain(|&other| other != place);
+                }
+                // Another boot at that address may have another disk.
+                Some((Asked::Moved(disk, process), Ok(CoordinatorReply::Answer(answer)))) => {
+                    moved.extend((answer.boot == process.boot).then_some((disk, answer)));
                 }
                 Some((_, Ok(CoordinatorReply::Superseded(newer)))) => {
                     return self.host.learn(newer);

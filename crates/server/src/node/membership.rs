@@ -129,7 +129,11 @@ impl Node {
         loop {
             let cluster_state = self.host.cluster_state();
             let revision = cluster_state.as_ref().map(|cluster_state| cluster_state.revision);
+            let (disk, process) = (self.host.info.id, &self.host.info.process);
+            let has_moved =
+                cluster_state.iter().any(|it| it.coordinators.has_moved(disk, &process.address));
             let request = FindController {
+                moved: has_moved.then(|| (disk, process.clone())),
                 revision,
                 lost: self.declarations_at(revision),
                 cluster_state: cluster_state.filter(|_| needs_cluster_state),
@@ -174,7 +178,7 @@ impl Node {
 
     pub(super) async fn on_find_controller(
         &self,
-        FindController { revision: theirs, cluster_state, lost }: FindController,
+        FindController { revision: theirs, cluster_state, lost, moved }: FindController,
     ) -> FindControllerReply {
         let was_given_one =
             cluster_state.map(|cluster_state| self.host.learn(cluster_state)).is_some();
@@ -184,6 +188,9 @@ impl Node {
             (Some(cluster_state.revision) > theirs).then(|| cluster_state.clone())
         };
         self.learn_declarations(theirs, lost);
+        if let Some((disk, process)) = moved {
+            self.coordinator.note_moved(disk, process);
+        }
         if !is_behind() {
             let learned = async { _ = self.host.wait_for_cluster_state(newer).await };
             let news = race(self.controller.wait_until(Option::is_some), learned);

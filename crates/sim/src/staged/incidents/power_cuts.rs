@@ -271,13 +271,53 @@ async fn move_a_coordinator_in_a_power_cut(cluster: &Rc<Cluster>) -> Address {
     machines[0].nodes[0].address.clone()
 }
 
-/// Known issue: moved-coordinator-waits.
 #[test]
-#[should_panic(expected = "did not serve again")]
 fn a_coordinator_that_moves_in_a_power_cut_needs_no_command() {
     stage(Scenario::calm(5), async |cluster, story| {
         move_a_coordinator_in_a_power_cut(cluster).await;
         read_back_and_write(cluster, story).await;
+    });
+}
+
+/// Known issue: moved-coordinator-is-needed.
+#[test]
+#[should_panic(expected = "did not serve again")]
+fn one_of_three_coordinators_that_moves_needs_no_command() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        move_a_coordinator_in_a_power_cut(cluster).await;
+        read_back_and_write(cluster, story).await;
+    });
+}
+
+#[test]
+fn two_coordinators_that_move_in_a_power_cut_need_no_command_and_are_replaced() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        write(&application(cluster)).await;
+        let old = cluster.machines();
+        old.iter().for_each(|machine| cluster.cut_power(machine));
+        let moved = [0, 1].map(|index| move_disk(cluster, &old[index]));
+        moved.iter().chain(&old[2..]).for_each(|machine| cluster.restore_power(machine));
+        read_back_and_write(cluster, story).await;
+        let coordinators = || view(story).cluster_state.coordinators.clone();
+        while !moved.iter().all(|it| coordinators().includes(&it.nodes[0].address)) {
+            cluster.sleep(SECOND).await;
+        }
+    });
+}
+
+#[test]
+fn a_copy_of_a_coordinator_does_not_answer_for_another_after_a_power_cut() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        write(&application(cluster)).await;
+        let old = cluster.machines();
+        old.iter().for_each(|machine| cluster.cut_power(machine));
+        let copy = cluster.add_machine(&[NodeClass::Any]);
+        cluster.cut_power(&copy);
+        copy.nodes[0].drive.borrow_mut().restore(&old[0].nodes[0].drive.borrow().image());
+        old[..4].iter().chain([&copy]).for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(10 * SECOND).await;
+        let said = status(story).await.waiting_for.unwrap();
+        assert!(said.contains("0 of 5 can vote"), "{said}");
     });
 }
 
