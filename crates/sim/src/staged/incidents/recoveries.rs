@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 use ledgerline_client::admin;
 use ledgerline_engine::Fault;
 use ledgerline_protocol::{
-    BatchId, GenerationId, Process, Trust, codec,
+    BatchId, ClusterState, GenerationId, Process, Trust, codec,
     messages::{
         control::{Complain, Configure},
         log::{Append, Decision, FetchBatch, Inherit, Open, Stripe},
@@ -51,6 +51,10 @@ fn generations_that_fail_at_once_make_no_burst_of_recoveries() {
     });
 }
 
+fn sent_bytes(state: &ClusterState) -> usize {
+    codec::in_version(state.cluster_version, || codec::encode(state).len())
+}
+
 #[test]
 fn the_cluster_state_stays_small_through_many_recoveries_under_a_hold() {
     let report = run(seed(), Scenario::calm(7), async |cluster, history| {
@@ -65,7 +69,7 @@ fn the_cluster_state_stays_small_through_many_recoveries_under_a_hold() {
             cluster.sleep(SECOND / 2).await;
         }
         let state = database.view().get().unwrap().cluster_state.clone();
-        let (retired, bytes) = (state.retired.len(), codec::encode(&*state).len());
+        let (retired, bytes) = (state.retired.len(), sent_bytes(&state));
         assert!(bytes < 20_000, "{retired} retired generations, {bytes} bytes");
         Ok(())
     });
@@ -119,7 +123,7 @@ fn the_cluster_state_stays_small_through_many_recoveries_while_storage_makes_not
         storing.for_each(|node| node.drive.borrow().corrupt_engine(Fault::Io));
         recover_times(&cluster, &story, 300).await;
         let state = view(&story).cluster_state.clone();
-        let (retired, bytes) = (state.retired.len(), codec::encode(&*state).len());
+        let (retired, bytes) = (state.retired.len(), sent_bytes(&state));
         assert!(bytes < 20_000, "{retired} retired generations, {bytes} bytes");
         Ok(())
     });
