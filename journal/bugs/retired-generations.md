@@ -1,20 +1,31 @@
 # retired-generations
 
-**As it stands:** partly fixed: for holds, and for recoveries between which no batch is written. There is still no hard bound while nothing moves the trim point.
+**As it stands:** fixed. Holds keep at most 100 retired generations, each takes about 40 bytes to send, and recoveries slow down before the list is too long to send.
 
 **How it showed.** Under a hold, 300 recoveries left 299 retired generations and 39 kB. With 1,200 of them on 180 simulated machines, sending the state took each new controller longer than the failure timeout.
 
 **Cause.** Every recovery added its logs to the list, and only the trim point took any away.
 
-**Fix.** A hold that is older than the logs' usual 30 s is broken once it needs over 100 retired generations, as it is when logs are short of room. That takes a commit, so a generation whose batches
-are all in its successor is no longer retired at all (`ClusterState::retire`). And recoveries now [back off](recovery-burst.md) to two a second.
+**Fix.** A hold that is older than the logs' usual 30 s is broken once it needs over 100 retired generations, as it is when logs are short of room. That takes a commit, so a generation that
+has added no batch is no longer retired at all (`ClusterState::retire`). And recoveries now [back off](recovery-burst.md) to two a second.
 
 **Tests.** `the_cluster_state_stays_small_through_many_recoveries_under_a_hold` failed before. `a_generation_that_holds_no_batch_of_its_own_is_not_retired` has the rule. No story had more than a few dozen recoveries.
 
-**What is left.** If generations keep writing batches, while for ten minutes the distributor commits nothing or an owner makes nothing durable, the list can still reach that size. `the_cluster_state_stays_small_through_many_recoveries_while_storage_makes_nothing_durable` is expected to fail: 300 recoveries leave 40 kB.
-A generation with batches of its own cannot be dropped, so a bound would mean refusing to recover. Listing each process once would make the state many times smaller, but changes its format.
+**While nothing is trimmed.** That left the case in which generations keep writing batches, while the distributor commits nothing or an owner makes nothing durable: 300 recoveries left 40 kB.
+A generation with batches of its own cannot be dropped. Nor can recoveries be refused, since only a commit moves the trim point. So there are two more parts:
+
+- From protocol version 10, a message lists each process of the retired logs once (`protocol/src/cluster_state/packed.rs`). What is stored has not changed.
+- The list is allowed 128 entries, or more while the state is under 256 kB and under 4 MB for all nodes together. From there a recovery waits half a second after the last, and twice as long for every four entries more (`controller/retired.rs`).
+  So 80 more take weeks, and 128 more a lifetime. Trimmed logs are forgotten meanwhile, which ends the wait, and `status` tells of it.
+
+`the_cluster_state_stays_small_through_many_recoveries_while_storage_makes_nothing_durable` has the first, and `recoveries_are_slowed_while_too_many_logs_are_retired_and_go_on_once_those_are_trimmed` the second, with the mutant `recovery-retired-unbounded`.
+The run with 180 machines has not been repeated.
+
+**Considered.** Copying old generations into new logs puts ever more work into each recovery. Keeping the list in the logs would hide it from status, and from the search for logs that have moved.
 
 **Cost.** A reader that stays away, or a backup whose store stays down, through 100 recoveries loses its hold before the hour is up. It is told why.
+Twenty entries beyond the allowed length, a recovery can wait for over ten seconds, and later for up to a quarter of the time that the trouble has lasted. A new controller begins that wait again.
+For ten nodes, that takes some 6,000 recoveries with nothing trimmed.
 
 **Found by a second reader.** Once the list was over 100 long, for whatever reason, every hold older than 30 s was broken. So one forgotten hold gave a gap to a backup that was only a little behind. Each hold now counts only the generations that it needs itself.
 `too_many_recoveries_break_only_the_hold_that_has_been_kept_through_them` failed before.

@@ -1,9 +1,12 @@
 //! The small cluster state that the coordinators keep, and the view of it that everybody follows.
 
+mod packed;
+
 use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
+use self::packed::Packed;
 use crate::{
     Address, BatchId, BatchNumber, BootId, FoundingId, Key, Machine, NodeId, Process,
     ProtocolVersion, Version, codec,
@@ -37,6 +40,7 @@ pub struct ClusterState {
     /// Chosen with the first generation.
     pub founders: Vec<Replica>,
     /// The logs of earlier generations that are still needed, oldest first.
+    #[serde(with = "Packed::<10>")]
     pub retired: Vec<LogSet>,
     /// The current commit pipeline. `None` until a new cluster has recruited its first.
     pub generation: Option<Generation>,
@@ -319,6 +323,10 @@ pub struct LogSet {
 }
 
 impl LogSet {
+    fn are_whole<T>(teams: &[Vec<T>]) -> bool {
+        !teams.is_empty() && teams.iter().all(|it| (COPIES..=LOG_TEAM_SIZE).contains(&it.len()))
+    }
+
     /// The index of the team that holds batch `number`.
     pub fn team_of(&self, number: BatchNumber) -> usize {
         (number.0 % self.teams.len() as u64) as usize
@@ -358,8 +366,8 @@ fn at_least_one<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
 }
 
 fn whole_teams<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<LogTeam>, D::Error> {
-    let teams: Vec<LogTeam> = at_least_one(deserializer)?;
-    let are_whole = teams.iter().all(|team| (COPIES..=LOG_TEAM_SIZE).contains(&team.len()));
+    let teams = Vec::deserialize(deserializer)?;
+    let are_whole = LogSet::are_whole(&teams);
     are_whole.then_some(teams).ok_or_else(|| D::Error::custom("a team of logs has the wrong size"))
 }
 

@@ -50,7 +50,7 @@ impl<const V: ProtocolVersion> Since<V> {
         }
     }
 
-    fn is_present() -> bool {
+    pub(crate) fn is_present() -> bool {
         VERSION.get().expect("a type that differs between versions needs `in_version`") >= V
     }
 }

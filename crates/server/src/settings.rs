@@ -52,6 +52,9 @@ pub struct Settings {
     pub copy_bytes_per_second: u64,
     /// How long a storage server or a coordinator may be down before it is replaced.
     pub replace_after: Duration,
+    /// Recoveries are slowed once retired logs make the cluster state this large, or sooner if it has
+    /// many nodes to go to.
+    pub cluster_state_bytes_max: usize,
 }
 
 impl Settings {
@@ -95,6 +98,7 @@ impl Default for Settings {
             shard_bytes_max: 250 << 20,
             copy_bytes_per_second: 40 << 20,
             replace_after: Duration::from_secs(20),
+            cluster_state_bytes_max: 256 << 10,
         }
     }
 }

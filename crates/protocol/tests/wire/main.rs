@@ -105,9 +105,14 @@ fn fields(fields: &Fields, version: ProtocolVersion) -> String {
     let present = fields.iter().filter_map(|field| {
         let mut words = Vec::new();
         for attribute in field.attrs.iter().filter(|it| it.path().is_ident("serde")).map(text) {
-            match attribute.split_once("Since::<").and_then(|(_, rest)| rest.split_once('>')) {
-                Some((since, _)) if version < since.parse().unwrap() => return None,
-                Some(_) => {}
+            let is_early = |mark| {
+                let (since, _) = attribute.split_once(mark)?.1.split_once('>')?;
+                Some(version < since.parse().unwrap())
+            };
+            match is_early("Since::<") {
+                Some(true) => return None,
+                Some(false) => {}
+                None if is_early("Packed::<") == Some(true) => {}
                 None => words.push(attribute),
             }
         }

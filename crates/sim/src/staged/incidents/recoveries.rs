@@ -86,6 +86,37 @@ async fn recover_times(cluster: &Cluster, story: &Story, times: u64) {
     }
 }
 
+/// The cluster state is allowed as little as in a very large cluster.
+#[test]
+fn recoveries_are_slowed_while_too_many_logs_are_retired_and_go_on_once_those_are_trimmed() {
+    let mut scenario = Scenario::calm(5);
+    scenario.machines.fill(vec![NodeClass::Storage]);
+    scenario.settings.cluster_state_bytes_max = 1000;
+    let report = run(seed(), scenario, async |cluster, history| {
+        let story = Story::found(cluster.clone(), history).await?;
+        let storing = cluster.nodes();
+        (0..5).for_each(|_| _ = cluster.add_machine(&[NodeClass::Pipeline]));
+        cluster.sleep(10 * SECOND).await;
+        story.heal().await?;
+        let retired = || view(&story).cluster_state.retired.len();
+        storing.iter().for_each(|node| node.drive.borrow().corrupt_engine(Fault::Io));
+        race(recover_times(&cluster, &story, 1000), cluster.sleep(200 * SECOND)).await;
+        assert!((128..160).contains(&retired()), "{} retired generations", retired());
+
+        storing.iter().for_each(|node| node.drive.borrow().set_trouble(None));
+        let trimmed = async {
+            while retired() > 10 {
+                cluster.sleep(SECOND).await;
+            }
+        };
+        story.within(120 * SECOND, "trim the logs", trimmed).await?;
+        story
+            .within(15 * SECOND, "recover at the usual pace", recover_times(&cluster, &story, 10))
+            .await
+    });
+    assert_eq!(report.violation, None);
+}
+
 #[test]
 fn too_many_recoveries_break_only_the_hold_that_has_been_kept_through_them() {
     let report = run(seed(), Scenario::calm(7), async |cluster, history| {
@@ -108,9 +139,7 @@ fn too_many_recoveries_break_only_the_hold_that_has_been_kept_through_them() {
     assert_eq!(report.violation, None);
 }
 
-/// Known issue: retired-generations.
 #[test]
-#[should_panic(expected = "retired generations")]
 fn the_cluster_state_stays_small_through_many_recoveries_while_storage_makes_nothing_durable() {
     let mut scenario = Scenario::calm(5);
     scenario.machines.fill(vec![NodeClass::Storage]);

@@ -1,0 +1,42 @@
+//! Keeping the list of retired logs short, however many recoveries are called for.
+//!
+//! A generation that has batches of its own must be listed until the trim point passes them, and the
+//! list is sent to every node after each election. If that took longer than the failure timeout, no
+//! controller would last. Recoveries cannot be refused, since only a commit moves the trim point. So
+//! once the list has its allowed length, the wait before a recovery doubles with every few entries more.
+//! The list then grows with the logarithm of the time for which nothing is trimmed.
+
+use std::time::Duration;
+
+use ledgerline_protocol::{ClusterState, codec};
+
+use super::state::Controller;
+
+/// Any cluster is allowed so many, which is more than a hold may keep.
+const ALLOWED_MIN: usize = 128;
+/// A controller's copies for all nodes take a tenth of a second at a third of a gigabit.
+const SENT_BYTES_MAX: usize = 4 << 20;
+const FIRST_WAIT: Duration = Duration::from_millis(500);
+const ENTRIES_PER_DOUBLING: usize = 4;
+/// That is 68 years.
+const DOUBLINGS_MAX: usize = 32;
+
+impl Controller {
+    /// How much longer a recovery must wait, unless the list gets shorter.
+    pub(super) fn wait_for_retired(&self, cluster_state: &ClusterState) -> Duration {
+        let nodes = self.roster.read(|roster| roster.members().len()).max(1);
+        let bytes_max = self.host.settings.cluster_state_bytes_max.min(SENT_BYTES_MAX / nodes);
+        let Some(excess) = excess(cluster_state, bytes_max) else { return Duration::ZERO };
+        let doublings = (excess / ENTRIES_PER_DOUBLING).min(DOUBLINGS_MAX);
+        let wait = FIRST_WAIT.mul_f64((1u64 << doublings) as f64);
+        wait.saturating_sub(self.host.runtime.now() - self.last_recovery.get())
+    }
+}
+
+/// By how many entries the list is too long, if it has its allowed length.
+fn excess(cluster_state: &ClusterState, bytes_max: usize) -> Option<usize> {
+    let count = Some(cluster_state.retired.len()).filter(|&count| count >= ALLOWED_MIN)?;
+    let bytes =
+        codec::in_version(cluster_state.cluster_version, || codec::encoded_len(cluster_state));
+    count.checked_sub(ALLOWED_MIN.max(count * bytes_max / bytes))
+}
