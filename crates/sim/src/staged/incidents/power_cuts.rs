@@ -323,7 +323,7 @@ fn a_copy_of_a_coordinator_does_not_answer_for_another_after_a_power_cut() {
 
 #[test]
 fn a_coordinator_that_moves_in_a_power_cut_is_readdressed_as_status_advises() {
-    stage(Scenario::calm(5), async |cluster, story| {
+    stage(Scenario::calm(3), async |cluster, story| {
         let address = move_a_coordinator_in_a_power_cut(cluster).await;
         cluster.sleep(3 * SECOND).await;
         assert!(status(story).await.waiting_for.unwrap().contains("readdress"));
