@@ -1,13 +1,12 @@
 # moved-coordinator-is-needed
 
-**As it stands:** open. In three cases, one or two coordinators at new addresses still need `readdress`, which `status` advises. Nothing is lost. The guide promises that no command is needed.
+**As it stands:** open. In two cases, one or two coordinators at new addresses still need `readdress`, which `status` advises. Nothing is lost. The guide promises that no command is needed.
 
 **How it shows.**
 
 - Fewer than three coordinators stay where they were: one of three machines moves, or two of four. No recovery is then possible, with or without a power cut.
   `one_of_three_coordinators_that_moves_needs_no_command` is expected to fail.
 - By reading: it moves in a power cut, and its disk has been replaced since the coordinators last changed. The cluster state does not know that disk.
-- By reading: it moves in a power cut before `upgrade finalize`, since protocol version 9 cannot say where it is.
 
 **Cause.** Every change needs three votes, and [a moved disk never votes](moved-coordinator-waits.md), since it may be a copy.
 

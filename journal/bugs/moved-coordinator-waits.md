@@ -20,4 +20,4 @@ An old copy that is heard in place of a silent member is an old disk, of which P
 **Tests.** `a_coordinator_that_moves_in_a_power_cut_needs_no_command`, the same with two, and `a_copy_of_a_coordinator_does_not_answer_for_another_after_a_power_cut`.
 The model check has disks that move, are copied, or lose their address to an empty node, and finds the rollback if one may answer for any member. The mutant is `recovery-moved-disk-is-any-member`.
 
-**Cost.** One field of `FindController`, from protocol version 10. While a moved disk is known, a coordinator that restarts may take a second or two longer to vote.
+**Cost.** One field of `FindController`, which nodes of this release exchange before `upgrade finalize` too. While a moved disk is known, a coordinator that restarts may take a second or two longer to vote.

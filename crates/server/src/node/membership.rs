@@ -139,7 +139,12 @@ impl Node {
                 cluster_state: cluster_state.filter(|_| needs_cluster_state),
             };
             let asked = self.host.runtime.now();
-            match self.host.bypass.call(address, &request).await {
+            // Only version 10 can say that it has moved, and that is needed before finalizing too.
+            let reply = match has_moved {
+                true => self.host.bypass.peer(address).report(&request),
+                false => self.host.bypass.call(address, &request),
+            };
+            match reply.await {
                 Ok(FindControllerReply { cluster_state, is_behind, is_controller, lost }) => {
                     self.learn_declarations(revision, lost);
                     needs_cluster_state = is_behind;

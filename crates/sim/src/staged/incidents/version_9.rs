@@ -205,3 +205,17 @@ fn a_machine_that_died_before_the_upgrade_is_remembered_and_keeps_it_from_being_
         assert!(finalized.unwrap_err().to_string().contains("is down"));
     });
 }
+
+#[test]
+fn a_coordinator_may_move_in_a_power_cut_once_all_nodes_are_upgraded() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        upgrade(cluster, story, None).await;
+        let (old, new) = (cluster.machines(), cluster.add_machine(&[NodeClass::Any]));
+        old.iter().chain([&new]).for_each(|machine| cluster.cut_power(machine));
+        new.nodes[0].drive.borrow_mut().restore(&old[0].nodes[0].drive.borrow().image());
+        old[1..].iter().chain([&new]).for_each(|machine| cluster.restore_power(machine));
+        let database = application(cluster);
+        let read = database.run(|tx: Transaction| tx.get("key"));
+        story.within(15 * SECOND, "serve again", read).await.unwrap().unwrap();
+    });
+}
