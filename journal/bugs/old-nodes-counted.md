@@ -2,7 +2,7 @@
 
 **As it stands:** open, and it cannot be fixed in this release. It is what is left of [status-at-version-9](status-at-version-9.md), and ends when the last node of 3cd6cf4 has been upgraded.
 
-**How it shows.** A node of 3cd6cf4 counts towards `failures_survivable` although its log is damaged, or its disk crawls while it is no log. While such a node is the controller, status is that release's own, and may also forget a dead node that has no role and no shard.
+**How it shows.** A node of 3cd6cf4 counts towards `failures_survivable` although its log is damaged, or its disk crawls while it is no log. For commits that only a hold needs, it also counts if it came back with an old or empty disk. While such a node is the controller, status is that release's own, and may also forget a dead node that has no role and no shard.
 A node that it has forgotten, and that no controller of this release has ever heard of, is not listed later either. If `finalize` overlooks it, it exits when it is started with the old release.
 
 **Cause.** 3cd6cf4 neither tests its disk nor notes damage, so it has nothing to report.

@@ -13,10 +13,13 @@
 - A report says whether it knows the holds. If not, every retired log counts as needed. So that this does not last, a controller gives the distributor's role to a node of its own release.
 - The list of nodes is kept at version 9 too. 3cd6cf4 never reads those keys. A controller adds the missing machines that its predecessor passed on, in case that one kept no list.
 
+**A wrong guess.** At first a log that had been restarted with 3cd6cf4 was no copy of held commits, since it cannot say that it is whole. The real pair (`check-promises upgrade`) then stayed `DEGRADED` at the second machine of its rollback.
+Such a log now counts for commits that only a hold needs.
+
 **An option that lost.** To send every request in the newest shared version is less code. But a role of the pipeline could then get a field that it cannot pass on, or must not store.
 
 **Tests.** `status_remembers_a_dead_node_before_the_upgrade_from_version_9_is_finalized`, and `sim/src/staged/incidents/version_9.rs`. The simulator missed it because its runs begin at the newest version.
 
 **Cost.** Two small frames with each heartbeat until the upgrade is finalized, a field in version 10, and the distributor may move once more.
 The list can be stale after a controller of 3cd6cf4: a node that only such a one saw given up is listed as down again, until its machine is excluded or declared lost again.
-A log that was restarted with 3cd6cf4 cannot say that it is whole. So under a hold that stands still, status can be `DEGRADED` in a rollback, or after a crash in mid-upgrade, until the hold moves or is released.
+Logs do not get lost copies again before `finalize`. So under a hold that stands still, a log that is lost in mid-upgrade keeps status `DEGRADED` until the hold moves or is released.

@@ -8,17 +8,23 @@
 //! - A log is a copy if it has run without a break and knows of no damage. One that has restarted may have an old
 //!   disk. It counts only in a retired team, and only if it is *whole*: it has read back or fetched every batch.
 //!   A log that was killed often lacks the last few. That costs no copy if three others are whole.
+//! - A log of the release before cannot say that it is whole. It counts all the same for batches that only a hold
+//!   needs, or a reader that is away would hold up an upgrade or a rollback for an hour.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_protocol::{
-    Address, ClusterState, GenerationId, LogSet, Machine, NodeId, Process, Version, Zone,
+    Address, ClusterState, GenerationId, LogSet, Machine, NodeId, Process, ProtocolVersion,
+    Version, Zone,
     limits::COPIES,
     status::{
         Distribution, NodeStatus, Problem, Status,
         health::{has_bad_disk, has_damaged_log},
     },
 };
+
+/// From this version on, nodes report their disk tests, what their logs have, and holds.
+pub const FULL_REPORTS_SINCE: ProtocolVersion = 10;
 
 pub struct Redundancy<'a> {
     status: &'a Status,
@@ -161,12 +167,17 @@ impl<'a> Redundancy<'a> {
 
     fn standings(&self, logs: &LogSet, team: usize) -> Vec<Standing> {
         let mut counted = BTreeSet::new();
+        let are_all_up = || logs.teams[team].iter().all(|log| self.node_of(log).is_some());
         let standing = |log| {
             let Some(node) = self.node_of(log) else { return Standing::Absent };
             let is_damaged = has_damaged_log(self.status, node)
                 && node.report.log_lacks_through >= Some(logs.first);
             let standing = if node.report.whole_logs.contains(&(logs.generation, team)) {
                 Standing::Whole
+            } else if node.info.release.protocols.newest < FULL_REPORTS_SINCE
+                && self.is_only_held(logs)
+            {
+                if are_all_up() { Standing::Whole } else { Standing::Unbroken }
             } else if node.info.process == *log && !is_damaged {
                 Standing::Unbroken
             } else {
@@ -176,6 +187,14 @@ impl<'a> Redundancy<'a> {
             if counted.insert(&log.machine) { standing } else { Standing::Absent }
         };
         logs.teams[team].iter().map(standing).collect()
+    }
+
+    /// Whether these logs are retired, and storage has all their batches on disk.
+    fn is_only_held(&self, logs: &LogSet) -> bool {
+        self.retired().any(|(retired, next)| {
+            retired.generation == logs.generation
+                && next.opening.number <= self.distribution.durable
+        })
     }
 
     /// Each set of retired logs, with the one after it.

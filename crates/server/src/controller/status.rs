@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use ledgerline_protocol::{
-    Address, ClusterState, Process, ProtocolVersion, View,
+    Address, ClusterState, Process, View,
     messages::control::Space,
     shard_map::Replica,
     status::{Distribution, NodeStatus, RecoveryStatus, Role, Status},
@@ -13,14 +13,16 @@ use super::{
     roster::{Health, Member, Roster},
     state::Controller,
 };
-use crate::{health::timing::TIMEOUTS_NONCRITICAL, redundancy::Redundancy};
+use crate::{
+    health::timing::TIMEOUTS_NONCRITICAL,
+    redundancy::{FULL_REPORTS_SINCE, Redundancy},
+};
 
 /// An idle generation commits an empty batch at least twice a second.
 const TIMEOUTS_WITHOUT_COMMITS: f32 = 4.0;
 const IDLE_BATCH_INTERVAL_MAX: Duration = Duration::from_millis(500);
 /// A report that arrives this soon after a recovery has begun may be from before it.
 const REPORT_AGE_MAX: Duration = Duration::from_millis(200);
-const FULL_REPORTS_SINCE: ProtocolVersion = 10;
 
 impl Controller {
     pub fn status(&self) -> Status {

@@ -107,6 +107,22 @@ fn a_reader_that_is_away_does_not_hold_up_an_upgrade() {
     });
 }
 
+#[test]
+fn a_reader_that_is_away_does_not_hold_up_a_rollback() {
+    stage(Scenario::calm(6), async |cluster, story| {
+        hold_a_commit(cluster, story).await;
+        upgrade(cluster, story, None).await;
+        cluster.sleep(30 * SECOND).await;
+        let (last, mut machines) = (controller(cluster, story), cluster.machines());
+        machines.retain(|machine| machine.id != last.id);
+        for machine in machines {
+            install(cluster, &machine.nodes[0], OLD).await;
+            cluster.sleep(10 * SECOND).await;
+            check_soon_healthy(cluster, story).await;
+        }
+    });
+}
+
 /// The one machine of five that is no log runs a release that speaks `protocols`.
 fn count_a_spare_with_a_bad_disk(protocols: ProtocolRange) {
     stage(Scenario::calm(5), async move |cluster, story| {
