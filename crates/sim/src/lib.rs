@@ -46,6 +46,7 @@ pub use run::{Report, run_seed, run_wide_seed, scenario_of, wide_scenario_of};
 pub use staged::{
     run_at_scale, run_with_bad_blocks, run_with_dead_owner, run_with_throttling,
     run_with_two_bad_machines, run_with_two_bad_machines_after_stalls,
+    run_with_two_bad_machines_widely,
 };
 pub use sweep::{Summary, sweep};
 pub use trace::print_traces;

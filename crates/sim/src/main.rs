@@ -2,8 +2,9 @@ use std::{num::NonZero, ops::Range, process::ExitCode};
 
 use clap::{ArgGroup, Parser};
 use ledgerline_sim::{
-    Experiment, Report, Summary, print_traces, run_at_scale, run_seed, run_wide_seed, scenario_of,
-    sweep, wide_scenario_of,
+    Experiment, Report, Summary, print_traces, run_at_scale, run_seed, run_wide_seed,
+    run_with_two_bad_machines_after_stalls, run_with_two_bad_machines_widely, scenario_of, sweep,
+    wide_scenario_of,
 };
 use tracing_subscriber::filter::Targets;
 
@@ -30,6 +31,9 @@ struct Arguments {
     /// Has wider faults, hardware and loads, and waves of damage. A seed takes ten times as long.
     #[arg(long, conflicts_with = "nodes")]
     wide: bool,
+    /// Checks the promise of progress, with two bad machines, in place of the seed's own story.
+    #[arg(long, conflicts_with = "nodes")]
+    progress: bool,
     /// How many seeds run at once [default: one for each core].
     #[arg(long, short)]
     jobs: Option<NonZero<usize>>,
@@ -47,12 +51,17 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, &'static str> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, seeds, trace, nodes, wide, jobs, failures, experiment } =
+    let Arguments { seed, seeds, trace, nodes, wide, progress, jobs, failures, experiment } =
         Arguments::parse();
-    let run_seed = if wide { run_wide_seed } else { run_seed };
+    let (run_seed, flags): (fn(u64) -> Report, _) = match (progress, wide) {
+        (false, false) => (run_seed, ""),
+        (false, true) => (run_wide_seed, " --wide"),
+        (true, false) => (run_with_two_bad_machines_after_stalls, " --progress"),
+        (true, true) => (run_with_two_bad_machines_widely, " --progress --wide"),
+    };
     let passed = match (seed, seeds) {
         (Some(seed), _) => {
-            if trace.is_some() && nodes.is_none() {
+            if trace.is_some() && nodes.is_none() && !progress {
                 println!("{:?}", if wide { wide_scenario_of(seed) } else { scenario_of(seed) });
             }
             trace.into_iter().for_each(print_traces);
@@ -62,7 +71,7 @@ fn main() -> ExitCode {
             let jobs = jobs.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
             let summary =
                 sweep(run_seed, seeds.unwrap_or_default(), jobs, failures.get(), print_violation);
-            print_summary(&summary, wide);
+            print_summary(&summary, flags);
             summary.failed.is_empty()
         }
     };
@@ -93,7 +102,7 @@ fn print_violation(Report { seed, violation, simulated, .. }: &Report) {
     }
 }
 
-fn print_summary(summary: &Summary, is_wide: bool) {
+fn print_summary(summary: &Summary, flags: &str) {
     println!("{:>12} {:>8}  probe", "times", "seeds");
     for (name, (times, seeds)) in &summary.probes {
         println!("{times:12} {seeds:8}  {name}");
@@ -105,8 +114,9 @@ fn print_summary(summary: &Summary, is_wide: bool) {
         "{hours:.1} simulated hours; {reads} reads and {commits} commits held against the model"
     );
     if let Some(first) = failed.first() {
-        let wide = if is_wide { " --wide" } else { "" };
-        println!("failed: {failed:?}; to look closer: ledgerline-sim{wide} --seed {first} --trace");
+        println!(
+            "failed: {failed:?}; to look closer: ledgerline-sim{flags} --seed {first} --trace"
+        );
     }
     println!("{} passed, {} failed", seeds - failed.len() as u64, failed.len());
 }

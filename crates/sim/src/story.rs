@@ -26,7 +26,7 @@ pub const TIME_LIMIT: Duration = Duration::from_secs(60);
 /// Long enough for a request that has just arrived to commit.
 const LANDING: Duration = Duration::from_millis(500);
 /// What the documents promise, with five machines or more of which at most two are in trouble.
-const PAUSE_MAX: Duration = Duration::from_secs(10);
+pub const PAUSE_MAX: Duration = Duration::from_secs(10);
 const COMMIT_EVERY: Duration = Duration::from_millis(200);
 const SETTLED: Duration = Duration::from_secs(2);
 const DARE_CHANCE: f64 = 0.2;

@@ -27,22 +27,17 @@ pub enum Misbehaviour {
     DialInOnly(Barrier),
     PacketLoss(Vec<Link>, u32),
     SlowLinks(Vec<Link>, Duration),
+    /// With the bytes that each connection carries in a second.
+    Trickle(Vec<Link>, usize),
     Disks(DiskTrouble),
+    BadSectors,
 }
 
 impl Misbehaviour {
     /// No link to `spared` is harmed.
     pub fn draw(cluster: &Cluster, rng: &SimRng, machine: &Machine, spared: MachineId) -> Self {
         let barrier = rng.pick(&[Barrier::Drop, Barrier::Refuse]);
-        let mut others = cluster.network.machines();
-        others.retain(|other| ![machine.id, spared].contains(other));
-        let count = rng.pick(&[1, 2, rng.within(1..=others.len()), usize::MAX]);
-        let out = rng.sample(others, count).into_iter().map(|to| Link { from: machine.id, to });
-        let links: Vec<_> = match rng.below(4) {
-            0 => out.collect(),
-            1 => out.map(Link::reversed).collect(),
-            _ => out.flat_map(Link::both_ways).collect(),
-        };
+        let links = draw_links(cluster, rng, machine, spared);
         let slow = DiskTrouble::Slow(rng.millis(20.0, 3000.0));
         let disks = [HUNG, HUNG, slow, DiskTrouble::Full(0), DiskTrouble::Failing(1.0)];
         rng.pick_weighted(&[
@@ -57,6 +52,22 @@ impl Misbehaviour {
             (Self::SlowLinks(links, rng.millis(20.0, 3000.0)), 1),
             (Self::Disks(rng.pick(&disks)), 4),
         ])
+    }
+
+    /// Likewise, and at times links that only trickle.
+    pub fn draw_wide(
+        cluster: &Cluster,
+        rng: &SimRng,
+        machine: &Machine,
+        spared: MachineId,
+    ) -> Self {
+        match rng.chance(0.15) {
+            true => {
+                let links = draw_links(cluster, rng, machine, spared);
+                Self::Trickle(links, rng.magnitude(1e4, 1e7) as usize)
+            }
+            false => Self::draw(cluster, rng, machine, spared),
+        }
     }
 
     /// Has `machine` misbehave for as long as `body` takes.
@@ -118,10 +129,34 @@ impl Misbehaviour {
                 network.speed_up(links, *delay);
                 outcome
             }
+            Self::Trickle(links, rate) => {
+                network.trickle(links, *rate);
+                let outcome = body.await;
+                network.stop_trickling(links, *rate);
+                outcome
+            }
             &Self::Disks(trouble) => with_disk_trouble(cluster, machine, trouble, body).await,
+            Self::BadSectors => {
+                machine.nodes.iter().for_each(|node| node.drive.borrow().spoil_some_sectors());
+                let outcome = body.await;
+                machine.nodes.iter().for_each(|node| node.drive.borrow().mend_sectors());
+                outcome
+            }
         };
         tracing::info!(?machine, "MISBEHAVIOUR over");
         outcome
+    }
+}
+
+fn draw_links(cluster: &Cluster, rng: &SimRng, machine: &Machine, spared: MachineId) -> Vec<Link> {
+    let mut others = cluster.network.machines();
+    others.retain(|other| ![machine.id, spared].contains(other));
+    let count = rng.pick(&[1, 2, rng.within(1..=others.len()), usize::MAX]);
+    let out = rng.sample(others, count).into_iter().map(|to| Link { from: machine.id, to });
+    match rng.below(4) {
+        0 => out.collect(),
+        1 => out.map(Link::reversed).collect(),
+        _ => out.flat_map(Link::both_ways).collect(),
     }
 }
 

@@ -33,4 +33,7 @@ pub use bad_blocks::run_with_bad_blocks;
 pub use dead_owner::run_with_dead_owner;
 pub use scale::run_at_scale;
 pub use throttling::run_with_throttling;
-pub use two_bad_machines::{run_with_two_bad_machines, run_with_two_bad_machines_after_stalls};
+pub use two_bad_machines::{
+    run_with_two_bad_machines, run_with_two_bad_machines_after_stalls,
+    run_with_two_bad_machines_widely,
+};

@@ -3,12 +3,18 @@
 //!
 //! Each of two tormentors takes a machine, mostly one with a role, and has it misbehave in one or two
 //! ways at a time. It then lets the machine catch up, and takes another. The last one that it takes
-//! may lose its disk too.
+//! may lose its disk too, or some sectors of it.
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
-use futures::future::join_all;
-use ledgerline_protocol::{Address, messages::control::Configure, status::NodeClass};
+use futures::future::{join, join_all};
+use ledgerline_client::Transaction;
+use ledgerline_protocol::{
+    Address,
+    limits::{TRANSACTION_BYTES_MAX, VALUE_BYTES_MAX},
+    messages::control::Configure,
+    status::NodeClass,
+};
 
 use crate::{
     Report,
@@ -17,7 +23,7 @@ use crate::{
     model::History,
     run::run,
     scenario::Scenario,
-    story::Story,
+    story::{PAUSE_MAX, Story},
     world::{DiskImage, SimRng},
 };
 
@@ -25,16 +31,31 @@ const CATCH_UP_POLL: Duration = Duration::from_millis(200);
 /// A machine that has not caught up by then stays one of the two.
 const CATCH_UP_POLLS_MAX: u32 = 100;
 
+const LARGEST_COMMITS_MAX: usize = 4;
+
+/// Each has all the draws of the one before.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Draws {
+    Plain,
+    AfterStalls,
+    Wide,
+}
+
 pub fn run_with_two_bad_machines(seed: u64) -> Report {
-    run_with(seed, false)
+    run_with(seed, Draws::Plain)
 }
 
 /// The same, with several resolvers at times, and once stalls have made the failure timeout grow.
 pub fn run_with_two_bad_machines_after_stalls(seed: u64) -> Report {
-    run_with(seed, true)
+    run_with(seed, Draws::AfterStalls)
 }
 
-fn run_with(seed: u64, has_past: bool) -> Report {
+/// The same, at times with bad sectors, links that only trickle, and commits of the largest size.
+pub fn run_with_two_bad_machines_widely(seed: u64) -> Report {
+    run_with(seed, Draws::Wide)
+}
+
+fn run_with(seed: u64, draws: Draws) -> Report {
     let rng = SimRng::new(seed);
     let mut scenario = Scenario::calm(rng.pick(&[5, 5, 5, 6, 7, 9]));
     let (nodes, pipeline_machines) = (rng.pick(&[1, 1, 1, 2]), rng.pick(&[0, 0, 2, 4]));
@@ -45,14 +66,14 @@ fn run_with(seed: u64, has_past: bool) -> Report {
     scenario.machines[..3].fill(vec![NodeClass::Any; nodes]);
     let shipped = scenario.settings.replace_after;
     scenario.settings.replace_after = rng.pick(&[Duration::from_secs(2), shipped]);
-    run(seed, scenario, move |cluster, history| tell(cluster, history, rng, has_past))
+    run(seed, scenario, move |cluster, history| tell(cluster, history, rng, draws))
 }
 
 async fn tell(
     cluster: Rc<Cluster>,
     history: History,
     rng: SimRng,
-    has_past: bool,
+    draws: Draws,
 ) -> Result<(), String> {
     let story = Story::found(cluster.clone(), history).await?;
     story.heal().await?;
@@ -61,15 +82,43 @@ async fn tell(
             story.operator.configure(change).await;
         }
     }
-    if has_past {
+    if draws >= Draws::AfterStalls {
         story.operator.configure(Configure::Resolvers(Some(rng.pick(&[1, 1, 2, 3])))).await;
-        stall_most_machines(&cluster, &rng).await;
+        if draws == Draws::AfterStalls || rng.chance(0.5) {
+            stall_most_machines(&cluster, &rng).await;
+        }
     }
     story.heal().await?;
     let bad_machines =
-        BadMachines { cluster: &cluster, story: &story, rng, bad: RefCell::default() };
-    story.demand_progress(join_all([bad_machines.run(), bad_machines.run()])).await?;
+        BadMachines { cluster: &cluster, story: &story, rng, draws, bad: RefCell::default() };
+    let faults = join_all([bad_machines.run(), bad_machines.run()]);
+    if draws == Draws::Wide && bad_machines.rng.chance(0.5) {
+        let largest = commit_the_largest(&cluster, &story, bad_machines.rng.fork());
+        story.demand_progress(join(faults, largest)).await?.1?;
+    } else {
+        story.demand_progress(faults).await?;
+    }
     story.conclude(&[]).await
+}
+
+/// Each must be served, and the small commits beside it must not wait for longer than promised.
+async fn commit_the_largest(cluster: &Cluster, story: &Story, rng: SimRng) -> Result<(), String> {
+    let fill = async |transaction: Transaction| {
+        let (value, count) =
+            (vec![0; VALUE_BYTES_MAX], TRANSACTION_BYTES_MAX / VALUE_BYTES_MAX - 1);
+        (0..count).for_each(|key| transaction.set(format!("progress/{key}"), &value));
+        Ok(())
+    };
+    for _ in 0..rng.within(1..=LARGEST_COMMITS_MAX) {
+        cluster.sleep(rng.millis(3000.0, 20_000.0)).await;
+        let commit = async {
+            while story.operator.database.run(fill).await.is_err() {
+                cluster.sleep(CATCH_UP_POLL).await;
+            }
+        };
+        story.within(PAUSE_MAX, "serve the largest commit", commit).await?;
+    }
+    Ok(())
 }
 
 /// Twice each, in turns or all at once.
@@ -91,6 +140,7 @@ struct BadMachines<'a> {
     cluster: &'a Rc<Cluster>,
     story: &'a Story,
     rng: SimRng,
+    draws: Draws,
     bad: RefCell<Vec<Rc<Machine>>>,
 }
 
@@ -105,7 +155,20 @@ impl BadMachines<'_> {
                 machine = self.take_machine();
             }
         }
-        self.misbehave(&machine).await;
+        if self.draws == Draws::Wide && self.rng.chance(0.5) {
+            // A node reads most of its files only when it starts.
+            let away = self.cluster.sleep(self.rng.millis(1.0, 3000.0));
+            let restart = self.rng.chance(0.7).then_some(Misbehaviour::Crash);
+            let body = async {
+                if let Some(restart) = restart {
+                    restart.during(self.cluster, &machine, away).await;
+                }
+                self.misbehave(&machine).await;
+            };
+            Misbehaviour::BadSectors.during(self.cluster, &machine, body).await;
+        } else {
+            self.misbehave(&machine).await;
+        }
         if self.rng.chance(0.3) {
             let wipe = async {
                 let drives = machine.nodes.iter().map(|node| &node.drive);
@@ -142,7 +205,9 @@ impl BadMachines<'_> {
     async fn one_fault(&self, machine: &Machine) {
         let (cluster, rng) = (self.cluster, &self.rng);
         cluster.sleep(rng.millis(1.0, 4000.0)).await;
-        let misbehaviour = Misbehaviour::draw(cluster, rng, machine, self.story.operator.machine);
+        let draw =
+            if self.draws == Draws::Wide { Misbehaviour::draw_wide } else { Misbehaviour::draw };
+        let misbehaviour = draw(cluster, rng, machine, self.story.operator.machine);
         let length = rng.pick(&[rng.millis(10.0, 5000.0), rng.millis(11_000.0, 30_000.0)]);
         let (on, off) = match rng.chance(0.25) {
             true => (rng.millis(50.0, 3000.0), rng.millis(20.0, 3000.0)),
