@@ -10,7 +10,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [crowded-machine](crowded-machine.md) | Hundreds of nodes on few cores stay down after the load has gone, and status advised `force-recover` | open |
 | [dropped-leap-blocks-recovery](dropped-leap-blocks-recovery.md) | A stopped store whose dropped history had leapt holds up the next recovery | fixed |
 | [feed-position-reached-again](feed-position-reached-again.md) | A feed accepts another cluster's version, if its own versions are just passing that number | fixed |
-| [large-commit-narrow-network](large-commit-narrow-network.md) | On links of 100 Mbit/s, one commit of 9.5 MB causes recoveries for as long as it is retried | open |
+| [large-commit-narrow-network](large-commit-narrow-network.md) | On links of 100 Mbit/s, one commit of 9.5 MB causes recoveries for as long as it is retried | fixed |
 | [leftover-files](leftover-files.md) | A folder whose identity is damaged is adopted by any cluster | fixed |
 | [moved-coordinator-waits](moved-coordinator-waits.md) | A coordinator that comes back from a power cut at another address needed an operator | fixed |
 | [old-manifest-cut-short](old-manifest-cut-short.md) | A store of 3cd6cf4 whose MANIFEST is cut short has its later files deleted | fixed |

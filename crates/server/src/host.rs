@@ -30,6 +30,8 @@ pub struct Host {
     pub rpc: Rpc,
     /// For batches on their way to resolvers, whose queue must hold up nothing else.
     pub resolver_rpc: Rpc,
+    /// For reading the logs, where one reply may take seconds.
+    pub cursor_rpc: Rpc,
     /// For failure detection: connections that no role fills.
     pub bypass: Rpc,
     pub info: NodeInfo,

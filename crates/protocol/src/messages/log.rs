@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -132,6 +133,22 @@ pub struct Stage {
     /// No commit waits any more for this proxy's payloads with lower sequence numbers.
     pub settled_below: u64,
     pub payload: Payload,
+}
+
+/// In place of a large [`Stage`]: the next bytes of its encoded [`Payload`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StagePiece {
+    pub generation: GenerationId,
+    pub id: PayloadId,
+    pub settled_below: u64,
+    pub offset: usize,
+    pub is_last: bool,
+    pub bytes: Bytes,
+}
+
+impl StagePiece {
+    /// The first protocol version that has pieces, and the one in which their payload is encoded.
+    pub const VERSION: crate::ProtocolVersion = 10;
 }
 
 /// The payloads that the log has lately staged, and then others as they come. Some may be repeated.

@@ -105,6 +105,7 @@ requests! {
     50 Node     Call   resolver::CheckBatch => Vec<(u16, proxy::Abort)>;
     51 Client   Stream resolver::AwaitTurn => crate::Version;
 
+    56 Node     Call   log::StagePiece => Result<(), log::LogError>;
     57 Node     Notice log::Stage => ();
     58 Node     Stream log::FollowStaged => Vec<log::PayloadId>;
     59 Node     Notice log::Advance => ();

@@ -77,7 +77,7 @@ impl Cursor {
         let (logs, last) =
             logs_for(&cluster_state, self.next, self.last).ok_or(NoEntry::Trimmed)?;
         let (host, ranges) = (self.host.clone(), self.ranges.clone());
-        let rpc = reader.rpc().unwrap_or(&host.rpc).clone();
+        let rpc = reader.rpc().unwrap_or(&host.cursor_rpc).clone();
         Ok(Subscription::open(host, rpc, logs.clone(), self.next, last, ranges))
     }
 }

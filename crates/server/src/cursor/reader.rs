@@ -33,7 +33,7 @@ pub trait Reader {
     async fn wants_more(&self);
     /// The owner's record of needless hedges, which outlives any one cursor.
     fn hedges(&self) -> &Hedges;
-    /// The connections to read the logs over, if not the node's usual ones.
+    /// The connections to read the logs over, if not those that the node's cursors share.
     fn rpc(&self) -> Option<&Rpc> {
         None
     }

@@ -6,12 +6,14 @@
 //! - When the next entry is late, another member is asked as well, and the first to deliver is kept.
 //!   Silence alone proves little, since an idle cluster commits four times a second. An entry is
 //!   known to exist once the reader wants a newer version, or the next team has sent a later one.
+//! - A member announces a large entry. While that arrives, to ask others would only fill the network.
 //! - A member that is never silent, but always behind, would win each such race by its head start.
 //!   So one that keeps the reader waiting for one version for too long is left outright.
 //! - Each subscriber has a *home* member, drawn at random, and returns to it after a while. Otherwise
 //!   every hiccup would move subscribers for good, and the steadiest member would get them all.
 
 use std::{
+    cell::Cell,
     collections::VecDeque,
     future::pending,
     rc::Rc,
@@ -31,10 +33,12 @@ use ledgerline_rpc::{Replies, Rpc};
 use ledgerline_runtime::{Instant, probe, race};
 
 use super::reader::{NoEntry, Reader};
-use crate::host::Host;
+use crate::{health::verdicts::FAILURE_TIMEOUT_MAX, host::Host};
 
 /// How long to wait for an entry that may not exist yet, before asking another member all the same.
 const HEDGE_UNPROMPTED_AFTER: Duration = Duration::from_millis(350);
+/// An entry that was announced is late after such a silence, or after [`FAILURE_TIMEOUT_MAX`].
+const ARRIVING_SILENCE_MAX: Duration = Duration::from_millis(350);
 /// The subscriber changes to another log when it has waited this many hedging delays for one
 /// version.
 const SLOWNESS_HEDGES_MAX: u32 = 3;
@@ -76,6 +80,8 @@ struct Lane {
     /// late.
     streams: Vec<(usize, Replies<<Subscribe as Request>::Reply>)>,
     failures: Failures,
+    /// The member that has announced the next entry.
+    announcer: Rc<Cell<Option<usize>>>,
     home: usize,
     /// The member that delivered last, and since when it has.
     current: usize,
@@ -233,7 +239,7 @@ impl Subscription {
                 Err(_) => (&mut self.lanes[team], None),
             }
         };
-        let are_all_well = lane.failures.members.is_empty();
+        let (are_all_well, announcer) = (lane.failures.members.is_empty(), lane.announcer.clone());
         let overdue = async {
             if self.request.last.is_none() {
                 let overtaken = async {
@@ -250,6 +256,16 @@ impl Subscription {
             }
             let delay = reader.hedges().delay(runtime.now());
             runtime.sleep(backoff.max(if are_all_well { delay } else { RETRY_ONE_AFTER })).await;
+            if let Some(member) = announcer.take() {
+                probe("cursor: waited for a large entry");
+                let (log, mut before) =
+                    (self.rpc.peer(&self.logs.teams[team][member].address), None);
+                while before.replace(log.signs_of_life()) != before
+                    && runtime.now() - began < FAILURE_TIMEOUT_MAX
+                {
+                    runtime.sleep(ARRIVING_SILENCE_MAX).await;
+                }
+            }
             None
         };
         race(poll_fn(|cx| lane.poll_entries(cx, number).map(Some)), overdue).await
@@ -294,7 +310,10 @@ impl Lane {
             match stream.poll_next(cx) {
                 Poll::Pending => index += 1,
                 Poll::Ready(Ok(Ok(entries))) => {
-                    let Some(first) = entries.first() else { continue };
+                    let Some(first) = entries.first() else {
+                        self.announcer.set(Some(*member));
+                        continue;
+                    };
                     assert_eq!(first.batch_id.number, number, "a log skipped or repeated an entry");
                     assert!(
                         self.entries.is_empty(),
@@ -322,6 +341,7 @@ impl Lane {
     fn keep_only(&mut self, member: usize, now: Instant) {
         self.streams.retain(|(asked, _)| *asked == member);
         self.failures = Failures::default();
+        self.announcer.take();
         if member != self.current {
             (self.current, self.since, self.slowness) = (member, now, None);
         }

@@ -49,7 +49,8 @@ use ledgerline_protocol::{
         Request,
         log::{
             Advance, Append, Batch, ConfirmUnsealed, FetchBatch, FetchRun, Fill, FindCommits,
-            FollowStaged, Inherit, LogError, Memory, Open, Seal, SealReply, Stage, Subscribe,
+            FollowStaged, Inherit, LogError, Memory, Open, Seal, SealReply, Stage, StagePiece,
+            Subscribe,
         },
     },
 };
@@ -219,6 +220,9 @@ impl Log {
         match incoming.tag() {
             Open::TAG => incoming.call().map(|(open, reply)| self.on_open(open, reply)),
             Stage::TAG => incoming.notice().map(|stage| self.on_stage(stage)),
+            StagePiece::TAG => {
+                incoming.call().map(|(piece, reply)| reply.send(&self.on_piece(piece)))
+            }
             FollowStaged::TAG => {
                 incoming.stream().and_then(|(FollowStaged { generation }, feed)| {
                     let replica = self.unsealed(generation).ok()?;

@@ -1,5 +1,8 @@
 //! Reading committed batches back out: for subscribers, and for clients that lost an answer.
 
+use std::time::Duration;
+
+use futures::FutureExt;
 use ledgerline_protocol::{
     BatchId, BatchNumber, RangeList, Version, Versionstamp,
     messages::log::{Entry, FindCommits, FoundCommits, Subscribe, Unserved},
@@ -14,6 +17,8 @@ use crate::pause_if_large;
 const SCAN_BYTES_MAX: usize = 256 << 10;
 /// What a batch counts toward [`SCAN_BYTES_MAX`], beyond its mutations.
 const SCAN_OVERHEAD_BYTES: usize = 128;
+/// A larger reply follows an empty one, so that its subscriber does not ask other logs meanwhile.
+const UNANNOUNCED_BYTES_MAX: usize = 512 << 10;
 /// A search for commits may go through all that the log keeps, so a step ends after this many.
 const COMMITS_IN_A_ROW_MAX: usize = 8192;
 /// Reading this much from the disk counts as one commit, so a step reads about a megabyte.
@@ -56,6 +61,12 @@ impl Log {
                 return feed.send(&Err(self.why_unserved(next))).await;
             }
             let bytes = entries.iter().map(Entry::bytes).sum();
+            if bytes > UNANNOUNCED_BYTES_MAX && request.last.is_none() {
+                // Queued at once. To wait for room would hold up the streams whose turn is next.
+                _ = feed.send(&Ok(Vec::new())).now_or_never();
+                // So that it leaves in a write of its own.
+                self.host.runtime.sleep(Duration::ZERO).await;
+            }
             feed.send_in(turn, Ok(entries), bytes).await?;
             if next <= committed {
                 yield_now().await;

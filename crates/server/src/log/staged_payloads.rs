@@ -2,17 +2,23 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use ledgerline_protocol::messages::log::{Decision, Payload, PayloadId, Stage};
+use ledgerline_protocol::messages::log::{
+    Decision, LogError, Payload, PayloadId, Stage, StagePiece,
+};
 
 /// What a payload costs beyond its mutations.
 const OVERHEAD_BYTES: usize = 1 << 10;
 /// Far more than can be in flight.
 const ARRIVALS_KEPT: usize = 1 << 12;
+/// As much as a frame may have.
+const ENCODED_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Default)]
 pub struct StagedPayloads {
     payloads: BTreeMap<PayloadId, Payload>,
     bytes: usize,
+    /// The pieces so far of one payload of each proxy, which sends one at a time.
+    unfinished: BTreeMap<usize, (u64, Vec<u8>)>,
     /// For each proxy.
     settled_below: BTreeMap<usize, u64>,
     /// The latest to arrive, oldest first, and how many ever have.
@@ -24,6 +30,9 @@ impl StagedPayloads {
     /// Beyond `bytes_max`, it keeps only what a commit may wait for, which the proxies bound.
     pub fn insert(&mut self, Stage { id, settled_below, payload, .. }: Stage, bytes_max: usize) {
         self.settled_below.insert(id.proxy, settled_below);
+        if self.unfinished.get(&id.proxy).is_some_and(|(sequence, _)| *sequence < settled_below) {
+            self.unfinished.remove(&id.proxy);
+        }
         if self.bytes > bytes_max {
             let is_settled = |id: &PayloadId| id.sequence < self.settled_below[&id.proxy];
             for (_, settled) in self.payloads.extract_if(.., |id, _| is_settled(id)) {
@@ -38,6 +47,19 @@ impl StagedPayloads {
         }
         self.arrivals.push_back(id);
         self.arrived += 1;
+    }
+
+    /// Returns the whole encoded payload with its last piece, and an error if one is missing.
+    pub fn add_piece(&mut self, piece: StagePiece) -> Result<Option<Vec<u8>>, LogError> {
+        let StagePiece { id, offset, is_last, bytes, .. } = piece;
+        if offset == 0 {
+            self.unfinished.insert(id.proxy, (id.sequence, Vec::new()));
+        }
+        let so_far = self.unfinished.get_mut(&id.proxy).filter(|(sequence, so_far)| {
+            (*sequence, so_far.len()) == (id.sequence, offset) && offset < ENCODED_BYTES_MAX
+        });
+        so_far.ok_or(LogError::Skipped)?.1.extend_from_slice(&bytes);
+        Ok(is_last.then(|| self.unfinished.remove(&id.proxy)).flatten().map(|(_, whole)| whole))
     }
 
     /// Those after the first `told`, and how many that makes.
@@ -56,7 +78,7 @@ impl StagedPayloads {
     }
 
     pub fn clear(&mut self) {
-        (self.payloads, self.bytes) = Default::default();
+        (self.payloads, self.bytes, self.unfinished) = Default::default();
     }
 }
 

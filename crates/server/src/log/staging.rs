@@ -7,9 +7,10 @@
 use std::{rc::Rc, time::Duration};
 
 use ledgerline_protocol::{
-    Mutation, MutationKind, MutationsBuilder, Versionstamp,
+    Mutation, MutationKind, MutationsBuilder, Versionstamp, codec,
     messages::log::{
-        Append, Batch, ChunkedCommit, Decision, FollowStaged, LogError, Payload, Stage, StagedChunk,
+        Append, Batch, ChunkedCommit, Decision, FollowStaged, LogError, Payload, Stage, StagePiece,
+        StagedChunk,
     },
 };
 use ledgerline_rpc::{Feed, Responder, StreamClosed};
@@ -27,6 +28,17 @@ impl Log {
             let bytes_max = self.host.settings.memory(Share::LogCache) / 2;
             replica.staging.update(|staging| staging.insert(stage, bytes_max));
         }
+    }
+
+    pub(super) fn on_piece(&self, piece: StagePiece) -> Result<(), LogError> {
+        let StagePiece { generation, id, settled_below, .. } = piece;
+        let replica = self.unsealed(generation)?;
+        if let Some(whole) = replica.staging.update(|staging| staging.add_piece(piece))? {
+            let payload = codec::in_version(StagePiece::VERSION, || codec::decode(&whole));
+            let payload = payload.map_err(|_| LogError::Skipped)?;
+            self.on_stage(Stage { generation, id, settled_below, payload });
+        }
+        Ok(())
     }
 
     pub(super) async fn feed_arrivals(

@@ -167,6 +167,7 @@ fn new_host(
     Host {
         runtime: rpc.runtime().clone(),
         resolver_rpc: rpc.separate(),
+        cursor_rpc: rpc.separate(),
         bypass: rpc.separate(),
         rpc,
         info,

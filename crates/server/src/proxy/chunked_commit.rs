@@ -45,7 +45,7 @@ impl Proxy {
         self.commit(vec![transaction]).await
     }
 
-    /// Returns the batch with the first chunk, unless the proxy fails. Safe to cancel.
+    /// Returns the batch with the first chunk, unless the proxy fails or chunks are too slow. Safe to cancel.
     async fn send_chunks(self: &Rc<Self>, transaction: &mut Transaction) -> Option<BatchId> {
         let settings = &self.host.settings;
         // All chunks should be sent in the first half of the time allowed.
@@ -61,9 +61,13 @@ impl Proxy {
             self.tasks.spawn(async { _ = sender.send(ordered.await) });
             let batch_id = committed.await.ok()?.ok()?.batch_id;
             assert!(first < Some(batch_id), "chunks were committed out of order");
+            let before = elapsed;
             elapsed = batch_id.version.since(first.get_or_insert(batch_id).version);
             if is_last {
                 return first;
+            } else if elapsed - before > versions_planned / 2 {
+                // Larger ones would be late too, and leave no time to send the transaction whole.
+                return None;
             }
         }
     }

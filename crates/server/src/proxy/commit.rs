@@ -1,10 +1,10 @@
 //! Sending a payload: its mutations to a team of logs, its conflict ranges to the sequencer, and the
 //! answers back to the clients.
 //!
-//! Both go at once, and the proxy has no part in anything after that. So no other proxy's commit
-//! ever waits for this one.
+//! Both go at once, unless the mutations go first in [`super::pieces`], and the proxy has no part in
+//! anything after that. So no other proxy's commit ever waits for this one.
 
-use std::{convert::Infallible, rc::Rc};
+use std::{convert::Infallible, rc::Rc, time::Duration};
 
 use futures::TryFutureExt;
 use ledgerline_protocol::{
@@ -12,7 +12,7 @@ use ledgerline_protocol::{
     limits::COPIES,
     messages::{
         log::{Payload, PayloadId, Stage, StagedChunk},
-        proxy::{CommitOutcome, Refusal},
+        proxy::{Abort, CommitOutcome, Refusal},
         sequencer::{Dropped, GetWatermark, Order, Ordered},
     },
     share,
@@ -30,6 +30,8 @@ const ORDER_TIMEOUTS: f32 = 6.0;
 pub(super) enum Unordered {
     /// It is in no batch, and never will be.
     Never,
+    /// Likewise, since its transactions grew too old on their way to the logs.
+    TooSlow,
     /// It may be in a batch, and that may survive the recovery.
     Unknown,
 }
@@ -54,6 +56,7 @@ impl Proxy {
             Err(unordered) => {
                 let outcome = || match unordered {
                     Unordered::Never => refused(Refusal::Unavailable),
+                    Unordered::TooSlow => CommitOutcome::NotCommitted(Abort::TooOld),
                     Unordered::Unknown => CommitOutcome::Unknown,
                 };
                 return transactions.into_iter().for_each(|t| t.answer(&self.host, outcome()));
@@ -100,7 +103,13 @@ impl Proxy {
             self.queue.update(|queue| queue.on_sending(bytes, transactions.len()));
         let id = PayloadId { proxy: self.index, sequence };
         let team = self.team_in_turn();
-        self.stage(team, &Stage { generation, id, settled_below, payload });
+        let stage = Stage { generation, id, settled_below, payload };
+        let transfer = self.stage_in_pieces(team, &stage);
+        let transfer = transfer.map(|transfer| (transfer, self.time_left(transactions)));
+        match transfer {
+            Some(_) => self.queue.update(|queue| queue.bytes_in_pieces += bytes),
+            None => self.stage(team, &stage),
+        }
 
         let checks = (0..).zip(transactions).map(|(place, transaction)| transaction.check(place));
         let checks = Vec::from_iter(checks);
@@ -124,6 +133,12 @@ impl Proxy {
             pause_if_large(bytes).await;
             let shares = shares.map(|checks| share::encode(&checks)).collect();
             pause_if_large(bytes).await;
+            if let Some((transfer, limit)) = &transfer {
+                let staged = this.await_transfer(transfer, *limit).await;
+                this.queue.update(|queue| queue.bytes_in_pieces -= bytes);
+                let settle = |it: &mut Queue| it.on_settled(sequence, Duration::ZERO);
+                staged.inspect_err(|_| this.queue.update(settle))?;
+            }
             let reply = this.sequencer.call(&Order { shares, ..order });
             let reply = race(reply, async { match this.watch_sequencer().await {} });
             let failure = |error| this.fail(&this.sequencer, format!("{error}, as sequencer"));
@@ -144,6 +159,17 @@ impl Proxy {
                 Err(Failed) => Err(Unordered::Unknown),
             }
         }
+    }
+
+    /// Until all of the transactions are too old to commit.
+    fn time_left(&self, transactions: &[Transaction]) -> Duration {
+        let (watermark, now) = (self.watermark.get().version, self.host.runtime.now());
+        let age = |it: &Transaction| {
+            let by_versions = it.attempt.map(|(_, read)| watermark.time_since(read));
+            by_versions.max(it.arrival().map(|arrival| now - arrival)).unwrap_or_default()
+        };
+        let youngest = transactions.iter().map(age).min().unwrap_or_default();
+        Duration::from_micros(self.host.settings.window_versions).saturating_sub(youngest)
     }
 
     /// Complains once nothing at all is known to have been committed for a while.

@@ -11,6 +11,7 @@
 mod admission;
 mod chunked_commit;
 mod commit;
+mod pieces;
 mod queue;
 mod read_version;
 mod resolve;
@@ -25,6 +26,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_rpc::Peer;
 use ledgerline_runtime::{Pacer, Signal, Tasks, race};
+use tokio::sync::Mutex;
 
 use self::{
     admission::AdmissionQueues, queue::Queue, read_version::Readers, shares::Partitions,
@@ -50,6 +52,8 @@ pub struct Proxy {
     sequencer: Peer,
     partitions: Partitions,
     log_teams: Vec<Vec<Peer>>,
+    /// For each log, the line of the payloads that go to it in [`pieces`].
+    transfer_lines: Vec<Vec<Mutex<()>>>,
     rounds: Cell<usize>,
     failed: Signal<bool>,
     /// The highest that the sequencer has told this proxy of.
@@ -80,6 +84,10 @@ impl Proxy {
             partitions: Partitions(
                 generation.resolvers.iter().map(|index| index.begin.clone()).collect(),
             ),
+            transfer_lines: teams
+                .clone()
+                .map(|it| it.iter().map(|_| Mutex::new(())).collect())
+                .collect(),
             log_teams: teams.map(|team| team.iter().map(peer).collect()).collect(),
             rounds: Cell::default(),
             failed: Signal::new(false),

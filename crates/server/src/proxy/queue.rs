@@ -25,6 +25,8 @@ pub(super) struct Queue {
     /// The bytes and the transactions of each payload in flight, by sequence number.
     in_flight: BTreeMap<u64, (usize, usize)>,
     bytes_in_flight: usize,
+    /// Of those, the payloads that are still going to the logs in pieces.
+    pub bytes_in_pieces: usize,
     transactions_in_flight: usize,
     /// How long the last two payloads took.
     times: [Duration; 2],
@@ -60,9 +62,12 @@ impl Queue {
     }
 
     pub fn can_send(&self, full_bytes: usize) -> bool {
+        // Pieces may take seconds, for which a little more need not wait.
+        let passed = if self.bytes < full_bytes { self.bytes_in_pieces } else { 0 };
+        let passed = passed.min(FULL_PAYLOADS_IN_FLIGHT_MAX * full_bytes);
         !self.transactions.is_empty()
             && self.in_flight.len() < PAYLOADS_IN_FLIGHT_MAX
-            && self.bytes_in_flight < FULL_PAYLOADS_IN_FLIGHT_MAX * full_bytes
+            && self.bytes_in_flight - passed < FULL_PAYLOADS_IN_FLIGHT_MAX * full_bytes
     }
 
     /// Whether the next payload should not wait for more: others wait for it, or it is full.

@@ -3,14 +3,15 @@
 use std::{cell::Cell, time::Duration};
 
 use futures::future::{join, join_all};
-use ledgerline_client::{Database, Transaction};
+use ledgerline_client::{Database, Error, Transaction};
+use ledgerline_protocol::messages::control::Configure;
 use ledgerline_runtime::race;
 
 use super::{SECOND, application, seed, stage};
 use crate::{
     cluster::Cluster,
     scenario::Scenario,
-    staged::inspect::{machine_at, view},
+    staged::inspect::{machine_at, status, view},
     story::Story,
     world::{Barrier, Link, SimRng},
 };
@@ -185,9 +186,7 @@ fn a_commit_counts_once_while_its_link_and_its_relays_fail_in_turn() {
     });
 }
 
-/// Known issue: large-commit-narrow-network.
 #[test]
-#[should_panic(expected = "one large commit caused recoveries")]
 fn a_large_commit_causes_no_recovery_on_a_narrow_network() {
     stage(Scenario::calm(5), async |cluster, story| {
         let (database, _) = client(cluster, story);
@@ -198,4 +197,96 @@ fn a_large_commit_causes_no_recovery_on_a_narrow_network() {
         race(async { _ = commit.await }, cluster.sleep(20 * SECOND)).await;
         assert_eq!(ordinal(), before, "one large commit caused recoveries");
     });
+}
+
+/// Small commits go on meanwhile, if `has_company`.
+fn serve_a_large_commit(machines: usize, proxies: u32, has_company: bool) {
+    let mut scenario = Scenario::calm(machines);
+    if machines > 5 {
+        // Here shards move afterwards, from several nodes to one, and each connection may fill its buffer.
+        scenario.hardware.socket_buffer_bytes = 256 << 10;
+    }
+    stage(scenario, async move |cluster, story| {
+        assert!(story.operator.configure(Configure::Proxies(Some(proxies))).await);
+        cluster.sleep(3 * SECOND).await;
+        let (database, before) = (application(cluster), story.operator.generation());
+        cluster.network.limit_bandwidth(12_500_000);
+        let large = async {
+            cluster.sleep(SECOND).await;
+            let commit = count_during(cluster, &database, (1, 9_500_000), cluster.sleep(SECOND));
+            story.within(10 * SECOND, "serve a large commit", commit).await.unwrap();
+            cluster.sleep(10 * SECOND).await;
+        };
+        if has_company {
+            let (longest, _) = work_during(cluster, &application(cluster), large).await;
+            assert!(longest < 2 * SECOND, "small commits waited for {longest:?}");
+        } else {
+            large.await;
+        }
+        assert_eq!(story.operator.generation(), before, "{:?}", status(story).await.recoveries);
+    });
+}
+
+#[test]
+fn a_large_commit_is_served_on_a_narrow_network() {
+    for (machines, proxies) in [(3, 1), (5, 1), (9, 1), (9, 2)] {
+        serve_a_large_commit(machines, proxies, false);
+    }
+}
+
+#[test]
+fn a_large_commit_is_served_on_a_narrow_network_beside_small_ones() {
+    for (machines, proxies) in [(3, 1), (5, 1), (9, 1), (9, 2)] {
+        serve_a_large_commit(machines, proxies, true);
+    }
+}
+
+#[test]
+fn a_commit_that_the_network_cannot_carry_in_time_is_too_old_and_causes_no_recovery() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let (database, before) = (application(cluster), story.operator.generation());
+        cluster.network.limit_bandwidth(6_000_000);
+        let transaction = database.begin();
+        (0..190).for_each(|part| transaction.set(part.to_string(), [0; 50_000]));
+        assert!(matches!(transaction.commit().await, Err(Error::TooOld)));
+        cluster.sleep(3 * SECOND).await;
+        assert_eq!(story.operator.generation(), before);
+    });
+}
+
+/// The links from the proxy to `logs` of its logs trickle, while large commits keep coming.
+fn trickle_beside_large_commits(logs: usize, bytes_per_second: usize) {
+    stage(Scenario::calm(7), async move |cluster, story| {
+        let generation = view(story).cluster_state.generation.clone().unwrap();
+        let from = machine_at(cluster, &generation.proxies[0].address).id;
+        let slow = generation.logs.teams[0][..logs].iter();
+        let links = slow.map(|log| Link { from, to: machine_at(cluster, &log.address).id });
+        cluster.network.trickle(&Vec::from_iter(links), bytes_per_second);
+        let database = application(cluster);
+        let large = async {
+            for _ in 0..3 {
+                let commit =
+                    count_during(cluster, &database, (1, 9_500_000), cluster.sleep(SECOND / 100));
+                story.within(10 * SECOND, "serve a large commit", commit).await.unwrap();
+                database
+                    .run(async |it: Transaction| {
+                        it.clear("counter");
+                        Ok(())
+                    })
+                    .await
+                    .unwrap();
+                cluster.sleep(2 * SECOND).await;
+            }
+        };
+        story.demand_progress(large).await.unwrap();
+    });
+}
+
+#[test]
+fn links_that_trickle_stop_neither_small_commits_nor_large_ones() {
+    for logs in [1, 2] {
+        for bytes_per_second in [20_000, 200_000, 1_000_000] {
+            trickle_beside_large_commits(logs, bytes_per_second);
+        }
+    }
 }

@@ -1,0 +1,156 @@
+//! Sending a large payload to its logs, a piece at a time.
+//!
+//! Ten megabytes for four logs take seconds on a narrow network. Sent at once, they would hold up all
+//! else on those connections, and fill the queues that heartbeats pass through, so that every detector
+//! of failures would go off. So only as many pieces are on their way as the network carries without a
+//! queue, and the payload is ordered only once three logs have it all. Until then it has no number,
+//! so nothing waits for it, and it can be given up without a recovery.
+
+use std::{collections::VecDeque, rc::Rc, time::Duration};
+
+use bytes::Bytes;
+use ledgerline_protocol::{
+    codec,
+    limits::COPIES,
+    messages::log::{Payload, Stage, StagePiece, StagedChunk},
+};
+use ledgerline_rpc::Peer;
+use ledgerline_runtime::{Instant, Signal, probe, provoke, race};
+
+use super::{Proxy, commit::Unordered};
+use crate::health::timing::{OUTLIER_FACTOR, TIMEOUTS_NONCRITICAL};
+
+/// A transaction or a chunk with more bytes of mutations than this makes its payload go in pieces.
+const WHOLE_BYTES_MAX: usize = 512 << 10;
+const PIECE_BYTES: usize = 64 << 10;
+const PIECES_IN_FLIGHT_FIRST: usize = 2;
+/// A piece that takes this much longer than the quickest, and a quarter more, has met a queue.
+const QUEUEING_MAX: Duration = Duration::from_millis(30);
+
+/// A payload on its way. Dropping it stops the pieces for a log that is behind the others.
+pub(super) struct Transfer {
+    team: usize,
+    began: Instant,
+    state: Signal<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The members of the team that have it all, and since when.
+    holders: Vec<(usize, Instant)>,
+    failures: Vec<(usize, String)>,
+    is_over: bool,
+}
+
+impl Drop for Transfer {
+    fn drop(&mut self) {
+        self.state.update(|state| state.is_over = true);
+    }
+}
+
+impl Proxy {
+    /// Begins to send the payload, if it should go in pieces.
+    pub(super) fn stage_in_pieces(self: &Rc<Self>, team: usize, stage: &Stage) -> Option<Transfer> {
+        let piece_bytes = match has_large_part(&stage.payload) {
+            true => PIECE_BYTES,
+            false if provoke("proxy: sent a small payload in pieces") => {
+                stage.payload.bytes() / 3 + 16
+            }
+            false => return None,
+        };
+        if self.host.cluster_state()?.cluster_version < StagePiece::VERSION {
+            return None;
+        }
+        let bytes =
+            Bytes::from(codec::in_version(StagePiece::VERSION, || codec::encode(&stage.payload)));
+        let Stage { generation, id, settled_below, .. } = *stage;
+        let pieces = Rc::from_iter((0..bytes.len()).step_by(piece_bytes).map(|offset| {
+            let end = bytes.len().min(offset + piece_bytes);
+            let (is_last, bytes) = (end == bytes.len(), bytes.slice(offset..end));
+            StagePiece { generation, id, settled_below, offset, is_last, bytes }
+        }));
+        let state = Signal::<State>::default();
+        for member in 0..self.log_teams[team].len() {
+            let (this, pieces, state) = (self.clone(), Rc::<[_]>::clone(&pieces), state.clone());
+            self.tasks.spawn(async move {
+                // One payload at a time: if they shared a narrow link, all might be too late.
+                let turn = async { Some(this.transfer_lines[team][member].lock().await) };
+                let over = async {
+                    state.wait_until(|state| state.is_over).await;
+                    None
+                };
+                let Some(_turn) = race(over, turn).await else { return };
+                let is_wanted = || !state.read(|state| state.is_over);
+                let pieces = pieces.iter().take_while(|_| is_wanted());
+                let outcome = this.send_pieces(&this.log_teams[team][member], pieces).await;
+                state.update(|state| match outcome {
+                    Ok(()) => state.holders.push((member, this.host.runtime.now())),
+                    Err(error) => state.failures.push((member, error)),
+                });
+            });
+        }
+        Some(Transfer { team, began: self.host.runtime.now(), state })
+    }
+
+    /// Each piece that has met no queue lets one more be on its way, and each other one fewer.
+    async fn send_pieces(
+        &self,
+        log: &Peer,
+        mut pieces: impl Iterator<Item = &StagePiece>,
+    ) -> Result<(), String> {
+        let (runtime, mut in_flight) = (&self.host.runtime, VecDeque::new());
+        let (mut allowed, mut quickest) = (PIECES_IN_FLIGHT_FIRST, Duration::MAX);
+        loop {
+            let more = pieces.by_ref().take(allowed.saturating_sub(in_flight.len()));
+            in_flight.extend(more.map(|piece| (runtime.now(), log.call(piece))));
+            let Some((sent, reply)) = in_flight.pop_front() else { return Ok(()) };
+            reply.await.map_err(|it| it.to_string())?.map_err(|it| it.to_string())?;
+            let took = runtime.now() - sent;
+            quickest = quickest.min(took);
+            let has_queued = took > quickest + quickest / 4 + QUEUEING_MAX;
+            allowed = if has_queued { (allowed - 1).max(1) } else { allowed + 1 };
+        }
+    }
+
+    /// Ends once three logs have the payload, or after `limit`.
+    pub(super) async fn await_transfer(
+        &self,
+        Transfer { team, began, state }: &Transfer,
+        limit: Duration,
+    ) -> Result<(), Unordered> {
+        let (runtime, logs) = (&self.host.runtime, &self.log_teams[*team]);
+        let is_decided =
+            |it: &State| it.holders.len() >= COPIES || logs.len() - it.failures.len() < COPIES;
+        let decided = race(state.wait_until(is_decided), self.failed.wait_until(|it| *it));
+        _ = runtime.timeout(limit, decided).await;
+        let (holders, failures) = state.read(|it| (it.holders.clone(), it.failures.clone()));
+        let (member, symptom) = match holders[..] {
+            _ if self.failed.get() => return Err(Unordered::Never),
+            _ if holders.len() >= COPIES => return Ok(()),
+            _ if logs.len() - failures.len() < COPIES => failures[0].clone(),
+            [(first, _), (second, at)]
+                if runtime.now() - *began
+                    > (at - *began) * OUTLIER_FACTOR + self.host.timeouts(TIMEOUTS_NONCRITICAL) =>
+            {
+                let lacking = (0..logs.len()).find(|it| ![first, second].contains(it));
+                (lacking.expect("a team has three logs"), "takes payloads too slowly".into())
+            }
+            // All logs are slow, so the network is narrow, and no recovery would find better ones.
+            _ => {
+                probe("proxy: gave up on a payload that took too long to send");
+                return Err(Unordered::TooSlow);
+            }
+        };
+        self.fail(&logs[member], format!("{symptom}, as log"));
+        Err(Unordered::Never)
+    }
+}
+
+fn has_large_part(payload: &Payload) -> bool {
+    let chunk = match &payload.chunked_commit {
+        Some(StagedChunk::Chunk { mutations, .. }) => Some(mutations),
+        _ => None,
+    };
+    let mut parts = payload.transactions.iter().map(|(_, mutations)| mutations).chain(chunk);
+    parts.any(|mutations| mutations.packed().len() > WHOLE_BYTES_MAX)
+}
