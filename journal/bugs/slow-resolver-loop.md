@@ -1,6 +1,6 @@
 # slow-resolver-loop
 
-**As it stands:** partly fixed. A peer that keeps answering is taken for busy. But where proxies share the resolvers' nodes, there can still be a few recoveries.
+**As it stands:** fixed. A peer that keeps answering is taken for busy.
 
 **How it showed.** With two seconds of batches queued at a resolver, there were 8 recoveries in 10 s. Links of 100 Mbit/s that the load had filled caused recoveries too.
 
@@ -21,10 +21,11 @@ batches or payloads, and a proxy complained of any order that was 1.5 s old.
 **Found later.** The story on seven machines still failed on 4 of the seeds 1 to 24, and a change to the client made seed 1 one of them: a resolver had checked no batch for a whole timeout.
 Now signs of life on its connection, which a node gives while a large frame arrives, excuse it for up to 3 s too. All 24 pass. A resolver on a link that only trickles is accused that much later.
 
-**What is left.** On five machines the story had 3 to 6 recoveries when last tried, and it is played on seven and twelve. There proxies share the resolvers' nodes, and the story charges a resolver's price for every byte that those nodes receive,
-so a resolver really does answer nothing for a whole timeout. We have not seen real nodes do that.
+**Found by a second reader.** On five machines, where proxies share the resolvers' nodes, the story failed on one seed in ten with twice the load. A proxy's request for the watermark waited for over 3 s behind its own orders,
+which were being answered all along. Three loops had each decided in their own way when a wait is too long. Now one does (`Complainer::watch_queue`): silence is a failure, a peer that answers is excused for 3 s,
+and that time begins again whenever work gets done. `a_resolver_that_is_behind_causes_no_recovery_on_five_machines` plays 100 seeds, and failed before.
+
+**Another wrong guess.** That the complaint came from the proxy's watch on its orders. The one on read versions has the same words.
 
 **Cost.** One more connection from each node to the controller, and from the sequencer to each resolver, which a new sequencer must first dial.
-
-**Second reader.** On five machines the story now fails on 2 of the seeds 1 to 48, and with twice the load on 2 of 20. Each has two or three recoveries, and begins with a proxy's complaint that the sequencer keeps it waiting.
-`a_resolver_that_is_behind_causes_no_recovery_on_five_machines` plays the latter on up to 100 seeds, and is expected to fail.
+A proxy complains of a sequencer that answers but commits nothing after 3 s, and not 1.5 s. The sequencer's own complaints come sooner.

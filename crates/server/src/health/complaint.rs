@@ -32,11 +32,11 @@ impl Complainer {
         race(work, async { match late.await {} }).await
     }
 
-    /// Complains once nothing has been `done` for `timeouts` failure timeouts. A queue that moves is
-    /// only long, and would be so anywhere.
+    /// Complains once the accused has given no `answers` for `timeouts` failure timeouts.
     ///
-    /// While the accused's `answers` grow, it is busy, as behind a full network. That excuses it for
-    /// a few seconds, which a slow machine must not be able to stretch.
+    /// One that answers is busy, as behind a full network. That excuses it for as long as it gets work
+    /// `done`: a queue that moves is only long, and would be so anywhere. Otherwise it does so for a
+    /// few seconds, which a slow machine must not be able to stretch.
     pub async fn watch_queue(
         &self,
         accused: &Address,
@@ -49,10 +49,8 @@ impl Complainer {
         loop {
             let (before, limit) = ((done(), answers()), self.host.timeouts(timeouts));
             self.host.runtime.sleep_patiently(limit).await;
-            waited += limit;
-            if done() != before.0 {
-                waited = Duration::ZERO;
-            } else if answers() == before.1 || waited >= FAILURE_TIMEOUT_MAX {
+            waited = if done() == before.0 { waited + limit } else { Duration::ZERO };
+            if answers() == before.1 || waited >= FAILURE_TIMEOUT_MAX {
                 return self.repeat(accused, &symptom.to_string()).await;
             }
         }

@@ -212,8 +212,9 @@ impl Proxy {
         reply: impl Future<Output = Result<T, E>>,
     ) -> Result<T, Failed> {
         let late = format_args!("keeps a proxy waiting, as {role}");
-        let reached = || peer.requests_reached();
-        let reply = self.complainer.watch(peer.address(), late, timeouts, reached, reply).await;
+        let (done, reached) = (|| self.watermark.get().number.0, || peer.requests_reached());
+        let late = self.complainer.watch_queue(peer.address(), late, timeouts, done, reached);
+        let reply = race(reply, async { match late.await {} }).await;
         reply.map_err(|error| self.fail(peer, format!("{error}, as {role}")))
     }
 
