@@ -1,10 +1,15 @@
 # sound-log-blamed
 
-**As it stands:** open. A sequencer that loses packets can have a sound log replaced first. That costs recoveries, and no data.
+**As it stands:** fixed. A sequencer that lost packets could have a sound log replaced first. That cost recoveries, and no data.
 
 **How it showed.** With `STORY_SEED=53`, `a_lossy_machine_loses_its_roles_once_and_status_names_it` had three recoveries in 2 s: a sound log "is stuck", the sequencer "loses packets", and "the roles can be placed better".
-The test is `a_lossy_sequencer_blames_no_sound_log`, which is expected to fail.
 
-**Cause,** by reading. When appends to two logs are late, the sequencer complains of one. The fix of [wrong-machine-blamed](wrong-machine-blamed.md) weighs the losses of both ends for a broken link, but not for such a complaint.
+**Cause.** When appends to two logs are late, the sequencer complains of one. The fix of [wrong-machine-blamed](wrong-machine-blamed.md) weighed the losses of both ends for a broken link, but not for a complaint.
+And where the controller did blame the accuser, for a late heartbeat, the recovery's reason still named the accused.
 
-**What a fix needs.** The controller should doubt a complaint from a node that has lately lost packets on several links. It has not been tried.
+**Fix.** The accuser is at fault if it has lately lost packets on two links or more, and on more than the accused, unless only the accused is late with its heartbeat. The same losses hold up its probes and heartbeats,
+so the complaint carries the count, fresh from the kernel. The machine stays on probation for up to 10 s while it has three such links, until the verdict on its losses is in. The reason names the machine that was blamed.
+
+**Test.** `a_lossy_sequencer_blames_no_sound_log` failed before, and so did seed 53 of the story above.
+
+**Cost.** One field in complaints, from cluster version 10. Before that, no losses are reported, and nothing changes. If two logs lose packets only on their links to the sequencer, the sequencer moves, which cures that too.

@@ -1,6 +1,6 @@
 # wrong-machine-blamed
 
-**As it stands:** fixed, for machines that come back and for a lossy one, but for [sound-log-blamed](sound-log-blamed.md).
+**As it stands:** fixed, for machines that come back and for a lossy one.
 
 **How it showed.** When two machines came back, a third had "a broken link" for a moment. And with 3% loss on one machine, 5 seeds of 100 blamed the sound end of a link, gave
 the lossy machine its roles back before its verdict, or left it unnamed while it was silent.
@@ -17,4 +17,4 @@ The story also failed now and then, before and after, because the verdict on a l
 
 **Cost.** One field in heartbeats. Twice the probes under load, in clusters with fewer than 40 role holders.
 
-**Found by a second reader.** Of the seeds 41 to 60, the lossy machine's story fails on 53, by [sound-log-blamed](sound-log-blamed.md). The other story passes them all.
+**Found by a second reader.** Of the seeds 41 to 60, the lossy machine's story failed on 53, by [sound-log-blamed](sound-log-blamed.md). The other story passes them all.
