@@ -4,7 +4,10 @@
 use ledgerline_protocol::{Generation, messages::control::Complain};
 
 use super::state::Controller;
-use crate::health::probation::{self, Charge};
+use crate::health::{
+    probation::{self, Charge},
+    verdicts::FAILURE_TIMEOUT_MAX,
+};
 
 impl Controller {
     /// Keeps a generation's first complaint: it is the likeliest to name the cause, and the rest its effects.
@@ -21,7 +24,9 @@ impl Controller {
     pub(super) fn judge(&self, complaint: Complain) -> String {
         let Complain { accuser, accused, symptom, lossy_peers, .. } = complaint;
         let (timeout, now) = (self.failure_timeout(), self.host.runtime.now());
-        let has_just_recovered = self.has_recovered_within(probation::TERM + timeout);
+        // The accuser may have waited for some seconds, if the accused kept answering.
+        let has_just_recovered =
+            self.has_recovered_within(probation::TERM + timeout + FAILURE_TIMEOUT_MAX);
         self.roster.update(|roster| {
             let is_overdue = |node| roster.get(node).is_some_and(|it| it.is_overdue(timeout, now));
             let losses = |node| roster.get(node).map_or(0, |it| it.report.links.lossy_peers);

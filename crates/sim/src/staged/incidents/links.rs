@@ -6,7 +6,11 @@ use ledgerline_protocol::{limits::VALUE_BYTES_MAX, status::NodeClass};
 use ledgerline_runtime::race;
 
 use super::{SECOND, application, stage};
-use crate::{scenario::Scenario, staged::inspect::status, world::Link};
+use crate::{
+    scenario::Scenario,
+    staged::inspect::{links_between, machine_at, status, view},
+    world::Link,
+};
 
 #[test]
 fn a_coordinator_that_was_cut_off_does_not_depose_the_controller() {
@@ -91,5 +95,29 @@ fn links_that_the_load_fills_are_no_failure() {
         let reasons = recoveries.filter(|it| it.generation > before).map(|it| it.reason);
         let failures = reasons.filter(|reason| reason != "the roles can be placed better");
         assert_eq!(Vec::from_iter(failures), [""; 0]);
+    });
+}
+
+/// Each generation was stuck for over three seconds, and then a log was blamed.
+#[test]
+fn a_sequencer_whose_links_trickle_loses_its_role() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let from = machine_at(
+            cluster,
+            &view(story).cluster_state.generation.as_ref().unwrap().sequencer.address,
+        );
+        let links = links_between(&from, cluster.machines().iter().map(|it| it.id));
+        let database = application(cluster);
+        let write = async |transaction: Transaction| {
+            (0..4).for_each(|key| transaction.set([key], vec![1; VALUE_BYTES_MAX]));
+            Ok(())
+        };
+        cluster.network.trickle(&links, 100_000);
+        let work = async {
+            for _ in 0..20 {
+                story.within(10 * SECOND, "commit", database.run(write)).await.unwrap().unwrap();
+            }
+        };
+        story.demand_progress(work).await.unwrap();
     });
 }
