@@ -29,4 +29,4 @@ that is too narrow, and that links which trickle stop nothing.
 A storage server has a second connection to a log that it also probes.
 
 **What it does not cover.** A commit must reach its proxy and three logs within the five seconds of its read version, so 10 MB needs about 100 Mbit/s. Conflict ranges still go to the resolvers at once.
-On nine machines, with a megabyte queued on each connection, the shard moves that followed the commit once made a heartbeat late, so that story has buffers of 256 kB.
+The shard moves that follow such a commit can make a heartbeat late: [copies-fill-narrow-link](copies-fill-narrow-link.md). So the newer stories have buffers of 256 kB, where the first has a megabyte.

@@ -7,7 +7,7 @@ use ledgerline_client::{Database, Error, Transaction};
 use ledgerline_protocol::messages::control::Configure;
 use ledgerline_runtime::race;
 
-use super::{SECOND, application, seed, stage};
+use super::{SECOND, application, seed, stage, stage_on};
 use crate::{
     cluster::Cluster,
     scenario::Scenario,
@@ -202,11 +202,13 @@ fn a_large_commit_causes_no_recovery_on_a_narrow_network() {
 /// Small commits go on meanwhile, if `has_company`.
 fn serve_a_large_commit(machines: usize, proxies: u32, has_company: bool) {
     let mut scenario = Scenario::calm(machines);
-    if machines > 5 {
-        // Here shards move afterwards, from several nodes to one, and each connection may fill its buffer.
-        scenario.hardware.socket_buffer_bytes = 256 << 10;
-    }
-    stage(scenario, async move |cluster, story| {
+    // With more, the shard moves that follow run into copies-fill-narrow-link.
+    scenario.hardware.socket_buffer_bytes = 256 << 10;
+    serve_a_large_commit_on(seed(), scenario, proxies, has_company);
+}
+
+fn serve_a_large_commit_on(seed: u64, scenario: Scenario, proxies: u32, has_company: bool) {
+    stage_on(seed, scenario, async move |cluster, story| {
         assert!(story.operator.configure(Configure::Proxies(Some(proxies))).await);
         cluster.sleep(3 * SECOND).await;
         let (database, before) = (application(cluster), story.operator.generation());
@@ -223,7 +225,12 @@ fn serve_a_large_commit(machines: usize, proxies: u32, has_company: bool) {
         } else {
             large.await;
         }
-        assert_eq!(story.operator.generation(), before, "{:?}", status(story).await.recoveries);
+        assert_eq!(
+            story.operator.generation(),
+            before,
+            "there were recoveries: {:?}",
+            status(story).await.recoveries
+        );
     });
 }
 
@@ -288,5 +295,14 @@ fn links_that_trickle_stop_neither_small_commits_nor_large_ones() {
         for bytes_per_second in [20_000, 200_000, 1_000_000] {
             trickle_beside_large_commits(logs, bytes_per_second);
         }
+    }
+}
+
+/// Known issue: copies-fill-narrow-link. Only some seeds fail, and any change draws them anew.
+#[test]
+#[should_panic(expected = "there were recoveries")]
+fn shard_moves_cause_no_recovery_on_a_narrow_network_with_long_queues() {
+    for seed in (0..200).map(|it| seed() * 200 + it) {
+        serve_a_large_commit_on(seed, Scenario::calm(5), 1, false);
     }
 }
