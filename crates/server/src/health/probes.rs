@@ -104,9 +104,7 @@ async fn until_found_busy(host: &Host, peer: &Address) {
         let is_moving = shared.requests_reached() > reached;
         let answer = |ping: Option<PendingReply<()>>| ping?.now_or_never();
         let is_queued = answer(queued.take()).is_none();
-        let d = answer(direct.take());
-        tracing::debug!(%peer, is_moving, is_queued, ?d, "BUSY");
-        if is_moving && is_queued && d == Some(Ok(())) {
+        if is_moving && is_queued && answer(direct.take()) == Some(Ok(())) {
             return probe("health: a peer was only busy");
         }
         // A peer that is silent is spared a second connection.
@@ -136,7 +134,6 @@ async fn probe_link(host: Rc<Host>, prober: Rc<RefCell<Prober>>, peer: Address) 
         Some(answer) => (answer, true),
         None => {
             probe("health: a link is broken");
-            tracing::debug!(%peer, "BROKEN");
             if let Some(link) = prober.borrow_mut().links.get_mut(&peer) {
                 link.works = Some(false);
             }
