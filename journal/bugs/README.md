@@ -13,6 +13,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [feed-position-reached-again](feed-position-reached-again.md) | A feed accepts another cluster's version, if its own versions are just passing that number | fixed |
 | [leftover-files](leftover-files.md) | A folder whose identity is damaged is adopted by any cluster | fixed |
 | [moved-coordinator-waits](moved-coordinator-waits.md) | A coordinator that comes back from a power cut at another address needed an operator | fixed |
+| [large-commit-slow-proxy](large-commit-slow-proxy.md) | A proxy whose own links trickle keeps its role, and serves no commit of megabytes | open |
 | [old-manifest-cut-short](old-manifest-cut-short.md) | A store of 3cd6cf4 whose MANIFEST is cut short has its later files deleted | fixed |
 | [old-nodes-counted](old-nodes-counted.md) | Status counts a node that still runs 3cd6cf4, which cannot say that its log is damaged or its disk bad | open |
 | [restore-audit-rereads-log](restore-audit-rereads-log.md) | A restore that is interrupted after gigabytes of log begins again, or checks for very long | fixed |

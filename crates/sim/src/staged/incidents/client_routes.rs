@@ -306,3 +306,10 @@ fn shard_moves_cause_no_recovery_on_a_narrow_network_with_long_queues() {
         serve_a_large_commit_on(seed, Scenario::calm(5), 1, false);
     }
 }
+
+/// Known issue: large-commit-slow-proxy.
+#[test]
+#[should_panic(expected = "did not serve a large commit")]
+fn a_large_commit_is_served_although_all_links_of_its_proxy_trickle() {
+    trickle_beside_large_commits(4, 1_000_000);
+}
