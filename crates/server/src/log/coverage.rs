@@ -200,6 +200,16 @@ mod tests {
     }
 
     #[test]
+    fn mending_the_damage_that_is_known_does_not_clear_the_rest() {
+        let (mut coverage, end) = (with(&[5, 7, 9]), BatchNumber(9));
+        coverage.on_unreadable(BatchNumber(5));
+        coverage.on_written(BatchNumber(5));
+        assert_eq!(coverage.last_damaged(end), end);
+        pass(&mut coverage, &[]);
+        assert_eq!(coverage.last_damaged(end), BatchNumber(0));
+    }
+
+    #[test]
     fn a_log_is_whole_only_after_a_pass_that_finds_nothing() {
         let mut coverage = with(&[5, 7, 9]);
         let is_whole = |coverage: &Coverage| coverage.is_whole(BatchNumber(0), BatchNumber(9));

@@ -17,7 +17,7 @@ use crate::{
     cluster::Cluster,
     staged::inspect::{status, view},
     story::Story,
-    world::DiskImage,
+    world::{DiskImage, DiskTrouble},
 };
 
 /// That is 20 MB, most of which no log has in memory.
@@ -104,6 +104,25 @@ fn retired_logs_find_and_mend_damage_that_nobody_reads() {
 #[test]
 fn logs_that_have_mended_their_damage_are_copies_after_a_restart() {
     spoil_a_sector_of_two_logs(true, true);
+}
+
+#[test]
+fn logs_without_room_to_mend_their_damage_are_no_copies_until_they_have_it() {
+    stage_held_rows(async |cluster, story, old| {
+        let spoilt = Vec::from_iter(old[..2].iter().map(|log| node_of(cluster, log)));
+        let tight = Some(DiskTrouble::Full(cluster.scenario.settings.disk_reserve_bytes * 17 / 2));
+        for node in &spoilt {
+            node.drive.borrow().set_trouble(tight);
+            node.drive.borrow().spoil_sector("log", 10 << 20);
+        }
+        for wait in [FOUND_WITHIN, 30 * SECOND] {
+            cluster.sleep(wait).await;
+            assert_eq!(status(story).await.failures_survivable, 0);
+        }
+        spoilt.iter().for_each(|node| node.drive.borrow().set_trouble(None));
+        await_healing(cluster, story).await;
+        destroy(cluster, &old[2..]);
+    });
 }
 
 /// The damage is in a full segment, whose index is trusted, and comes while the logs are down.
