@@ -54,6 +54,7 @@ pub enum Promise {
     ChangeFeeds,
     Backups,
     Zones,
+    Monitoring,
 }
 
 /// A commit's place in the order: its version, and its index within that version.

@@ -147,12 +147,17 @@ impl Cluster {
         let text = |path: &Path| path.display().to_string();
         let mut nodes = Vec::new();
         for number in 0..shape.nodes_per_machine {
-            let (mut argv, address) = match self.network {
+            let (mut argv, address, metrics) = match self.network {
                 Some(_) => (
                     Network::enter(index).to_vec(),
                     format!("{}:{}", Network::ip(index), 4500 + number),
+                    format!("{}:{}", Network::ip(index), 9500 + number),
                 ),
-                None => (Vec::new(), loopback_address(index, number)?),
+                None => (
+                    Vec::new(),
+                    loopback_address(77, index, number)?,
+                    loopback_address(78, index, number)?,
+                ),
             };
             argv.extend([text(&self.binary), "node".into()]);
             match shape.tls {
@@ -162,6 +167,7 @@ impl Cluster {
             argv.extend(["--cluster".into(), text(&self.file), "--machine".into(), name.clone()]);
             argv.extend(["--data-dir".into(), text(&disk.data().join(number.to_string()))]);
             argv.extend(["--address".into(), address.clone()]);
+            argv.extend(["--metrics".into(), metrics.clone()]);
             argv.extend(["--disk-reserve".into(), DISK_RESERVE_BYTES.to_string()]);
             argv.extend(["--memory".into(), format!("{}MiB", shape.memory_mib)]);
             argv.push("--overrun-memory".into());
@@ -172,7 +178,12 @@ impl Cluster {
                 argv.extend(["--class".into(), "pipeline".into()]);
             }
             argv.extend(TUNING.split(' ').map(String::from).chain(node_arguments.iter().cloned()));
-            nodes.push(Node::new(address, folder.join(format!("{name}-{number}.log")), argv));
+            nodes.push(Node::new(
+                address,
+                metrics,
+                folder.join(format!("{name}-{number}.log")),
+                argv,
+            ));
         }
         Ok(Machine { name, disk, nodes })
     }
@@ -293,8 +304,8 @@ impl Cluster {
 }
 
 /// An address of its own keeps outgoing connections off a node's port while it is down.
-fn loopback_address(machine: usize, node: usize) -> Result<String> {
-    Ok(TcpListener::bind(format!("127.77.{machine}.{}:0", node + 1))?.local_addr()?.to_string())
+fn loopback_address(net: u8, machine: usize, node: usize) -> Result<String> {
+    Ok(TcpListener::bind(format!("127.{net}.{machine}.{}:0", node + 1))?.local_addr()?.to_string())
 }
 
 impl Drop for Cluster {

@@ -14,7 +14,7 @@ use rustix::process::Signal;
 use super::cluster::{Cluster, DISK_RESERVE_BYTES};
 use super::network::{Cut, Host};
 use super::rig::Rig;
-use super::{backup, bad_disks, foundings, losses, quiet, staged, teams, unsteady, upgrade};
+use super::{backup, bad_disks, foundings, losses, quiet, staged, teams, truth, unsteady, upgrade};
 use crate::history::Promise;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -101,6 +101,8 @@ pub enum Fault {
     Readdress,
     /// Destroy three coordinators that share no data, and force a recovery
     ForceRecover,
+    /// Lose one machine, the controller, and all but two, and check status and /ready each time
+    QuestionStatus,
 }
 
 impl Fault {
@@ -187,6 +189,7 @@ impl Fault {
             Fault::StoreOutage => return backup::store_outage(rig),
             Fault::Readdress => return foundings::readdress(rig),
             Fault::ForceRecover => return foundings::force_recover(rig),
+            Fault::QuestionStatus => return truth::question(rig, victims[0]),
         }
         // A fault that ends at once, while the cluster is still reacting, is a different test.
         if rig.rng.random_ratio(1, 4) {

@@ -18,14 +18,16 @@ pub struct Machine {
 
 pub struct Node {
     pub address: String,
+    /// Where it answers `/ready`.
+    pub metrics: String,
     pub log: PathBuf,
     pub argv: Vec<String>,
     process: Option<Child>,
 }
 
 impl Node {
-    pub fn new(address: String, log: PathBuf, argv: Vec<String>) -> Node {
-        Node { address, log, argv, process: None }
+    pub fn new(address: String, metrics: String, log: PathBuf, argv: Vec<String>) -> Node {
+        Node { address, metrics, log, argv, process: None }
     }
 }
 

@@ -18,6 +18,7 @@ mod s3;
 pub mod sandbox;
 mod staged;
 mod teams;
+mod truth;
 mod unsteady;
 mod upgrade;
 

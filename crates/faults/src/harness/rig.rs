@@ -18,7 +18,7 @@ use crate::history::{Event, Micros, Promise, Steady};
 use crate::record::Recorder;
 
 /// How long a cluster may take to get all its copies back.
-const HEALING_TIME_LIMIT: Duration = Duration::from_secs(180);
+pub const HEALING_TIME_LIMIT: Duration = Duration::from_secs(180);
 /// How long commits may pause, whatever two machines do.
 const GAP_MAX: Duration = Duration::from_secs(10);
 const ROLES: [&str; 9] = [
