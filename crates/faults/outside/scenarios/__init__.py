@@ -4,5 +4,20 @@ A scenario takes a folder and its settings, and returns its `Rig` still running.
 at once by `rig.demand`, or of a stretch of the record by `rig.window`.
 """
 
-from . import applications, backups, commands, details, disks, links, load, machines, status, upgrades  # noqa: F401
+from . import (  # noqa: F401
+    applications,
+    backups,
+    commands,
+    details,
+    disks,
+    hostile,
+    links,
+    load,
+    machines,
+    placement,
+    programs,
+    status,
+    transactions,
+    upgrades,
+)
 from .common import ALL  # noqa: F401
