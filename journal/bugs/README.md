@@ -5,6 +5,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 
 | bug | what happened | now |
 |---|---|---|
+| [appends-slow-everybody](appends-slow-everybody.md) | One client's small appends to large values slow all other clients | open |
 | [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | A clear of older rows does not help storage that has no room for the rows before it | open |
 | [collectors-stop-each-other](collectors-stop-each-other.md) | Stores that share a disk below its reserve can, rarely, free nothing after a small clear | fixed |
 | [copies-fill-narrow-link](copies-fill-narrow-link.md) | On links of 100 Mbit/s with long queues, shard moves can cause a needless recovery | open |
