@@ -1,0 +1,47 @@
+# Leads from the reviews of 3cd6cf4
+
+**As it stands:** the reviews that found [the bugs](bugs/README.md) also named siblings, suspicions, and things that they had not tried. This page says what became of those.
+A sibling that was fixed with its bug is in that bug's file, and is not repeated here.
+
+## Run, and found to be bugs
+
+| lead | bug |
+|---|---|
+| `status --wait` asks once more after its wait | [wait-gives-up](bugs/wait-gives-up.md) |
+| A child of `fork()` waits beyond its timeout | [fork-child-waits](bugs/fork-child-waits.md) |
+| The example `search_index` applies a whole answer in one transaction | [example-stops-at-large-commit](bugs/example-stops-at-large-commit.md) |
+| Each restart forgets what was declared lost; on three machines `declare-lost` is needed twice | [missed-declaration](bugs/missed-declaration.md) |
+| A coordinator that moves in a power cut | [moved-coordinator-waits](bugs/moved-coordinator-waits.md) |
+| Rows that are bad on every replica | [unreadable-key-stops-replicas](bugs/unreadable-key-stops-replicas.md) |
+| A server with a small disk is emptied only when it has failed | [full-disks-keep-shards](bugs/full-disks-keep-shards.md) |
+| Thousands of shards with bounds of 10 kB on one server | [long-bounds-swell-map](bugs/long-bounds-swell-map.md) |
+| The sample of keys is thinned in one step | [thinning-stalls-storage](bugs/thinning-stalls-storage.md) |
+
+## Run, and found to be none
+
+| lead | what we saw |
+|---|---|
+| Once three machines have had slow logs, none is replaced | Only while the earlier ones are on probation, and commits go on meanwhile: `slow_logs_are_put_up_with_no_longer_than_the_probation_of_those_that_are_well_again` |
+| A flapping log stays in a team of three after machines have stalled in turn | Commits go on: `any_two_machines_may_flap_after_others_have_frozen_in_turns` |
+| A commit in doubt cannot be resolved while a listed team is all gone | That takes four lost machines. Later attempts are resolved at once, and one of that team's time when the hold moves: `logs_of_held_commits_that_are_all_gone_hold_up_only_attempts_of_their_time_until_the_hold_moves`. Attempts that one client asks about together do wait together |
+| A write-off reads the whole map in one transaction | With 160,000 shards, at 1 Gbit/s, it ends: `the_lost_shards_of_forty_terabytes_can_be_listed` |
+| `init` with a client's certificate keeps retrying | It says at once that it needs an operator's, and fails with that after 15 s |
+| A replica beside the sequencer that is over 2 s behind falls further | Its teammates answer, and the distributor replaces a server that keeps losing ground: `a_server_that_is_behind_is_replaced_only_if_it_keeps_losing_ground`. That is the planner's model, not a real cluster |
+| Certificates are renewed under commits; `restore --prefix` beside writers; two real releases | [The outside check](../docs/verdicts.md): `--tls`, `restore-beside`, `upgrade` |
+
+## Beyond what can be promised
+
+| lead | why |
+|---|---|
+| A wrong `declare-lost` can split three or four machines | A machine that is cut off from everybody cannot be told from one that is gone, and the command exists to go on without it |
+| A third bad disk during a catch-up; three disks put back in time | Nothing that is left knows of the later state. The promise is for two |
+| A client that is cut off for 30 s gets "unknown" from the retry loop | The logs cannot keep every attempt's id for ever. It is never applied twice |
+| A wiped node that all have forgotten, whose file names only dead nodes | It has no address to ask, and nobody has its own |
+| Damage that nothing has read is unknown | Storage is read through by `ledgerline check`, which the guide says to run regularly |
+
+## Not run
+
+- Real S3, a real FoundationDB as the source of an import since the fixes, the container, and the dashboard. We had none of those to try.
+- Power cuts on XFS or btrfs, and devices with blocks over 4 kB.
+- Stores of over a few gigabytes, and a log's restart with hours of segments.
+- Stalls of 2 s with data beyond memory, and saves of 13 and 16 s at the peak. Those need the benchmarks' many machines.
