@@ -291,8 +291,12 @@ impl Storage {
     async fn serve_until_unusable(&self, may_found: &mut bool) -> Ending {
         loop {
             let (Ok(ending) | Err(ending)) = self.live(*may_found).await;
-            let error =
-                if let Ending::Engine(error) = &ending { Some(error.clone()) } else { None };
+            let error = match &ending {
+                // A disk error would cost the node its roles, and the repair may need those.
+                Ending::Engine(EngineError::Corrupt(_)) => None,
+                Ending::Engine(error) => Some(error.clone()),
+                _ => None,
+            };
             self.state.replace(State::Opening(error));
             *may_found &= !matches!(ending, Ending::Emptied | Ending::Trimmed);
             match &ending {
@@ -309,7 +313,11 @@ impl Storage {
                 }
                 Ending::Engine(EngineError::Corrupt(_)) => {
                     probe("storage: found corruption");
-                    return ending;
+                    if self.quarantine.may_take_new_store().await {
+                        return ending;
+                    }
+                    probe("storage: kept a damaged store that nothing else would serve");
+                    self.host.runtime.sleep(DISK_RETRY_AFTER).await;
                 }
                 Ending::RolledBack => probe("storage: lost unsynced writes"),
                 Ending::Engine(_) => self.host.runtime.sleep(DISK_RETRY_AFTER).await,

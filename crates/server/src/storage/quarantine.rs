@@ -13,6 +13,8 @@
 //!   servers** have read without fault all that is assigned. They never answer that from a store
 //!   that is quarantined, and only such a store is discarded, so two damaged servers cannot rely on each
 //!   other.
+//! - Only the first store is served. So a second is quarantined for damage only once another server has
+//!   read what the first lacks. Until then it is opened again and again, since the trouble may pass.
 //! - It never counts as a copy: the inventory tells only of the new store.
 //! - It holds back the trim point while it follows the stream, or it could not go on answering. So it
 //!   does while a disk error keeps it from opening, since that may pass.
@@ -194,17 +196,29 @@ impl Quarantine {
             // Check the whole assignment, since the new store may itself be quarantined meanwhile.
             let assignment = self.assignment.wait_for(Clone::clone).await;
             let ranges = futures::stream::iter(assignment.ranges.ranges());
-            if ranges.all(|range| self.others_can_read(range.clone())).await {
+            if ranges.all(|range| self.others_can_read(range.clone(), COPIES - 1)).await {
                 return probe("storage: had no room to rebuild, and relied on others");
             }
             self.host.runtime.sleep(ASK_AGAIN_AFTER).await;
         }
     }
 
-    async fn others_can_read(&self, mut range: KeyRange) -> bool {
+    /// Whether the new store may be quarantined without taking a last copy out of service.
+    pub async fn may_take_new_store(&self) -> bool {
+        if matches!(*self.state.borrow(), State::None) {
+            return true;
+        }
+        let Some(assignment) = self.assignment.get() else { return false };
+        let served = self.server().map(|old| old.shared.store.borrow().held().clone());
+        let unserved = assignment.ranges.without(served.unwrap_or_default().ranges());
+        let ranges = futures::stream::iter(unserved.ranges());
+        ranges.all(|range| self.others_can_read(range.clone(), 1)).await
+    }
+
+    async fn others_can_read(&self, mut range: KeyRange, readers: usize) -> bool {
         let mut failures = 0;
         while !range.is_empty() && failures < ATTEMPTS {
-            match self.others_read_start_of(&range).await {
+            match self.others_read_start_of(&range, readers).await {
                 Some(end) => (range.begin, failures) = (end, 0),
                 None => {
                     failures += 1;
@@ -215,9 +229,11 @@ impl Quarantine {
         range.is_empty()
     }
 
-    /// The key up to which two other servers have read `range`.
-    async fn others_read_start_of(&self, range: &KeyRange) -> Option<Key> {
-        let job = self.database.run(|tx| copy::look_up(tx, range.clone())).await.ok()??;
+    /// The key up to which so many other servers have read `range`.
+    async fn others_read_start_of(&self, range: &KeyRange, readers: usize) -> Option<Key> {
+        // The map itself may be in stores that wait like this.
+        let job = self.database.run(|tx| copy::look_up(tx, range.clone()));
+        let job = self.host.runtime.timeout(DIGEST_TIMEOUT, job).await.ok()?.ok()??;
         let request = Digest { version: job.version, range: job.range };
         let Host { runtime, rpc, .. } = &*self.host;
         let assignees = job.shard.assignees().map(|assignee| &assignee.address);
@@ -227,7 +243,7 @@ impl Quarantine {
         let answers = join_all(asking).await.into_iter();
         let ends: Vec<_> =
             answers.filter_map(|answer| Some(answer.ok()?.ok()?.ok()?.end)).collect();
-        (ends.len() >= COPIES - 1).then(|| ends.into_iter().min())?
+        (ends.len() >= readers).then(|| ends.into_iter().min())?
     }
 
     async fn serve(&self, engine: &Rc<dyn Engine>) {

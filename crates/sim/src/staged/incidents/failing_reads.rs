@@ -313,3 +313,40 @@ fn a_key_that_no_replica_can_ever_read_does_not_stop_the_others() {
         nodes.iter().for_each(|node| node.drive.borrow().set_trouble(None));
     });
 }
+
+#[test]
+fn shards_that_came_to_a_rebuilding_node_survive_read_errors_that_pass() {
+    counters_survive(8, async |cluster, story| {
+        let (database, nodes) = (&story.operator.database, cluster.nodes());
+        let fill = async |prefix: &str| {
+            for row in 0..100 {
+                let set = async |transaction: Transaction| {
+                    transaction.set(format!("{prefix}/{row:03}"), vec![0; 1000]);
+                    Ok(())
+                };
+                database.run(set).await.unwrap();
+                cluster.sleep(SECOND / 10).await;
+            }
+            cluster.sleep(TIME_LIMIT / 2).await;
+        };
+        let find_damage = async |prefix: &str| {
+            nodes.iter().for_each(|node| node.drive.borrow().corrupt_engine(unreadable(prefix)));
+            for row in 0..100 {
+                let version = database.run(|tx| tx.read_version()).await.unwrap();
+                let get = Get { version, key: format!("{prefix}/{row:03}").into() };
+                join_all(nodes.iter().map(|node| database.rpc().call(&node.address, &get))).await;
+            }
+        };
+        // No rebuild can end while the old rows cannot be read.
+        fill("old").await;
+        fill("sound").await;
+        find_damage("old").await;
+        fill("young").await;
+        find_damage("young").await;
+        add_one(story).await;
+        nodes.iter().for_each(|node| node.drive.borrow().set_trouble(None));
+        let read = audit::read_all(database, KeyRange::prefix(b"young/"));
+        let read = story.within(TIME_LIMIT, "read the young rows", read);
+        assert_eq!(read.await.unwrap().unwrap().len(), 100);
+    });
+}

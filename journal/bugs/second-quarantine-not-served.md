@@ -1,0 +1,15 @@
+# second-quarantine-not-served
+
+**As it stands:** fixed. It was found by reading, during the fix of [last-copy-given-up](last-copy-given-up.md), and then shown in the simulator.
+
+**How it showed.** Nodes were rebuilding, and were given new shards meanwhile. Then their disks failed to read those shards for a moment. The shards stayed unavailable when the disks had healed. Their rows were in the folders `quarantine-2`.
+
+**Cause.** A node serves only the first store that it has quarantined. That was taken to have all that the second has, which is not so for what came later.
+
+**Fix.** A second store is quarantined for damage only once another server has read, from its live store, all that is assigned and that the first does not serve. Until then the node opens it again every few seconds, and holds the trim point.
+
+**Wrong guess.** To report the waiting store as a disk error. With two such machines of three there were no read versions, so neither could ask the third. Two of 307 wide runs with read errors showed that.
+
+**Test.** `shards_that_came_to_a_rebuilding_node_survive_read_errors_that_pass` failed before, on each of six seeds. The mutant is `disk-second-quarantine-unchecked`.
+
+**Cost.** The second store answers nothing while the others read, which for much data takes long. If every replica of such a shard has lasting damage in its second store, they do not repair each other: the nodes stay `REBUILDING`, the logs grow, and the rows stay.
