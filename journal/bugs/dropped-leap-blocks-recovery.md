@@ -14,6 +14,7 @@ The dropped commits had to include a leap of over nine years, as in an import or
 - The controller that forces a recovery forgets the reports that are beyond its leap. A successor never hears them.
 
 The check is as strong as it was. A position from before the forced recovery was either kept, and so is below every later end, or was dropped at the operator's word.
+It has always known only what the controller has heard. If all four logs are put back in time, which no promise covers, a new controller may recover before any store has reported.
 
 **Sibling.** A log of the forced generation that came back reported the dropped watermark from its disk, with the same effect. It now leaves that generation out.
 
