@@ -6,6 +6,7 @@
 //! - A lap with many victims stays above the reserve. As room shrinks, it lets victims go.
 //! - One victim may use the reserve, but not its last quarter, which lets clears commit. A store
 //!   moves on only while it could finish, and those that share a disk take [turns](super::turn).
+//! - Once that quarter has been broken into, there is nothing left to protect, so it may use most of it.
 #![allow(clippy::disallowed_types, reason = "real stores must not all draw the same")]
 
 use std::hash::{BuildHasher, RandomState};
@@ -57,7 +58,8 @@ impl Room {
     /// The most that may be left to write to free one file. Stores that cannot take turns can
     /// each take what the other needed to finish, so each draws its own limit, and one gets ahead.
     pub fn for_one_file(self) -> u64 {
-        self.free.saturating_sub(self.kept).max(self.free / 8)
+        let eighths = if self.free < self.reserve / 4 { 6 } else { 1 };
+        self.free.saturating_sub(self.kept).max(self.free / 8 * eighths)
     }
 
     /// With the limit that was drawn for `earlier`.
