@@ -217,7 +217,13 @@ impl Store {
         let spent = self.closed.extract_if(.., |closed| closed.lasts.iter().all(is_spent));
         self.spares.extend(spent.map(|closed| closed.segment));
         let extra = if self.has_space_to_spare() { self.closed.len() / SPARES_DIVISOR } else { 0 };
-        let kept = active.map_or(0, |_| SPARES_MIN + extra);
+        // A node that has ceased to be a log must not sit on the room that its storage lacks.
+        let is_serving = |active: &&Active| {
+            let mut generations = active.index.listings().map(|of| wanted(of.stripe.generation));
+            generations.any(|it| matches!(it, Wanted::AboveAndTail(_)))
+        };
+        let is_full = self.disk.free_bytes() < self.reserve_bytes / 4;
+        let kept = active.filter(|it| !is_full || is_serving(it)).map_or(0, |_| SPARES_MIN + extra);
         let surplus = self.spares.len().saturating_sub(kept);
         self.spares.drain(..surplus).map(|segment| segment.name.file_name()).collect()
     }

@@ -152,6 +152,11 @@ impl Drive {
         self.set_trouble(self.trouble());
     }
 
+    #[cfg(test)]
+    pub fn count_files(&self, prefix: &str) -> usize {
+        self.folder.0.lock().files.keys().filter(|name| name.starts_with(prefix)).count()
+    }
+
     pub fn flip_bit(&self) {
         let State { rng, files, flips, .. } = &mut *self.folder.0.lock();
         let written = files.iter().filter(|(_, file)| !file.lock().is_empty());

@@ -44,6 +44,34 @@ fn nearly_full_disks_take_clears_until_little_of_the_reserve_is_left() {
 }
 
 #[test]
+fn a_node_that_has_ceased_to_be_a_log_gives_up_its_spare_segments_when_its_disk_is_full() {
+    let mut scenario = Scenario::calm(6);
+    scenario.settings.log_segment_bytes = 64 << 10;
+    scenario.settings.log_retention_versions = scenario.settings.window_versions;
+    stage(scenario, async |cluster, story| {
+        let database = application(cluster);
+        for _ in 0..20 {
+            let write = async |transaction: Transaction| {
+                transaction.set("large", vec![7; 50_000]);
+                Ok(())
+            };
+            database.run(write).await.unwrap();
+        }
+        let view = story.operator.database.view().get().unwrap();
+        let log = &view.cluster_state.generation.as_ref().unwrap().logs.teams[0][0];
+        let machine = cluster.machine_at(&log.address).unwrap();
+        let segments_with = async |free| {
+            machine.nodes[0].drive.borrow().set_trouble(Some(DiskTrouble::Full(free)));
+            cluster.sleep(25 * SECOND).await;
+            machine.nodes[0].drive.borrow().count_files("log-")
+        };
+        let reserve = cluster.scenario.settings.disk_reserve_bytes;
+        assert!(segments_with(reserve / 2).await > 1, "it has no spares");
+        assert!(segments_with(reserve / 16).await <= 1, "it has kept its spares");
+    });
+}
+
+#[test]
 fn an_idle_cluster_writes_little_whether_or_not_disks_are_nearly_full() {
     /// Four blocks a second.
     const USED_BYTES_MAX: u64 = 20 * 4 * 4096;
