@@ -131,3 +131,4 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [write-off-of-healthy-shards](write-off-of-healthy-shards.md) | `force-recover` erased shards whose copies came back while it asked, and could leave them dead | fixed |
 | [wrong-machine-blamed](wrong-machine-blamed.md) | A sound machine was blamed for a link, and lost its roles by a needless recovery | fixed |
 | [zone-forgotten](zone-forgotten.md) | A new controller does not know a machine's zone while the node that names it is down | fixed |
+| [full-disk-keeps-garbage](full-disk-keeps-garbage.md) | A node whose disk was almost at its last block kept spare log segments, and collected no garbage | fixed |

@@ -4,6 +4,7 @@
 
 **How it shows.** Something other than Ledgerline takes the room that storage needed for commits which were already admitted. Storage then reports a full disk, and a clear of rows that it has written earlier does not help.
 Nor does any clear once its window is full, since it then applies nothing. Nothing is lost. It goes on once space is freed, or nodes are added to which its shards can move.
+Commits do not wait for one or two full replicas, so a fast load can fill their disks too: the scenario `loaded apart=False` [does](full-disk-keeps-garbage.md), and may fail by this.
 
 **Cause.** The persister writes segments in order, and tries the oldest for ever. The clear is in a later one.
 
