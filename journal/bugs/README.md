@@ -120,6 +120,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [trickling-sequencer](trickling-sequencer.md) | A sequencer whose links only trickled kept its role, and one log after another was replaced | fixed |
 | [trim-starts-over](trim-starts-over.md) | The logs are never trimmed while the distributor is replaced more often than every 30 s | fixed |
 | [turn-over-any-range](turn-over-any-range.md) | Three requests a second kept any range from everybody | fixed |
+| [undialled-controller](undialled-controller.md) | A controller that took no new connections kept leading, and beside a hung disk nothing committed | fixed |
 | [unknown-engine-layout](unknown-engine-layout.md) | A store of an unknown layout did not stop the node | fixed |
 | [unread-log-damage](unread-log-damage.md) | Status counted a log whose damage nobody had read | fixed, as far as it can be |
 | [unreadable-key-stops-replicas](unreadable-key-stops-replicas.md) | If no replica could ever read a key that was added to, they stopped serving their other keys too | fixed |

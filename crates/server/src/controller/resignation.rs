@@ -57,6 +57,18 @@ impl Controller {
             );
         }
 
+        // Probes may pass on old connections, while heartbeats cannot open new ones. With one
+        // machine that only seems down, three good ones would be left.
+        let only_seems_down = |it: &&Member| {
+            it.down_since.is_some_and(|since| now - since > OUTDONE_TIME_MAX)
+                && rivals.iter().all(|rival| !unreached(rival).contains(&it.process().machine))
+        };
+        let seem_down = coordinators.addresses().filter_map(|address| roster.get(address));
+        if is_stuck && !rivals.is_empty() && seem_down.filter(only_seems_down).count() > 1 {
+            probe("controller: made way, since nodes that are up could not dial it");
+            return Some("commits are stuck, and nodes that answer probes send it no heartbeats");
+        }
+
         let healthy = || rivals.iter().filter(|rival| !is_slow(rival));
         // Being the controller may be what makes a node slow, so resign only while most are healthy.
         if is_slow(own)

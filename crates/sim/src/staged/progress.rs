@@ -6,10 +6,14 @@ use ledgerline_protocol::{
 };
 
 use super::{
-    incidents::{SECOND, stage},
+    incidents::{SECOND, seed, stage, stage_on},
     inspect::{controller, has_pipeline_role, links_between, machine_at, problems, view},
 };
-use crate::{faults::Misbehaviour, scenario::Scenario, world::Barrier};
+use crate::{
+    faults::Misbehaviour,
+    scenario::Scenario,
+    world::{Barrier, DiskTrouble, Link},
+};
 
 #[test]
 fn a_machine_that_cannot_be_dialled_gets_no_role_and_no_seat() {
@@ -97,4 +101,23 @@ fn five_machines_survive_two_down_at_a_time_however_long_the_first_was_away() {
         };
         story.demand_progress(body).await.unwrap();
     });
+}
+
+/// It takes luck that the heartbeats' connections are reset, and not those of the probes.
+#[test]
+fn a_controller_that_two_machines_cannot_dial_resigns_if_a_third_has_a_hung_disk() {
+    for seed in (0..60).map(|it| seed() * 60 + it) {
+        stage_on(seed, Scenario::calm(5), async |cluster, story| {
+            let bad = controller(cluster, story);
+            let others =
+                Vec::from_iter(cluster.machines().into_iter().filter(|it| it.id != bad.id));
+            let hung = DiskTrouble::Slow(3600 * SECOND);
+            others[0].nodes[0].drive.borrow().set_trouble(Some(hung));
+            let links =
+                Vec::from_iter(others[1..3].iter().map(|it| Link { from: it.id, to: bad.id }));
+            cluster.network.bar_dials(&links, Barrier::Drop);
+            cluster.network.reset_connections(bad.id, 0.4);
+            story.demand_progress(cluster.sleep(12 * SECOND)).await.unwrap();
+        });
+    }
 }
