@@ -311,5 +311,13 @@ fn shard_moves_cause_no_recovery_on_a_narrow_network_with_long_queues() {
 #[test]
 #[should_panic(expected = "did not serve a large commit")]
 fn a_large_commit_is_served_although_all_links_of_its_proxy_trickle() {
-    trickle_beside_large_commits(4, 1_000_000);
+    stage(Scenario::calm(7), async |cluster, story| {
+        // Otherwise its load may bring a second proxy, which serves the commit.
+        assert!(story.operator.configure(Configure::Proxies(Some(1))).await);
+        let (database, [Link { to: from, .. }, _]) = client(cluster, story);
+        let links = cluster.machines().into_iter().map(|to| Link { from, to: to.id });
+        cluster.network.trickle(&Vec::from_iter(links), 1_000_000);
+        let commit = count_during(cluster, &database, (1, 9_500_000), cluster.sleep(SECOND));
+        story.within(10 * SECOND, "serve a large commit", commit).await.unwrap();
+    });
 }
