@@ -19,6 +19,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [old-nodes-counted](old-nodes-counted.md) | Status counts a node that still runs 3cd6cf4, which cannot say that its log is damaged or its disk bad | open |
 | [restore-audit-rereads-log](restore-audit-rereads-log.md) | A restore that is interrupted after gigabytes of log begins again, or checks for very long | fixed |
 | [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | fixed |
+| [slow-resolver-loop](slow-resolver-loop.md) | A resolver that was only behind was replaced again and again, and so were logs behind full links | partly fixed |
 | [aborted-commits-memory](aborted-commits-memory.md) | Commits that lost a conflict took all four logs far past their memory | fixed |
 | [ancient-resolves](ancient-resolves.md) | Resolving commits with an old read version starved the logs | fixed |
 | [appends-memory](appends-memory.md) | One small transaction of appends took all replicas far over their memory budget | fixed |
@@ -105,7 +106,6 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [shard-map-too-long](shard-map-too-long.md) | At 40 TB, size estimates, split points and boundary keys failed at every retry | fixed |
 | [shell-quoted-keyword](shell-quoted-keyword.md) | The shell took a quoted key for a keyword | fixed |
 | [slow-names](slow-names.md) | A name that took over 2 s to resolve could never be dialled, and stuck look-ups hung the log | fixed |
-| [slow-resolver-loop](slow-resolver-loop.md) | A resolver that was only behind was replaced again and again, and so were logs behind full links | fixed |
 | [small-clear-frees-nothing](small-clear-frees-nothing.md) | On a full disk, clearing under a sixth of the data freed nothing | fixed |
 | [sockets-linger](sockets-linger.md) | A destroyed database kept its sockets for half a minute | fixed |
 | [sound-log-blamed](sound-log-blamed.md) | A sequencer that loses packets can have a sound log replaced first | fixed |

@@ -2,10 +2,10 @@
 
 **As it stands:** open. If the proxy's own links to all its logs carry a megabyte a second or so, commits of megabytes fail as too old for as long as that lasts, although another machine could serve them. Small commits go on.
 
-**How it showed.** In `ledgerline-sim --progress --wide`, on about one seed in a hundred or fewer: "did not serve the largest commit within 10s", while status found no fault.
+**How it showed.** In `ledgerline-sim --progress --wide`, on about one seed in three hundred: "did not serve the largest commit within 10s", while status found no fault.
 
 **Cause.** When every log takes a payload too slowly, the proxy gives it up without a complaint ([large-commit-narrow-network](large-commit-narrow-network.md)). It cannot tell whether its own link is narrow, or the whole network,
-where each attempt would cost a recovery in vain. Probes are small, and pass.
+where each attempt would cost a recovery in vain. Probes are small, and pass. If only its links to two logs trickle, it does complain, but after five seconds, and a second such attempt makes ten.
 
 **What a fix needs.** The proxy could report that as its own problem, since roles stay once more than two machines have had the same one. That is a new state in `status`, and up to three needless recoveries on a narrow network.
 It has not been tried.

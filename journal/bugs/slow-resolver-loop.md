@@ -1,6 +1,6 @@
 # slow-resolver-loop
 
-**As it stands:** fixed. A peer that keeps answering is taken for busy.
+**As it stands:** partly fixed. A peer that keeps answering is taken for busy. But where proxies share the resolvers' saturated nodes, there can still be a few recoveries.
 
 **How it showed.** With two seconds of batches queued at a resolver, there were 8 recoveries in 10 s. Links of 100 Mbit/s that the load had filled caused recoveries too.
 
@@ -23,7 +23,10 @@ Now signs of life on its connection, which a node gives while a large frame arri
 
 **Found by a second reader.** On five machines, where proxies share the resolvers' nodes, the story failed on one seed in ten with twice the load. A proxy's request for the watermark waited for over 3 s behind its own orders,
 which were being answered all along. Three loops had each decided in their own way when a wait is too long. Now one does (`Complainer::watch_queue`): silence is a failure, a peer that answers is excused for 3 s,
-and that time begins again whenever work gets done. `a_resolver_that_is_behind_causes_no_recovery_on_five_machines` plays 100 seeds, and failed before.
+and that time begins again whenever work gets done.
+
+**What is left.** With that, the story passed 40 seeds of 40 on one build, and failed 3 of 44 on a later one. None of the reasons that were left in status was that complaint: one was a broken link, and one followed an election.
+We think that a node's loop then takes so long for one turn that even a ping on a connection of its own is late. `a_resolver_that_is_behind_causes_no_recovery_on_five_machines` is expected to fail.
 
 **Another wrong guess.** That the complaint came from the proxy's watch on its orders. The one on read versions has the same words.
 

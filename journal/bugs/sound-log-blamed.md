@@ -13,3 +13,6 @@ so the complaint carries the count, fresh from the kernel. The machine stays on 
 **Test.** `a_lossy_sequencer_blames_no_sound_log` failed before, and so did seed 53 of the story above.
 
 **Cost.** One field in complaints, from cluster version 10. Before that, no losses are reported, and nothing changes. If two logs lose packets only on their links to the sequencer, the sequencer moves, which cures that too.
+
+**What it does not cover.** On one build, one seed of the hundred (49) blamed the sound end of a broken link, 1.2 s before the verdict on the lossy end. That is the rule of [wrong-machine-blamed](wrong-machine-blamed.md), which has
+nothing to go by while the losses of both ends look alike.

@@ -9,6 +9,6 @@ while the accused keeps answering. So the accuser was never suspected.
 
 **Fix.** Those 3 s count as soon too (`controller/complaints.rs`).
 
-**Test.** `a_sequencer_whose_links_trickle_loses_its_role`.
+**Test.** None yet that fails without the fix. `a_sequencer_whose_links_trickle_loses_its_role` guards the promise, but there the sequencer's node replaces the blamed log, so its role moves anyway.
 
 **Cost.** A sound role that complains within 5 s of a recovery moves too, if another machine can take it. A sound log is still blamed once, before the second complaint.

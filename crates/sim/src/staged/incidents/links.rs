@@ -98,7 +98,6 @@ fn links_that_the_load_fills_are_no_failure() {
     });
 }
 
-/// Each generation was stuck for over three seconds, and then a log was blamed.
 #[test]
 fn a_sequencer_whose_links_trickle_loses_its_role() {
     stage(Scenario::calm(5), async |cluster, story| {
