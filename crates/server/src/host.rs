@@ -19,8 +19,8 @@ use ledgerline_runtime::{Instant, Runtime, Signal};
 use crate::{
     Histogram, Metrics, Settings,
     halt::{Halt, Reason},
-    health::probes::Prober,
     inherited::Inherited,
+    links::Prober,
     lost::Lost,
 };
 

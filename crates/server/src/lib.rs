@@ -19,6 +19,7 @@ mod health;
 mod history;
 mod host;
 mod inherited;
+mod links;
 mod log;
 mod lost;
 pub mod memory;

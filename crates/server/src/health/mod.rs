@@ -9,7 +9,7 @@
 //!
 //! - **A timeout has passed.** A node's heartbeat is missing (`controller/heartbeats.rs`), or a
 //!   pipeline role is kept waiting, and sends a [`complaint`]. The generation is replaced at once.
-//! - **A heartbeat reports a measurement**: of links ([`probes`], [`loss`]), of the node's own
+//! - **A heartbeat reports a measurement**: of links ([`probes`], [`crate::links`]), of the node's own
 //!   [`stalls`] and [`disk`], or of the logs' speed ([`laggard`]). [`verdicts`] are pure functions of
 //!   the latest reports, so a new controller comes to the same ones. They give the one failure
 //!   timeout, and each node's *problem*, if it has one. The generation is replaced only if fewer
@@ -24,7 +24,6 @@
 mod complaint;
 mod disk;
 mod laggard;
-mod loss;
 pub mod probation;
 pub mod probes;
 pub mod recent;

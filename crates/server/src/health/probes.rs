@@ -25,13 +25,13 @@ use ledgerline_protocol::{
     status::{Links, Packets},
 };
 use ledgerline_rpc::PendingReply;
-use ledgerline_runtime::{Instant, Runtime, Tasks, probe, race};
+use ledgerline_runtime::{Instant, Tasks, probe, race};
 
-use super::{
-    loss::PacketLoss,
-    timing::{INTERVAL, INTERVAL_IDLE, TIMEOUTS_NONCRITICAL},
+use super::timing::{INTERVAL, INTERVAL_IDLE, TIMEOUTS_NONCRITICAL};
+use crate::{
+    host::Host,
+    links::{Link, Prober},
 };
-use crate::host::Host;
 
 /// Between probes under load or suspicion, when a few percent of loss must show within seconds.
 const INTERVAL_UNDER_LOAD: Duration = Duration::from_millis(12);
@@ -39,24 +39,6 @@ const INTERVAL_UNDER_LOAD: Duration = Duration::from_millis(12);
 const INTERVAL_ALERT: Duration = Duration::from_millis(5);
 /// With more probes than this under way, the machines are short of time, and probing slows down.
 const PENDING_MAX: u32 = 8;
-
-#[derive(Default)]
-pub struct Prober {
-    links: BTreeMap<Address, Link>,
-    is_bystander: bool,
-    loss: PacketLoss,
-}
-
-struct Link {
-    peer: Process,
-    last_probed: Option<Instant>,
-    is_probe_pending: bool,
-    /// `None` until it has been found to work, or not to.
-    works: Option<bool>,
-    round_trip: Option<Duration>,
-    /// Of this node's connection and of the peer's, at the last probe.
-    packets: [Packets; 2],
-}
 
 /// Keeps `host.links` up to date.
 pub async fn run(host: Rc<Host>, tasks: Tasks) {
@@ -156,14 +138,6 @@ async fn probe_link(host: Rc<Host>, prober: Rc<RefCell<Prober>>, peer: Address) 
 }
 
 impl Prober {
-    /// On how many links packets have lately been lost, even if the probes that would tell are held up.
-    pub fn lossy_peers_now(&self, runtime: &Runtime) -> u32 {
-        let working = self.links.iter().filter(|(_, link)| link.works == Some(true));
-        let unsampled =
-            working.map(|(at, it)| (&it.peer.machine, it.packets[0], runtime.packets_to(at)));
-        self.loss.lossy_peers_with(unsampled, runtime.now())
-    }
-
     fn choose_peers(&mut self, own: &Process, view: &View, suspects: &[Process]) {
         let involved = || view.cluster_state.processes().chain(suspects);
         let is_remote = |process: &&Process| process.machine != own.machine;
