@@ -9,7 +9,8 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | A clear of older rows does not help storage that has no room for the rows before it | open |
 | [collectors-stop-each-other](collectors-stop-each-other.md) | Stores that share a disk below its reserve can, rarely, free nothing after a small clear | fixed |
 | [copies-fill-narrow-link](copies-fill-narrow-link.md) | On links of 100 Mbit/s with long queues, shard moves can cause a needless recovery | open |
-| [crowded-machine](crowded-machine.md) | Hundreds of nodes on few cores stay down after the load has gone, and status advised `force-recover` | open |
+| [every-node-starved](every-node-starved.md) | Nothing commits while every node gets a processor only once in a second or two | open |
+| [hidden-crowd](hidden-crowd.md) | Many nodes that cannot see that they share cores may keep losing their controller | open |
 | [dropped-leap-blocks-recovery](dropped-leap-blocks-recovery.md) | A stopped store whose dropped history had leapt holds up the next recovery | fixed |
 | [feed-position-reached-again](feed-position-reached-again.md) | A feed accepts another cluster's version, if its own versions are just passing that number | fixed |
 | [leftover-files](leftover-files.md) | A folder whose identity is damaged is adopted by any cluster | fixed |
@@ -40,6 +41,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [cold-reads-throttle-all](cold-reads-throttle-all.md) | A client that overflowed its own share of cold reads stopped the others' commits | fixed |
 | [collector-fills-disk](collector-fills-disk.md) | One range clear made the collector fill the disk, and then it could free nothing | fixed |
 | [commit-in-doubt-hangs](commit-in-doubt-hangs.md) | A commit in doubt never ended once the cluster refused its client | fixed |
+| [crowded-machine](crowded-machine.md) | Hundreds of nodes on few cores stay down after the load has gone, and status advised `force-recover` | fixed |
 | [damaged-store-deleted](damaged-store-deleted.md) | Opening a store with a damaged MANIFEST, or without CURRENT, deleted its data | fixed |
 | [dead-machine-counted](dead-machine-counted.md) | While the failure timeout has grown, `failures_survivable` counts a dead machine for several seconds | fixed |
 | [declaration-covers-another-owner](declaration-covers-another-owner.md) | After `declare-lost`, a full fallback server also drops copies of shards that the lost machine never had | fixed |

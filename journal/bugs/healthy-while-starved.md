@@ -12,4 +12,4 @@
 
 **Cost.** `status --wait` also waits on a cluster that is that starved and still commits a little.
 
-**Second reader.** In the scenario `famine`, on two cores, status was asked six times. No node answered in time, so it never said healthy. Nothing committed for the 40 s either, which is [crowded-machine](crowded-machine.md).
+**Second reader.** In the scenario `famine`, on two cores, status was asked six times. No node answered in time, so it never said healthy. Nothing committed for the 40 s either, which is [every-node-starved](every-node-starved.md).

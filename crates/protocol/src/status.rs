@@ -62,6 +62,9 @@ pub struct NodeReport {
     /// For how much of the last fifth of a second its event loop was busy, from 0 to 1.
     /// A proxy reports more if its network is the busier.
     pub busy: f32,
+    /// `None` if that is not known, and the node is then taken to have a core of its own.
+    #[serde(with = "Since::<10>")]
+    pub cores: Option<Cores>,
     pub stalls: Stalls,
     pub links: Links,
     pub disk_free_bytes: u64,
@@ -126,6 +129,14 @@ impl BackupReport {
     pub fn is_behind(&self) -> bool {
         self.trouble.is_some() || self.lag > Some(Duration::from_secs(10))
     }
+}
+
+/// The processor cores that a node may run on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Cores {
+    /// The same for nodes that have the same cores, whatever machines they name.
+    pub id: u64,
+    pub count: u32,
 }
 
 /// How much a node's event loop is kept from running.

@@ -21,7 +21,10 @@ use std::{sync::Arc, time::Duration};
 
 pub use disk::{BLOCK_BYTES, Disk, File, MemoryFile};
 use futures::{FutureExt, future::BoxFuture};
-use ledgerline_protocol::{Address, ProtocolRange, status::Packets};
+use ledgerline_protocol::{
+    Address, ProtocolRange,
+    status::{Cores, Packets},
+};
 pub use network::{Accepted, ClientId, Listener, Socket};
 pub use object_store::{ObjectStore, ObjectStores};
 pub use pacer::Pacer;
@@ -70,6 +73,10 @@ pub trait Environment: Send + Sync + 'static {
     /// The process's memory in use, or zero where that cannot be known.
     fn resident_bytes(&self) -> u64 {
         0
+    }
+    /// `None` where that cannot be known.
+    fn cores(&self) -> Option<Cores> {
+        None
     }
     /// The simulator has its processes stand for different releases.
     fn protocols(&self) -> ProtocolRange {
@@ -164,6 +171,10 @@ impl Runtime {
 
     pub fn resident_bytes(&self) -> u64 {
         self.0.resident_bytes()
+    }
+
+    pub fn cores(&self) -> Option<Cores> {
+        self.0.cores()
     }
 
     /// The protocol versions that this process speaks.

@@ -18,6 +18,7 @@ use ledgerline_runtime::{Instant, Runtime, Signal};
 
 use crate::{
     Histogram, Metrics, Settings,
+    crowding::Crowding,
     halt::{Halt, Reason},
     inherited::Inherited,
     links::Prober,
@@ -54,6 +55,7 @@ pub struct Host {
     pub present_stall: Cell<Duration>,
     /// When the last stall ended that could make a peer seem late.
     pub stalled_until: Cell<Instant>,
+    pub crowding: RefCell<Crowding>,
     pub links: RefCell<Links>,
     pub prober: Rc<RefCell<Prober>>,
     /// How late storage applies batches. Zero except in drills.
@@ -68,7 +70,13 @@ impl Host {
     /// The length of `count` failure timeouts.
     pub fn timeouts(&self, count: f32) -> Duration {
         let current = self.directives.read(|directives| directives.failure_timeout);
-        self.settings.timeouts(count, current)
+        self.settings.timeouts(count, current.max(self.core_wait()))
+    }
+
+    /// See [`crate::crowding`].
+    pub fn core_wait(&self) -> Duration {
+        let own = self.crowding.borrow().core_wait(self.runtime.now());
+        self.directives.read(|directives| directives.core_wait).max(own)
     }
 
     /// The newest chosen cluster state that the node knows.

@@ -9,6 +9,7 @@ mod bad_sectors;
 mod change_feed;
 mod controller;
 mod coordinator;
+mod crowding;
 mod cursor;
 mod distributor;
 mod formats;

@@ -118,6 +118,9 @@ pub struct FindControllerReply {
     /// What the receiver has been told, if it has the same cluster state as the asker.
     #[serde(with = "crate::codec::Since::<10>")]
     pub lost: Declarations,
+    /// As in [`Directives::core_wait`], for a node that has no controller to tell it.
+    #[serde(with = "crate::codec::Since::<10>")]
+    pub core_wait: Duration,
 }
 
 /// To the controller, which delays its reply until the view changes or the next heartbeat is due.
@@ -154,6 +157,9 @@ pub struct Directives {
     pub hold: Duration,
     /// How much silence beyond what is expected counts as a failure.
     pub failure_timeout: Duration,
+    /// How long a node that is well may wait for a core. Zero unless nodes far outnumber the cores.
+    #[serde(with = "crate::codec::Since::<10>")]
+    pub core_wait: Duration,
     /// Nodes that are missing, on probation or in doubt. They and the role holders probe each other.
     pub suspects: Vec<Process>,
     /// As in [`Membership::lost`], for the next controller.

@@ -69,9 +69,7 @@ impl Folder {
 
 /// A device's number means something only to one running kernel, which all its containers share.
 fn volume_of(folder: &fs::File) -> Option<u64> {
-    let kernel = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
-    let kernel = u64::from_str_radix(kernel.replace('-', "").get(..16)?, 16).ok()?;
-    Some(kernel ^ folder.metadata().ok()?.dev())
+    Some(super::kernel_id()? ^ folder.metadata().ok()?.dev())
 }
 
 fn create_durably(path: &Path) -> io::Result<()> {

@@ -11,13 +11,19 @@ mod tcp;
 mod tls;
 mod verifier;
 
-use std::{io, time::Duration};
+use std::{io, sync::OnceLock, time::Duration};
 
 pub use folder::Folder;
 use futures::future::BoxFuture;
-use ledgerline_protocol::{Address, status::Packets};
+use ledgerline_protocol::{
+    Address,
+    status::{Cores, Packets},
+};
 pub use listener::TcpListener;
-use rustix::time::{ClockId, clock_gettime};
+use rustix::{
+    thread::{CpuSet, sched_getaffinity},
+    time::{ClockId, clock_gettime},
+};
 pub use tcp::connect;
 pub use tls::{CERTIFICATE_FILE, CERTIFICATE_VARIABLE, Tls, certificate_name, read_secret};
 use tokio::runtime::Handle;
@@ -51,6 +57,7 @@ struct Real {
     tls: Option<Tls>,
     alarms: Alarms,
     dialled: Dialled,
+    cores: OnceLock<Option<Cores>>,
 }
 
 impl Real {
@@ -62,6 +69,7 @@ impl Real {
             tls,
             alarms: Alarms::default(),
             dialled: Dialled::default(),
+            cores: OnceLock::new(),
         }
     }
 
@@ -135,6 +143,15 @@ impl Environment for Real {
         resident_bytes().unwrap_or(0)
     }
 
+    fn cores(&self) -> Option<Cores> {
+        *self.cores.get_or_init(|| {
+            let allowed = sched_getaffinity(None).ok()?;
+            let cores = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core));
+            let id = cores.fold(kernel_id()?, |id, core| id.wrapping_mul(1031) ^ core as u64);
+            Some(Cores { id, count: allowed.count() })
+        })
+    }
+
     fn usage(&self) -> Usage {
         let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
         let metrics = self.tokio.metrics();
@@ -142,6 +159,12 @@ impl Environment for Real {
         let busy: Duration = workers.map(|w| metrics.worker_total_busy_duration(w)).sum();
         Usage { cpu, busy: busy / metrics.num_workers() as u32 }
     }
+}
+
+/// The same for all processes of one running kernel, in whatever containers.
+fn kernel_id() -> Option<u64> {
+    let id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    u64::from_str_radix(id.replace('-', "").get(..16)?, 16).ok()
 }
 
 pub fn resident_bytes() -> Option<u64> {

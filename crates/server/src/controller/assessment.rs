@@ -33,15 +33,19 @@ impl Controller {
     pub(super) fn assess(&self, cluster_state: &ClusterState) {
         let now = self.host.runtime.now();
         let has_news = self.roster.update(|roster| {
+            self.adapt_core_wait(roster);
             let recent = roster.members().filter(|member| now - member.heard < recent::PERIOD);
-            let norm = verdicts::norm(recent.clone().map(Member::as_report));
+            let usual = |it: &Member| verdicts::recurring_delay(&it.report);
+            let norm = norm(cluster_state, recent.clone().map(|it| (it.process(), usual(it))));
             // A node that stalls at this moment cannot say so.
             let delay = |it: &Member| verdicts::present_delay(&it.report).max(it.lateness(now));
             let unheard =
                 cluster_state.processes().filter(|it| roster.health(it) == Health::Unheard);
             let delays = recent.map(|it| (it.process(), delay(it)));
-            let present_norm =
-                verdicts::norm_of(delays.chain(unheard.map(|it| (it, FAILURE_TIMEOUT_MAX))));
+            let present_norm = self::norm(
+                cluster_state,
+                delays.chain(unheard.map(|it| (it, FAILURE_TIMEOUT_MAX))),
+            );
             let norms = norm.zip(present_norm);
             if let Some(norms) = norms {
                 self.adapt_timeout(roster, cluster_state, norms);
@@ -68,6 +72,19 @@ impl Controller {
         }
     }
 
+    fn adapt_core_wait(&self, roster: &Roster) {
+        let members = roster.members().filter(|it| !it.is_given_up).map(Member::as_report);
+        let wait = verdicts::core_wait(members);
+        let (least, now) = (self.host.settings.failure_timeout, self.host.runtime.now());
+        let wait = wait.max(self.host.crowding.borrow().core_wait(now));
+        let wait = if wait > least { wait } else { Duration::ZERO };
+        // A crowd takes seconds to find a new controller, and one that stalls would be lost again.
+        let is_kept =
+            now - self.elected < recent::PERIOD || self.host.stalls.get().recurring > least;
+        let known = &mut self.assessment.borrow_mut().core_wait;
+        *known = if is_kept { wait.max(*known) } else { wait };
+    }
+
     fn adapt_timeout(
         &self,
         roster: &Roster,
@@ -78,8 +95,7 @@ impl Controller {
             let teams = cluster_state.generation.iter().flat_map(|it| &it.logs.teams);
             let writes =
                 teams.flatten().filter_map(|it| Some(write(&roster.get(&it.address)?.report)));
-            let least = self.host.settings.failure_timeout;
-            verdicts::failure_timeout(least, norm, writes.min().unwrap_or_default())
+            verdicts::failure_timeout(self.least_timeout(), norm, writes.min().unwrap_or_default())
         };
         let remembered = timeout_by(norm, |it| it.recurring_write);
         let present =
@@ -93,6 +109,25 @@ impl Controller {
         let is_stuck = roster.steadiness.is_stuck(self.host.runtime.now());
         assessment.failure_timeout = if is_stuck { assessment.present_timeout } else { remembered };
     }
+}
+
+/// The norm of all machines, of the coordinators' or of the pipeline's, whichever is the longest. Where
+/// processors are scarce, the nodes that have work wait far longer than the many that mostly sleep.
+fn norm<'a>(
+    cluster_state: &ClusterState,
+    delays: impl Iterator<Item = (&'a Process, Duration)>,
+) -> Option<Duration> {
+    let delays = Vec::from_iter(delays);
+    let among = |group: Vec<&Process>| {
+        let addresses = BTreeSet::from_iter(group.iter().map(|it| &it.address));
+        let machines = BTreeSet::from_iter(group.iter().map(|it| &it.machine));
+        let delays = delays.iter().copied().filter(|(it, _)| addresses.contains(&it.address));
+        // Two bad machines must be a minority.
+        verdicts::norm_of(delays).filter(|_| machines.len() >= 2 * COPIES - 1)
+    };
+    let coordinators = among(cluster_state.coordinators.members.iter().collect());
+    let pipeline = among(cluster_state.pipeline().collect());
+    verdicts::norm_of(delays.iter().copied()).max(coordinators).max(pipeline)
 }
 
 pub(super) fn problems(

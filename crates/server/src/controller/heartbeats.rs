@@ -122,7 +122,7 @@ impl Controller {
             (HOLD_SHORT, self.failure_timeout())
         } else if !is_large || cluster_state.processes().any(|process| process.address == *address)
         {
-            (INTERVAL, noncritical)
+            (INTERVAL.max(self.assessment.borrow().core_wait / 2), noncritical)
         } else {
             (INTERVAL_IDLE, noncritical + INTERVAL_IDLE)
         }
@@ -133,6 +133,7 @@ impl Controller {
         Directives {
             hold,
             failure_timeout: assessment.failure_timeout,
+            core_wait: assessment.core_wait,
             suspects: assessment.suspects.clone(),
             lost: self.lost.borrow().clone(),
             trim: self.trim.get(),

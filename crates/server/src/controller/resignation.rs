@@ -71,7 +71,10 @@ impl Controller {
 
         let healthy = || rivals.iter().filter(|rival| !is_slow(rival));
         // Being the controller may be what makes a node slow, so resign only while most are healthy.
+        let only_waits_for_a_core = own.problem == Some(Problem::Stalls)
+            && own.report.stalls.recurring < self.assessment.borrow().core_wait;
         if is_slow(own)
+            && !only_waits_for_a_core
             && roster.problem_to_avoid(own).is_some()
             && healthy().count() >= coordinators.majority()
         {

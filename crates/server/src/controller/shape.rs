@@ -4,8 +4,12 @@
 //! load is all their role's, and only while more such nodes are idle. Every change costs a
 //! recovery, so the thresholds are far apart and the load is a long average. Proxies cannot wait
 //! that long: see [`Load::proxies`].
+//!
+//! Every role costs work even at rest, and each team sends every storage server a message in every
+//! round. So where many nodes share few cores, the size is that which the cores can bear, and load
+//! adds nothing: a node that waits for a core looks busy, and more roles would only make it wait longer.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_protocol::{
     ClusterState, Generation, Process, limits::LOG_TEAM_SIZE, status::NodeClass,
@@ -18,6 +22,10 @@ pub const LOAD_HIGH: f32 = 0.85;
 const LOAD_LOW: f32 = 0.3;
 /// What a change aims for.
 const LOAD_WANTED: f32 = 0.6;
+/// No more nodes than this for each core count towards a cluster's size.
+const NODES_FOR_EACH_CORE_MAX: usize = 4;
+/// But so many always do, which gives the sequencer a node without a proxy.
+const NODES_ALWAYS_COUNTED: usize = 28;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Shape {
@@ -48,10 +56,9 @@ impl Shape {
     pub fn wanted(roster: &Roster, cluster_state: &ClusterState) -> Self {
         let configuration = &cluster_state.configuration;
         let staying = || roster.up().filter(|member| !member.is_draining(configuration));
-        let nodes = staying().count();
-        let mut shape = Self::for_size(nodes);
-        if let Some(generation) = &cluster_state.generation {
-            shape = Self::following(generation, nodes);
+        let (nodes, generation) = (size(staying()), cluster_state.generation.as_ref());
+        let mut shape = generation.map_or(Self::for_size(nodes), |it| Self::following(it, nodes));
+        if let Some(generation) = generation.filter(|_| nodes == staying().count()) {
             let employed: BTreeSet<_> = generation.processes().collect();
             let free = || staying().filter(|member| !employed.contains(member.process()));
             let mut load = Load { roster, idle: free().filter(|it| is_dedicated(it)).count() };
@@ -89,6 +96,16 @@ impl Shape {
         let count = |wanted: usize| wanted.min(fit).max(1);
         Self { proxies: count(self.proxies), resolvers: count(self.resolvers), ..self }
     }
+}
+
+/// How many of the nodes count, given the cores that they share.
+fn size<'a>(members: impl Iterator<Item = &'a Member>) -> usize {
+    let mut sharing = BTreeMap::<_, usize>::new();
+    members.for_each(|member| *sharing.entry(member.report.cores).or_default() += 1);
+    let counted = sharing.iter().map(|(cores, &nodes)| {
+        cores.map_or(nodes, |it| nodes.min(NODES_FOR_EACH_CORE_MAX * it.count as usize))
+    });
+    counted.sum::<usize>().max(NODES_ALWAYS_COUNTED.min(sharing.values().sum()))
 }
 
 /// How many of a cluster's nodes to keep free of shards. In a small cluster that would leave too

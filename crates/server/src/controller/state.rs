@@ -75,6 +75,8 @@ pub struct Assessment {
     pub failure_timeout: Duration,
     /// What the failure timeout would be, but for delays that are over.
     pub present_timeout: Duration,
+    /// As in the directives.
+    pub core_wait: Duration,
     pub suspects: Vec<Process>,
 }
 
@@ -124,6 +126,7 @@ impl Controller {
             assessment: RefCell::new(Assessment {
                 failure_timeout: directives.failure_timeout,
                 present_timeout: directives.failure_timeout,
+                core_wait: directives.core_wait,
                 suspects: Vec::new(),
             }),
             distribution: RefCell::default(),
@@ -227,6 +230,11 @@ impl Controller {
 
     pub(super) fn failure_timeout(&self) -> Duration {
         self.assessment.borrow().failure_timeout
+    }
+
+    /// The failure timeout while no machine stalls.
+    pub(super) fn least_timeout(&self) -> Duration {
+        self.host.settings.failure_timeout.max(self.assessment.borrow().core_wait)
     }
 
     pub(super) fn timeouts(&self, count: f32) -> Duration {

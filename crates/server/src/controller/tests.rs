@@ -9,7 +9,7 @@ use ledgerline_protocol::{
         control::{Configure, Heartbeat},
         log::{Memory, Memory::*, SealReply},
     },
-    status::{NodeClass, NodeInfo, NodeReport, Problem},
+    status::{Cores, NodeClass, NodeInfo, NodeReport, Problem},
 };
 use ledgerline_runtime::Instant;
 
@@ -248,6 +248,28 @@ fn a_resolver_returns_to_the_sequencer_only_if_one_node_has_room_for_both() {
         Shape::wanted(&roster, &cluster_state).resolvers
     };
     assert_eq!([0.1, 0.5].map(resolvers_after), [1, 2]);
+}
+
+#[test]
+fn roles_are_no_more_than_shared_cores_can_bear_however_busy_they_look() {
+    let shape_on = |hosts: u64, count: u32| {
+        let mut roster = Roster::default();
+        for (second, node) in (0..=30).step_by(10).flat_map(|s| (0..200).map(move |n| (s, n))) {
+            let mut heartbeat = heartbeat(process(node, node), NodeClass::Pipeline);
+            heartbeat.report.cores = Some(Cores { id: node % hosts, count });
+            heartbeat.report.busy = 1.0;
+            roster.hear(heartbeat, Instant(Duration::from_secs(second)));
+        }
+        let Placement { sequencer, proxies, resolvers, teams } =
+            place(&roster, Configuration::default()).unwrap();
+        let logs = LogSet { teams, ..logs(1) };
+        let generation = Some(Generation { sequencer, proxies, resolvers, logs });
+        let cluster_state = ClusterState { generation, ..cluster_state(Configuration::default()) };
+        let Shape { proxies, teams, .. } = Shape::wanted(&roster, &cluster_state);
+        (proxies, teams)
+    };
+    assert_eq!([shape_on(1, 1), shape_on(1, 8), shape_on(2, 8)], [(2, 1), (2, 1), (4, 2)]);
+    assert_eq!(shape_on(25, 8), (24, 12));
 }
 
 #[test]

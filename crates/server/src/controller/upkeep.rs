@@ -47,7 +47,7 @@ impl Controller {
         let improvable_since = self.improvable_since.take();
         let (better, now) = (self.placement(cluster_state)?, self.host.runtime.now());
         let is_rested_for = |timeout: Duration| {
-            let growth = timeout.saturating_sub(self.host.settings.failure_timeout);
+            let growth = timeout.saturating_sub(self.least_timeout());
             now - self.last_recovery.get() >= growth * REST_PER_TIMEOUT_GROWTH
         };
         let may_avoid = is_rested_for(self.assessment.borrow().present_timeout);

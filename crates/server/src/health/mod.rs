@@ -19,7 +19,7 @@
 //!
 //! The timeout grows with the stalls of the last minute, which spares a slow cluster needless
 //! recoveries. That memory must never delay a cure, so once commits have lost their [`steadiness`],
-//! only the stalls of the present count.
+//! only the stalls of the present count. Only [`crate::crowding`] raises the least timeout.
 
 mod complaint;
 mod disk;

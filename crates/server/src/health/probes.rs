@@ -40,10 +40,14 @@ const INTERVAL_ALERT: Duration = Duration::from_millis(5);
 /// With more probes than this under way, the machines are short of time, and probing slows down.
 const PENDING_MAX: u32 = 8;
 
+/// Where many nodes share a core, each link is probed only once in so many waits for it. Probes would
+/// be half of the controller's work.
+const ROUND_CORE_WAITS: u32 = 3;
+
 /// Keeps `host.links` up to date.
 pub async fn run(host: Rc<Host>, tasks: Tasks) {
     let (prober, runtime) = (&host.prober, &host.runtime);
-    let mut next_choice = Instant::default();
+    let (mut next_choice, mut last_probe) = (Instant::default(), Instant::default());
     host.view.wait_until(Option::is_some).await;
     loop {
         let now = runtime.now();
@@ -60,7 +64,10 @@ pub async fn run(host: Rc<Host>, tasks: Tasks) {
         if !is_wanted {
             _ = runtime.timeout(INTERVAL_IDLE, host.controller.wait_until(Option::is_some)).await;
         }
-        if let Some(peer) = prober.borrow_mut().next_peer(runtime.now()) {
+        let links = prober.borrow().links.len() as u32;
+        let is_resting = (now - last_probe) * links < host.core_wait() * ROUND_CORE_WAITS;
+        if !is_resting && let Some(peer) = prober.borrow_mut().next_peer(runtime.now()) {
+            last_probe = now;
             tasks.spawn(probe_link(host.clone(), prober.clone(), peer));
         }
         let interval = prober.borrow().interval(now);
@@ -97,7 +104,7 @@ async fn until_found_busy(host: &Host, peer: &Address) {
 
 /// Ends when the peer has answered, or is no longer wanted.
 async fn probe_link(host: Rc<Host>, prober: Rc<RefCell<Prober>>, peer: Address) {
-    let (runtime, limit) = (&host.runtime, host.timeouts(TIMEOUTS_NONCRITICAL));
+    let (runtime, limit) = (&host.runtime, host.timeouts(TIMEOUTS_NONCRITICAL) + host.core_wait());
     let mut attempts = pin!(async {
         while prober.borrow().links.contains_key(&peer) {
             let (sent, from) = (runtime.now(), host.address().clone());

@@ -13,10 +13,11 @@ use std::{
 use ledgerline_protocol::{
     Address, Machine, Process,
     limits::COPIES,
-    status::{NodeReport, Problem},
+    status::{Cores, NodeReport, Problem},
 };
 
 use super::timing::OUTLIER_FACTOR;
+use crate::crowding;
 
 /// The failure timeout grows to no more than this, since a few may pass before commits resume.
 pub const FAILURE_TIMEOUT_MAX: Duration = Duration::from_secs(3);
@@ -25,9 +26,9 @@ const STALLED_SHARE_MAX: f32 = 0.25;
 
 pub type Report<'a> = (&'a Process, &'a NodeReport);
 
-/// The recurring stall or round trip that is normal in this cluster. `None` with too few machines to tell.
-pub fn norm<'a>(reports: impl Iterator<Item = Report<'a>>) -> Option<Duration> {
-    norm_of(reports.map(|(it, report)| (it, report.stalls.recurring.max(report.links.round_trip))))
+/// A node's recurring stall, or its round trip.
+pub fn recurring_delay(report: &NodeReport) -> Duration {
+    report.stalls.recurring.max(report.links.round_trip)
 }
 
 /// A node's longest stall of the last few seconds, or its round trip.
@@ -35,7 +36,7 @@ pub fn present_delay(report: &NodeReport) -> Duration {
     report.present.map_or(report.stalls.recurring, |it| it.stall).max(report.links.round_trip)
 }
 
-/// The delay that most machines stay within, given one for each node.
+/// The delay that most machines stay within, given one for each node. `None` with too few machines to tell.
 pub fn norm_of<'a>(delays: impl Iterator<Item = (&'a Process, Duration)>) -> Option<Duration> {
     let mut by_machine = BTreeMap::<_, Duration>::new();
     for (process, delay) in delays {
@@ -45,6 +46,17 @@ pub fn norm_of<'a>(delays: impl Iterator<Item = (&'a Process, Duration)>) -> Opt
     let mut delays: Vec<_> = by_machine.into_values().collect();
     delays.sort_unstable();
     delays.get((delays.len() / 2).max(COPIES - 1)).copied()
+}
+
+/// The core wait of most machines, by the cores that their nodes share.
+pub fn core_wait<'a>(reports: impl Iterator<Item = Report<'a>> + Clone) -> Duration {
+    let mut sharing = BTreeMap::<_, u32>::new();
+    for cores in reports.clone().filter_map(|(_, report)| report.cores) {
+        *sharing.entry(cores).or_default() += 1;
+    }
+    let wait = |cores: Cores| crowding::WAIT_FOR_EACH_NODE * sharing[&cores] / cores.count.max(1);
+    let waits = reports.map(|(it, report)| (it, report.cores.map(wait).unwrap_or_default()));
+    norm_of(waits).unwrap_or_default().min(crowding::WAIT_MAX)
 }
 
 /// `log_write` is the recurring write time of the fastest log: if all are slow, none is to blame.
@@ -164,7 +176,8 @@ mod tests {
                 )
             };
             let nodes: Vec<_> = stalls.iter().enumerate().map(node).collect();
-            let norm = norm(nodes.iter().map(|(process, report)| (process, report))).unwrap();
+            let norm =
+                norm_of(nodes.iter().map(|(it, report)| (it, recurring_delay(report)))).unwrap();
             failure_timeout(Duration::from_millis(250), norm, Duration::ZERO).as_millis()
         };
         assert_eq!(timeout(&[1, 900, 2, 900, 3]), 250);

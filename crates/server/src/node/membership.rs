@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, ops::Range, rc::Rc, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use ledgerline_protocol::{
-    Address, ClusterState,
+    Address, ClusterState, Process,
     messages::control::{
         Declarations, FindController, FindControllerReply, Heartbeat, HeartbeatReply, Learn,
     },
@@ -16,7 +16,7 @@ use ledgerline_rpc::RpcError;
 use ledgerline_runtime::{Instant, race};
 
 use super::state::Node;
-use crate::health::verdicts;
+use crate::health::verdicts::{self, FAILURE_TIMEOUT_MAX};
 
 /// How long a node that is not the controller keeps a seeker waiting, in case it becomes it.
 const FIND_CONTROLLER_HOLD: Duration = Duration::from_secs(1);
@@ -32,6 +32,11 @@ const SEEDS_ASKED_MAX: usize = 8;
 /// A grown failure timeout excuses one stall of the controller. For another it must first be punctual
 /// for this long, unless this node stalls too.
 const PUNCTUAL_TIME_MIN: Duration = Duration::from_secs(1);
+/// Where many nodes share a core, bystanders spread their questions over so many waits for it. If all
+/// asked every coordinator at once, the coordinators would not hear each other, and would elect again.
+const SEARCH_SPREAD_CORE_WAITS: u32 = 3;
+/// A cluster with fewer roles has too few nodes for their heartbeats to be what makes controllers late.
+const CROWD_ROLES_MIN: usize = 12;
 const INFORM_SEEDS_EVERY: Duration = Duration::from_secs(2);
 
 impl Node {
@@ -127,6 +132,10 @@ impl Node {
     async fn ask_until_found(&self, address: &Address) -> Address {
         let mut needs_cluster_state = false;
         loop {
+            let spread = self.host.core_wait() * SEARCH_SPREAD_CORE_WAITS;
+            if !spread.is_zero() && !needs_cluster_state && self.is_bystander() {
+                self.host.runtime.sleep(spread.mul_f64(self.host.runtime.random_fraction())).await;
+            }
             let cluster_state = self.host.cluster_state();
             let revision = cluster_state.as_ref().map(|cluster_state| cluster_state.revision);
             let (disk, process) = (self.host.info.id, &self.host.info.process);
@@ -145,7 +154,16 @@ impl Node {
                 false => self.host.bypass.call(address, &request),
             };
             match reply.await {
-                Ok(FindControllerReply { cluster_state, is_behind, is_controller, lost }) => {
+                Ok(FindControllerReply {
+                    cluster_state,
+                    is_behind,
+                    is_controller,
+                    lost,
+                    core_wait,
+                }) => {
+                    if core_wait > self.host.core_wait() && self.is_bystander() {
+                        self.host.directives.update(|it| it.core_wait = core_wait);
+                    }
                     self.learn_declarations(revision, lost);
                     needs_cluster_state = is_behind;
                     if let Some(cluster_state) = cluster_state {
@@ -168,6 +186,12 @@ impl Node {
                 Err(_) => self.host.runtime.sleep(self.redial_delay(asked)).await,
             }
         }
+    }
+
+    /// Whether no election and no commit waits for this node.
+    fn is_bystander(&self) -> bool {
+        let is_other = |process: &Process| process.address != *self.host.address();
+        self.host.cluster_state().is_some_and(|it| it.processes().all(is_other))
     }
 
     fn redial_delay(&self, asked: Instant) -> Duration {
@@ -199,13 +223,17 @@ impl Node {
         if !is_behind() {
             let learned = async { _ = self.host.wait_for_cluster_state(newer).await };
             let news = race(self.controller.wait_until(Option::is_some), learned);
+            let stalls = self.host.present_stall.get() > self.host.settings.failure_timeout;
+            self.host.crowding.borrow_mut().on_seeker(stalls, self.host.runtime.now());
             _ = self.host.runtime.timeout(FIND_CONTROLLER_HOLD, news).await;
+            self.host.crowding.borrow_mut().on_seeker_answered();
         }
         FindControllerReply {
             cluster_state: self.host.cluster_state().as_ref().and_then(newer),
             is_behind: is_behind(),
             is_controller: self.controller.read(Option::is_some),
             lost: self.declarations_at(theirs),
+            core_wait: self.host.core_wait(),
         }
     }
 
@@ -225,6 +253,12 @@ impl Node {
         }
     }
 
+    fn on_late_controller(&self, controller: &Address) {
+        if self.host.cluster_state().is_some_and(|it| it.pipeline().count() >= CROWD_ROLES_MIN) {
+            self.host.crowding.borrow_mut().on_late_controller(controller, self.host.runtime.now());
+        }
+    }
+
     /// Sends heartbeats to `controller`, until that fails or falls silent. `late` is the last time that
     /// it kept this node waiting.
     async fn follow(&self, controller: &Address, mut late: Option<Range<Instant>>) {
@@ -234,7 +268,8 @@ impl Node {
             let leaving = self.leaving.get();
             let (info, report) = (host.info.clone(), self.report());
             let hold = host.directives.read(|directives| directives.hold);
-            let (least, round_trip) = (host.settings.failure_timeout, report.links.round_trip);
+            let least = host.settings.failure_timeout.max(host.core_wait());
+            let round_trip = report.links.round_trip;
             let short = verdicts::failure_timeout(least, round_trip, Duration::ZERO);
             let sent = host.runtime.now();
             let reply =
@@ -244,12 +279,17 @@ impl Node {
             });
             let timeout =
                 if is_excused { host.timeouts(1.0) } else { host.timeouts(1.0).min(short) };
-            let limit = hold + timeout.max(hold);
-            let Ok(Ok(HeartbeatReply { view, directives, committed })) =
-                host.runtime.patiently(limit, reply).await
-            else {
-                return;
-            };
+            // The controller has a whole crowd to answer, and gets no more of a core for that.
+            let timeout = timeout.max(2 * host.core_wait());
+            // A node that has just started has yet to be told how slow the cluster is.
+            let is_new = hold.is_zero() && self.is_bystander();
+            let limit = if is_new { FAILURE_TIMEOUT_MAX } else { hold + timeout.max(hold) };
+            let HeartbeatReply { view, directives, committed } =
+                match host.runtime.patiently(limit, reply).await {
+                    Ok(Ok(reply)) => reply,
+                    Ok(Err(_)) => return,
+                    Err(_) => return self.on_late_controller(controller),
+                };
             if host.runtime.now() - sent > hold + short {
                 late = Some(sent..host.runtime.now());
             }

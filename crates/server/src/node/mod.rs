@@ -159,6 +159,7 @@ fn new_host(
     let directives = Directives {
         hold: Duration::ZERO,
         failure_timeout: settings.failure_timeout,
+        core_wait: Duration::ZERO,
         suspects: Vec::new(),
         lost: Default::default(),
         trim: BatchNumber(0),
@@ -183,6 +184,7 @@ fn new_host(
         stalls: Cell::default(),
         present_stall: Cell::default(),
         stalled_until: Cell::default(),
+        crowding: Default::default(),
         links: Default::default(),
         prober: Default::default(),
         storage_lag,

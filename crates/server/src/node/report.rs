@@ -23,6 +23,7 @@ impl Node {
         NodeReport {
             cpu: self.host.runtime.usage().cpu,
             busy: self.load.borrow_mut().busy_share(&self.host.runtime).max(network_load),
+            cores: self.host.runtime.cores(),
             stalls: self.host.stalls.get(),
             links: self.host.links.borrow().clone(),
             disk_free_bytes: self.disk.free_bytes(),

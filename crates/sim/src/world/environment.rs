@@ -1,7 +1,10 @@
 use std::{io, time::Duration};
 
 use futures::future::BoxFuture;
-use ledgerline_protocol::{Address, ProtocolRange, Trust, status::Packets};
+use ledgerline_protocol::{
+    Address, ProtocolRange, Trust,
+    status::{Cores, Packets},
+};
 use ledgerline_runtime::{Environment, Instant, Runtime, Socket, Usage};
 
 use super::{MachineId, Network, Process};
@@ -71,6 +74,10 @@ impl Environment for Simulated {
 
     fn protocols(&self) -> ProtocolRange {
         self.protocols
+    }
+
+    fn cores(&self) -> Option<Cores> {
+        self.process.claimed_cores()
     }
 
     fn usage(&self) -> Usage {

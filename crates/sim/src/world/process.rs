@@ -6,6 +6,7 @@ use std::{
 };
 
 use futures::future::BoxFuture;
+use ledgerline_protocol::status::Cores;
 use parking_lot::Mutex;
 
 use super::{
@@ -71,6 +72,7 @@ struct State {
     polls: u64,
     /// The process's core. Without one, its work takes no time.
     core: Option<Core>,
+    shared_cores: Option<Cores>,
 }
 
 /// Read `reading` at true time `at`, and has run at `rate` since.
@@ -135,6 +137,15 @@ impl Process {
     /// From now on its work takes time. A later call changes the prices.
     pub fn charge_for_cpu(&self, costs: CpuCosts) {
         self.0.state.lock().core.get_or_insert_with(|| Core::new(costs)).costs = costs;
+    }
+
+    /// From now on it says that it runs on these. That does not slow it.
+    pub fn claim_cores(&self, cores: Cores) {
+        self.0.state.lock().shared_cores = Some(cores);
+    }
+
+    pub(super) fn claimed_cores(&self) -> Option<Cores> {
+        self.0.state.lock().shared_cores
     }
 
     /// `None` if its work is free.

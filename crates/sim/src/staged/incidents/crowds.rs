@@ -1,11 +1,18 @@
 //! Nodes that all run, but get so little of a processor that they have no controller.
 
-use std::time::Duration;
+use std::{rc::Rc, time::Duration};
+
+use futures::future::join_all;
+use ledgerline_protocol::status::Cores;
+use ledgerline_runtime::race;
 
 use super::{SECOND, chosen_seed, stage, stage_on};
 use crate::{
+    cluster::{Cluster, Machine},
+    faults::Misbehaviour,
     scenario::{Costs, Scenario},
-    staged::inspect::{machine_at, status, view},
+    staged::inspect::{controller, machine_at, status, view},
+    story::Story,
     world::CpuCosts,
 };
 
@@ -53,11 +60,61 @@ fn nodes_do_less_without_a_controller_than_at_rest() {
     });
 }
 
-/// Known issue: crowded-machine. The roles are as many as for so many whole machines.
+/// All nodes say that they share one core, which makes the core wait as long as it can be.
+async fn crowd_on_one_core(cluster: &Cluster, story: &Story) {
+    let processes = cluster.machines().into_iter().flat_map(|it| it.processes());
+    processes.for_each(|process| process.claim_cores(Cores { id: 1, count: 1 }));
+    cluster.sleep(5 * SECOND).await;
+    story.commit().await;
+}
+
+async fn flap(cluster: &Rc<Cluster>, machine: &Machine, frozen: Duration, running: Duration) {
+    loop {
+        Misbehaviour::Pause.during(cluster, machine, cluster.sleep(frozen)).await;
+        cluster.sleep(running).await;
+    }
+}
+
+#[test]
+fn a_crowd_has_few_roles_and_keeps_a_controller_that_waits_for_a_core() {
+    stage(Scenario::calm(100), async |cluster, story| {
+        crowd_on_one_core(cluster, story).await;
+        let generation = view(story).cluster_state.generation.clone().unwrap();
+        assert_eq!((generation.proxies.len(), generation.logs.teams.len()), (2, 1));
+
+        let (ballot, controller) = (view(story).edition.0, controller(cluster, story));
+        race(cluster.sleep(5 * SECOND), flap(cluster, &controller, SECOND * 3 / 5, SECOND / 20))
+            .await;
+        cluster.sleep(SECOND).await;
+        assert_eq!(view(story).edition.0, ballot, "the controller was deposed");
+    });
+}
+
+#[test]
+fn any_two_machines_of_a_crowd_may_flap() {
+    stage(Scenario::calm(100), async |cluster, story| {
+        crowd_on_one_core(cluster, story).await;
+        let (rng, generation) = (cluster.rng.fork(), view(story).cluster_state.generation.clone());
+        let generation = generation.unwrap();
+        let roles = [&generation.sequencer, &generation.proxies[0], &generation.logs.teams[0][0]];
+        let mut victims = Vec::from(roles.map(|it| machine_at(cluster, &it.address)));
+        victims.push(controller(cluster, story));
+        let mut victims = rng.sample(victims, 2);
+        victims.dedup_by_key(|machine| machine.id);
+        let flapping = victims.iter().map(|machine| {
+            let frozen = rng.pick(&[rng.millis(300.0, 2900.0), SECOND * 19 / 20, 60 * SECOND]);
+            flap(cluster, machine, frozen, rng.millis(1.0, 2000.0))
+        });
+        let flapping = race(cluster.sleep(20 * SECOND), async { _ = join_all(flapping).await });
+        story.demand_progress(flapping).await.unwrap();
+    });
+}
+
+/// Known issue: hidden-crowd. No node can tell that it shares its core.
 #[test]
 #[should_panic(expected = "did not commit on a share of a core")]
 fn commits_go_on_when_each_node_has_a_small_share_of_a_core() {
-    // About one seed in three fails, and any change draws them anew.
+    // About one seed in eighty fails, and any change draws them anew.
     chosen_seed().map_or(1..=20, |seed| seed..=seed).for_each(commit_on_a_share_of_a_core);
 }
 
@@ -79,5 +136,23 @@ fn commit_on_a_share_of_a_core(seed: u64) {
         for _ in 0..4 {
             story.within(10 * SECOND, "commit on a share of a core", story.commit()).await.unwrap();
         }
+    });
+}
+
+/// Known issue: every-node-starved. Each message waits for its receiver's next turn.
+#[test]
+#[should_panic(expected = "no commit while every node is starved")]
+fn commits_go_on_when_every_node_runs_only_once_in_a_second_or_two() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let (rng, machines) = (cluster.rng.fork(), cluster.machines());
+        let starving = machines.iter().map(async |machine| {
+            loop {
+                let wait = cluster.sleep(rng.millis(1000.0, 2000.0));
+                Misbehaviour::Pause.during(cluster, machine, wait).await;
+                cluster.sleep(Duration::from_micros(100)).await;
+            }
+        });
+        let starving = race(cluster.sleep(40 * SECOND), async { _ = join_all(starving).await });
+        story.demand_progress(starving).await.expect("no commit while every node is starved");
     });
 }

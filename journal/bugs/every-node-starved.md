@@ -1,0 +1,15 @@
+# every-node-starved
+
+**As it stands:** open. If every node gets a processor only once in a second or two, nothing commits until that ends. No data is lost, and commits resume at once when it does.
+
+**How it showed.** The scenario `famine` of `scripts/check-promises` runs five nodes at the lowest priority, beside four busy loops for each core. No client commits for 30 s or more, which breaks promise G8.
+With one loop for each core, they do. It was first counted as part of [crowded-machine](crowded-machine.md).
+
+**Cause.** It is not failure detection. In a run on two cores the timeout grew to 3 s, and there was no election and no recovery. By status, each node got about 4 ms of processor a second, and stalled for 1.1 to 2.1 s.
+Every message waits for its receiver's next turn, so a transaction takes longer than the five seconds that it may. Storage also fell behind: 155 attempts ended with `process_behind`.
+We did not measure how much of the gap is due to each.
+
+**What was tried.** Back-off of retries, and a client that keeps its request when it changes route, did not end it. The cure for crowds does not apply, since five nodes already have the fewest roles.
+It would take a longer window or fewer hops for each transaction, and we tried neither.
+
+**Test.** `commits_go_on_when_every_node_runs_only_once_in_a_second_or_two`, in `staged/incidents/crowds.rs`, is expected to fail.
