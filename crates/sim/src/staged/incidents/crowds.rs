@@ -114,11 +114,13 @@ fn any_two_machines_of_a_crowd_may_flap() {
 #[test]
 #[should_panic(expected = "did not commit on a share of a core")]
 fn commits_go_on_when_each_node_has_a_small_share_of_a_core() {
-    // About one seed in eighty fails, and any change draws them anew.
-    chosen_seed().map_or(1..=20, |seed| seed..=seed).for_each(commit_on_a_share_of_a_core);
+    // With the first share about one seed in eighty fails, and any change draws them anew.
+    for seed in chosen_seed().map_or(1..=20, |seed| seed..=seed) {
+        [200, 400, 800, 1600].into_iter().for_each(|it| commit_on_a_share_of_a_core(seed, it));
+    }
 }
 
-fn commit_on_a_share_of_a_core(seed: u64) {
+fn commit_on_a_share_of_a_core(seed: u64, nodes_for_each_core: u32) {
     let costs = |slowness: u32| CpuCosts {
         wake_up: Duration::from_micros(12) * slowness,
         poll: Duration::from_micros(2) * slowness,
@@ -129,9 +131,8 @@ fn commit_on_a_share_of_a_core(seed: u64) {
     let mut scenario = Scenario::calm(120);
     scenario.hardware.costs = Some(Costs { cpu: costs(1), bytes_per_second: 1_250_000_000 });
     stage_on(seed, scenario, async move |cluster, story| {
-        // As with 1,000 nodes on five cores.
         let processes = cluster.machines().into_iter().flat_map(|it| it.processes());
-        processes.for_each(|process| process.charge_for_cpu(costs(200)));
+        processes.for_each(|process| process.charge_for_cpu(costs(nodes_for_each_core)));
         cluster.sleep(15 * SECOND).await;
         for _ in 0..4 {
             story.within(10 * SECOND, "commit on a share of a core", story.commit()).await.unwrap();
