@@ -6,7 +6,7 @@ use std::rc::Rc;
 use ledgerline_client::{Options, Transaction, admin};
 use ledgerline_protocol::{
     Process, ProtocolRange, Trust,
-    messages::control::Configure,
+    messages::control::{Configure, GetStatus},
     status::{NodeClass, health::is_healthy},
 };
 
@@ -141,7 +141,7 @@ fn count_a_spare_with_a_bad_disk(protocols: ProtocolRange) {
             }
         };
         assert_eq!(status(story).await.failures_survivable, 2);
-        spare.drive.borrow().set_trouble(Some(DiskTrouble::Slow(2 * SECOND)));
+        spare.drive.borrow().set_trouble(Some(DiskTrouble::Slow(SECOND * 3 / 2)));
         cluster.sleep(10 * SECOND).await;
         assert_eq!(status(story).await.failures_survivable, 1, "beside a disk that crawls");
     });
@@ -184,8 +184,11 @@ fn the_logs_of_a_held_commit_count_while_releases_are_mixed() {
         }
         elect_a_new_controller(cluster, story).await;
         cluster.sleep(10 * SECOND).await;
-        let survivable = status(story).await.failures_survivable;
-        assert!(survivable < 2, "with two logs of a held commit gone");
+        // A node of the release before would pass the status on without the hold.
+        let (rpc, request) = (story.operator.database.rpc(), GetStatus { forwarded: false });
+        let status = rpc.call(view(story).controller.as_ref().unwrap(), &request).await.unwrap();
+        assert!(status.distribution.unwrap().oldest_hold.is_some());
+        assert!(status.failures_survivable < 2, "with two logs of a held commit gone");
     });
 }
 
