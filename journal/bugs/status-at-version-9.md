@@ -23,3 +23,7 @@ Such a log now counts for commits that only a hold needs.
 **Cost.** Two small frames with each heartbeat until the upgrade is finalized, a field in version 10, and the distributor may move once more.
 The list can be stale after a controller of 3cd6cf4: a node that only such a one saw given up is listed as down again, until its machine is excluded or declared lost again.
 Logs do not get lost copies again before `finalize`. So under a hold that stands still, a log that is lost in mid-upgrade keeps status `DEGRADED` until the hold moves or is released.
+
+**Found by a second reader.** A node that had moved to another machine came back as down, at its old address, with the next controller, and for good.
+That address was still passed on as a missing machine's, and the next controller added it to the list. Now only addresses that are expected back are passed on.
+Test: `the_old_address_of_a_node_that_has_moved_stays_forgotten_under_later_controllers`. By reading, a controller of 3cd6cf4 still passes such an address on, which then stays listed until its machine is excluded or declared lost.

@@ -187,5 +187,7 @@ fn suspects(roster: &Roster) -> Vec<Process> {
         roster.up().filter(|it| blame(it) > 0 || it.report.links.has_lost_packets).collect();
     up.sort_by_key(|member| (member.problem.is_none(), blame(member) == 0));
     let up = up.into_iter().map(Member::process).take(SUSPECTS_MAX);
-    up.chain(roster.missing().take(SUSPECTS_MAX)).cloned().collect()
+    // The next controller may add these to the known nodes, so none is where a node has moved from.
+    let missing = roster.missing().filter(|it| roster.is_expected(&it.address));
+    up.chain(missing.take(SUSPECTS_MAX)).cloned().collect()
 }

@@ -328,6 +328,14 @@ impl Roster {
         self.missing.values()
     }
 
+    /// Whether the node is expected back at this address, or may be.
+    pub fn is_expected(&self, address: &Address) -> bool {
+        match self.members.get(address) {
+            Some(member) => !member.is_given_up,
+            None => self.unheard.as_ref().is_none_or(|unheard| unheard.contains_key(address)),
+        }
+    }
+
     pub fn forget_missing(&mut self, is_given_up: impl Fn(&Machine) -> bool) {
         self.missing.retain(|machine, _| !is_given_up(machine));
     }

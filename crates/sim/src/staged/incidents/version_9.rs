@@ -237,3 +237,35 @@ fn a_coordinator_may_move_in_a_power_cut_once_all_nodes_are_upgraded() {
         story.within(15 * SECOND, "serve again", read).await.unwrap().unwrap();
     });
 }
+
+#[test]
+fn the_old_address_of_a_node_that_has_moved_stays_forgotten_under_later_controllers() {
+    for is_controller_new in [false, true] {
+        let mut scenario = Scenario::calm(8);
+        scenario.machines[5..].fill(vec![NodeClass::Storage]);
+        stage(scenario, async move |cluster, story| {
+            upgrade(cluster, story, None).await;
+            cluster.sleep(10 * SECOND).await;
+            let restart_controller = async || {
+                install(cluster, &controller(cluster, story).nodes[0], ProtocolRange::OWN).await;
+                cluster.sleep(10 * SECOND).await;
+            };
+            let coordinators = view(story).cluster_state.coordinators.clone();
+            let is_plain = |it: &Rc<Node>| coordinators.addresses().all(|at| *at != it.address);
+            let old = cluster.nodes().into_iter().rfind(is_plain).unwrap();
+            cluster.cut_power(&machine_at(cluster, &old.address));
+            cluster.sleep(5 * SECOND).await;
+            if is_controller_new {
+                restart_controller().await;
+            }
+            let new = cluster.add_machine(&[old.class]);
+            cluster.cut_power(&new);
+            new.nodes[0].drive.borrow_mut().restore(&old.drive.borrow().image());
+            cluster.restore_power(&new);
+            cluster.sleep(60 * SECOND).await;
+            assert_eq!(status(story).await.missing, []);
+            restart_controller().await;
+            assert_eq!(status(story).await.missing, [], "under the next controller");
+        });
+    }
+}
