@@ -13,3 +13,6 @@ A step also does twice the work of the rows that were added since the last, or a
 **Tests.** `a_large_sample_is_thinned_in_short_steps_and_is_right_between_them` failed before. `thinning_outruns_a_load_in_key_order` has the last rule. No test had more than a few gigabytes.
 
 **Cost.** None in format. If a node is rolled back to 3cd6cf4 in the midst of thinning, it overestimates a part of its data up to twofold.
+
+**Found by a second reader.** The stall was still there under chunked commits, as of a bulk load. Each of their rows took a step of thinning, which did not count as work, so nothing else ran in between.
+In `the_rows_of_a_chunked_commit_do_not_have_the_whole_sample_thinned_in_one_step`, 196,851 rows went at once. A step now counts towards the work of whoever takes it.

@@ -66,8 +66,7 @@ impl<'s> Applier<'s> {
             && store.borrow_mut().adopt(&mut commit_chunks, entry.batch_id.version)
         {
             for mutation in commit_chunks.prepared() {
-                store.borrow_mut().note_adopted(mutation);
-                self.work.spend_on(mutation.key.len());
+                store.borrow_mut().note_adopted(mutation, &mut self.work);
                 self.pause_if_due().await;
             }
             self.apply(&rest, bases).await;

@@ -134,8 +134,9 @@ impl SizeSample {
         is_done
     }
 
-    /// Doubles the unit if the sample has outgrown it, and takes a step of thinning.
-    pub fn thin(&mut self, write: Writer) {
+    /// Doubles the unit if the sample has outgrown it, and takes a step of thinning, which counts
+    /// towards `total_work`.
+    pub fn thin(&mut self, total_work: &mut Work, write: Writer) {
         let growth = std::mem::replace(&mut self.growth, Work::unlimited());
         let rows = self.sizes.len().max(self.key_bytes / ROW_KEY_BYTES) as u64;
         if self.unthinned.is_none() && rows > ROWS_MIN + self.unit / 8 {
@@ -157,6 +158,7 @@ impl SizeSample {
             }
         }
         rejected.iter().for_each(|key| self.remove(key, write));
+        total_work.spend(work.spent());
     }
 
     fn unit_at(&self, key: &[u8]) -> u64 {
@@ -221,7 +223,7 @@ mod tests {
         for count in 1..=6_000_000u64 {
             sample.on_put(&(count.reverse_bits() >> 1).to_be_bytes(), Some(99_992), write);
             writes.take();
-            sample.thin(write);
+            sample.thin(&mut Work::unlimited(), write);
             let removed = writes.take();
             assert!(removed <= 5_000, "{removed} rows were removed in one step");
             if removed > 1_000 && count > 5_000_000 && count % 8 == 0 {
@@ -241,7 +243,7 @@ mod tests {
         for key in 0..2_000_000u32 {
             sample.on_put(&key.to_be_bytes(), Some(96), write);
             if key % 20_000 == 0 {
-                sample.thin(write);
+                sample.thin(&mut Work::unlimited(), write);
             }
         }
         assert!(sample.sizes.len() < 20_000, "{} rows", sample.sizes.len());
@@ -258,7 +260,7 @@ mod tests {
         for size in [900, 96] {
             for key in 0..100_000u32 {
                 sample.on_put(&key.to_be_bytes(), Some(size), write);
-                sample.thin(write);
+                sample.thin(&mut Work::unlimited(), write);
             }
         }
         sample.on_clear(&[]..&20_000u32.to_be_bytes(), write);

@@ -52,7 +52,7 @@ impl Store {
             }
         }
         let version = self.newest_written();
-        self.sizes.thin(&mut |key, value| self.window.put(key, value, version));
+        self.sizes.thin(work, &mut |key, value| self.window.put(key, value, version));
         if !self.is_mid_entry() {
             self.freeze_if_due();
         }

@@ -14,6 +14,7 @@ use super::{Partial, Store};
 use crate::cursor::Chunks;
 use crate::storage::range_map::RangeMap;
 use crate::storage::window::{LATEST, Segment};
+use crate::storage::work::Work;
 
 /// Each segment costs every read a search, so a commit gets one of its own only if it takes this
 /// fraction of the window's budget.
@@ -120,13 +121,14 @@ impl Store {
     }
 
     /// Updates the watches and the size sample. Call it for each of [`CommitChunks::prepared`].
-    pub fn note_adopted(&mut self, mutation: Mutation) {
+    pub fn note_adopted(&mut self, mutation: Mutation, work: &mut Work) {
         let (key, value) = written(mutation).expect("it was prepared");
+        work.spend_on(key.len());
         let version = self.newest_written();
         if self.held.get(key).is_some() {
             self.note_write(key, value.map(<[u8]>::len), version);
         }
-        self.sizes.thin(&mut |key, value| self.window.put(key, value, version));
+        self.sizes.thin(work, &mut |key, value| self.window.put(key, value, version));
     }
 
     /// Looks at one key for each range.
