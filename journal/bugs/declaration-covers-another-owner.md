@@ -15,3 +15,5 @@ By reading, the same happened if the second machine was down and a new controlle
 
 **Cost.** A new stored format, `vacated`, which 3cd6cf4 never reads, and one more read when a distributor takes over. A fallback server keeps the other machine's shards although it is full, which can stop commits until there is room.
 It also keeps a shard that a distributor of 3cd6cf4, or a forced recovery, was the last to change.
+
+**Second reader.** By reading only, the rows stay right through splits, merges, moves and changes of address. But after any declaration, each turn of the planner searched all the shards of every full server. Now it searches only a fallback server's.

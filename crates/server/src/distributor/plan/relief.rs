@@ -26,7 +26,7 @@ impl Planner {
         let full = full.flat_map(|(node, share)| share.teams.iter().map(|it| (*node, it.clone())));
         for (node, team) in Vec::<(NodeId, Team)>::from_iter(full) {
             while self.is_full(node)
-                && let Some(begin) = self.first_to_leave(&team)
+                && let Some(begin) = self.first_to_leave(node, &team)
                 && self.relieve(node, &begin)
             {}
         }
@@ -38,8 +38,10 @@ impl Planner {
     }
 
     /// One team's shards may stand in for different machines. Those that may be dropped come first.
-    fn first_to_leave(&self, team: &Team) -> Option<Key> {
-        let shards = self.map.teams().get(team).filter(|_| self.roster.accepts_two_copies());
+    /// Only a fallback server's are searched, or a full cluster would cost a walk of the map each turn.
+    fn first_to_leave(&self, node: NodeId, team: &Team) -> Option<Key> {
+        let may_drop = self.roster.accepts_two_copies() && self.roster.server(node).is_fallback();
+        let shards = self.map.teams().get(team).filter(|_| may_drop);
         let mut at_rest =
             shards.into_iter().flatten().filter(|it| !self.map.moving().contains(*it));
         let written_off = at_rest.find(|begin| self.may_have_two_copies(self.map.entry(begin)));
