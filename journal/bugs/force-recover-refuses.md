@@ -25,4 +25,9 @@ Tests: `a_recovery_is_forced_although_the_last_log_lacks_a_batch_that_another_te
 
 **Found by a third reader.** The search for a gap could drop commits that the last log had. If that log went away for five seconds after it was sealed, the blank logs' refusals passed for a gap, and the generation ended where the stores were.
 Now each log of the team that is not blank must itself say that it lacks the batch. Otherwise the logs are sealed again, which waits for the absent one.
-Test: `a_forced_recovery_drops_nothing_because_the_last_log_is_away_for_a_while`. By reading, a last log that answers, but fails every read throughout those seconds, still looks like one that lacks the batch.
+Test: `a_forced_recovery_drops_nothing_because_the_last_log_is_away_for_a_while`.
+
+**Found by a fourth reader.** A last log whose disk refused reads for those five seconds also said that it lacked the batch, and acknowledged commits were dropped although the disk healed.
+A log now answers `Unserved::Unreadable`, which is new in protocol version 10. The recovery then waits without a limit, and `status` names the log. If the sector is bad for good, an operator copies the folder to another disk, where it is plain damage.
+Test: `a_forced_recovery_drops_nothing_because_the_last_log_cannot_read_for_a_while`, with the mutant `history-unreadable-batch-is-a-gap`. That way out has not been run.
+By reading, two cases are left: a log of a cluster that is still at version 9 cannot say so, and a block that is [given up as bad](bad-sector.md) while the log opens counts as damage, even if it could be read later.

@@ -306,6 +306,8 @@ pub enum Unserved {
     Missing,
     /// The next batch is at or below the trim point. The subscriber must copy afresh.
     Trimmed,
+    /// The log's disk refuses to read the next batch, which may pass. Before version 10, `Missing`.
+    Unreadable,
 }
 
 /// Looks for commits in this log's batches up to `last`, which is committed.

@@ -21,7 +21,7 @@ use ledgerline_protocol::{
         Call,
         log::{
             Append, Decision, FetchBatch, Inherit, LogError, Memory, Open, Seal, SealReply, Stripe,
-            Subscribe,
+            Subscribe, Unserved,
         },
     },
     status::RecoveryStatus,
@@ -407,39 +407,45 @@ impl Controller {
                 if !(logs.opening..watermark).contains(&end) {
                     return Some(ending);
                 }
-                if !self.is_denied_by_all(logs, teams, end.number.next()).await {
-                    return None;
-                }
-                probe("controller: a forced recovery ended before a batch that no log had");
-                return Some(Ending { watermark: end, tail: Vec::new() });
+                let wanted = end.number.next();
+                let denials = self.denials(logs, teams, wanted).await?;
+                let Some((log, _)) = denials.iter().find(|it| it.1 == Unserved::Unreadable) else {
+                    probe("controller: a forced recovery ended before a batch that no log had");
+                    return Some(Ending { watermark: end, tail: Vec::new() });
+                };
+                self.waiting_for.replace(Some(format!(
+                    "the disk of {log} to read batch {wanted}, which no other log has. If it never \
+                     will, copy what can be read of that node's folder to another disk"
+                )));
+            } else {
+                self.waiting_for.replace(Some("a node with a recent store: start one".into()));
             }
-            self.waiting_for.replace(Some("a node with a recent store: start one".into()));
             self.host.runtime.sleep(RESEAL_DELAY).await;
         }
     }
 
-    /// Whether each log that may have batch `number` says itself that it does not. A cursor also gives
-    /// up if only the blank ones refuse, while the others are out of reach.
-    async fn is_denied_by_all(
+    /// Why each log that may have batch `number` does not serve it. `None` unless all say so themselves:
+    /// a cursor also gives up if only the blank ones refuse, while the others are out of reach.
+    async fn denials(
         &self,
         logs: &LogSet,
         teams: &[SealReplies],
         number: BatchNumber,
-    ) -> bool {
+    ) -> Option<Vec<(Address, Unserved)>> {
         let (generation, team, ranges) =
             (logs.generation, logs.team_of(number), RangeList::default());
         let request = Subscribe { generation, team, from: number, last: Some(number), ranges };
+        let mut denials = Vec::new();
         for (log, said) in logs.teams[team].iter().zip(&teams[team]) {
             if said.as_ref().is_some_and(|said| said.memory == Memory::Blank) {
                 continue;
             }
             let mut replies = self.host.rpc.stream(&log.address, &request);
             let reply = self.host.runtime.timeout(DENIAL_TIMEOUT, replies.next()).await;
-            if !matches!(reply, Ok(Ok(Err(_)))) {
-                return false;
-            }
+            let Ok(Ok(Err(why))) = reply else { return None };
+            denials.push((log.address.clone(), why));
         }
-        true
+        Some(denials)
     }
 
     async fn open(&self, logs: &LogSet, limit: &TimeLimit) -> Result<(), AttemptError> {

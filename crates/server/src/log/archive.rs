@@ -16,7 +16,10 @@ use futures::{
     FutureExt,
     future::{LocalBoxFuture, Shared},
 };
-use ledgerline_protocol::{BatchNumber, GenerationId, messages::log::Batch};
+use ledgerline_protocol::{
+    BatchNumber, GenerationId,
+    messages::log::{Batch, Unserved},
+};
 use ledgerline_runtime::probe;
 
 use super::segment::Location;
@@ -83,13 +86,13 @@ impl Archive {
         Some((span.first..=last, span.location.clone()))
     }
 
-    pub async fn batch(&self, number: BatchNumber) -> Option<Rc<Batch>> {
-        let Some(batches) = self.reading(number)?.await else {
+    pub async fn batch(&self, number: BatchNumber) -> Result<Rc<Batch>, Unserved> {
+        let Some(batches) = self.reading(number).ok_or(Unserved::Missing)?.await else {
             self.kept.borrow_mut().retain(|(numbers, _)| !numbers.contains(&number));
-            return None;
+            return Err(Unserved::Unreadable);
         };
-        let index = batches.binary_search_by_key(&number, |batch| batch.batch_id.number).ok()?;
-        Some(batches[index].clone())
+        let index = batches.binary_search_by_key(&number, |batch| batch.batch_id.number);
+        index.map(|index| batches[index].clone()).map_err(|_| Unserved::Missing)
     }
 
     fn reading(&self, number: BatchNumber) -> Option<Reading> {

@@ -8,7 +8,7 @@ use std::{
 
 use ledgerline_protocol::{
     BatchId, BatchNumber, ClusterState, Version,
-    messages::log::{Batch, Memory, SealReply, Stripe},
+    messages::log::{Batch, Memory, SealReply, Stripe, Unserved},
 };
 use ledgerline_runtime::{Instant, Signal};
 
@@ -169,25 +169,29 @@ impl Replica {
     }
 
     pub async fn batch(&self, number: BatchNumber) -> Option<Rc<Batch>> {
+        self.try_batch(number).await.ok()
+    }
+
+    pub async fn try_batch(&self, number: BatchNumber) -> Result<Rc<Batch>, Unserved> {
         let batch = self.read(number).await;
-        if batch.is_none() {
+        if batch.is_err() {
             self.coverage.borrow_mut().on_unreadable(number);
         }
         batch
     }
 
-    async fn read(&self, number: BatchNumber) -> Option<Rc<Batch>> {
+    async fn read(&self, number: BatchNumber) -> Result<Rc<Batch>, Unserved> {
         let location = match self.batches.borrow().get(&number) {
-            Some(Held { cached: Some(batch), .. }) => return Some(batch.clone()),
+            Some(Held { cached: Some(batch), .. }) => return Ok(batch.clone()),
             held => held.and_then(|held| held.location.clone()),
         };
         let Some(location) = location else { return self.archive.batch(number).await };
-        let frame = location.read().await.ok()?.pop();
+        let frame = location.read().await.map_err(|_| Unserved::Unreadable)?.pop();
         if frame.is_none() && self.is_at(number, &location) {
             self.batches.borrow_mut().remove(&number);
             tracing::error!(%number, "a batch in the log is damaged; its teammates have copies");
         }
-        frame?.batch
+        frame.and_then(|frame| frame.batch).ok_or(Unserved::Missing)
     }
 
     fn is_at(&self, number: BatchNumber, location: &Location) -> bool {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use ledgerline_protocol::{
-    BatchId, BatchNumber, RangeList, Version, Versionstamp,
+    BatchId, BatchNumber, ProtocolVersion, RangeList, Version, Versionstamp,
     messages::log::{Entry, FindCommits, FoundCommits, Subscribe, Unserved},
 };
 use ledgerline_rpc::{Feed, StreamClosed};
@@ -23,6 +23,7 @@ const UNANNOUNCED_BYTES_MAX: usize = 512 << 10;
 const COMMITS_IN_A_ROW_MAX: usize = 8192;
 /// Reading this much from the disk counts as one commit, so a step reads about a megabyte.
 const DISK_BYTES_PER_COMMIT: usize = 128;
+const UNREADABLE_SINCE: ProtocolVersion = 10;
 
 impl Log {
     pub(super) async fn feed_subscriber(
@@ -31,7 +32,7 @@ impl Log {
         feed: Feed<Subscribe>,
     ) -> Result<(), StreamClosed> {
         let Some(replica) = self.replica_for(request.generation, request.team) else {
-            return feed.send(&Err(self.why_unserved(request.from))).await;
+            return feed.send(&Err(self.why_unserved(request.from, Unserved::Missing))).await;
         };
         let mut next = replica.stripe.number_from(request.from);
         loop {
@@ -46,7 +47,8 @@ impl Log {
                 }
             };
             let turn = feed.turn().await?;
-            let entries = entries(&replica, &mut next, committed, &request.ranges).await;
+            let (entries, obstacle) =
+                entries(&replica, &mut next, committed, &request.ranges).await;
             if entries.is_empty() {
                 drop(turn);
                 // The other three logs can commit a batch a moment before it comes here.
@@ -58,7 +60,7 @@ impl Log {
                 {
                     continue;
                 }
-                return feed.send(&Err(self.why_unserved(next))).await;
+                return feed.send(&Err(self.why_unserved(next, obstacle))).await;
             }
             let bytes = entries.iter().map(Entry::bytes).sum();
             if bytes > UNANNOUNCED_BYTES_MAX && request.last.is_none() {
@@ -74,8 +76,15 @@ impl Log {
         }
     }
 
-    fn why_unserved(&self, number: BatchNumber) -> Unserved {
-        if number <= self.trim.get() { Unserved::Trimmed } else { Unserved::Missing }
+    fn why_unserved(&self, number: BatchNumber, obstacle: Unserved) -> Unserved {
+        let version = self.host.cluster_state().map(|it| it.cluster_version);
+        if number <= self.trim.get() {
+            Unserved::Trimmed
+        } else if version >= Some(UNREADABLE_SINCE) {
+            obstacle
+        } else {
+            Unserved::Missing
+        }
     }
 
     pub(super) async fn find_commits(&self, request: FindCommits) -> Option<FoundCommits> {
@@ -123,18 +132,20 @@ impl Log {
     }
 }
 
-/// The entries from `next` on, up to `committed`, a gap, or a fair share of the event loop.
+/// The entries from `next` on, up to `committed`, a gap, or a fair share of the event loop. With
+/// them is why there are no more, which matters only if there are none.
 async fn entries(
     replica: &Replica,
     next: &mut BatchNumber,
     committed: BatchNumber,
     ranges: &RangeList,
-) -> Vec<Entry> {
+) -> (Vec<Entry>, Unserved) {
     let (mut entries, mut scanned) = (Vec::new(), 0);
-    while *next <= committed
-        && scanned < SCAN_BYTES_MAX
-        && let Some(batch) = replica.batch(*next).await
-    {
+    while *next <= committed && scanned < SCAN_BYTES_MAX {
+        let batch = match replica.try_batch(*next).await {
+            Ok(batch) => batch,
+            Err(obstacle) => return (entries, obstacle),
+        };
         assert_eq!(batch.batch_id.number, *next, "found another batch than the one wanted");
         scanned += batch.bytes() + SCAN_OVERHEAD_BYTES;
         pause_if_large(batch.bytes()).await;
@@ -146,5 +157,5 @@ async fn entries(
         entries.push(Entry { batch_id: batch.batch_id, mutations, chunked_commit });
         *next = next.plus(replica.stripe.stride.get());
     }
-    entries
+    (entries, Unserved::Missing)
 }

@@ -523,6 +523,38 @@ fn a_forced_recovery_drops_nothing_because_the_last_log_is_away_for_a_while() {
     });
 }
 
+/// Its disk refuses all reads for a while, from before the forced recovery or from the middle of it.
+#[test]
+fn a_forced_recovery_drops_nothing_because_the_last_log_cannot_read_for_a_while() {
+    let mut scenario = Scenario::calm(13);
+    scenario.machines[..10].fill(vec![NodeClass::Pipeline]);
+    scenario.machines[10..].fill(vec![NodeClass::Storage]);
+    play(scenario, async |cluster, story| {
+        let (database, logs) = (&story.operator.database, logs(cluster, story).await);
+        let stores = cluster.machines().split_off(10);
+        set(database, "kept").await;
+        cluster.sleep(SECOND).await;
+        stores.iter().for_each(|store| cluster.cut_power(store));
+        for log in &logs[..3] {
+            cluster.cut_power(log);
+            put_in(log, &DiskImage::default());
+            cluster.restore_power(log);
+        }
+        cluster.sleep(5 * SECOND).await;
+
+        let drive = &logs[3].nodes[0].drive;
+        let interrupt = async {
+            cluster.sleep(Duration::from_millis(cluster.rng.pick(&[0, 100, 1000, 20_000]))).await;
+            drive.borrow().fail_reads(true);
+            stores.iter().for_each(|store| cluster.restore_power(store));
+            cluster.sleep(40 * SECOND).await;
+            drive.borrow().fail_reads(false);
+        };
+        let (database, ()) = futures::join!(force_recovery(cluster), interrupt);
+        assert_eq!(get(&database).await, "kept");
+    });
+}
+
 /// Commits "kept" and then "dropped", after a leap to `leap` if there is one. Then it cuts the power,
 /// takes all disks but one store's back to between the two, and erases three logs. Returns that
 /// store's machine, which stays off.
