@@ -14,3 +14,5 @@ The node keeps its roles. A change feed still takes its log for a copy, since th
 **Cost.** While machines stall for over a second, the margin dips with each stall, and status may say `DEGRADED` with no node down.
 
 **Left.** No status can know of a death at once. A dead machine counts for 1.1 s by default, and for 2 s if it has no role in a cluster of 64 nodes or more.
+
+**Second reader.** Found nothing. The story passed on twenty seeds. By reading, a late node is left out of votes, machines for logs, copies of batches and of shards, and zones alike.

@@ -19,3 +19,6 @@ While that went on the logs were never trimmed, and retired generations piled up
 After an outage or a change of distributor, the logs no longer keep up to 30 s more than they promise.
 
 **Left.** Over 15 s between the last stored samples and the next distributor's first watermark count as a leap, and so as no time. A distributor that does not last long enough to hear from every storage server commits nothing.
+
+**Second reader.** Nothing was trimmed early. In `changes_are_kept_for_half_a_minute_through_leaps_and_changes_of_distributor`, the distributor crashes forty times, some of them during a leap, and a feed from 29 s ago is always served.
+By reading, the trim point is still never above what all owners have made durable, and stored samples name only batches before their own commit, so a forced recovery that keeps them keeps those too.

@@ -14,3 +14,5 @@
 
 **Left.** The list can be read only while the cluster commits. So a recovery that a new controller needs first may still put three logs in one zone, and another then spreads them.
 Meanwhile the controller calls every zone vital.
+
+**Second reader.** Found nothing more. This story and `no_zone_is_said_to_be_spare_that_may_have_a_machine_whose_zone_is_forgotten` passed on twenty seeds. By reading, a zone that a node names now goes before any in the list.

@@ -5,7 +5,8 @@ use std::num::NonZeroU64;
 use ledgerline_client::admin;
 use ledgerline_engine::Fault;
 use ledgerline_protocol::{
-    BatchId, ClusterState, GenerationId, Process, Trust, codec,
+    BatchId, ClusterState, GenerationId, KeyRange, Process, Trust, codec,
+    limits::VERSIONS_PER_SECOND,
     messages::{
         control::{Complain, Configure},
         log::{Append, Decision, FetchBatch, Inherit, Open, Stripe},
@@ -174,6 +175,36 @@ fn logs_are_trimmed_although_the_distributor_keeps_restarting() {
             cluster.sleep(19 * SECOND).await;
         }
         assert_ne!(oldest(), before, "the logs still keep what is 160 s old");
+        Ok(())
+    });
+    assert_eq!(report.violation, None);
+}
+
+/// A distributor that goes on from stored samples must not trim sooner than its predecessor would.
+#[test]
+fn changes_are_kept_for_half_a_minute_through_leaps_and_changes_of_distributor() {
+    let report = run(seed(), Scenario::calm(7), async |cluster, history| {
+        let story = Story::found(cluster.clone(), history).await?;
+        story.heal().await?;
+        let (database, now) = (&story.operator.database, || cluster.timeline().now());
+        let mut saved = Vec::new();
+        for _ in 0..40 {
+            saved.push((now(), database.run(|tx| tx.read_version()).await.unwrap()));
+            story.commit().await;
+            let distributor = view(&story).distributor.clone().unwrap();
+            let machine = machine_at(&cluster, &distributor.address);
+            let leap = async {
+                if cluster.rng.chance(0.3) {
+                    let version = saved.last().unwrap().1.plus(1000 * VERSIONS_PER_SECOND);
+                    database.advance_version_past(version).await.unwrap();
+                }
+            };
+            let crash = Misbehaviour::Crash.during(&cluster, &machine, cluster.sleep(SECOND));
+            futures::join!(leap, crash);
+            cluster.sleep(cluster.rng.millis(1000.0, 9000.0)).await;
+            let (_, oldest) = saved.iter().find(|(at, _)| now() - *at < 29 * SECOND).unwrap();
+            database.changes(KeyRange::USER, *oldest).next().await.unwrap();
+        }
         Ok(())
     });
     assert_eq!(report.violation, None);
