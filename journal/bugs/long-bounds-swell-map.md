@@ -15,3 +15,6 @@ from three servers that all others ask too, and the distributor of 40 TB would k
 **Test.** `the_bounds_of_a_servers_shards_are_few_megabytes_although_its_keys_are_long` failed before. No test had both long keys and much data.
 
 **Cost.** With a terabyte on each server, keys of over 125 bytes give larger shards: 2 GB for keys of 1 kB, and 20 GB for 10 kB. One such shard takes that much longer to move.
+
+**Second reader.** It eases no fault test. A temporary trace of any limit above `--shard-size` stayed empty through every story, 300 plain seeds and 40 wide ones, so only the planner's model tests the rule.
+By arithmetic, the harness's shards of 1 MiB would grow only with a gigabyte on each server and bounds of a kilobyte. By reading, no merge is undone by a split, since both go by the bounds of the joined shard.
