@@ -21,10 +21,10 @@ A sibling that was fixed with its bug is in that bug's file, and is not repeated
 
 | lead | what we saw |
 |---|---|
-| Once three machines have had slow logs, none is replaced | Only while the earlier ones are on probation, and commits go on meanwhile: `slow_logs_are_put_up_with_no_longer_than_the_probation_of_those_that_are_well_again` |
+| Once three machines have had slow logs, none is replaced | Only while the earlier ones are on probation: `slow_logs_are_put_up_with_no_longer_than_the_probation_of_those_that_are_well_again`. That story makes no commits meanwhile |
 | A flapping log stays in a team of three after machines have stalled in turn | Commits go on: `any_two_machines_may_flap_after_others_have_frozen_in_turns` |
 | A commit in doubt cannot be resolved while a listed team is all gone | That takes four lost machines. Later attempts are resolved at once, and one of that team's time when the hold moves: `logs_of_held_commits_that_are_all_gone_hold_up_only_attempts_of_their_time_until_the_hold_moves`. Attempts that one client asks about together do wait together |
-| A write-off reads the whole map in one transaction | With 160,000 shards, at 1 Gbit/s, it ends: `the_lost_shards_of_forty_terabytes_can_be_listed` |
+| A write-off reads the whole map in one transaction | With 160,000 shards, at 1 Gbit/s, the plan is made: `the_lost_shards_of_forty_terabytes_can_be_listed`. It was not carried out at that size |
 | `init` with a client's certificate keeps retrying | It says at once that it needs an operator's, and fails with that after 15 s |
 | A replica beside the sequencer that is over 2 s behind falls further | Its teammates answer, and the distributor replaces a server that keeps losing ground: `a_server_that_is_behind_is_replaced_only_if_it_keeps_losing_ground`. That is the planner's model, not a real cluster |
 | Certificates are renewed under commits; `restore --prefix` beside writers; two real releases | [The outside check](../docs/verdicts.md): `--tls`, `restore-beside`, `upgrade` |
