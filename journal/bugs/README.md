@@ -7,20 +7,13 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 |---|---|---|
 | [appends-slow-everybody](appends-slow-everybody.md) | One client's small appends to large values slow all other clients | open |
 | [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | A clear of older rows does not help storage that has no room for the rows before it | open |
-| [collectors-stop-each-other](collectors-stop-each-other.md) | Stores that share a disk below its reserve can, rarely, free nothing after a small clear | fixed |
-| [copies-fill-narrow-link](copies-fill-narrow-link.md) | On links of 100 Mbit/s with long queues, shard moves can cause a needless recovery | open |
 | [every-node-starved](every-node-starved.md) | Nothing commits while every node gets a processor only once in a second or two | open |
 | [hidden-crowd](hidden-crowd.md) | Many nodes that cannot see that they share cores may keep losing their controller | open |
-| [dropped-leap-blocks-recovery](dropped-leap-blocks-recovery.md) | A stopped store whose dropped history had leapt holds up the next recovery | fixed |
-| [feed-position-reached-again](feed-position-reached-again.md) | A feed accepts another cluster's version, if its own versions are just passing that number | fixed |
-| [leftover-files](leftover-files.md) | A folder whose identity is damaged is adopted by any cluster | fixed |
-| [moved-coordinator-waits](moved-coordinator-waits.md) | A coordinator that comes back from a power cut at another address needed an operator | fixed |
 | [large-commit-slow-proxy](large-commit-slow-proxy.md) | A proxy whose own links trickle keeps its role, and serves no commit of megabytes | open |
-| [old-manifest-cut-short](old-manifest-cut-short.md) | A store of 3cd6cf4 whose MANIFEST is cut short has its later files deleted | fixed |
+| [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |
 | [old-nodes-counted](old-nodes-counted.md) | Status counts a node that still runs 3cd6cf4, which cannot say that its log is damaged or its disk bad | open |
-| [restore-audit-rereads-log](restore-audit-rereads-log.md) | A restore that is interrupted after gigabytes of log begins again, or checks for very long | fixed |
-| [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | fixed |
 | [slow-resolver-loop](slow-resolver-loop.md) | A resolver that was only behind was replaced again and again, and so were logs behind full links | partly fixed |
+| [unread-log-damage](unread-log-damage.md) | Status counted a log whose damage nobody had read | fixed, as far as it can be |
 | [aborted-commits-memory](aborted-commits-memory.md) | Commits that lost a conflict took all four logs far past their memory | fixed |
 | [ancient-resolves](ancient-resolves.md) | Resolving commits with an old read version starved the logs | fixed |
 | [appends-memory](appends-memory.md) | One small transaction of appends took all replicas far over their memory budget | fixed |
@@ -40,13 +33,16 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [client-status-healthy](client-status-healthy.md) | The C API said `Healthy` of a dead cluster | fixed |
 | [cold-reads-throttle-all](cold-reads-throttle-all.md) | A client that overflowed its own share of cold reads stopped the others' commits | fixed |
 | [collector-fills-disk](collector-fills-disk.md) | One range clear made the collector fill the disk, and then it could free nothing | fixed |
+| [collectors-stop-each-other](collectors-stop-each-other.md) | Stores that share a disk below its reserve can, rarely, free nothing after a small clear | fixed |
 | [commit-in-doubt-hangs](commit-in-doubt-hangs.md) | A commit in doubt never ended once the cluster refused its client | fixed |
+| [copies-fill-narrow-link](copies-fill-narrow-link.md) | On a narrow network with long queues, shard moves made heartbeats late | fixed |
 | [crowded-machine](crowded-machine.md) | Hundreds of nodes on few cores stay down after the load has gone, and status advised `force-recover` | fixed |
 | [damaged-store-deleted](damaged-store-deleted.md) | Opening a store with a damaged MANIFEST, or without CURRENT, deleted its data | fixed |
 | [dead-machine-counted](dead-machine-counted.md) | While the failure timeout has grown, `failures_survivable` counts a dead machine for several seconds | fixed |
 | [declaration-covers-another-owner](declaration-covers-another-owner.md) | After `declare-lost`, a full fallback server also drops copies of shards that the lost machine never had | fixed |
 | [declare-lost-frozen](declare-lost-frozen.md) | `declare-lost` took a frozen machine that held only shards | fixed |
 | [degraded-under-a-hold](degraded-under-a-hold.md) | Under a hold, one crash of a log left status DEGRADED until the hold moved | fixed |
+| [dropped-leap-blocks-recovery](dropped-leap-blocks-recovery.md) | A stopped store whose dropped history had leapt holds up the next recovery | fixed |
 | [example-stops-at-large-commit](example-stops-at-large-commit.md) | The example `search_index` ended at one large commit or one long key, and again at each restart | fixed |
 | [exclude-ignores-holds](exclude-ignores-holds.md) | "Safe to remove" was said of the only copies of held commits, and a feed whose logs were gone hung | fixed |
 | [exclude-never-ends](exclude-never-ends.md) | `exclude` waited for ever for a machine whose replacement had its address | fixed |
@@ -54,9 +50,11 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [failed-disk-blocks-recovery](failed-disk-blocks-recovery.md) | After a power cut, one failed disk failed every recovery, and `declare-lost` did not help | fixed |
 | [feed-from-the-future](feed-from-the-future.md) | A feed from a saved version of an earlier cluster skipped commits in silence | fixed |
 | [feed-places](feed-places.md) | One connection could take all feeds and holds, and feeds with holds deadlocked at the limit | fixed |
+| [feed-position-reached-again](feed-position-reached-again.md) | A feed accepts another cluster's version, if its own versions are just passing that number | fixed |
 | [feeds-cause-recoveries](feeds-cause-recoveries.md) | Change feeds that caught up made nodes hang up on each other | fixed |
 | [force-recover-refuses](force-recover-refuses.md) | `force-recover` refused with three logs gone, or while one owner was up with a useless store | fixed |
 | [fork-child-waits](fork-child-waits.md) | A child of `fork()` that used the C API waited for ever | fixed |
+| [full-disk-keeps-garbage](full-disk-keeps-garbage.md) | A node whose disk was almost at its last block kept spare log segments, and collected no garbage | fixed |
 | [full-disks-keep-shards](full-disks-keep-shards.md) | Shards never left full disks: not for new nodes, from a full zone, or from fallback servers | fixed |
 | [grown-timeout](grown-timeout.md) | After machines had stalled in turn, one flapping machine stopped commits, and status said healthy | fixed |
 | [health-flood](health-flood.md) | Anybody could take half of a node's event loop through `/health` | fixed |
@@ -74,10 +72,10 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [last-copy-given-up](last-copy-given-up.md) | The last copy of a key was given up if its disk refused to read it for ten minutes while an atomic operation waited | fixed |
 | [layer-call-overtaken](layer-call-overtaken.md) | A commit or a retry that overtook a save or a pop left a stale index entry, or an item to be popped again | fixed |
 | [leap-breaks-holds](leap-breaks-holds.md) | An import or a restore broke every hold at once, and gave a backup a gap | fixed |
+| [leftover-files](leftover-files.md) | A folder whose identity is damaged is adopted by any cluster | fixed |
 | [leftover-store](leftover-store.md) | A node took an earlier founding's store into a new one, which then never started | fixed |
 | [load-passes-reserve](load-passes-reserve.md) | Admitted commits filled the disk, and clearing everything then freed nothing | fixed |
 | [log-damage-forgotten](log-damage-forgotten.md) | A log that restarted counted as a copy of held commits that it had found damaged | fixed |
-| [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |
 | [long-bounds-swell-map](long-bounds-swell-map.md) | With long keys and terabytes of data, the shard map grew too large to read or keep | fixed |
 | [long-keys-memory](long-keys-memory.md) | With long keys, memory grew with the data, even after a restart | fixed |
 | [manifest-grows](manifest-grows.md) | RocksDB's MANIFEST grew with uptime, and so did the next start | fixed |
@@ -86,8 +84,10 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [mirrored-certificate](mirrored-certificate.md) | One certificate could pass for two clients | fixed |
 | [missed-declaration](missed-declaration.md) | If one coordinator missed a `declare-lost`, a small cluster never elected a controller again. And each restart forgot one | fixed |
 | [missing-certificate](missing-certificate.md) | A node whose certificate was missing served in plain text, and said nothing | fixed |
+| [moved-coordinator-waits](moved-coordinator-waits.md) | A coordinator that comes back from a power cut at another address needed an operator | fixed |
 | [node-without-zone](node-without-zone.md) | A node without `--zone` counted as outside its own machine's zone | fixed |
 | [old-client-hangs](old-client-hangs.md) | A client that was too old waited in silence during a rolling upgrade | fixed |
+| [old-manifest-cut-short](old-manifest-cut-short.md) | A store of 3cd6cf4 whose MANIFEST is cut short has its later files deleted | fixed |
 | [order-too-large](order-too-large.md) | With seven resolvers, one legal transaction caused a recovery at every attempt | fixed |
 | [passing-read-error-loses-keys](passing-read-error-loses-keys.md) | Seconds of read errors on all three replicas lost a key for good | fixed |
 | [push-then-pop](push-then-pop.md) | A transaction that had pushed could not pop the older items | fixed |
@@ -100,9 +100,11 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [recovery-burst](recovery-burst.md) | 327 recoveries in a second | fixed |
 | [relay-cannot-dial](relay-cannot-dial.md) | No new client could commit through a proxy that took no new connections | fixed |
 | [resolver-memory](resolver-memory.md) | Conflict ranges took a resolver to 3.1 GiB of 2 | fixed |
+| [restore-audit-rereads-log](restore-audit-rereads-log.md) | A restore that is interrupted after gigabytes of log begins again, or checks for very long | fixed |
 | [restore-resumes-stale](restore-resumes-stale.md) | A restore resumed over keys that had changed since, and succeeded with rows missing | fixed |
 | [restore-time-resume](restore-time-resume.md) | An interrupted `restore --time` did not resume while the backup ran | fixed |
 | [restore-time-too-early](restore-time-too-early.md) | `restore --time` was early by the length of an outage | fixed |
+| [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | fixed |
 | [s3-token-in-status](s3-token-in-status.md) | Clients could read the nodes' S3 session token in an error's text | fixed |
 | [second-quarantine-not-served](second-quarantine-not-served.md) | Read errors that passed put shards out of service for good, if those had come to nodes that were rebuilding | fixed |
 | [shard-map-too-long](shard-map-too-long.md) | At 40 TB, size estimates, split points and boundary keys failed at every retry | fixed |
@@ -124,7 +126,6 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [turn-over-any-range](turn-over-any-range.md) | Three requests a second kept any range from everybody | fixed |
 | [undialled-controller](undialled-controller.md) | A controller that took no new connections kept leading, and beside a hung disk nothing committed | fixed |
 | [unknown-engine-layout](unknown-engine-layout.md) | A store of an unknown layout did not stop the node | fixed |
-| [unread-log-damage](unread-log-damage.md) | Status counted a log whose damage nobody had read | fixed, as far as it can be |
 | [unreadable-key-stops-replicas](unreadable-key-stops-replicas.md) | If no replica could ever read a key that was added to, they stopped serving their other keys too | fixed |
 | [until-leaves-hold](until-leaves-hold.md) | `changes --until --hold` did not move the hold, so a periodic reader lost changes | fixed |
 | [vital-zones-empty](vital-zones-empty.md) | Without a controller, `vital_zones` said that any zone could be lost | fixed |
@@ -134,4 +135,3 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [write-off-of-healthy-shards](write-off-of-healthy-shards.md) | `force-recover` erased shards whose copies came back while it asked, and could leave them dead | fixed |
 | [wrong-machine-blamed](wrong-machine-blamed.md) | A sound machine was blamed for a link, and lost its roles by a needless recovery | fixed |
 | [zone-forgotten](zone-forgotten.md) | A new controller does not know a machine's zone while the node that names it is down | fixed |
-| [full-disk-keeps-garbage](full-disk-keeps-garbage.md) | A node whose disk was almost at its last block kept spare log segments, and collected no garbage | fixed |

@@ -1,13 +1,18 @@
 # copies-fill-narrow-link
 
-**As it stands:** open. On a narrow network with long queues, shard moves can cause a needless recovery. No answer is wrong, and commits go on.
+**As it stands:** fixed. A destination asks for only as much at once as meets no long queue.
 
 **How it showed.** In the simulator, with links of 100 Mbit/s and a megabyte of buffer for each connection. After a commit of 9.5 MB, shards moved to the sequencer's node, whose heartbeat was then late:
 one recovery, and one more to bring its roles back. We have not seen it on real nodes.
 
-**Cause,** by reading. A destination copies sixteen shards at once, in chunks of up to a megabyte, from several sources (`storage/copy/mod.rs`). Sources limit their own rate, to 40 MB a second, but nothing limits
-what is on its way to one node. Three megabytes are a quarter of a second on such a link, which is the sequencer's failure timeout.
+**Cause.** A destination copied sixteen shards at once, in chunks of up to a megabyte, from several sources. Sources limit their own rate, but nothing limited
+what was on its way to one node. Three megabytes are a quarter of a second on such a link, which is the sequencer's failure timeout.
 
-**What a fix needs.** A destination should ask for only as much as meets no queue, as a proxy does with a large payload ([large-commit-narrow-network](large-commit-narrow-network.md)). It has not been tried.
+**Fix.** The copiers share an [allowance](../../crates/server/src/storage/copy/allowance.rs), by asking for smaller chunks. It begins at 512 kB, and grows by a quarter in each round in which it is the limit.
+A ping goes ahead of each request, and one that takes a quarter of the failure timeout halves it.
 
-**Test.** `shard_moves_cause_no_recovery_on_a_narrow_network_with_long_queues` is expected to fail.
+**Not chosen.** Going by the time of the chunk itself, which includes the source's disk and its own limit. And having copiers wait for room: a silent source would keep it from the others for five seconds.
+
+**Test.** `shard_moves_cause_no_recovery_on_a_narrow_network_with_long_queues` failed before. It plays 200 seeds, and passed on 600.
+
+**Cost.** A ping for each chunk. Many shards at once begin in chunks of 32 kB, and take fifteen round trips to reach full speed. Copies are slower from a source whose pings take over 60 ms, by distance or by stalls.

@@ -29,4 +29,4 @@ that is too narrow, and that links which trickle stop nothing.
 A storage server has a second connection to a log that it also probes.
 
 **What it does not cover.** A commit must reach its proxy and three logs within the five seconds of its read version, so 10 MB needs about 100 Mbit/s, also [if only the proxy's link is narrow](large-commit-slow-proxy.md). Conflict ranges still go to the resolvers at once.
-The shard moves that follow such a commit can make a heartbeat late: [copies-fill-narrow-link](copies-fill-narrow-link.md). So the newer stories have buffers of 256 kB, where the first has a megabyte.
+The shard moves that follow such a commit could make a heartbeat late: [copies-fill-narrow-link](copies-fill-narrow-link.md).

@@ -1,8 +1,9 @@
 //! Copying the ranges that are assigned but not held, from the servers that have them.
 //!
 //! This is the destination's side. The store's `copies` module keeps a copy right while the stream
-//! goes on, and [`source`] decides how fast it goes.
+//! goes on, and [`source`] and [`allowance`] decide how fast it goes.
 
+mod allowance;
 mod source;
 
 use std::cell::RefCell;
@@ -10,7 +11,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use ledgerline_client::{Database, Scan, Transaction};
 use ledgerline_protocol::messages::storage::{Chunk, Fetch, ReadError, Rows};
 use ledgerline_protocol::shard_map::{self, Replica, Shard};
@@ -20,6 +21,7 @@ use ledgerline_protocol::{
 use ledgerline_rpc::RpcError;
 use ledgerline_runtime::{Signal, probe};
 
+use self::allowance::Allowance;
 pub use self::source::CopyLimiter;
 use super::assignment::Shards;
 use super::shared::Shared;
@@ -29,6 +31,8 @@ const COPIERS: usize = 16;
 const CHUNK_BYTES_MAX: u64 = 1 << 20;
 /// After a failure, chunks start from one row and grow by this factor.
 const CHUNK_GROWTH: u32 = 32;
+/// A ping that takes this part of the failure timeout has met a queue.
+const QUEUEING_TIMEOUTS: f32 = 0.25;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often a source that is behind is asked again, and for how long.
 const SOURCE_LAG_POLL: Duration = Duration::from_millis(20);
@@ -84,13 +88,15 @@ pub struct Copier {
     shards: Rc<Shards>,
     claims: RefCell<Claims>,
     silent: Silent,
+    allowance: Allowance,
     /// Nothing is copied while this is set.
     is_halted: Signal<bool>,
 }
 
 impl Copier {
     pub fn new(shared: Rc<Shared>, shards: Rc<Shards>, is_halted: Signal<bool>) -> Self {
-        Self { shared, shards, claims: RefCell::default(), silent: Silent::default(), is_halted }
+        let (claims, silent, allowance) = Default::default();
+        Self { shared, shards, claims, silent, allowance, is_halted }
     }
 
     pub async fn run(self, database: Database) {
@@ -190,7 +196,10 @@ impl Copier {
             if self.shared.host.runtime.timeout(CHUNK_TIMEOUT, room).await.is_err() {
                 return false;
             }
-            bytes_max = bytes_max.min(self.chunk_bytes());
+            let (copiers, now) =
+                (self.claims.borrow().ranges.len(), self.shared.host.runtime.now());
+            let share = self.allowance.share(copiers, now).min(self.chunk_bytes().into());
+            bytes_max = bytes_max.min(share as u32);
             let Some(request) = self.shared.store.borrow_mut().next_fetch(&range, bytes_max) else {
                 return false;
             };
@@ -239,11 +248,24 @@ impl Copier {
     }
 
     async fn fetch(&self, source: &Address, request: &Fetch) -> Option<Chunk> {
-        let reply = self.fetch_when_ready(source, request);
-        let reply = self.shared.host.runtime.timeout(CHUNK_TIMEOUT, reply).await;
-        self.silent.note(source, matches!(reply, Ok(Ok(_))));
+        let host = &self.shared.host;
+        let asked = host.runtime.now();
+        let ping = async {
+            _ = host.rpc.peer(source).ping().await;
+            host.runtime.now() - asked > host.timeouts(QUEUEING_TIMEOUTS)
+        };
+        let answers = join(ping, self.fetch_when_ready(source, request));
+        let answers = host.runtime.timeout(CHUNK_TIMEOUT, answers).await;
+        self.silent.note(source, matches!(answers, Ok((_, Ok(_)))));
+        let (has_queued, reply) = answers.ok()?;
         let refused = |error: &_| tracing::debug!(%source, ?error, "a source refused a chunk");
-        reply.ok()?.ok()?.inspect_err(refused).ok()
+        let chunk = reply.ok()?.inspect_err(refused).ok()?;
+
+        let is_limited = request.bytes_max < self.chunk_bytes() && chunk.range != request.range;
+        let rows = chunk.rows.rows.iter().filter(|_| is_limited);
+        let limited_bytes = rows.map(|(key, value)| (key.len() + value.len()) as u64).sum();
+        self.allowance.on_chunk(asked, limited_bytes, has_queued, host.runtime.now());
+        Some(chunk)
     }
 
     /// A source that is overworked is always a little behind, and is the one that most needs its

@@ -298,9 +298,8 @@ fn links_that_trickle_stop_neither_small_commits_nor_large_ones() {
     }
 }
 
-/// Known issue: copies-fill-narrow-link. Only some seeds fail, and any change draws them anew.
+/// Only some seeds failed, and any change draws them anew.
 #[test]
-#[should_panic(expected = "there were recoveries")]
 fn shard_moves_cause_no_recovery_on_a_narrow_network_with_long_queues() {
     for seed in (0..200).map(|it| seed() * 200 + it) {
         serve_a_large_commit_on(seed, Scenario::calm(5), 1, false);
