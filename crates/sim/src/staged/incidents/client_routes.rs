@@ -201,10 +201,7 @@ fn a_large_commit_causes_no_recovery_on_a_narrow_network() {
 
 /// Small commits go on meanwhile, if `has_company`.
 fn serve_a_large_commit(machines: usize, proxies: u32, has_company: bool) {
-    let mut scenario = Scenario::calm(machines);
-    // With more, the shard moves that follow run into copies-fill-narrow-link.
-    scenario.hardware.socket_buffer_bytes = 256 << 10;
-    serve_a_large_commit_on(seed(), scenario, proxies, has_company);
+    serve_a_large_commit_on(seed(), Scenario::calm(machines), proxies, has_company);
 }
 
 fn serve_a_large_commit_on(seed: u64, scenario: Scenario, proxies: u32, has_company: bool) {
