@@ -52,8 +52,8 @@ pub struct Settings {
     pub copy_bytes_per_second: u64,
     /// How long a storage server or a coordinator may be down before it is replaced.
     pub replace_after: Duration,
-    /// Recoveries are slowed once retired logs make the cluster state this large, or sooner if it has
-    /// many nodes to go to.
+    /// Optional recoveries are slowed once retired logs make the cluster state this large, or sooner if it
+    /// has many nodes to go to.
     pub cluster_state_bytes_max: usize,
 }
 

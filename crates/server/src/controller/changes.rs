@@ -11,7 +11,6 @@ impl Controller {
     /// Ends with the reason to resign.
     pub(super) async fn maintain_cluster_state(self: &Rc<Self>) -> String {
         self.await_role_holders().await;
-        self.waiting_for.replace(None);
         let Err(why) = self.change_as_needed().await;
         why
     }
@@ -20,6 +19,7 @@ impl Controller {
         let deposed = |why: Deposed| format!("the coordinators did not accept a change ({why:?})");
         let mut seen = 0;
         loop {
+            self.waiting_for.replace(None);
             let cluster_state = self.cluster_state();
             let change = || self.changes.borrow_mut().pop_front();
             // With fewer than three coordinators left, a new generation would be on too few disks.
@@ -27,7 +27,7 @@ impl Controller {
             if depleted && self.with_better_coordinators(&cluster_state).is_none() {
                 self.waiting_for.replace(Some("three machines to be coordinators".into()));
                 self.await_news(&mut seen).await;
-            } else if !depleted && let Some(reason) = self.due_recovery(&cluster_state) {
+            } else if !depleted && let Some(reason) = self.reason_to_recover(&cluster_state) {
                 let backoff = self.recovery_backoff();
                 if !backoff.is_zero() {
                     probe("controller: backed off from a recovery");
@@ -57,24 +57,6 @@ impl Controller {
                 self.await_news(&mut seen).await;
             }
         }
-    }
-
-    /// The reason for a recovery, unless too many logs are retired. Lesser changes go on meanwhile,
-    /// since one of them forgets those that are trimmed.
-    fn due_recovery(&self, cluster_state: &ClusterState) -> Option<String> {
-        self.waiting_for.replace(None);
-        let reason = self.reason_to_recover(cluster_state)?;
-        let wait = self.wait_for_retired(cluster_state);
-        if wait.is_zero() {
-            return Some(reason);
-        }
-        self.waiting_for.replace(Some(format!(
-            "a recovery, because {reason}. It is put off for {} s, since the logs have not been trimmed \
-             through {} recoveries: mend what causes those, and any store that makes nothing durable",
-            wait.as_secs() + 1,
-            cluster_state.retired.len()
-        )));
-        None
     }
 
     fn is_leaving(&self) -> bool {

@@ -1,16 +1,18 @@
-//! Keeping the list of retired logs short, however many recoveries are called for.
+//! Keeping the list of retired logs short.
 //!
 //! A generation that has batches of its own must be listed until the trim point passes them, and the
 //! list is sent to every node after each election. If that took longer than the failure timeout, no
-//! controller would last. Recoveries cannot be refused, since only a commit moves the trim point. So
-//! once the list has its allowed length, the wait before a recovery doubles with every few entries more.
-//! The list then grows with the logarithm of the time for which nothing is trimmed.
+//! controller would last. So once the list has its allowed length, the wait before an *optional* recovery
+//! doubles with every few entries more. Then a machine that keeps failing no longer gets its roles back.
+//!
+//! A recovery that commits may depend on never waits: one dead store holds the trim point still for as
+//! long as its repair takes, and the promise of progress stands meanwhile.
 
 use std::time::Duration;
 
 use ledgerline_protocol::{ClusterState, codec};
 
-use super::state::Controller;
+use super::{roster::Roster, state::Controller};
 
 /// Any cluster is allowed so many, which is more than a hold may keep.
 const ALLOWED_MIN: usize = 128;
@@ -22,9 +24,25 @@ const ENTRIES_PER_DOUBLING: usize = 4;
 const DOUBLINGS_MAX: usize = 32;
 
 impl Controller {
-    /// How much longer a recovery must wait, unless the list gets shorter.
-    pub(super) fn wait_for_retired(&self, cluster_state: &ClusterState) -> Duration {
-        let nodes = self.roster.read(|roster| roster.members().len()).max(1);
+    /// The `reason` for an optional recovery, if that need not wait. Otherwise status is told.
+    pub(super) fn unless_put_off(&self, roster: &Roster, reason: &str) -> Option<String> {
+        let cluster_state = self.cluster_state();
+        let wait = self.wait_for_retired(roster, &cluster_state);
+        if wait.is_zero() {
+            return Some(reason.into());
+        }
+        self.waiting_for.replace(Some(format!(
+            "a recovery, because {reason}. It is put off for {} s, since the logs have not been trimmed \
+             through {} recoveries: mend what causes those, and any store that makes nothing durable",
+            wait.as_secs() + 1,
+            cluster_state.retired.len()
+        )));
+        None
+    }
+
+    /// How much longer it must wait, unless the list gets shorter.
+    fn wait_for_retired(&self, roster: &Roster, cluster_state: &ClusterState) -> Duration {
+        let nodes = roster.members().len().max(1);
         let bytes_max = self.host.settings.cluster_state_bytes_max.min(SENT_BYTES_MAX / nodes);
         let Some(excess) = excess(cluster_state, bytes_max) else { return Duration::ZERO };
         let doublings = (excess / ENTRIES_PER_DOUBLING).min(DOUBLINGS_MAX);

@@ -82,13 +82,13 @@ impl Controller {
                 let since = improvable_since.unwrap_or(now);
                 let waits = now - since < 2 * probation::TERM && self.is_any_returning(roster);
                 self.improvable_since.set(waits.then_some(since));
-                (!waits).then(|| "the roles can be placed better".into())
+                (!waits).then(|| self.unless_put_off(roster, "the roles can be placed better"))?
             } else {
                 let rested = now - self.last_recovery.get() > RECUT_INTERVAL;
                 let mut partitions = better.resolvers.iter().zip(&generation.resolvers);
                 let recut = partitions.any(|(new, old)| new.begin != old.begin);
                 (rested && recut && new == old && resolvers_are_lopsided(roster, generation))
-                    .then(|| "one resolver has most of the work".into())
+                    .then(|| self.unless_put_off(roster, "one resolver has most of the work"))?
             }
         })
     }

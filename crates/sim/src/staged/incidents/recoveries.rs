@@ -1,6 +1,6 @@
 //! Many recoveries in a row.
 
-use std::num::NonZeroU64;
+use std::{cell::Cell, num::NonZeroU64, rc::Rc};
 
 use ledgerline_client::admin;
 use ledgerline_engine::Fault;
@@ -116,6 +116,52 @@ fn recoveries_are_slowed_while_too_many_logs_are_retired_and_go_on_once_those_ar
             .await
     });
     assert_eq!(report.violation, None);
+}
+
+/// One store stays down, as through a long repair, and the sequencer's machines take turns to crash.
+/// Returns how many generations are retired in the end.
+fn crash_sequencers_while_nothing_is_trimmed() -> usize {
+    let mut scenario = Scenario::calm(5);
+    scenario.machines.fill(vec![NodeClass::Storage]);
+    scenario.settings.cluster_state_bytes_max = 1000;
+    scenario.settings.replace_after = 3600 * SECOND;
+    let retired = Rc::new(Cell::new(0));
+    let seen = retired.clone();
+    let report = run(seed(), scenario, async move |cluster, history| {
+        let story = Story::found(cluster.clone(), history).await?;
+        (0..5).for_each(|_| _ = cluster.add_machine(&[NodeClass::Pipeline]));
+        cluster.sleep(10 * SECOND).await;
+        story.heal().await?;
+        let owner = view(&story).map_holders[0].clone();
+        cluster.cut_power(&machine_at(&cluster, &owner));
+        let crashes = async {
+            for _ in 0..180 {
+                cluster.sleep(2 * SECOND).await;
+                story.commit().await;
+                let generation = view(&story).cluster_state.generation.clone().unwrap();
+                let machine = machine_at(&cluster, &generation.sequencer.address);
+                Misbehaviour::Crash.during(&cluster, &machine, cluster.sleep(SECOND / 10)).await;
+            }
+        };
+        story.demand_progress(crashes).await?;
+        seen.set(view(&story).cluster_state.retired.len());
+        Ok(())
+    });
+    assert_eq!(report.violation, None);
+    retired.get()
+}
+
+#[test]
+fn commits_resume_in_time_however_many_logs_are_retired() {
+    crash_sequencers_while_nothing_is_trimmed();
+}
+
+/// Known issue: retired-generations.
+#[test]
+#[should_panic(expected = "retired generations")]
+fn the_cluster_state_stays_small_through_many_failures_while_nothing_is_trimmed() {
+    let retired = crash_sequencers_while_nothing_is_trimmed();
+    assert!(retired < 160, "{retired} retired generations");
 }
 
 #[test]
