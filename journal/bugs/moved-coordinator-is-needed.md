@@ -12,3 +12,10 @@
 
 **What a fix needs.** None of this has been tried. One moved disk of three could vote safely, since any two quorums would share a member that has stayed, and the controller would have to count it when it appoints the next.
 Two of four cannot: the two copies with one member, and the two originals with the other, are both quorums. For a replaced disk, the controller could appoint the same coordinators anew, at the price of an election after each replacement.
+
+**Second reader.** Where two move, of three or four, no fix is possible. Say that A and B stay, and the disks of C and D turn up elsewhere. They cannot tell that from copies, with the real C and D beyond a cut, and those
+may have copies of A and B beside them. Both sides then see just what the promise describes, so if it is kept both go on, and there are two histories. With three it is the same: A with copies of B and C, and B with copies of A and C.
+Only an operator knows that the originals have stopped, and `readdress` is how that is said.
+
+One of three could be done, and has not been. The shortest way is to treat the member as declared lost, so that the other two appoint anew. But that quorum of two need not meet the quorum of one
+that is left when an operator has declared two lost, so it makes a mistaken `declare-lost` worse. It needs the model check first. What it would save is one command.

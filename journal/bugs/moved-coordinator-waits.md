@@ -21,3 +21,9 @@ An old copy that is heard in place of a silent member is an old disk, of which P
 The model check has disks that move, are copied, or lose their address to an empty node, and finds the rollback if one may answer for any member. The mutant is `recovery-moved-disk-is-any-member`.
 
 **Cost.** One field of `FindController`, which nodes of this release exchange before `upgrade finalize` too. While a moved disk is known, a coordinator that restarts may take a second or two longer to vote.
+
+**Second reader.** `old_copies_and_old_disks_of_two_coordinators_lose_nothing_in_a_power_cut` leaves the last generation on three machines, and brings two of them back old, in place or as copies beside late originals. Nothing was lost.
+On real processes, a coordinator moved in a power cut before `finalize`, and commits resumed in 3 s. One also moved beside nodes of 3cd6cf4.
+
+One thing has changed, by reading. An old copy at another address used to be ignored, and now is an old disk whenever its original is a second late. With two more, that is beyond P1.
+It cannot be told from a member that has moved, so the operator's guide now says to count it.

@@ -6,7 +6,7 @@ use ledgerline_client::{Database, Transaction, admin, admin::Refounding};
 use ledgerline_protocol::{Address, status::NodeClass};
 use ledgerline_runtime::{BLOCK_BYTES, race};
 
-use super::{SECOND, application, stage};
+use super::{SECOND, application, seed, stage, stage_on};
 use crate::{
     cluster::{Cluster, Machine},
     operator::Operator,
@@ -319,6 +319,47 @@ fn a_copy_of_a_coordinator_does_not_answer_for_another_after_a_power_cut() {
         let said = status(story).await.waiting_for.unwrap();
         assert!(said.contains("0 of 5 can vote"), "{said}");
     });
+}
+
+/// Only three machines know of the last generation. Two of those come back as they were before it: at
+/// their own addresses, or as copies elsewhere while the originals are late. The third may be late, or move.
+#[test]
+fn old_copies_and_old_disks_of_two_coordinators_lose_nothing_in_a_power_cut() {
+    for seed in (0..12).map(|index| 12 * seed() + index) {
+        stage_on(seed, Scenario::calm(5), async |cluster, story| {
+            let (mut machines, rng) = (cluster.machines(), &cluster.rng);
+            machines.rotate_left(rng.pick(&[0, 1, 2, 3, 4]));
+            let drive = |machine: &Machine| machine.nodes[0].drive.borrow().image();
+            let images = [drive(&machines[0]), drive(&machines[1])];
+            machines[3..].iter().for_each(|machine| cluster.cut_power(machine));
+            write(&application(cluster)).await;
+            machines[..3].iter().for_each(|machine| cluster.cut_power(machine));
+
+            let mut late = Vec::new();
+            for (place, image) in images.iter().enumerate() {
+                if rng.chance(0.7) {
+                    let copy = move_disk(cluster, &machines[place]);
+                    late.push(std::mem::replace(&mut machines[place], copy));
+                }
+                machines[place].nodes[0].drive.borrow_mut().restore(image);
+            }
+            if late.len() == 2 && rng.chance(0.5) {
+                machines[2] = move_disk(cluster, &machines[2]);
+            }
+            late.push(machines.remove(2));
+            machines.iter().for_each(|machine| cluster.restore_power(machine));
+            let start_the_rest = async {
+                while !late.is_empty() {
+                    cluster.sleep(rng.millis(100.0, 6000.0)).await;
+                    cluster.restore_power(&late.swap_remove(rng.pick(&[0, late.len() - 1])));
+                }
+            };
+            let database = application(cluster);
+            let read = database.run(|tx: Transaction| tx.get("kept"));
+            assert_eq!(futures::join!(read, start_the_rest).0, Ok(Some("yes".into())));
+            read_back_and_write(cluster, story).await;
+        });
+    }
 }
 
 #[test]
