@@ -12,6 +12,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [large-commit-slow-proxy](large-commit-slow-proxy.md) | A proxy whose own links trickle keeps its role, and serves no commit of megabytes | open |
 | [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |
 | [old-nodes-counted](old-nodes-counted.md) | Status counts a node that still runs 3cd6cf4, which cannot say that its log is damaged or its disk bad | open |
+| [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | partly fixed |
 | [slow-resolver-loop](slow-resolver-loop.md) | A resolver that was only behind was replaced again and again, and so were logs behind full links | partly fixed |
 | [unread-log-damage](unread-log-damage.md) | Status counted a log whose damage nobody had read | fixed, as far as it can be |
 | [aborted-commits-memory](aborted-commits-memory.md) | Commits that lost a conflict took all four logs far past their memory | fixed |
@@ -98,13 +99,13 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [ready-is-wrong](ready-is-wrong.md) | `/ready` succeeded on a server that was stuck, and any client could make it fail | fixed |
 | [record-many-entries](record-many-entries.md) | A record with 70,000 index entries could never be replaced | fixed |
 | [recovery-burst](recovery-burst.md) | 327 recoveries in a second | fixed |
+| [recovery-outruns-stores](recovery-outruns-stores.md) | With all logs put back in time, a new controller recovered before the stores could object | fixed |
 | [relay-cannot-dial](relay-cannot-dial.md) | No new client could commit through a proxy that took no new connections | fixed |
 | [resolver-memory](resolver-memory.md) | Conflict ranges took a resolver to 3.1 GiB of 2 | fixed |
 | [restore-audit-rereads-log](restore-audit-rereads-log.md) | A restore that is interrupted after gigabytes of log begins again, or checks for very long | fixed |
 | [restore-resumes-stale](restore-resumes-stale.md) | A restore resumed over keys that had changed since, and succeeded with rows missing | fixed |
 | [restore-time-resume](restore-time-resume.md) | An interrupted `restore --time` did not resume while the backup ran | fixed |
 | [restore-time-too-early](restore-time-too-early.md) | `restore --time` was early by the length of an outage | fixed |
-| [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | partly fixed |
 | [s3-token-in-status](s3-token-in-status.md) | Clients could read the nodes' S3 session token in an error's text | fixed |
 | [second-quarantine-not-served](second-quarantine-not-served.md) | Read errors that passed put shards out of service for good, if those had come to nodes that were rebuilding | fixed |
 | [shard-map-too-long](shard-map-too-long.md) | At 40 TB, size estimates, split points and boundary keys failed at every retry | fixed |

@@ -14,7 +14,7 @@ The dropped commits had to include a leap of over nine years, as in an import or
 - The controller that forces a recovery forgets the reports that are beyond its leap. A successor never hears them.
 
 The check is as strong as it was. A position from before the forced recovery was either kept, and so is below every later end, or was dropped at the operator's word.
-It has always known only what the controller has heard. If all four logs are put back in time, which no promise covers, a new controller may recover before any store has reported.
+It knows only what the controller has heard: see [recovery-outruns-stores](recovery-outruns-stores.md).
 
 **Sibling.** A log of the forced generation that came back reported the dropped watermark from its disk, with the same effect. It now leaves that generation out.
 
@@ -24,3 +24,5 @@ To have the forced recovery leap past what it has heard of does not help with a 
 **Tests.** In `staged/histories.rs`: the three `..._whose_dropped_history_had_leapt_holds_up_no_...`, and for the check itself, `stores_still_keep_a_recovery_from_shortening_the_history_after_a_forced_one`, with the mutant `history-store-stays-inherited`.
 
 **Cost.** Two empty files in a data folder, which 3cd6cf4 ignores. No format or message changes. A node that joins the forced founding while it runs 3cd6cf4 gets no mark.
+
+**Second reader.** Read the marks against a crash between any two steps, and against quarantine, and found nothing. The story of the check had been changed to avoid a race, which was a bug of its own. It cuts the power of all machines again.

@@ -105,6 +105,9 @@ pub struct NodeReport {
     /// has written or read them all since it started, and need not be a member.
     #[serde(with = "Since::<10>")]
     pub whole_logs: Vec<(GenerationId, usize)>,
+    /// It does not know yet how far its store has got.
+    #[serde(with = "Since::<10>")]
+    pub is_opening_store: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -43,6 +43,11 @@ pub fn has_witness(team: &SealReplies) -> bool {
     is_blocking(unbroken) || (team.iter().all(Option::is_some) && is_blocking(unbroken + from_disk))
 }
 
+/// Whether the team has a witness that rests on no disk.
+pub fn has_unbroken_witness(team: &SealReplies) -> bool {
+    team.len() - team.iter().flatten().filter(|it| it.memory == Memory::Unbroken).count() < COPIES
+}
+
 /// Whether so many members are silent or blank that an acknowledged batch may be on those alone.
 pub fn is_quorum_lost(team: &SealReplies) -> bool {
     team.len() - team.iter().flatten().filter(|it| it.memory != Memory::Blank).count() >= COPIES

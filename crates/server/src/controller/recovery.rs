@@ -43,6 +43,9 @@ const RESEAL_DELAY: Duration = Duration::from_millis(50);
 const ADVISE_AFTER: Duration = Duration::from_secs(1);
 /// How long a log has to confirm that it lacks a batch.
 const DENIAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Every running node finds a new controller in this time. It is well short of what makes one resign.
+const STORES_ROLL_CALL: Duration = Duration::from_millis(500);
+const STORES_OPENING_MAX: Duration = Duration::from_secs(3);
 const TAIL_COPIES_FOR_EACH_TEAM: usize = 16;
 /// The new logs' time limit doubles with each failed attempt, up to this many failure timeouts, so
 /// that an attempt succeeds in the end even if every disk is slow.
@@ -320,6 +323,7 @@ impl Controller {
                 if forced != Some(logs.generation.ordinal) {
                     return None;
                 }
+                self.await_stores().await;
                 let held = ending::of_what_is_held(logs, &teams);
                 return self.end_before_gap(logs, &teams, held).boxed_local().await;
             };
@@ -328,6 +332,9 @@ impl Controller {
                 let unbroken = |t: &SealReply| t.memory == Memory::Unbroken;
                 if teams.iter().any(|team| !team.iter().flatten().any(unbroken)) {
                     probe("controller: a team of restarted logs was a witness");
+                }
+                if !teams.iter().all(ending::has_unbroken_witness) {
+                    self.await_stores().await;
                 }
                 return Some(ending);
             }
@@ -351,6 +358,16 @@ impl Controller {
             SealReply::BLANK
         };
         race(answered, declared_lost).await
+    }
+
+    /// If the logs' disks have all gone back in time, only a store can tell. None can be insisted on,
+    /// but those that are running get the time to find this controller, and to open their engines.
+    async fn await_stores(&self) {
+        let runtime = &self.host.runtime;
+        runtime.sleep_patiently((self.elected + STORES_ROLL_CALL) - runtime.now()).await;
+        let is_opening = |it: &Member| it.report.is_opening_store && it.report.disk_error.is_none();
+        let opened = self.roster.wait_until(|roster| !roster.up().any(is_opening));
+        _ = runtime.timeout(STORES_OPENING_MAX, opened).await;
     }
 
     /// Failures beyond what the cluster is built for must stop it, not shorten its history.

@@ -50,6 +50,7 @@ impl Node {
             disk_test: Some(self.disk_tester.report(self.host.runtime.now())),
             log_lacks_through: self.log.lacks_through(),
             whole_logs: self.log.whole_generations(),
+            is_opening_store: self.storage.is_opening(),
         }
     }
 }

@@ -13,7 +13,10 @@ use ledgerline_client::{
 };
 use ledgerline_protocol::{
     KeyRange, ProtocolRange, Version,
-    messages::{control::Configure, storage::Get},
+    messages::{
+        control::{Configure, Identify},
+        storage::Get,
+    },
     status::NodeClass,
 };
 use ledgerline_runtime::race;
@@ -744,6 +747,41 @@ fn a_log_whose_dropped_history_had_leapt_holds_up_no_later_recovery() {
         cluster.sleep(3 * SECOND).await;
         assert_recovers_from_power_cut(cluster, &database).await;
     });
+}
+
+/// The stores are last to find the controller, or the first is slow to open.
+#[test]
+fn stores_keep_a_new_controller_from_shortening_the_history() {
+    for (late, slow) in [(0, 0), (200, 0), (5000, 100)] {
+        let mut scenario = Scenario::calm(13);
+        scenario.machines[..10].fill(vec![NodeClass::Pipeline]);
+        scenario.machines[10..].fill(vec![NodeClass::Storage]);
+        play(scenario, async move |cluster, story| {
+            let (database, machines) = (&story.operator.database, cluster.machines());
+            let (pipeline, stores) = machines.split_at(10);
+            cluster.sleep(60 * SECOND).await;
+            let disks = Vec::from_iter(pipeline.iter().map(|machine| image(machine)));
+            set(database, "acknowledged").await;
+            cluster.sleep(15 * SECOND).await;
+            machines.iter().for_each(|machine| cluster.cut_power(machine));
+            pipeline.iter().zip(&disks).for_each(|(machine, disk)| put_in(machine, disk));
+            if slow > 0 {
+                let (store, trouble) = (&stores[0], DiskTrouble::Slow(Duration::from_millis(slow)));
+                store.nodes[0].drive.borrow().set_trouble(Some(trouble));
+                cluster.restore_power(store);
+                while database.rpc().call(&store.nodes[0].address, &Identify).await.is_err() {
+                    cluster.sleep(SECOND / 100).await;
+                }
+            }
+            pipeline.iter().for_each(|machine| cluster.restore_power(machine));
+            cluster.sleep(Duration::from_millis(late)).await;
+            stores[usize::from(slow > 0)..].iter().for_each(|store| cluster.restore_power(store));
+            cluster.sleep(20 * SECOND).await;
+            let said = status(database.rpc(), &cluster.file()).await.unwrap().waiting_for;
+            let has_stopped = said.as_ref().is_some_and(|it| it.contains("was committed"));
+            assert!(has_stopped, "{late} ms late, {slow} ms slow: {said:?}");
+        });
+    }
 }
 
 /// The stores have restarted, so only their disks know what the logs have lost.
