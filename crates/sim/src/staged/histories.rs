@@ -795,14 +795,10 @@ fn stores_still_keep_a_recovery_from_shortening_the_history_after_a_forced_one()
         let disks = Vec::from_iter(pipeline.iter().map(|machine| image(machine)));
         set(&database, "acknowledged").await;
         cluster.sleep(15 * SECOND).await;
-        pipeline.iter().for_each(|machine| cluster.cut_power(machine));
+        cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
         pipeline.iter().zip(&disks).for_each(|(machine, disk)| put_in(machine, disk));
-        // One at a time, so that a controller has heard from them all before the logs are back.
-        for store in &cluster.machines()[..5] {
-            cluster.cut_power(store);
-            cluster.restore_power(store);
-            cluster.sleep(5 * SECOND).await;
-        }
+        cluster.machines()[..5].iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(5 * SECOND).await;
         pipeline.iter().for_each(|machine| cluster.restore_power(machine));
         cluster.sleep(10 * SECOND).await;
         let said = status(database.rpc(), &cluster.file()).await.unwrap().waiting_for;
