@@ -14,7 +14,6 @@ In the earlier stories a turn always began its own line.
 
 **Cost.** A client with slow turns inside a wide line loses its turns in all of that line for a while, and backs off instead.
 
-**Seen by reading, and not tried.** A claim that is first in one line while it waits in another is not charged. It refuses no commit, but a transaction that has lost a conflict there
-waits out its greatest back-off before it runs without a turn.
+**A sibling.** A claim that was first in one line while it waited in another was not charged: [turn-idles-hot-key](turn-idles-hot-key.md).
 
 **Second reader.** Read the fix, and ran its tests on real processes again, on a loaded machine. Nothing was found. No variation was tried.

@@ -48,7 +48,17 @@ impl Penalties {
         if state.connections.get(&caller).is_some_and(|until| *until - now > PENALTY_TOLERATED) {
             return None;
         }
-        let owed = state.client_penalty_end(caller.client, ranges) - now;
+        self.client_credit(caller.client, ranges, now)
+    }
+
+    /// Likewise, whichever connection asks.
+    pub fn client_credit(
+        &self,
+        client: ClientId,
+        ranges: &[KeyRange],
+        now: Instant,
+    ) -> Option<Duration> {
+        let owed = self.state.borrow().client_penalty_end(client, ranges) - now;
         Some(self.client_penalty_tolerated.checked_sub(owed)? / PENALTY_FACTOR)
     }
 
@@ -56,14 +66,25 @@ impl Penalties {
         if held.is_zero() {
             return;
         }
-        let (state, penalty) = (&mut *self.state.borrow_mut(), held * PENALTY_FACTOR);
+        self.charge_client(caller.client, ranges, held, now);
+        let connections = &mut self.state.borrow_mut().connections;
+        let until = connections.entry(caller).or_default();
+        *until = now.max(*until) + held * PENALTY_FACTOR;
+    }
+
+    pub fn charge_client(
+        &self,
+        client: ClientId,
+        ranges: &[KeyRange],
+        held: Duration,
+        now: Instant,
+    ) {
+        let state = &mut *self.state.borrow_mut();
         state.forget_ended(now);
-        let until = state.connections.entry(caller).or_default();
-        *until = now.max(*until) + penalty;
         // A client pays nothing off while it holds a turn.
-        let owed = (state.client_penalty_end(caller.client, ranges) + held).max(now);
+        let owed = (state.client_penalty_end(client, ranges) + held).max(now);
         for range in ranges {
-            state.bar(caller.client, shortened(range), owed + penalty);
+            state.bar(client, shortened(range), owed + held * PENALTY_FACTOR);
         }
     }
 }

@@ -17,6 +17,7 @@ use std::{
 
 use futures::channel::oneshot;
 use ledgerline_protocol::{ConflictRange, Key, KeyRange, PrefixedRanges, Version, prefix_end};
+use ledgerline_runtime::Signal;
 
 /// The memory of all lines together. A transaction that finds no place backs off instead.
 const BYTES_MAX: usize = 32 << 20;
@@ -51,6 +52,7 @@ struct Claim {
     /// If its turn is exclusive, its own ranges, in order. Its lines may be far wider.
     reserves: Option<Vec<KeyRange>>,
     is_called: bool,
+    is_in_the_way: Signal<bool>,
     /// Tells the transaction that its turn has come. Taken when it is called, or sent away.
     call: Option<oneshot::Sender<()>>,
     /// Dropped at the next write to any of its lines.
@@ -65,6 +67,8 @@ pub struct Place {
     lines: Lines,
     rank: Rank,
     pub called: oneshot::Receiver<()>,
+    /// Whether it keeps others waiting in a line that is free, because it waits in another.
+    pub is_in_the_way: Signal<bool>,
 }
 
 impl Lines {
@@ -88,12 +92,23 @@ impl Lines {
         state.bytes += bytes;
         let (call, called) = oneshot::channel();
         let reserves = is_exclusive.then(|| merged(ranges.to_vec()));
-        state.claims.insert(
-            rank,
-            Claim { lines, bytes, reserves, is_called: false, call: Some(call), watcher: None },
-        );
+        // It may have displaced the first of a line, or be the first to stand behind that.
+        let heads = lines.iter().flat_map(|begin| state.lines[begin].waiting.iter().take(2));
+        let heads = BTreeSet::from_iter(heads.copied());
+        let is_in_the_way = Signal::new(false);
+        let claim = Claim {
+            lines,
+            bytes,
+            reserves,
+            is_called: false,
+            is_in_the_way: is_in_the_way.clone(),
+            call: Some(call),
+            watcher: None,
+        };
+        state.claims.insert(rank, claim);
         state.call_if_first(rank);
-        Some(Place { lines: self.clone(), rank, called })
+        heads.into_iter().for_each(|head| state.note_if_in_the_way(head));
+        Some(Place { lines: self.clone(), rank, called, is_in_the_way })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -194,6 +209,17 @@ impl State {
         _ = claim.call.take().map(|call| call.send(()));
     }
 
+    fn note_if_in_the_way(&self, rank: Rank) {
+        let Claim { lines, is_in_the_way, .. } = &self.claims[&rank];
+        let is_blocked = |line: &Line| {
+            line.holder.is_none() && line.waiting.len() > 1 && line.waiting.first() == Some(&rank)
+        };
+        let blocks_any = lines.iter().any(|begin| is_blocked(&self.lines[begin]));
+        if is_in_the_way.get() != blocks_any {
+            is_in_the_way.set(blocks_any);
+        }
+    }
+
     fn leave(&mut self, rank: Rank) {
         let Claim { lines, bytes, reserves, is_called, .. } =
             self.claims.remove(&rank).expect("one claim a place");
@@ -214,7 +240,10 @@ impl State {
                 self.lines.remove(&begin);
             }
         }
-        next.into_iter().for_each(|rank| self.call_if_first(rank));
+        for rank in next {
+            self.call_if_first(rank);
+            self.note_if_in_the_way(rank);
+        }
     }
 }
 
@@ -232,6 +261,23 @@ impl Place {
         let State { lines, claims, .. } = &*self.lines.0.borrow();
         let range_of = |begin: &Key| KeyRange::new(begin.clone(), lines[begin].end.clone());
         merged(claims[&self.rank].lines.iter().map(range_of).chain(own.iter().cloned()).collect())
+    }
+
+    pub fn is_in_several_lines(&self) -> bool {
+        self.lines.0.borrow().claims[&self.rank].lines.len() > 1
+    }
+
+    /// The ranges of its lines in which others wait, and in which it is first or has its turn.
+    pub fn lines_held_up(&self) -> Vec<KeyRange> {
+        let State { lines, claims, .. } = &*self.lines.0.borrow();
+        let is_held_up = |line: &Line| match line.holder {
+            Some(holder) => holder == self.rank && !line.waiting.is_empty(),
+            None => line.waiting.len() > 1 && line.waiting.first() == Some(&self.rank),
+        };
+        let own = claims[&self.rank].lines.iter().map(|begin| (begin, &lines[begin]));
+        own.filter(|(_, line)| is_held_up(line))
+            .map(|(begin, line)| KeyRange::new(begin.clone(), line.end.clone()))
+            .collect()
     }
 
     pub fn holds_up_bystanders(&self) -> bool {

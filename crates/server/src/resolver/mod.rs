@@ -58,6 +58,8 @@ pub struct Resolver {
     horizon: Signal<Horizon>,
     lines: Lines,
     penalties: Penalties,
+    /// For the time that claims in several lines have kept one of those idle.
+    idling: Penalties,
     /// How long a turn's version has lately taken to commit.
     commit_time: Cell<Duration>,
     report: RefCell<ResolverReport>,
@@ -99,6 +101,7 @@ impl Resolver {
             horizon: Signal::default(),
             lines: Lines::default(),
             penalties: Penalties::new(turns::TURN_BOUNDS.1),
+            idling: Penalties::new(turns::TURN_BOUNDS.1),
             commit_time: Cell::default(),
             report: RefCell::default(),
             host,

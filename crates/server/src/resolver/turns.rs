@@ -9,15 +9,19 @@
 //! Its next turn is *exclusive*, and those newcomers are refused instead. [`super::fairness`] bounds
 //! what that may cost them.
 //!
+//! A claim in several lines can keep one idle: while it waits in another, or with a turn that writes
+//! only another. That is often nobody's fault, so it costs no turns. But a client that has kept a
+//! line idle for a sixth of the time loses its seniority there, and everybody else goes first.
+//!
 //! A slow cluster has thousands of short lines. So a batch or a watermark wakes only those whom it
 //! concerns: otherwise the lines slow the resolver, which makes more conflicts and more lines.
 //!
 //! No promise rests on any of this. A turn gives only a committed version, and the holder is
 //! checked like anyone else. The client's `turns` has the rest.
 
-use std::{rc::Rc, time::Duration};
+use std::{rc::Rc, slice::from_ref, time::Duration};
 
-use futures::channel::oneshot;
+use futures::{FutureExt, channel::oneshot};
 use ledgerline_protocol::{
     ConflictRange, KEYSPACE_END, KeyRange, SYSTEM_BEGIN, Trust, Version,
     limits::SYSTEM_KEY_BYTES_MAX,
@@ -27,9 +31,9 @@ use ledgerline_protocol::{
     },
 };
 use ledgerline_rpc::Feed;
-use ledgerline_runtime::{Signal, probe};
+use ledgerline_runtime::{Instant, Signal, probe, race};
 
-use super::Resolver;
+use super::{Resolver, lines::Place};
 
 /// A turn lasts at most this many times as long as its holder's last attempt, within the bounds. So
 /// a slow or frozen client does not hold up a line.
@@ -39,6 +43,8 @@ pub(super) const TURN_BOUNDS: (Duration, Duration) =
 /// A turn is quick if it takes at most this long, and so many times as long as a commit.
 const QUICK_TURN: Duration = Duration::from_millis(20);
 const QUICK_TURN_COMMITS: u32 = 8;
+/// A claim that keeps a line idle is charged in steps of between these lengths.
+const IDLING_STEPS: (Duration, Duration) = (Duration::from_millis(1), Duration::from_millis(20));
 /// Blind writes may keep a range from ever being at rest. After so many, a turn begins anyway.
 const COMMITS_AWAITED_MAX: usize = 3;
 
@@ -57,7 +63,7 @@ impl Resolver {
     }
 
     async fn serve_turn(&self, request: AwaitTurn, feed: &Feed<AwaitTurn>) -> Option<()> {
-        let AwaitTurn { ranges, seniority, is_exclusive, lost_with, .. } = &request;
+        let AwaitTurn { ranges, lost_with, .. } = &request;
         let end = if feed.trust() == Trust::Client { SYSTEM_BEGIN } else { KEYSPACE_END };
         let is_odd = |range: &KeyRange| {
             range.is_empty()
@@ -71,18 +77,77 @@ impl Resolver {
         }
         credit(ranges)?;
         let last_took = self.state.borrow().checked.version.time_since(*lost_with);
-        let mut place = self.lines.join(ranges, *seniority, *is_exclusive)?;
-        feed.while_open(&mut place.called).await.ok()?.ok()?;
+        let place = self.wait_in_lines(&request, feed).await?;
         let held = place.held_with(ranges);
         let credit = credit(&held)?;
+        let length =
+            last_took.saturating_mul(TURN_ATTEMPTS).min(credit).clamp(TURN_BOUNDS.0, TURN_BOUNDS.1);
+        let (called, checked) = (runtime.now(), self.state.borrow().checked.version);
+        let outcome = self.give_turn(&place, ranges, &held, feed, length).await;
+        if place.is_in_several_lines() {
+            let mut idle = place.lines_held_up();
+            idle.retain(|it| self.checked_if_written_after(from_ref(it), checked).is_none());
+            self.charge_for_idling(feed, &idle, called);
+        }
+        outcome
+    }
+
+    /// Returns once its turn has come.
+    async fn wait_in_lines(&self, request: &AwaitTurn, feed: &Feed<AwaitTurn>) -> Option<Place> {
+        let AwaitTurn { ranges, seniority, is_exclusive, .. } = request;
+        let (runtime, client) = (&self.host.runtime, feed.caller().client);
+        let mut place = self.lines.join(ranges, *seniority, *is_exclusive)?;
+        loop {
+            let in_the_way = place.is_in_the_way.wait_until(|it| *it).map(|()| None);
+            let call = race((&mut place.called).map(Some), in_the_way);
+            let call = feed.while_open(call).await.ok()?.transpose().ok()?;
+            if !place.is_in_several_lines() {
+                return Some(place);
+            }
+            let (began, idle) = (runtime.now(), place.lines_held_up());
+            match self.idling.client_credit(client, &idle, began) {
+                Some(_) if call.is_some() => return Some(place),
+                Some(credit) => {
+                    // The lines that it holds up may change, so it looks again now and then.
+                    let change = place.is_in_the_way.wait_until(|it| !*it);
+                    let limit = credit.clamp(IDLING_STEPS.0, IDLING_STEPS.1);
+                    let is_open = feed.while_open(runtime.timeout(limit, change)).await.is_ok();
+                    self.charge_for_idling(feed, &idle, began);
+                    is_open.then_some(())?;
+                }
+                None => break,
+            }
+        }
+        probe("resolver: a claim lost its seniority");
+        drop(place);
+        let mut place = self.lines.join(ranges, Version(u64::MAX), *is_exclusive)?;
+        feed.while_open(&mut place.called).await.ok()?.ok()?;
+        Some(place)
+    }
+
+    /// Each line is charged by itself, so that a debt in one does not spread to the others.
+    fn charge_for_idling(&self, feed: &Feed<AwaitTurn>, lines: &[KeyRange], since: Instant) {
+        let now = self.host.runtime.now();
+        for line in lines {
+            self.idling.charge_client(feed.caller().client, from_ref(line), now - since, now);
+        }
+    }
+
+    async fn give_turn(
+        &self,
+        place: &Place,
+        ranges: &[KeyRange],
+        held: &[KeyRange],
+        feed: &Feed<AwaitTurn>,
+        length: Duration,
+    ) -> Option<()> {
+        let (runtime, caller) = (&self.host.runtime, feed.caller());
         let version = feed.while_open(self.version_at_rest(ranges)).await.ok()??;
         // Once a range is written, this transaction has either won or is sure to lose.
         let (began, written) = (runtime.now(), place.next_write());
         feed.send(&version).await.ok()?;
         probe("resolver: gave a turn");
 
-        let length =
-            last_took.saturating_mul(TURN_ATTEMPTS).min(credit).clamp(TURN_BOUNDS.0, TURN_BOUNDS.1);
         let free = match feed.while_open(runtime.timeout(length, written)).await {
             _ if place.holds_up_bystanders() => Duration::ZERO,
             Ok(Ok(())) => QUICK_TURN + self.commit_time.get() * QUICK_TURN_COMMITS,
@@ -93,7 +158,7 @@ impl Resolver {
         };
         self.penalties.charge(
             caller,
-            &held,
+            held,
             (runtime.now() - began).saturating_sub(free),
             runtime.now(),
         );

@@ -112,3 +112,94 @@ fn a_client_that_takes_each_turn_on_a_new_connection_stops_nobody() {
         assert_others_go_on(cluster, async { join_all((0..4).map(squat)).await[0] }).await;
     });
 }
+
+const HOT: &str = "hot";
+
+/// Five workers change one key twenty times a second each, and must keep 70% of their commits.
+async fn assert_hot_key_is_served(cluster: &Cluster, neighbour: impl Future<Output = Infallible>) {
+    let (database, commits) = (application(cluster), Cell::new(0));
+    let change = async |transaction: Transaction| {
+        transaction.get(HOT).await?;
+        transaction.set(HOT, "value");
+        Ok(())
+    };
+    // They begin together, so that all but one lose a conflict.
+    let work = async {
+        loop {
+            let round = join_all((0..5).map(|_| async {
+                database.run(change).await.unwrap();
+                commits.update(|count| count + 1);
+            }));
+            futures::join!(round, cluster.sleep(SECOND / 20));
+        }
+    };
+    let measure = async {
+        cluster.sleep(3 * SECOND).await;
+        let alone = commits.take() / 3;
+        race(cluster.sleep(20 * SECOND), async { match neighbour.await {} }).await;
+        let beside = commits.take() / 20;
+        assert!(beside * 10 >= alone * 7, "the hot key went from {alone}/s to {beside}/s");
+    };
+    race(measure, work).await;
+}
+
+/// Each claim is the oldest at the hot key, but also waits behind a turn at a key of its own.
+#[test]
+fn claims_that_are_first_at_a_hot_key_and_wait_elsewhere_stop_nobody() {
+    for (claims, millis) in [(2, 900), (4, 10), (30, 300)] {
+        stage(Scenario::calm(3), async move |cluster, story| {
+            let state = story.operator.database.view().get().unwrap().cluster_state.clone();
+            let resolver = &state.generation.as_ref().unwrap().resolvers[0].process.address;
+            let (machine, keys) = (cluster.network.add_machine(), Cell::new(0));
+            let claim = |ranges: &[KeyRange]| AwaitTurn {
+                ordinal: state.ordinal(),
+                ranges: ranges.to_vec(),
+                seniority: Version(0),
+                is_exclusive: false,
+                lost_with: Version(0),
+            };
+            let squat = async |number: u32| {
+                let stay = Duration::from_millis(millis);
+                cluster.sleep(stay * number / claims).await;
+                loop {
+                    let database = cluster.connect(&cluster.director, machine, Trust::Client);
+                    database.view().wait_until(Option::is_some).await;
+                    let own = format!("x{}", keys.replace(keys.get() + 1));
+                    let ranges = [own.as_str(), HOT].map(|key| KeyRange::single(key.as_bytes()));
+                    let mut turn = database.rpc().stream(resolver, &claim(&ranges[..1]));
+                    _ = turn.next().await;
+                    let waiting = database.rpc().stream(resolver, &claim(&ranges));
+                    cluster.sleep(stay).await;
+                    drop((waiting, turn));
+                }
+            };
+            let squatters = async { join_all((0..claims).map(squat)).await[0] };
+            assert_hot_key_is_served(cluster, squatters).await;
+        });
+    }
+}
+
+/// Each turn is quick and ends in a write, but only of a key of its own.
+#[test]
+fn turns_that_write_only_elsewhere_do_not_keep_a_hot_key_from_others() {
+    stage(Scenario::calm(3), async move |cluster, story| {
+        let state = story.operator.database.view().get().unwrap().cluster_state.clone();
+        let resolver = &state.generation.as_ref().unwrap().resolvers[0].process.address;
+        let claim = AwaitTurn {
+            ordinal: state.ordinal(),
+            ranges: ["x", HOT].map(|key| KeyRange::single(key.as_bytes())).into(),
+            seniority: Version(0),
+            is_exclusive: false,
+            lost_with: Version(0),
+        };
+        let database = application(cluster);
+        let squat = async |_| loop {
+            let mut turn = database.rpc().stream(resolver, &claim);
+            _ = turn.next().await;
+            let transaction = database.begin();
+            transaction.set("x", "");
+            _ = transaction.commit().await;
+        };
+        assert_hot_key_is_served(cluster, async { join_all((0..4).map(squat)).await[0] }).await;
+    });
+}
