@@ -2,7 +2,8 @@
 //! `hostile CLUSTER_FILE ROLE CONNECTIONS SECONDS VALUES`.
 //!
 //! The role `users` is an ordinary application. It prints how many of its commits were made, of
-//! keys of their own and of a hot one. `fill` writes the VALUES of 100 kB that some attacks need.
+//! keys of their own and of a hot one. `fill` writes the VALUES of 100 kB that some attacks need,
+//! and half as many that have room for appends.
 //! Any other role is an attack, by legal calls of the client.
 
 use std::cell::Cell;
@@ -21,6 +22,7 @@ const HOT: &str = "user/hot";
 /// All that an attack writes is in here, unless it aims at the users.
 const REGION: KeyRange = KeyRange::of_static(b"x", b"y");
 static VALUES: LazyLock<u32> = LazyLock::new(|| argument(5).unwrap().parse().unwrap());
+static BEGAN: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 /// Each user changes a key ten times a second, but never has two changes under way.
 async fn users(db: &Database, count: u32, key: impl Fn(u32) -> String, commits: &Cell<u64>) {
@@ -61,6 +63,9 @@ fn width(attack: &str) -> usize {
 /// The attacks that are one transaction.
 async fn fill(attack: &str, tx: &Transaction) -> Result<()> {
     let sets = |count, among, bytes| (0..count).for_each(|_| tx.set(key(among), vec![7; bytes]));
+    let atomics = |kind, among| (0..25).for_each(|_| tx.atomic(kind, key(among), "\x01"));
+    let adds =
+        |count| (0..count).for_each(|_| tx.atomic(MutationKind::Add, key(1 << 26) + "a", "+"));
     match attack {
         "gets" => drop(try_join_all((0..20).map(|_| tx.get(key(1 << 20)))).await?),
         "large-gets" => drop(try_join_all((0..20).map(|_| tx.get(key(*VALUES)))).await?),
@@ -76,9 +81,28 @@ async fn fill(attack: &str, tx: &Transaction) -> Result<()> {
         "huge" => sets(90, *VALUES, 100_000),
         "appends" => (0..*VALUES)
             .for_each(|n| tx.atomic(MutationKind::AppendIfFits, format!("x{n:08}"), "+")),
-        "small-appends" => {
-            (0..25).for_each(|_| tx.atomic(MutationKind::AppendIfFits, key(*VALUES), "+"))
+        "small-appends" => atomics(MutationKind::AppendIfFits, *VALUES),
+        "fitting-appends" => {
+            (0..25).for_each(|_| tx.atomic(MutationKind::AppendIfFits, key(*VALUES / 2) + "f", "+"))
         }
+        "small-byte-maxes" => atomics(MutationKind::ByteMax, *VALUES),
+        "small-compares" => atomics(MutationKind::CompareAndClear, *VALUES),
+        "small-adds" => adds(25),
+        // As many as a proxy lets a heavy hitter have without pacing.
+        "few-adds" => adds(5),
+        "small-sets" => (0..40).for_each(|_| tx.set(key(1 << 26) + "s", "")),
+        "small-stamps" => (0..25).for_each(|_| {
+            let template = [key(1 << 26).as_bytes(), &[0; 10], &9u32.to_le_bytes()].concat();
+            tx.atomic(MutationKind::SetVersionstampedKey, template, "");
+        }),
+        "small-clears" => (0..25).map(|_| key(1 << 26)).for_each(|it| {
+            tx.clear_range(format!("{it}a"), format!("{it}b"));
+        }),
+        // Three seconds of four, its appends are to small values, which earns it a high rate.
+        "baited-appends" => match BEGAN.elapsed().as_secs() % 4 {
+            3 => atomics(MutationKind::AppendIfFits, *VALUES),
+            _ => (0..25).for_each(|_| tx.atomic(MutationKind::AppendIfFits, key(1000) + "b", "")),
+        },
         "clears" => (0..50_000).map(|_| key(1 << 26)).for_each(|it| {
             tx.clear_range(format!("{it}a"), format!("{it}b"));
         }),
@@ -170,6 +194,9 @@ async fn main() -> Result<()> {
         for n in 0..*VALUES {
             let fill = db.run(|tx| async move {
                 tx.set(format!("x{n:08}"), vec![7; 100_000]);
+                if n < *VALUES / 2 {
+                    tx.set(format!("x{n:08}f"), vec![7; 90_000]);
+                }
                 Ok(())
             });
             fill.await?;

@@ -14,7 +14,8 @@ CONTENDING, KEPT_MIN_IF_CONTENDING = ("wide-conflicts", "many-wide-conflicts"), 
 # Those that fill the logs are kept apart, since the disks are in memory.
 CLIENT_ATTACKS = (
     "bulky feeds unread-feeds gets large-gets scans appends small-appends estimates statuses huge holds watches small system-priority "
-    "many-keys read-ranges long-ranges slow-turns wide-conflicts many-wide-conflicts losers clears"
+    "many-keys read-ranges long-ranges slow-turns wide-conflicts many-wide-conflicts losers clears "
+    "fitting-appends baited-appends small-byte-maxes small-compares small-adds few-adds small-sets small-stamps small-clears"
 ).split()
 STRANGER_ATTACKS = "silence short-hellos long-hellos hellos noise pages unfinished-pages".split()
 
