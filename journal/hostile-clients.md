@@ -122,6 +122,12 @@ Admission slowed only read versions, which a flood of commits does not ask for. 
 by then storage has many seconds of work. So its bulky commits are now paced like batch work, and its small ones refused while 1,024 are under way. That changed almost nothing (4, 12%), since the attacker also
 sent through the other two nodes as relays, and so was two clients, neither heavy. Relayed work now counts for whoever does most. We did not go back to see whether the first rule alone would then have done.
 
+## Under a hard limit
+
+Half of the seeds of `scripts/fuzz-cost` keep up one of the shapes that have filled a node's memory. With each node in a cgroup (v1) of its `--memory`, none was killed:
+seeds 0..25 at 256 MiB peaked at 229 MiB, and seeds 0..10 at 2 GiB at 1,436 MiB. That is three runs of each shape at the one size and one at the other, on a busy machine, where a flood is weaker.
+Its range clears meet a store that has not been restarted. `many_clears_of_keys_that_are_not_in_memory` has the other case.
+
 ## What is left
 
 - The resolver checks a batch in one step, which has taken 45 ms on a busy machine.
