@@ -5,7 +5,6 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 
 | bug | what happened | now |
 |---|---|---|
-| [appends-slow-everybody](appends-slow-everybody.md) | One client's small appends to large values slow all other clients | open |
 | [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | A clear of older rows does not help storage that has no room for the rows before it | open |
 | [every-node-starved](every-node-starved.md) | Nothing commits while every node gets a processor only once in a second or two | open |
 | [hidden-crowd](hidden-crowd.md) | Many nodes that cannot see that they share cores may keep losing their controller | open |
@@ -17,6 +16,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [unread-log-damage](unread-log-damage.md) | Status counted a log whose damage nobody had read | fixed, as far as it can be |
 | [aborted-commits-memory](aborted-commits-memory.md) | Commits that lost a conflict took all four logs far past their memory | fixed |
 | [ancient-resolves](ancient-resolves.md) | Resolving commits with an old read version starved the logs | fixed |
+| [appends-slow-everybody](appends-slow-everybody.md) | One client's small appends to large values, or its atomic additions, slowed all other clients | fixed |
 | [appends-memory](appends-memory.md) | One small transaction of appends took all replicas far over their memory budget | fixed |
 | [applied-twice](applied-twice.md) | One oversized request made the other commits on its connection report "not committed" although they landed | fixed |
 | [atomic-replayed-after-move](atomic-replayed-after-move.md) | After a move away and back and a restart, a replica applied atomic operations twice | fixed |

@@ -79,7 +79,7 @@ impl HeavyHitter {
         self.by_connection.get(&connection).copied().unwrap_or(0)
     }
 
-    fn decay(&mut self, now: Instant) {
+    pub fn decay(&mut self, now: Instant) {
         if now - self.halved >= HALF_LIFE {
             let halvings = (now - self.halved).div_duration_f32(HALF_LIFE) as u32;
             let halve = |work: &mut usize| {

@@ -51,6 +51,8 @@ pub struct RateLimiter<T> {
     limit: Option<f64>,
     /// The rate that the cluster is thought to bear.
     capacity: f64,
+    /// What that is never taken to exceed.
+    capacity_max: f64,
     /// The rate when the limiter was last open. After a stall, the estimate of capacity starts from
     /// half of that.
     capacity_when_open: f64,
@@ -93,6 +95,7 @@ impl<T> RateLimiter<T> {
             priority,
             limit,
             capacity: limit.unwrap_or(0.0),
+            capacity_max: f64::INFINITY,
             capacity_when_open: 0.0,
             steps: 0.0,
             tokens: 0.0,
@@ -101,6 +104,11 @@ impl<T> RateLimiter<T> {
             waiting_transactions: 0,
             period: Period::new(now, Duration::ZERO),
         }
+    }
+
+    /// For batch work that may become far dearer at any moment, and so must never earn a high rate.
+    pub fn batch_up_to(capacity_max: f64, now: Instant) -> Self {
+        Self { capacity_max, ..Self::new(Priority::Batch, now) }
     }
 
     pub fn waiting(&self) -> usize {
@@ -208,7 +216,7 @@ impl<T> RateLimiter<T> {
 
     /// Batch work gives way before any backlog forms, so that normal work is not delayed.
     fn steer_batch(&mut self, rate: f64, any_waited: bool, must_yield: bool) -> f64 {
-        let raised = self.capacity * INCREASE_FACTOR + RATE_MIN;
+        let raised = (self.capacity * INCREASE_FACTOR + RATE_MIN).min(self.capacity_max);
         self.capacity = match (must_yield, any_waited) {
             (true, _) => self.capacity * BATCH_DECREASE_FACTOR,
             (false, true) => raised,

@@ -7,6 +7,11 @@
 //!
 //! A [`HeavyHitter`] waits behind all others, and only its commits are refused for a backlog. A
 //! backlog is reported too late to stop bulky commits, so its bulky ones are paced like batch work.
+//!
+//! A tiny append may have storage copy 100 kB, or next to nothing, and a proxy cannot tell which. So
+//! a second account takes [such operations](Transaction::unbounded_operations) at their worst, and
+//! paces them for whoever is heavy by that. It decides nothing else: otherwise honest appends would
+//! hide a flood of plain writes.
 
 use std::{
     cell::{Cell, RefCell},
@@ -18,6 +23,7 @@ use std::{
 
 use ledgerline_protocol::{
     Trust,
+    limits::VALUE_BYTES_MAX,
     messages::{
         control::Space,
         proxy::{Abort, Commit, CommitOutcome, GetReadVersion, Priority, Refusal},
@@ -46,6 +52,9 @@ const ORDINARY_WORK: usize = 4 << 10;
 const BULKY_WORK: usize = 3 * ORDINARY_WORK;
 /// A heavy hitter may keep this many commits ahead of the others', which is about 15 ms of work.
 const UNDER_WAY_MAX: usize = 1024;
+/// Unbounded operations a second, for a heavy hitter. It may move on from small values to large
+/// ones, and storage must then get through what is let in before the backlog is reported.
+const UNBOUNDED_RATE_MAX: f64 = 5000.0;
 /// Those that have a rate limiter.
 const PRIORITIES: [Priority; 2] = [Priority::Batch, Priority::Normal];
 const OVERLOADED: Refusal = Refusal::Overloaded { retry_after: Duration::from_millis(50) };
@@ -72,6 +81,9 @@ pub(super) struct AdmissionQueues {
     heavy_hitter: RefCell<HeavyHitter>,
     /// Its bulky commits.
     bulky: Signal<RateLimiter<Transaction>>,
+    worst_case_heavy_hitter: RefCell<HeavyHitter>,
+    /// Its commits that have unbounded operations.
+    unbounded: Signal<RateLimiter<Transaction>>,
 }
 
 impl AdmissionQueues {
@@ -84,6 +96,8 @@ impl AdmissionQueues {
             queueing_delay: QueueingDelay::new(now).into(),
             heavy_hitter: RefCell::default(),
             bulky: Signal::new(RateLimiter::new(Priority::Batch, now)),
+            worst_case_heavy_hitter: RefCell::default(),
+            unbounded: Signal::new(RateLimiter::batch_up_to(UNBOUNDED_RATE_MAX, now)),
         }
     }
 
@@ -137,23 +151,38 @@ impl Proxy {
             probe("proxy: refused a heavy hitter's commit");
             return transaction.answer(&self.host, refused(OVERLOADED));
         }
-        let work = transaction.work();
-        if weight == Weight::Heavy
-            && work > BULKY_WORK
-            && !self.is_large(&transaction)
-            && !self.failed.get()
-        {
+        let (work, unbounded) = (transaction.work(), transaction.unbounded_operations());
+        let (queues, bulk) = (&self.admission_queues, work + transaction.lookup_work());
+        let now = self.host.runtime.now();
+        let at_worst = queues.worst_case_heavy_hitter.borrow_mut().weight_of(caller, now);
+        let pacing = if at_worst == Weight::Heavy && unbounded > 0 {
+            probe("proxy: paced a heavy hitter's unbounded operations");
+            Some((&queues.unbounded, unbounded.max(bulk / ORDINARY_WORK)))
+        } else if weight == Weight::Heavy && bulk > BULKY_WORK && !self.is_large(&transaction) {
             probe("proxy: paced a heavy hitter's commit");
-            let units = (work / ORDINARY_WORK) as u32;
-            let no_room =
-                self.admission_queues.bulky.update(|it| it.push(units, transaction).err());
-            if let Some(transaction) = no_room {
-                return transaction.answer(&self.host, refused(OVERLOADED));
-            }
+            Some((&queues.bulky, bulk / ORDINARY_WORK))
         } else {
-            self.enqueue(transaction, priority, weight);
+            None
+        };
+        match pacing.filter(|_| !self.failed.get()) {
+            Some((paced, units)) => {
+                let no_room = paced.update(|it| it.push(units as u32, transaction).err());
+                if let Some(transaction) = no_room {
+                    return transaction.answer(&self.host, refused(OVERLOADED));
+                }
+            }
+            None => self.enqueue(transaction, priority, weight),
         }
+        self.count_work(caller, work, unbounded);
+    }
+
+    fn count_work(&self, caller: CallerId, work: usize, unbounded_operations: usize) {
+        let at_worst = work + unbounded_operations * VALUE_BYTES_MAX;
         self.admission_queues.heavy_hitter.borrow_mut().on_work(caller, work);
+        let worst_case = &mut *self.admission_queues.worst_case_heavy_hitter.borrow_mut();
+        // Only this keeps its tables small while there are no commits.
+        worst_case.decay(self.host.runtime.now());
+        worst_case.on_work(caller, at_worst);
     }
 
     fn is_large(&self, transaction: &Transaction) -> bool {
@@ -162,14 +191,13 @@ impl Proxy {
     }
 
     /// Queueing delay does not steer this, since any client can fake it with old read versions.
-    async fn pace_bulky_commits(&self) -> Infallible {
-        let bulky = &self.admission_queues.bulky;
+    async fn pace_commits(&self, paced: &Signal<RateLimiter<Transaction>>) -> Infallible {
         loop {
-            bulky.wait_until(|bulky| bulky.waiting() > 0).await;
+            paced.wait_until(|paced| paced.waiting() > 0).await;
             let admission = self.host.directives.read(|directives| directives.admission.clone());
             let now = self.host.runtime.now();
             while let Some((_, mut transaction)) =
-                bulky.update(|it| it.pop(now, &admission, Duration::ZERO))
+                paced.update(|it| it.pop(now, &admission, Duration::ZERO))
             {
                 drop(transaction.hold_back());
                 let priority = transaction.priority.min(Priority::Normal);
@@ -189,8 +217,7 @@ impl Proxy {
         priority: Priority,
         reader: Responder<GetReadVersion>,
     ) {
-        let work = count as usize * OVERHEAD_BYTES;
-        self.admission_queues.heavy_hitter.borrow_mut().on_work(reader.caller(), work);
+        self.count_work(reader.caller(), count as usize * OVERHEAD_BYTES, 0);
         self.host.metrics.count_started(count as usize, priority == Priority::Batch);
         self.admit_reader(reader);
     }
@@ -263,11 +290,9 @@ impl Proxy {
 
     /// Admits waiting requests, as their time comes.
     pub(super) async fn drive_admission_queues(self: &Rc<Self>) -> Infallible {
-        race(
-            self.drive_rate_limiters(),
-            seldom(race(self.space_out_large_commits(), self.pace_bulky_commits())),
-        )
-        .await
+        let AdmissionQueues { bulky, unbounded, .. } = &self.admission_queues;
+        let pacing = race(self.pace_commits(bulky), self.pace_commits(unbounded));
+        race(self.drive_rate_limiters(), seldom(race(self.space_out_large_commits(), pacing))).await
     }
 
     /// Refuses every waiting request, once the proxy has failed.
@@ -277,10 +302,9 @@ impl Proxy {
             .rate_limiters
             .update(|v| v.iter_mut().flat_map(RateLimiter::drain).collect());
         readers.into_iter().for_each(|reader| reader.send(&Err(Refusal::Unavailable)));
-        let bulky: Vec<_> = self.admission_queues.bulky.update(|bulky| bulky.drain().collect());
-        for transaction in
-            bulky.into_iter().chain(self.admission_queues.large.update(std::mem::take))
-        {
+        let AdmissionQueues { bulky, unbounded, large, .. } = &self.admission_queues;
+        let paced = [bulky, unbounded].map(|paced| paced.update(|it| Vec::from_iter(it.drain())));
+        for transaction in paced.into_iter().flatten().chain(large.update(std::mem::take)) {
             transaction.answer(&self.host, refused(Refusal::Unavailable));
         }
     }

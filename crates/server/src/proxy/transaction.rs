@@ -16,6 +16,8 @@ use crate::host::Host;
 
 /// What a transaction costs a queue or a batch beyond its own bytes.
 pub(super) const OVERHEAD_BYTES: usize = 256;
+/// Storage takes about eight times as long to look a key up in the engine as to write it.
+const LOOKUP_BYTES: usize = 8 * OVERHEAD_BYTES;
 
 pub(super) struct Transaction {
     /// The attempt and its read version. A fence has neither.
@@ -83,6 +85,24 @@ impl Transaction {
     /// What it costs the cluster, in bytes. Storage takes as long over a key as over hundreds of those.
     pub fn work(&self) -> usize {
         self.bytes() + OVERHEAD_BYTES * self.mutations.iter().count()
+    }
+
+    /// What it may cost beyond [`Self::work`]: an atomic operation reads the key's value from the
+    /// engine, and a range clear has storage look for the keys.
+    pub fn lookup_work(&self) -> usize {
+        use MutationKind::{Clear, Set, SetVersionstampedKey, SetVersionstampedValue};
+        let is_blind =
+            |kind| matches!(kind, Set | Clear | SetVersionstampedKey | SetVersionstampedValue);
+        LOOKUP_BYTES * self.mutations.iter().filter(|it| !is_blind(it.kind)).count()
+    }
+
+    /// How many of its operations may read a value of the largest size, and leave it as large for
+    /// the next. Only storage knows whether they do. Arithmetic cuts a value to its operand's length.
+    pub fn unbounded_operations(&self) -> usize {
+        use MutationKind::{AppendIfFits, ByteMax, ByteMin, CompareAndClear};
+        let is_unbounded =
+            |it: &Mutation| matches!(it.kind, AppendIfFits | ByteMax | ByteMin | CompareAndClear);
+        self.mutations.iter().filter(is_unbounded).count()
     }
 
     pub fn mutation_bytes(&self) -> usize {

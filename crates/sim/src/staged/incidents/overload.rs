@@ -4,7 +4,13 @@ use std::cell::{Cell, RefCell};
 
 use futures::future::join_all;
 use ledgerline_client::Transaction;
-use ledgerline_protocol::{KeyRange, Trust, Version, messages::changes::FollowChanges};
+use ledgerline_protocol::{
+    KeyRange,
+    MutationKind::{AppendIfFits, ByteMax, ByteMin, CompareAndClear},
+    Trust, Version,
+    messages::changes::FollowChanges,
+};
+use ledgerline_runtime::race;
 
 use super::{SECOND, application, stage};
 use crate::{
@@ -99,4 +105,41 @@ fn a_node_that_can_open_no_new_connection_still_serves_a_feed() {
         }
         cluster.network.allow_dials(&links, Barrier::Refuse);
     });
+}
+
+/// Storage takes no time here, so nothing but the proxy's bound can hold the flood back.
+#[test]
+fn a_flood_of_operations_that_may_copy_large_values_is_paced_beside_other_clients() {
+    const OPERATIONS: usize = 25;
+    for kind in [AppendIfFits, ByteMax, ByteMin, CompareAndClear] {
+        stage(Scenario::calm(3), async move |cluster, _| {
+            let (user, flooder, done) = (application(cluster), application(cluster), Cell::new(0));
+            let change = async |tx: Transaction| {
+                tx.set("user", "value");
+                Ok(())
+            };
+            let work = async {
+                loop {
+                    user.run(change).await.unwrap();
+                    cluster.sleep(SECOND / 100).await;
+                }
+            };
+            let operate = async |tx: Transaction| {
+                (0..OPERATIONS).for_each(|key| tx.atomic(kind, format!("x{key}"), "+"));
+                Ok(())
+            };
+            let flood = async |_| loop {
+                flooder.run(operate).await.unwrap();
+                done.update(|count| count + OPERATIONS);
+            };
+            let measure = async {
+                cluster.sleep(2 * SECOND).await;
+                done.take();
+                cluster.sleep(3 * SECOND).await;
+                let rate = done.get() / 3;
+                assert!((1000..=5500).contains(&rate), "{rate} of {kind:?} a second");
+            };
+            race(measure, race(work, async { _ = join_all((0..20).map(flood)).await })).await;
+        });
+    }
 }
