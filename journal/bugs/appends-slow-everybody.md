@@ -15,6 +15,7 @@ The values of the test are full, so that its appends only read them. `byte_min`,
 Without that ceiling a client could earn any rate on small values, and then turn to large ones. The account decides nothing else, so honest appends cannot hide a flood of plain writes.
 
 Commits of 25 additions to fresh keys left the users 38%, and 15% on the hot key. So in judging whether a heavy hitter's commit is bulky, each atomic operation and range clear now counts 2 kB more.
+They then left 100% and 98%, and 25 range clears 100% and 96%. Commits that stay below that threshold are [small-commits-slow-hot-key](small-commits-slow-hot-key.md).
 
 With five nodes on quiet cores, the users kept 100%, on the hot key too, beside each of these:
 
