@@ -31,4 +31,4 @@ The simulator charges nothing for storage's work, and the floods of `scripts/fuz
 **Cost.** While any other client or connection is at work, the one that does most of those four operations gets 1,000 a second at a proxy at first, and 5,000 at most, **however small its values are**. It gets less while the cluster is saturated.
 A heavy hitter's commits are paced from six atomic operations or range clears, and no longer from about forty. Reports from storage of what such operations really cost could lift the ceiling for small values.
 
-**Not tried.** Data beyond memory. And one commit is never split: one that appends to far more than 2,048 large values should hold storage up for as long as it takes to copy them.
+**Not tried.** Data beyond memory. An honest transaction with tens of thousands of those operations may wait until it is too old, and need another attempt. And one commit is never split: one that appends to far more than 2,048 large values should hold storage up for as long as it takes to copy them.
