@@ -46,8 +46,17 @@ pub fn wide_scenario_of(seed: u64) -> Scenario {
     Scenario::draw_wide(&SimRng::new(seed).fork())
 }
 
+/// If the seed's scenario has a twin with read errors, and its own run passes, this plays that too.
 pub fn run_wide_seed(seed: u64) -> Report {
-    run(seed, wide_scenario_of(seed), story::tell)
+    let first = run(seed, wide_scenario_of(seed), story::tell);
+    let twin = Scenario::draw_with_read_errors(&SimRng::new(seed).fork());
+    let Some(twin) = twin.filter(|_| first.violation.is_none()) else { return first };
+    tracing::info!(?twin, "the seed is played again, with read errors");
+    let mut second = run(seed, twin, story::tell);
+    for (name, count) in first.probes {
+        *second.probes.entry(name).or_default() += count;
+    }
+    Report { hash: first.hash ^ second.hash, ..second }
 }
 
 pub(crate) fn run(

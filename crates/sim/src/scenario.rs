@@ -128,8 +128,29 @@ impl Scenario {
         scenario
     }
 
-    /// For a wide run: a storm of one of four kinds, often on larger or worse hardware.
+    /// For a wide run: a storm of one of three kinds, often on larger or worse hardware.
     pub fn draw_wide(rng: &SimRng) -> Self {
+        let (this, transactions) = Self::draw_wide_unpaced(rng);
+        this.paced_for(transactions)
+    }
+
+    /// One wide scenario in ten has a twin, whose storm is of read errors.
+    pub fn draw_with_read_errors(rng: &SimRng) -> Option<Self> {
+        let (mut this, transactions) = Self::draw_wide_unpaced(rng);
+        rng.chance(0.1).then(|| {
+            (this.fault_mix, this.settings.cache_bytes_max) = (FaultMix::draw_unreadable(rng), 0);
+            this.clients.push(vec![Workload::Totals, Workload::Operations(Mix::draw(rng))]);
+            this.paced_for(transactions)
+        })
+    }
+
+    fn paced_for(self, transactions: f64) -> Self {
+        let workers = self.clients.iter().map(Vec::len).sum::<usize>() as f64;
+        Self { pace: self.fault_mix.duration.mul_f64(workers / transactions), ..self }
+    }
+
+    /// With the number of transactions that the storm is to have.
+    fn draw_wide_unpaced(rng: &SimRng) -> (Self, f64) {
         let mut this = Self { lasting_fault: false, backup: false, ..Self::draw(rng) };
         this.hardware.worsen(rng);
         if rng.chance(0.3) {
@@ -170,12 +191,7 @@ impl Scenario {
                 rng.magnitude(170.0, 6000.0)
             }
         };
-        if rng.chance(0.1) {
-            (this.fault_mix, this.settings.cache_bytes_max) = (FaultMix::draw_unreadable(rng), 0);
-            this.clients.push(vec![Workload::Totals, Workload::Operations(Mix::draw(rng))]);
-        }
-        let workers = this.clients.iter().map(Vec::len).sum::<usize>() as f64;
-        Self { pace: this.fault_mix.duration.mul_f64(workers / transactions), ..this }
+        (this, transactions)
     }
 }
 

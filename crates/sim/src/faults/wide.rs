@@ -3,7 +3,7 @@
 //! In an ordinary storm the cluster seldom heals in time to be damaged again. So wide storms are of
 //! three other kinds: long ones, with a wave of damage as soon as status allows it; short ones that
 //! lie in wait for the steps of elections and recoveries; and the same on a busy pipeline of many parts.
-//! One in ten is instead of disks that refuse to read.
+//! One seed in ten is then played again, with disks that refuse to read.
 
 use std::{rc::Rc, time::Duration};
 
