@@ -63,6 +63,12 @@ fn should_provoke(name: &'static str) -> bool {
     is_provoked
 }
 
+/// How often this run has reached a probe so far.
+#[cfg(test)]
+pub fn count(name: &str) -> u64 {
+    COUNTS.with_borrow(|counts| counts.get(name).copied().unwrap_or(0))
+}
+
 pub fn finish() -> Counts {
     AMBUSH.take();
     COUNTS.take()

@@ -43,6 +43,8 @@ pub struct Shared {
     pub traffic: RefCell<Traffic>,
     /// The engine is corrupt, or is being reopened and may hold less than the store believes.
     pub is_suspect: Cell<bool>,
+    /// A key that is about to be given up if another replica has it. It is not answered meanwhile.
+    pub doubted_key: RefCell<Option<Vec<u8>>>,
     failing_reads: RefCell<Option<FailingReads>>,
     ending: Signal<Option<Ending>>,
 }
@@ -71,6 +73,7 @@ impl Shared {
             changed: Signal::default(),
             traffic: RefCell::new(Traffic::new(host.runtime.clone())),
             is_suspect: Cell::new(false),
+            doubted_key: RefCell::default(),
             failing_reads: RefCell::default(),
             ending: Signal::default(),
             host,

@@ -5,7 +5,8 @@
 //! [deferred](super::store::Deferred), and tried again for as long as it takes.
 //!
 //! If it cannot be deferred, the stream waits until this replica or another has read it. No timer
-//! ever gives it up.
+//! ever gives it up. A replica does not answer for a key while it asks the others for it, so two
+//! cannot each give it up on the other's word.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -44,7 +45,12 @@ pub async fn set_aside(shared: &Shared, database: &Database, key: &[u8]) -> bool
             shared.changed.set(());
             return true;
         }
-        Err(EngineError::Io(_)) => may_give_up(shared, database, key).await,
+        Err(EngineError::Io(_)) => {
+            shared.doubted_key.replace(Some(key.to_vec()));
+            let may_give_up = may_give_up(shared, database, key).await;
+            shared.doubted_key.take();
+            may_give_up
+        }
         outcome => matches!(outcome, Err(EngineError::Corrupt(_))),
     };
     if is_given_up {

@@ -283,7 +283,9 @@ impl Reads {
 
     fn get(self: &Rc<Self>, get: Get, responder: Responder<Get>) {
         self.shared.traffic.borrow_mut().on_read(&get.key);
-        if self.shared.store.borrow().deferred.hides_key(&get.key, get.version) {
+        if self.shared.store.borrow().deferred.hides_key(&get.key, get.version)
+            || self.shared.doubted_key.borrow().as_deref() == Some(&get.key[..])
+        {
             return responder.send(&Err(ReadError::Overloaded));
         }
         if let Some(value) = self.shared.store.borrow().window.get(&get.key, get.version) {

@@ -9,8 +9,13 @@ use ledgerline_runtime::race;
 
 use super::{SECOND, TIME_LIMIT, seed};
 use crate::{
-    audit, cluster::Cluster, probes::Counts, run::run, scenario::Scenario, story::Story,
-    world::SimRng,
+    audit,
+    cluster::Cluster,
+    probes::{self, Counts},
+    run::run,
+    scenario::Scenario,
+    story::Story,
+    world::{Link, SimRng},
 };
 
 const DEFERRED: &str = "storage: deferred a key that it could not read";
@@ -102,7 +107,15 @@ fn rows_survive(
     founded_by: ProtocolRange,
     incident: impl AsyncFnOnce(&mut Table) + 'static,
 ) -> Counts {
-    let mut scenario = Scenario::calm(3);
+    rows_survive_on(3, founded_by, incident)
+}
+
+fn rows_survive_on(
+    machines: usize,
+    founded_by: ProtocolRange,
+    incident: impl AsyncFnOnce(&mut Table) + 'static,
+) -> Counts {
+    let mut scenario = Scenario::calm(machines);
     scenario.settings.cache_bytes_max = 0;
     scenario.settings.log_retention_versions = scenario.settings.window_versions;
     let report = run(seed(), scenario, async move |cluster, history| {
@@ -240,5 +253,48 @@ fn before_an_upgrade_is_finalized_replicas_with_different_bad_sectors_repair_eac
         for index in 0..3 {
             assert!(table.can_get(&row(index), TIME_LIMIT).await);
         }
+    });
+}
+
+#[test]
+fn before_an_upgrade_is_finalized_two_replicas_do_not_give_a_key_up_on_each_others_word() {
+    [30, 40, 60].map(Duration::from_millis).into_iter().for_each(ask_each_other_at_once);
+}
+
+/// Both disks work for just the moment in which each replica asks the other, which a slow link
+/// makes long. The third is silent meanwhile, and its copy is gone.
+fn ask_each_other_at_once(delay: Duration) {
+    rows_survive_on(5, ProtocolRange { oldest: 9, newest: 9 }, async move |table| {
+        let (cluster, mut nodes) = (table.cluster.clone(), table.cluster.nodes());
+        let shards = table.story.operator.database.run(|tx| tx.locations(all_rows()));
+        let owners = shards.await.unwrap().remove(0).addresses;
+        nodes.retain(|node| owners.contains(&node.address));
+        let (flaky, silent) = (&nodes[..2], nodes[2].process().unwrap());
+        nodes[2].drive.borrow().corrupt_engine(Fault::CorruptRange(row(0)..row(1)));
+        silent.pause();
+        cluster.sleep(3 * SECOND).await;
+        let spoil = |fault: Fault| {
+            flaky.iter().for_each(|node| node.drive.borrow().corrupt_engine(fault.clone()));
+        };
+        spoil(Fault::UnreadableRange(row(0)..row(1)));
+        table.commit(&[(Add, row(0), vec![1])]).await;
+        let kept = async {
+            while probes::count(KEPT) == 0 {
+                cluster.sleep(SECOND / 1000).await;
+            }
+        };
+        table.story.within(TIME_LIMIT, "ask for the key in vain", kept).await.unwrap();
+        // Both ask again after 2.3 s, having waited for the map. It takes two round trips.
+        cluster.sleep(SECOND).await;
+        let [from, to] = [0, 1].map(|at| cluster.machine_at(&flaky[at].address).unwrap().id);
+        let links = Link { from, to }.both_ways();
+        cluster.network.slow_down(&links, delay);
+        table.heal();
+        cluster.sleep(Duration::from_millis(1285) + delay * 7 / 2).await;
+        spoil(Fault::FailingReads);
+        cluster.sleep(SECOND).await;
+        cluster.network.speed_up(&links, delay);
+        cluster.sleep(20 * SECOND).await;
+        silent.resume();
     });
 }
