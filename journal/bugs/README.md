@@ -12,6 +12,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |
 | [old-nodes-counted](old-nodes-counted.md) | Status counts a node that still runs 3cd6cf4, which cannot say that its log is damaged or its disk bad | open |
 | [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | partly fixed |
+| [second-stores-not-repaired](second-stores-not-repaired.md) | Rebuilding nodes whose fresh stores all have bad blocks do not repair each other | open |
 | [small-commits-slow-hot-key](small-commits-slow-hot-key.md) | A flood of commits that are just too small to be paced slows those who share a hot key | open |
 | [slow-resolver-loop](slow-resolver-loop.md) | A resolver that was only behind was replaced again and again, and so were logs behind full links | partly fixed |
 | [unread-log-damage](unread-log-damage.md) | Status counted a log whose damage nobody had read | fixed, as far as it can be |
@@ -69,6 +70,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [import-erases-source](import-erases-source.md) | `import --overwrite` could erase its own source | fixed |
 | [index-stale-after-change](index-stale-after-change.md) | After an index was added or changed, later saves and deletes left it wrong | fixed |
 | [index-stale-after-two-saves](index-stale-after-two-saves.md) | Two saves of one record at once committed a stale index entry | fixed |
+| [key-given-up-by-both](key-given-up-by-both.md) | Two replicas whose reads came and went each gave a key up because the other had just read it | fixed |
 | [large-commit-narrow-network](large-commit-narrow-network.md) | On links of 100 Mbit/s, one commit of 9.5 MB causes recoveries for as long as it is retried | fixed |
 | [large-tail](large-tail.md) | A recovery with a large tail failed for ever, with every node up | fixed |
 | [last-copy-given-up](last-copy-given-up.md) | The last copy of a key was given up if its disk refused to read it for ten minutes while an atomic operation waited | fixed |

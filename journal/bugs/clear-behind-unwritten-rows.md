@@ -20,3 +20,5 @@ So rows that have been cleared since, or whose shard has moved away, need no roo
 
 **Tests.** `a_clear_frees_storage_that_has_no_room_for_the_rows_before_it` failed before. `merged_segments_leave_the_engine_as_they_would_one_by_one` is new, and the simulator provokes merging. All that is on the model engine.
 `a_clear_of_older_rows_makes_room_for_those_that_wait` is expected to fail.
+
+**Second reader.** Read only: a chunk that takes over a drop while segments are being merged, a failed write that had reached the disk, and what RocksDB's writer does with a merged batch. Nothing was found. No merged write has been run on RocksDB.

@@ -18,8 +18,12 @@ Then the store waits, for as long as it takes, until it or another replica has r
 - A command that gives the key up. A set or a clear is one.
 
 **Tests.** `the_last_copy_of_a_key_is_kept_although_it_cannot_be_read_for_long` failed before. New are the stories in `deferred_keys.rs`, `a_deferred_key_misses_nothing_and_is_never_read_wrongly`, and the mutants `disk-deferred-key-*`.
-The simulator's random runs had no read errors that passed. One wide run in ten now has them, on any number of replicas at once.
+The simulator's random runs had no read errors that passed. One wide seed in ten is now played a second time with them, on any number of replicas at once.
 
 **Cost.** Version 3 of the manifest, which is written only while a key is deferred. Each waiting operation takes 20 bytes and its operand on the disk.
 A single failed read defers a key, so that replica refuses it for about half a second, or longer if many keys cannot be read. `status` says only that the node is rebuilding: its log names the key.
 Copies that can never finish were tried five times a second, by 16 copiers on each node. That went unseen while the replicas stood still. After 20 failures in a row the pause now grows, up to 3 s.
+
+**Second reader.** Where a key cannot be deferred, two replicas could [each give it up on the other's word](key-given-up-by-both.md). That is fixed.
+`a_deferred_key_misses_nothing_of_slices_and_chunked_commits` is new, and found nothing in 20,000 cases. Nor did reading how scans, digests, copies, watches and restarts meet a deferred key.
+The three mutants `disk-deferred-key-*` and `disk-unreadable-key-given-up` each fail stories in `deferred_keys.rs`.

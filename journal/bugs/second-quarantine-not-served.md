@@ -13,3 +13,7 @@
 **Test.** `shards_that_came_to_a_rebuilding_node_survive_read_errors_that_pass` failed before, on each of six seeds. The mutant is `disk-second-quarantine-unchecked`.
 
 **Cost.** The second store answers nothing while the others read, which for much data takes long. If every replica of such a shard has lasting damage in its second store, they do not repair each other: the nodes stay `REBUILDING`, the logs grow, and the rows stay.
+
+**Second reader.** The mutant fails that story. The last part of the cost is real, and is now the open bug [second-stores-not-repaired](second-stores-not-repaired.md).
+By reading, two nodes cannot rely on each other here, since a store answers nothing while it asks. But a range counts as served if the first store holds it, even where that cannot read it.
+So if both other replicas are gone as well, the only readable copy can still end in `quarantine-2`.

@@ -9,3 +9,5 @@
 **Wrong guess.** Giving the key up after ten minutes. That lost it when the errors passed later, which is worse.
 
 **Test.** `a_key_that_no_replica_can_ever_read_does_not_stop_the_others` failed before.
+
+**Second reader.** See [last-copy-given-up](last-copy-given-up.md). Replicas that wait could still [lose the key](key-given-up-by-both.md), which is fixed.

@@ -350,3 +350,57 @@ fn shards_that_came_to_a_rebuilding_node_survive_read_errors_that_pass() {
         assert_eq!(read.await.unwrap().unwrap().len(), 100);
     });
 }
+
+/// Known issue: second-stores-not-repaired
+#[test]
+#[should_panic(expected = "serve the young rows")]
+fn rebuilding_nodes_with_different_bad_blocks_in_their_fresh_stores_repair_each_other() {
+    counters_survive(8, async |cluster, story| {
+        let (database, nodes) = (&story.operator.database, cluster.nodes());
+        let key = |prefix: &str, row: usize| format!("{prefix}/{row:03}");
+        let fill = async |prefix: &str| {
+            for row in 0..100 {
+                let set = async |transaction: Transaction| {
+                    transaction.set(key(prefix, row), vec![0; 1000]);
+                    Ok(())
+                };
+                database.run(set).await.unwrap();
+                cluster.sleep(SECOND / 10).await;
+            }
+            cluster.sleep(TIME_LIMIT / 2).await;
+        };
+        fill("old").await;
+        fill("sound").await;
+        // No rebuild can end while the old rows cannot be read.
+        nodes.iter().for_each(|node| node.drive.borrow().corrupt_engine(unreadable("old")));
+        for row in 0..100 {
+            let version = database.run(|tx| tx.read_version()).await.unwrap();
+            let get = Get { version, key: key("old", row).into() };
+            join_all(nodes.iter().map(|node| database.rpc().call(&node.address, &get))).await;
+        }
+        fill("young").await;
+        add_one(story).await;
+        // Each row is damaged on one of its replicas only.
+        let mut shards = Vec::new();
+        for row in 0..100 {
+            let look_up =
+                |tx: Transaction| tx.locations(KeyRange::single(key("young", row).as_bytes()));
+            shards.push(database.run(look_up).await.unwrap().remove(0));
+        }
+        for (row, shard) in shards.iter().enumerate() {
+            let owner = &shard.addresses[row % shard.addresses.len()];
+            let node = nodes.iter().find(|node| node.address == *owner).unwrap();
+            let bad = key("young", row).into()..(key("young", row) + "0").into();
+            node.drive.borrow().corrupt_engine(Fault::CorruptRange(bad));
+        }
+        let add = async |transaction: Transaction| {
+            (0..100).for_each(|row| transaction.atomic(MutationKind::Add, key("young", row), [1]));
+            Ok(())
+        };
+        database.run(add).await.unwrap();
+        let read = audit::read_all(database, KeyRange::prefix(b"young/"));
+        let read = story.within(2 * TIME_LIMIT, "serve the young rows", read);
+        assert_eq!(read.await.unwrap().unwrap().len(), 100);
+        nodes.iter().for_each(|node| node.drive.borrow().set_trouble(None));
+    });
+}
