@@ -201,7 +201,10 @@ fn a_large_commit_causes_no_recovery_on_a_narrow_network() {
 
 /// Small commits go on meanwhile, if `has_company`.
 fn serve_a_large_commit(machines: usize, proxies: u32, has_company: bool) {
-    serve_a_large_commit_on(seed(), Scenario::calm(machines), proxies, has_company);
+    let mut scenario = Scenario::calm(machines);
+    // With more, they run into long-queues-delay-heartbeats.
+    scenario.hardware.socket_buffer_bytes = 256 << 10;
+    serve_a_large_commit_on(seed(), scenario, proxies, has_company);
 }
 
 fn serve_a_large_commit_on(seed: u64, scenario: Scenario, proxies: u32, has_company: bool) {
@@ -300,6 +303,15 @@ fn links_that_trickle_stop_neither_small_commits_nor_large_ones() {
 fn shard_moves_cause_no_recovery_on_a_narrow_network_with_long_queues() {
     for seed in (0..200).map(|it| seed() * 200 + it) {
         serve_a_large_commit_on(seed, Scenario::calm(5), 1, false);
+    }
+}
+
+/// Known issue: long-queues-delay-heartbeats. Only some seeds fail, and any change draws them anew.
+#[test]
+#[should_panic(expected = "there were recoveries")]
+fn a_large_commit_causes_no_recovery_on_nine_machines_with_long_queues() {
+    for seed in (0..600).map(|it| seed() * 600 + it) {
+        serve_a_large_commit_on(seed, Scenario::calm(9), 1, false);
     }
 }
 
