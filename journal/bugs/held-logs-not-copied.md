@@ -15,13 +15,26 @@ takes the place of a member that is no copy, by an ordinary change of the cluste
 - *By status and by readers.* It is named only once it has said that every kept batch is durable on its disk. After a restart it counts only if it has read them all again. Asked for a batch that it lacks, any log refuses, and the reader asks another.
 - *By a recovery.* That seals only the current generation, whose teams never change. A log takes a stripe only of a generation that it knows to be retired, so a controller that still seals that one cannot have its cluster state chosen.
 - *By a forced recovery,* which may go back to an older cluster state. The stripe is sealed, never claims to be unbroken, and holds only committed batches, none above its watermark. So it answers as a member's old disk could.
-- *By the search for moved logs.* That may put a node with part of a copy in the place of a silent member. It then has the member's boot and not its own, so it counts only once it is whole.
+- *By the search for moved logs.* That does not find a copy which its team has yet to name (`log/unnamed.rs`). It may put a former member in the place of a silent one. That then has the member's boot and not its own,
+  so it counts only once it is whole.
 
 **An option that lost.** To name the new member first and let it fill afterwards needs no new request. But it drops a log that is only away, and that may have the last copy, for one that has nothing.
 
 **Tests.** `the_cluster_heals_from_a_lost_log_of_held_commits`, and the stories in `sim/src/staged/incidents/log_copies.rs`, which destroy all four of the first logs and then read every row.
 `wide_seeds_pass` no longer makes an exception. The mutant is `log-replaced-before-it-is-whole`.
 
-**Cost.** The requests `Fill` and `FetchRun` in protocol version 10, where `whole_logs` now names the team too. Each new copy takes 32 MB/s and its room on a disk. No format has changed.
+**Cost.** The requests `Fill` and `FetchRun` in protocol version 10, where `whole_logs` now names the team too. Each new copy takes 32 MB/s and its room on a disk. No format has changed,
+but a folder has an empty file `copying-…` for each team that it copies and is not in yet. None is made before `upgrade finalize`.
+
+**Second reader.** The first fix could lose held commits, in two ways. Both are mended.
+
+- The search for moved logs took nodes with part of a copy for members, and gave them the places of three logs that were only away and had the last copies. Those were excluded, so status called them safe to remove.
+  Now a log keeps quiet about such a copy, after a restart too. The tests are `a_partial_copy_does_not_take_the_place_of_a_log_that_is_away` and its twin, and the mutants `log-copy-passes-for-member` and `log-forgets-that-it-copies`.
+- Former members with damage took the places of their silent successors, which never got them back if they were excluded. Now any whole log does: `an_excluded_log_that_has_lost_its_place_to_a_former_member_gets_it_back`.
+  While it is away the team does not name it, so status may call it safe to remove. By reading, that loses a batch only if more than two logs have failed at once.
+
+Ninety random histories of destroyed, erased, absent and damaged logs, failing reads and restarts of all nodes, each within what status allowed, healed and gave every held row. No way was found, by reading, to mislead a seal,
+a forced recovery or the search for a commit in doubt. Copying can cause a needless recovery on a [narrow link](copies-fill-narrow-link.md).
+Eight real nodes under a hold went from 3cd6cf4 to this release, back, and forward again. After `finalize`, two logs were killed and their teams made up, and then two more were killed. The feed gave every row at each step.
 
 **Left.** Nothing is copied before `upgrade finalize`, nor to a disk with less than nine times the reserve free. An excluded machine's retired logs are not moved: `exclude` waits for the hold, as before.

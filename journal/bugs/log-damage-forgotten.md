@@ -14,3 +14,5 @@ it counts only where it says that it is whole. Recovery does not wait for the pa
 **Tests.** `a_retired_log_that_has_found_damage_is_not_whole_after_a_restart`, whose logs now get no room to mend the damage, and `a_log_that_has_restarted_is_no_copy_until_it_has_read_its_batches`. The mutant is `log-trusts-its-index`.
 
 **Cost.** Under a hold, the count is lower after a restart for a second for each 64 MB that the log keeps, unless three teammates are whole.
+
+**Second reader.** With the scrub and the doubt switched off, the story whose logs get no room still fails as it did. With only the doubt off it passes, since the scrub finds the damage again in time. The second test is for that.

@@ -21,3 +21,5 @@ The mutants are `log-never-read-back` and `log-trusts-the-rest`. On ten real nod
 
 **Cost.** A log that keeps more than its cache holds reads 8 MB/s, and up to 64 MB/s under a large hold. What that does to throughput has not been measured. There is a new request, `FetchRun`, in protocol version 10,
 so before `upgrade finalize` nothing is mended. No format has changed.
+
+**Second reader.** Bad sectors, and reads that failed on a whole team at once, were mixed at random with [other faults](held-logs-not-copied.md). Every history healed, and no row was lost.

@@ -59,7 +59,7 @@ impl Controller {
                     now - short_since[&ShortTeam::id(team)] >= self.host.settings.replace_after;
                 self.fill(&status, &redundancy, team, is_due)
             };
-            let ready = short.iter().filter(|team| swap(&status, &redundancy, team).is_some());
+            let ready = short.iter().filter(|team| swap(&redundancy, team).is_some());
             self.teams_ready.set(ready.map(ShortTeam::id).collect());
             join_all(short.iter().map(fill)).await;
         }
@@ -85,8 +85,8 @@ impl Controller {
                 expected.push(member);
             }
         }
-        let mut others =
-            Vec::from_iter(outsiders(status, redundancy, team).filter(|_| may_recruit));
+        let may_be_asked = |node: &&NodeStatus| may_recruit && !is_excluded(status, node);
+        let mut others = Vec::from_iter(outsiders(redundancy, team).filter(may_be_asked));
         for _ in 0..ASKED_MAX {
             let machines = BTreeSet::from_iter(expected.iter().map(|it| &it.info.process.machine));
             if machines.len() >= COPIES {
@@ -123,7 +123,7 @@ impl Controller {
         let (redundancy, mut next) =
             (Redundancy::of(&status, cluster_state)?, cluster_state.clone());
         for team in redundancy.short_teams().filter(|team| ready.contains(&team.id())) {
-            let Some((place, node)) = swap(&status, &redundancy, &team) else { continue };
+            let Some((place, node)) = swap(&redundancy, &team) else { continue };
             let ((generation, index), new) = (team.id(), &node.info.process);
             let logs = next.retired.iter_mut().find(|logs| logs.generation == generation)?;
             if logs.teams.iter().flatten().all(|log| log.address != new.address) {
@@ -137,25 +137,20 @@ impl Controller {
 
 /// The nodes that could join the team.
 fn outsiders<'a>(
-    status: &Status,
     redundancy: &Redundancy<'a>,
     team: &ShortTeam<'_>,
 ) -> impl Iterator<Item = &'a NodeStatus> {
     let named = BTreeSet::from_iter(team.logs.teams.iter().flatten().map(|log| &log.address));
     let is_free = move |node: &&NodeStatus| {
         !named.contains(&node.info.process.address)
-            && !is_excluded(status, node)
             && team.place_for(&node.info.process.machine).is_some()
     };
     redundancy.sound_nodes().filter(is_free)
 }
 
-/// A node that has all the team's batches, and the place that it should take.
-fn swap<'a>(
-    status: &Status,
-    redundancy: &Redundancy<'a>,
-    team: &ShortTeam<'_>,
-) -> Option<(usize, &'a NodeStatus)> {
-    let node = outsiders(status, redundancy, team).find(|node| team.is_whole_on(node))?;
+/// A node that has all the team's batches, and the place that it should take. Even an excluded one
+/// will do: it may be a member that lost its place while it was away, and have the last copy.
+fn swap<'a>(redundancy: &Redundancy<'a>, team: &ShortTeam<'_>) -> Option<(usize, &'a NodeStatus)> {
+    let node = outsiders(redundancy, team).find(|node| team.is_whole_on(node))?;
     Some((team.place_for(&node.info.process.machine)?, node))
 }

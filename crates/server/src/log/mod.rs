@@ -33,6 +33,7 @@ mod serve;
 mod staged_payloads;
 mod staging;
 mod store;
+mod unnamed;
 
 use std::{
     cell::{Cell, RefCell},
@@ -66,6 +67,7 @@ use self::{
     searches::Searches,
     segment::{Location, Segment},
     store::{Store, Wanted},
+    unnamed::Unnamed,
 };
 use crate::{health::DiskHealth, history, host::Host, memory::Share};
 
@@ -86,6 +88,7 @@ pub struct Log {
     /// Whether the disk has been read. Until then the log cannot say what it lacks.
     loaded: Signal<bool>,
     replicas: RefCell<BTreeMap<GenerationId, Rc<Replica>>>,
+    unnamed: Unnamed,
     /// Bounded by the batches in flight, and by [`Self::skip_backlog`].
     unwritten: Signal<Vec<(Frame, Waiter)>>,
     cache: RefCell<BatchCache>,
@@ -125,6 +128,7 @@ impl Log {
             disk,
             loaded: Signal::new(false),
             replicas: RefCell::default(),
+            unnamed: Unnamed::default(),
             unwritten: Signal::default(),
             cache: RefCell::default(),
             searches: Searches::default(),
@@ -148,10 +152,12 @@ impl Log {
         [("log_unwritten_batches", self.unwritten.read(Vec::len)), ("log_cached_bytes", cached)]
     }
 
-    /// The generations that the log holds, each with the index of its team.
+    /// The generations of which the log is or was a member, each with the index of its team.
     pub async fn memberships(&self) -> Vec<(GenerationId, usize)> {
         self.loaded.wait_until(|loaded| *loaded).await;
-        self.replicas.borrow().iter().map(|(id, replica)| (*id, replica.stripe.team())).collect()
+        let replicas = self.replicas.borrow();
+        let own = replicas.iter().filter(|(id, _)| !self.unnamed.contains(**id));
+        own.map(|(id, replica)| (*id, replica.stripe.team())).collect()
     }
 
     /// Leaves out a generation that a forced recovery has ended, whose last commits may be dropped.
@@ -369,8 +375,12 @@ impl Log {
                     }
                 }
             };
-            let disk = self.disk.clone();
-            let opened = Store::open(runtime.clone(), disk, settings, halt.clone(), visit).await;
+            let opened = async {
+                let (disk, files) = (self.disk.clone(), self.disk.list().await?);
+                self.unnamed.load(&files);
+                Store::open(runtime.clone(), disk, files, settings, halt.clone(), visit).await
+            };
+            let opened = opened.await;
             self.disk_health.note(opened.as_ref().err());
             if let Ok(store) = opened {
                 replicas.values().for_each(|replica| replica.coverage.borrow_mut().on_loaded());
@@ -420,7 +430,13 @@ impl Log {
             }
             true
         });
-        let surplus = store.trim(wanted);
+        let (mut surplus, own) = (store.trim(wanted), &self.host.info.process);
+        surplus.extend(self.unnamed.forget(|generation| {
+            let logs = cluster_state.retired.iter().filter(|logs| logs.generation == generation);
+            let mut members = logs.flat_map(|logs| logs.teams.iter().flatten());
+            matches!(wanted(generation), Wanted::None)
+                || members.any(|log| log.address == own.address && log.machine == own.machine)
+        }));
         self.kept_bytes.set(store.kept_bytes());
         if !surplus.is_empty() {
             let disk = self.disk.clone();

@@ -8,6 +8,7 @@
 //! - So the tail of a seal reply never gains a batch, and its watermark stays one that was committed.
 //! - A log joins only a retired team, whose end is chosen, and its stripe is sealed from the start. It never
 //!   acknowledges a batch, confirms a read version, or claims to have run without a break.
+//! - Until its team names it, it is [not taken for a member](super::unnamed) that has moved.
 
 use std::{cell::Cell, ops::RangeInclusive, rc::Rc, time::Duration};
 
@@ -59,8 +60,10 @@ impl Log {
         let logs = cluster_state.retired.iter().find(|logs| logs.generation == generation)?;
         let stripe = Stripe::all_of(logs).find(|stripe| stripe.team() == team)?;
         let mut replicas = self.replicas.borrow_mut();
-        let replica =
-            replicas.entry(generation).or_insert_with(|| Replica::new(stripe, Memory::FromDisk));
+        let replica = replicas.entry(generation).or_insert_with(|| {
+            self.unnamed.insert(generation);
+            Replica::new(stripe, Memory::FromDisk)
+        });
         (replica.stripe == stripe)
             .then(|| replica.fill_until.set(self.host.runtime.now() + FILL_FOR))
     }
@@ -163,6 +166,7 @@ impl Log {
 
     /// Ends once the batches are durable. Only then does the log count them as its own.
     async fn write_copies(&self, replica: &Replica, run: Vec<Batch>) -> Option<()> {
+        self.unnamed.save(&*self.disk, replica.stripe.generation).await.ok()?;
         let mut last_written = None;
         for batch in run {
             replica.agrees_with(batch.batch_id).then_some(())?;

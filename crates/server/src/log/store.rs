@@ -79,16 +79,17 @@ pub enum Wanted {
 }
 
 impl Store {
-    /// Hands every segment on the disk to `visit`, oldest first, with its index.
+    /// Hands every segment among the disk's `files` to `visit`, oldest first, with its index.
     pub async fn open(
         runtime: Runtime,
         disk: Arc<dyn Disk>,
+        files: Vec<String>,
         settings: &Settings,
         halt: Halt,
         mut visit: impl FnMut(&Rc<Segment>, &Index),
     ) -> io::Result<Self> {
         let mut names = Vec::new();
-        for file in disk.list().await? {
+        for file in files {
             let Some(name) = SegmentName::parse(&file) else { continue };
             names.push(halt.unless_understood(&file, name).await);
         }

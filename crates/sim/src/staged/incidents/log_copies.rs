@@ -9,13 +9,13 @@ use ledgerline_server::memory::roles_bytes;
 use super::{
     SECOND, application,
     margins::{
-        add_pipeline_machines, destroy, drain_logs, hold_a_commit, logs, node_of, stage_at_length,
-        storage_machines,
+        add_pipeline_machines, destroy, drain_logs, exclude, hold_a_commit, logs, node_of,
+        stage_at_length, storage_machines,
     },
 };
 use crate::{
     cluster::Cluster,
-    staged::inspect::{status, view},
+    staged::inspect::{controller, status, view},
     story::Story,
     world::{DiskImage, DiskTrouble},
 };
@@ -188,6 +188,69 @@ fn logs_that_are_away_stay_in_their_team_while_nobody_has_their_batches() {
         cluster.bring_up(&nodes[0]);
         await_healing(cluster, story).await;
         destroy(cluster, &old[..1]);
+    });
+}
+
+/// As above, but a new controller looks for moved logs while other nodes have part of a copy. Whatever
+/// status then calls safe to remove is destroyed.
+fn look_for_moved_logs_beside_partial_copies(do_all_restart: bool) {
+    stage_held_rows(async move |cluster, story, old| {
+        drain_logs(cluster, story).await;
+        let nodes = Vec::from_iter(old.iter().map(|log| node_of(cluster, log)));
+        nodes[3].drive.borrow().spoil_sector("log", 10 << 20);
+        nodes[..3].iter().for_each(|node| cluster.take_down(node));
+        cluster.sleep(40 * SECOND).await;
+        if do_all_restart {
+            cluster.nodes().iter().for_each(|node| cluster.take_down(node));
+            cluster.nodes().iter().for_each(|node| cluster.bring_up(node));
+        } else {
+            let controller = controller(cluster, story);
+            cluster.cut_power(&controller);
+            cluster.restore_power(&controller);
+        }
+        cluster.sleep(20 * SECOND).await;
+        let (mut unused, safe) = (old.clone(), status(story).await.safe_to_remove);
+        unused.retain(|log| safe.contains(&log.machine));
+        destroy(cluster, &unused);
+        let kept = nodes[..3].iter().filter(|node| cluster.machine_at(&node.address).is_some());
+        kept.for_each(|node| cluster.bring_up(node));
+    });
+}
+
+#[test]
+fn a_partial_copy_does_not_take_the_place_of_a_log_that_is_away() {
+    look_for_moved_logs_beside_partial_copies(false);
+}
+
+#[test]
+fn a_partial_copy_does_not_take_the_place_of_a_log_that_is_away_after_a_restart() {
+    look_for_moved_logs_beside_partial_copies(true);
+}
+
+/// Logs with damage are replaced. Their successors are excluded, and are away when the controller finds the
+/// first ones again.
+#[test]
+fn an_excluded_log_that_has_lost_its_place_to_a_former_member_gets_it_back() {
+    stage_held_rows(async |cluster, story, old| {
+        drain_logs(cluster, story).await;
+        let nodes = Vec::from_iter(old.iter().map(|log| node_of(cluster, log)));
+        let tight = Some(DiskTrouble::Full(cluster.scenario.settings.disk_reserve_bytes * 17 / 2));
+        for pair in nodes.chunks(2) {
+            for node in pair {
+                node.drive.borrow().set_trouble(tight);
+                (2..12)
+                    .for_each(|megabyte| node.drive.borrow().spoil_sector("log", megabyte << 20));
+            }
+            await_margin(cluster, story, |margin| margin < 2).await;
+            await_healing(cluster, story).await;
+        }
+        let mut new = view(story).cluster_state.retired[0].teams[0].clone();
+        new.retain(|log| !old.iter().any(|it| it.address == log.address));
+        exclude(story, &new).await;
+        cluster.sleep(20 * SECOND).await;
+        new.iter().for_each(|log| cluster.take_down(&node_of(cluster, log)));
+        cluster.sleep(10 * SECOND).await;
+        new.iter().for_each(|log| cluster.bring_up(&node_of(cluster, log)));
     });
 }
 

@@ -35,7 +35,7 @@ pub(super) fn node_of(cluster: &Cluster, process: &Process) -> Rc<Node> {
     machine_at(cluster, &process.address).nodes[0].clone()
 }
 
-async fn exclude(story: &Story, processes: &[Process]) {
+pub(super) async fn exclude(story: &Story, processes: &[Process]) {
     let machines = processes.iter().map(|process| process.machine.clone()).collect();
     assert!(story.operator.configure(Configure::Exclude(machines)).await);
 }
