@@ -254,6 +254,25 @@ fn an_excluded_log_that_has_lost_its_place_to_a_former_member_gets_it_back() {
     });
 }
 
+/// Known issue: log-copies-narrow-link.
+#[test]
+#[should_panic(expected = "did not copy a large commit")]
+fn large_held_commits_are_copied_on_a_narrow_network() {
+    stage_held_rows(async |cluster, story, old| {
+        let fill = async |transaction: Transaction| {
+            (0..95).for_each(|row| transaction.set([1, row], vec![1; VALUE_BYTES_MAX]));
+            Ok(())
+        };
+        application(cluster).run(fill).await.unwrap();
+        cluster.sleep(20 * SECOND).await;
+        destroy(cluster, &old[..2]);
+        cluster.sleep(12 * SECOND).await;
+        cluster.network.limit_bandwidth(1_500_000);
+        let healed = await_margin(cluster, story, |margin| margin == 2);
+        story.within(150 * SECOND, "copy a large commit", healed).await.unwrap();
+    });
+}
+
 #[test]
 fn commits_that_storage_has_yet_to_apply_outlive_all_their_first_logs() {
     let mut scenario = storage_machines();
