@@ -207,11 +207,15 @@ fn what_a_cut_manifest_has_lost_outlasts_later_writes_until_it_is_discarded() {
         let engine = RocksEngine::new(folder.path(), MEMORY_BYTES);
         assert_eq!(block_on(engine.open()).unwrap(), Some(vec![9]));
         assert_eq!(engine.has_set_aside().now_or_never().is_some(), has_lost);
+        // An open index deletes its old bookkeeping in the background.
+        drop(engine);
         let folders = || fs::read_dir(folder.path()).unwrap().flatten();
         let kept = Vec::from_iter(folders().flat_map(|it| contents(&it.path()).into_values()));
         for (name, bytes) in before {
             assert!(kept.contains(&bytes), "{name:?} has gone with {lost} records");
         }
+        let engine = RocksEngine::new(folder.path(), MEMORY_BYTES);
+        block_on(engine.open()).unwrap();
         block_on(engine.discard_quarantined()).unwrap();
         assert!(engine.has_set_aside().now_or_never().is_none() && folders().count() == 1);
     }
