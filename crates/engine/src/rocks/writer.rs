@@ -42,6 +42,7 @@ const EMPTIED_SHARE_MAX: f64 = 0.04;
 const FLUSHED_TABLES_MAX: u64 = 20;
 const COMPACTION_POLL: Duration = Duration::from_millis(5);
 const UNMERGED_WRITES_MAX: u32 = 12;
+const FAILED_COMPACTION_POLLS: u32 = 600;
 
 pub(super) struct Writer {
     usage: Usage,
@@ -177,6 +178,8 @@ impl Writer {
             if tables >= FLUSHES_IN_A_MERGE as u64 && index::has_failed_to_compact(&disk.db)? {
                 if self.writes_left == 0 {
                     return Err(EngineError::DiskFull);
+                } else if self.writes_left == UNMERGED_WRITES_MAX {
+                    wait_for_failed_compaction(disk)?;
                 }
                 let has_clears = batch.clears().next().is_some();
                 self.writes_left = if has_clears { 0 } else { self.writes_left - 1 };
@@ -355,6 +358,19 @@ impl Writer {
         let bytes_max = disk.budget.cached_value_bytes_max() >> u8::from(disk.values.is_direct());
         disk.values.set_direct(self.usage.live_bytes() > bytes_max);
     }
+}
+
+/// RocksDB counts a compaction as failed a second before it deletes the tables that have filled the disk.
+/// A flush in that second would fail, and opening the store again would begin the same compaction.
+#[allow(clippy::disallowed_methods, reason = "it waits for RocksDB's threads")]
+fn wait_for_failed_compaction(disk: &Disk) -> Result<()> {
+    for _ in 0..FAILED_COMPACTION_POLLS {
+        if disk.db.property_int_value(properties::NUM_RUNNING_COMPACTIONS)?.unwrap_or(0) == 0 {
+            break;
+        }
+        std::thread::sleep(COMPACTION_POLL);
+    }
+    Ok(())
 }
 
 #[cfg(test)]
