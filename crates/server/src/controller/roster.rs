@@ -24,6 +24,8 @@ const SETTLE: Duration = Duration::from_secs(1);
 const LOSS_VERDICT_TIME: Duration = Duration::from_secs(10);
 /// See [`Roster::problem_to_avoid`].
 const NODES_PER_SLOW_MACHINE: usize = 50;
+/// See [`Roster::is_full`].
+const FULL_REMEMBERED: Duration = Duration::from_secs(30);
 const LOAD_PERIOD: Duration = Duration::from_secs(10);
 /// A node's recent load is averaged over about this long, so a pause in commits hardly shows in it.
 const LOAD_RECENT: Duration = Duration::from_secs(3);
@@ -83,6 +85,8 @@ pub struct Member {
     unreachable_since: Option<Instant>,
     /// Since when it has reported a disk error, and no vote as a coordinator.
     pub disabled_since: Option<Instant>,
+    /// When it last reported less free space than the reserve.
+    last_full: Option<Instant>,
     pub load: LoadAverage,
     /// How busy it has been in the last few seconds, whatever the generation.
     pub recent_load: f32,
@@ -193,6 +197,8 @@ impl Roster {
         let is_disabled = report.disk_error.is_some() && report.voting.is_none();
         let disabled_since =
             is_disabled.then(|| old.and_then(|old| old.disabled_since).unwrap_or(now));
+        let is_full = report.disk_free_bytes < self.disk_reserve_bytes;
+        let last_full = is_full.then_some(now).or(old.and_then(|old| old.last_full));
         let new = Member {
             info,
             named_zone,
@@ -207,6 +213,7 @@ impl Roster {
             problem: old.and_then(|old| old.problem),
             unreachable_since: old.and_then(|old| old.unreachable_since),
             disabled_since,
+            last_full,
             load,
             recent_load,
         };
@@ -431,9 +438,11 @@ impl Roster {
             && self.get(&process.address).is_some_and(|member| member.report.links.are_tested)
     }
 
-    /// Whether a log there would stop all but clears and system transactions.
+    /// Whether a log there would stop all but clears and system transactions, or lately would have.
+    /// Commits are admitted down to the reserve, so disks hover there, and logs must not follow each dip.
     pub fn is_full(&self, member: &Member) -> bool {
-        member.report.disk_free_bytes < self.disk_reserve_bytes
+        self.is_low_on_disk(member)
+            && member.last_full.is_some_and(|at| member.heard - at < FULL_REMEMBERED)
     }
 
     /// With a margin, so that a log that left a full disk does not soon move back.

@@ -71,6 +71,44 @@ fn a_node_that_has_ceased_to_be_a_log_gives_up_its_spare_segments_when_its_disk_
     });
 }
 
+/// Commits take each disk down to the reserve, and collectors bring it back up.
+#[test]
+fn logs_stay_where_they_are_while_free_space_hovers_at_the_reserve() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let reserve = cluster.scenario.settings.disk_reserve_bytes;
+        let before = story.operator.generation();
+        for _ in 0..80 {
+            for node in cluster.nodes() {
+                let free = cluster.rng.pick(&[reserve / 10 * 9, reserve / 10 * 11]);
+                node.drive.borrow().set_trouble(Some(DiskTrouble::Full(free)));
+            }
+            cluster.sleep(SECOND / 2).await;
+        }
+        story.operator.look_again().await;
+        let recoveries = story.operator.generation() - before;
+        // Each disk may be found full once.
+        assert!(recoveries <= 5, "{recoveries} recoveries");
+    });
+}
+
+#[test]
+fn a_log_leaves_a_full_disk_for_one_that_has_ceased_to_be_full() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let reserve = cluster.scenario.settings.disk_reserve_bytes;
+        leave_free(cluster, reserve / 2);
+        cluster.sleep(3 * SECOND).await;
+        let view = story.operator.database.view().get().unwrap();
+        let log = &view.cluster_state.generation.as_ref().unwrap().logs.teams[0][0];
+        for node in cluster.nodes().iter().filter(|node| node.address != log.address) {
+            node.drive.borrow().set_trouble(Some(DiskTrouble::Full(reserve / 2 * 3)));
+        }
+        cluster.sleep(35 * SECOND).await;
+        let view = story.operator.database.view().get().unwrap();
+        let logs = &view.cluster_state.generation.as_ref().unwrap().logs.teams[0];
+        assert!(logs.len() == 4 && !logs.contains(log), "{logs:?}");
+    });
+}
+
 #[test]
 fn an_idle_cluster_writes_little_whether_or_not_disks_are_nearly_full() {
     /// Four blocks a second.
