@@ -16,4 +16,8 @@ The simulator missed it because its engine takes no space.
 
 **Cost.** If such a node becomes a log again while its disk is full, it has no spares to overwrite, as after a restart.
 
-**Also seen.** While the free space of several logs' disks hovered at the reserve, the logs moved to and fro: once in 17 recoveries within eight seconds. That has not been looked into.
+**Also seen.** [logs-follow-free-space](logs-follow-free-space.md).
+
+**Second reader.** The fix left a gap: just *above* the last quarter the collector still had only an eighth of the free space, so a disk with a third of its reserve stayed full after a clear of three quarters of its rows.
+Now more free space never allows less. `a_large_clear_frees_a_disk_that_is_just_above_the_last_quarter_of_its_reserve` took 53 s or failed before, and takes 8 s; `more_free_space_never_allows_less` has the rule.
+The cost is that clears may be refused while one such file is emptied. It has at most three sixteenths of the reserve to move.

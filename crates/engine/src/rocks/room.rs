@@ -6,7 +6,8 @@
 //! - A lap with many victims stays above the reserve. As room shrinks, it lets victims go.
 //! - One victim may use the reserve, but not its last quarter, which lets clears commit. A store
 //!   moves on only while it could finish, and those that share a disk take [turns](super::turn).
-//! - Once that quarter has been broken into, there is nothing left to protect, so it may use most of it.
+//! - But a victim that needs only three quarters of that quarter, or of what is left of it, always
+//!   goes ahead. Otherwise a disk that is near that line could stay there after a large clear.
 #![allow(clippy::disallowed_types, reason = "real stores must not all draw the same")]
 
 use std::hash::{BuildHasher, RandomState};
@@ -58,8 +59,7 @@ impl Room {
     /// The most that may be left to write to free one file. Stores that cannot take turns can
     /// each take what the other needed to finish, so each draws its own limit, and one gets ahead.
     pub fn for_one_file(self) -> u64 {
-        let eighths = if self.free < self.reserve / 4 { 6 } else { 1 };
-        self.free.saturating_sub(self.kept).max(self.free / 8 * eighths)
+        self.free.saturating_sub(self.kept).max(self.free.min(self.reserve / 4) / 4 * 3)
     }
 
     /// With the limit that was drawn for `earlier`.
@@ -73,4 +73,52 @@ impl Room {
 fn draw_kept(reserve: u64) -> u64 {
     let draw = || RandomState::new().hash_one(()) % (reserve / 16 * 3 + 1);
     reserve / 16 * 5 + draw().max(draw())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::rocks::turn::Turn;
+
+    const RESERVE: u64 = 512 << 20;
+
+    fn room(free: u64) -> Room {
+        Room { free, reserve: RESERVE, promised: 0, kept: RESERVE / 16 * 5 }
+    }
+
+    #[test]
+    fn more_free_space_never_allows_less() {
+        assert!((0..128).map(|it| room(RESERVE / 64 * it).for_one_file()).is_sorted());
+    }
+
+    /// Two stores each empty a file of the largest size, and always step at the same moment. They have
+    /// drawn the highest limit, so no later draw can help them.
+    fn check_that_a_file_is_freed(tops: [&Path; 2]) {
+        let mut stores = tops.map(|top| (Turn::at(top), RESERVE / 2));
+        let mut free = RESERVE / 16 * 15;
+        while stores.iter().all(|(_, left)| *left > 0) {
+            let room = room(free);
+            for (turn, left) in &mut stores {
+                if *left <= room.for_one_file() && turn.take_at(100) {
+                    *left -= room.for_one_step() as u64;
+                    free -= room.for_one_step() as u64;
+                }
+            }
+            assert!(free < room.free, "the stores have stopped each other");
+        }
+    }
+
+    #[test]
+    fn of_two_stores_that_share_a_folder_one_frees_a_file() {
+        let top = tempfile::tempdir().unwrap();
+        check_that_a_file_is_freed([top.path(); 2]);
+    }
+
+    /// Known issue: containers-take-no-turns.
+    #[test]
+    #[should_panic(expected = "the stores have stopped each other")]
+    fn of_two_stores_that_share_only_a_disk_one_frees_a_file() {
+        let tops = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        check_that_a_file_is_freed([tops[0].path(), tops[1].path()]);
+    }
 }

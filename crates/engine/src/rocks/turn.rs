@@ -46,6 +46,11 @@ impl Turn {
         Self { top: on_disk.filter_map(|it| File::open(it).ok()).last(), state: State::Unwanted }
     }
 
+    #[cfg(test)]
+    pub fn at(top: &Path) -> Self {
+        Self { top: File::open(top).ok(), state: State::Unwanted }
+    }
+
     /// Takes the turn or renews it, and says whether it could. It never blocks.
     pub fn take(&mut self) -> bool {
         self.take_at(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64)
@@ -67,7 +72,7 @@ impl Turn {
         }
     }
 
-    fn take_at(&mut self, now: i64) -> bool {
+    pub fn take_at(&mut self, now: i64) -> bool {
         let (since, last) = match self.state {
             State::Waiting { until } if Instant::now() < until => return false,
             State::Held { since, byte } => (since, Some(byte)),
@@ -114,7 +119,7 @@ mod tests {
     use super::*;
 
     fn turns(folder: &Path) -> [Turn; 3] {
-        [(); 3].map(|()| Turn { top: File::open(folder).ok(), state: State::Unwanted })
+        [(); 3].map(|()| Turn::at(folder))
     }
 
     #[test]
