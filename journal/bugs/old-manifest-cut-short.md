@@ -24,3 +24,6 @@ As with a store whose MANIFEST is known to be damaged, nothing is served from th
 
 **Cost.** One more small sync at a start. A store that 3cd6cf4 left in the middle of a compaction keeps that compaction's tables until it has caught up. If its disk has no room even for the folder, it is only read until there is.
 3cd6cf4 ignores the folders, so after a rollback they stay until the next upgrade.
+
+**Second reader.** No loss was found. New tests leave the files as a crash after each rename or link would, and cut the MANIFEST just after an upgrade.
+Three real nodes went from 3cd6cf4 to this release, back, and forward again, killed each time, and had every row. A disk that is too full for the folder was only read about, not tried.

@@ -19,3 +19,5 @@ On real processes, a restore that was killed after some 470 MiB of log resumed a
 
 **Cost.** Beyond 256 MB of replayed log, resuming needs a scratch file as large as the rest, less what each stage overwrote itself, in `TMPDIR` or `/var/tmp`. Without room it fails and says so, or with `--overwrite` begins again.
 The merge may take up to 256 MB more memory, or one mutation for each 64 MB of log if that is more. No format changes.
+
+**Second reader.** Nothing was found, by reading or in 200,000 cases of the test with range clears and atomic operations. The scratch file never has a name where the file system allows, and is elsewhere made with mode 600 and unlinked before it is written. It is not encrypted.

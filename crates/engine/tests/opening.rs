@@ -238,6 +238,63 @@ fn a_manifest_that_is_cut_short_after_a_rollback_costs_no_files() {
     block_on(check_that_opening_deletes_nothing(folder.path()));
 }
 
+/// A crash may follow any rename or link, and so leave any of them undone, except that tables go last.
+#[test]
+fn a_crash_while_files_are_set_aside_loses_none() {
+    for (lost, moved) in (2..6).flat_map(|lost| (0..8).map(move |moved| (lost, moved))) {
+        let folder = of_the_last_release(|bytes, records| {
+            bytes.truncate(records[records.len() - lost]);
+        });
+        let (live, aside) = (folder.path().join("live"), folder.path().join("set-aside-1"));
+        let before = contents(&live);
+        block_on(RocksEngine::new(folder.path(), MEMORY_BYTES).open()).unwrap();
+        let mut names = Vec::from_iter(contents(&aside).into_keys().map(PathBuf::from));
+        names.sort_by_key(|name| name.extension().unwrap() == "sst");
+
+        [&live, &aside]
+            .iter()
+            .for_each(|it| fs::remove_dir_all(it).and(fs::create_dir(it)).unwrap());
+        before.iter().for_each(|(name, bytes)| fs::write(live.join(name), bytes).unwrap());
+        for name in names.iter().take(moved) {
+            match name.extension().unwrap() == "link" {
+                true => fs::hard_link(live.join(name.with_extension("")), aside.join(name)),
+                false => fs::rename(live.join(name), aside.join(name)),
+            }
+            .unwrap();
+        }
+        let engine = RocksEngine::new(folder.path(), MEMORY_BYTES);
+        block_on(engine.open()).unwrap();
+        assert!(engine.has_set_aside().now_or_never().is_some());
+        drop(engine);
+        let folders = fs::read_dir(folder.path()).unwrap().flatten();
+        let kept = Vec::from_iter(folders.flat_map(|it| contents(&it.path()).into_values()));
+        for (name, bytes) in before {
+            let is_data =
+                Path::new(&name).extension().is_some_and(|it| it == "sst" || it == "values");
+            assert!(!is_data || kept.contains(&bytes), "{name:?} has gone: {lost}, {moved}");
+        }
+    }
+}
+
+/// The older release does not count its changes, so until the first write `DURABLE` proves nothing.
+#[test]
+fn a_manifest_that_is_cut_short_just_after_an_upgrade_costs_no_files() {
+    for sixteenths in 0..16 {
+        let folder = of_the_last_release(|_, _| {});
+        let store = folder.path().join("live");
+        let mut options = rust_rocksdb::Options::default();
+        options.set_disable_auto_compactions(true);
+        let index = rust_rocksdb::DB::open(&options, &store).unwrap();
+        index.delete(b"\xff\xff\xffc").unwrap();
+        index.flush().unwrap();
+        drop(index);
+        block_on(RocksEngine::new(folder.path(), MEMORY_BYTES).open()).unwrap();
+        let manifest = store.join(fs::read_to_string(store.join("CURRENT")).unwrap().trim());
+        cut_manifest(&store, fs::metadata(manifest).unwrap().len() as usize * sixteenths / 16);
+        block_on(check_that_opening_deletes_nothing(folder.path()));
+    }
+}
+
 /// It may be what has filled the disk.
 #[test]
 fn an_unfinished_table_of_an_old_store_is_not_set_aside() {

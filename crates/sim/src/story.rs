@@ -90,11 +90,16 @@ impl Story {
     pub async fn found(cluster: Rc<Cluster>, history: History) -> Result<Self, String> {
         let operator = Operator::new(&cluster);
         operator.found().await?;
+        Ok(Self::watch(cluster, operator, history))
+    }
+
+    /// Goes on with a cluster that has been founded.
+    pub fn watch(cluster: Rc<Cluster>, operator: Rc<Operator>, history: History) -> Self {
         cluster.executor.spawn(&cluster.director, operator.clone().keep_watch());
         cluster
             .executor
             .spawn(&cluster.director, stale_proxy::keep_asking(cluster.clone(), operator.clone()));
-        Ok(Self { operator, cluster, history })
+        Self { operator, cluster, history }
     }
 
     pub fn start_clients(&self) -> Vec<Rc<Client>> {
