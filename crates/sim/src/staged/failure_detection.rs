@@ -10,7 +10,7 @@ use ledgerline_protocol::{
 use ledgerline_runtime::race;
 
 use super::{
-    incidents::{SECOND, seed, stage, stage_on},
+    incidents::{SECOND, play_in_parallel, seed, stage, stage_on},
     inspect::{has_pipeline_role, machine_at, problems, status, view},
 };
 use crate::{
@@ -64,7 +64,7 @@ fn a_lossy_machine_loses_its_roles_once_and_status_names_it() {
 /// It took some luck, so the loss is heavy and the seeds are many.
 #[test]
 fn a_lossy_sequencer_blames_no_sound_log() {
-    for seed in (0..300).map(|it| seed() * 300 + it) {
+    play_in_parallel(seed() * 300..(seed() + 1) * 300, |seed| {
         stage_on(seed, twelve_machines(), async |cluster, story| {
             let before = view(story).cluster_state.generation.clone().unwrap();
             let from = machine_at(cluster, &before.sequencer.address).id;
@@ -80,7 +80,7 @@ fn a_lossy_sequencer_blames_no_sound_log() {
             let is_blamed = recoveries.iter().any(|it| it.reason.ends_with("is stuck, as log"));
             assert!(!is_blamed, "a sound log was blamed");
         });
-    }
+    });
 }
 
 #[test]
