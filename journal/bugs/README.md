@@ -130,7 +130,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [survivable-counts-bad-logs](survivable-counts-bad-logs.md) | Status counted a log with a dead disk or known damage as a copy | fixed |
 | [team-shrinks](team-shrinks.md) | More resolvers silently took a team's fourth log | fixed |
 | [thinning-stalls-storage](thinning-stalls-storage.md) | At half a terabyte, thinning the sample of keys held the thread for over half a second | fixed |
-| [trickling-sequencer](trickling-sequencer.md) | A sequencer whose links only trickled kept its role, and one log after another was replaced | fixed |
+| [trickling-sequencer](trickling-sequencer.md) | A sequencer whose links only trickled kept its role, since its complaints waited behind its payloads | fixed |
 | [trim-starts-over](trim-starts-over.md) | The logs are never trimmed while the distributor is replaced more often than every 30 s | fixed |
 | [turn-idles-hot-key](turn-idles-hot-key.md) | A client's claims of two keys kept a hot key from everybody, at no charge | fixed |
 | [turn-over-any-range](turn-over-any-range.md) | Three requests a second kept any range from everybody | fixed |

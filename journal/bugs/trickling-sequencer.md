@@ -1,14 +1,18 @@
 # trickling-sequencer
 
-**As it stands:** fixed. A sequencer whose links carried only some 100 kB a second kept its role, while log after log was replaced, and commits stopped for over ten seconds.
+**As it stands:** fixed. A sequencer whose links carried only some 100 kB a second kept its role, and commits stopped for over ten seconds. No answer was wrong.
 
-**How it showed.** In the wide check of progress, on one seed of the first 200. The chunks of a large commit took over 3 s to reach the logs, and three generations in a row were stuck.
+**How it showed.** In the wide check of progress, on one seed of the first 200: three generations in a row were stuck, each for over 3 s. On six machines with links of 30 kB a second,
+one commit of 400 kB stopped all others for over ten seconds, with no recovery at all.
 
-**Cause.** A role that complains soon after a recovery is put on probation with the one that it accuses. But soon meant 2.25 s, and since [slow-resolver-loop](slow-resolver-loop.md) a complaint waits for 3 s
-while the accused keeps answering. So the accuser was never suspected.
+**Cause.** The sequencer complained in time. But the controller's node was also a log, so the complaint went on the same connection as the payload that was late, and waited behind it.
 
-**Fix.** Those 3 s count as soon too (`controller/complaints.rs`).
+**Fix.** Complaints go on the connection that heartbeats use (`health/complaint.rs`). Commits then resume within 2 s, after one or two recoveries.
 
-**Test.** None yet that fails without the fix. `a_sequencer_whose_links_trickle_loses_its_role` guards the promise, but there the sequencer's node replaces the blamed log, so its role moves anyway.
+**Wrong guess.** That the second complaint came too late to count as a repeat, since a role waits for up to 3 s while the accused keeps answering. 5b7ec30 therefore counted 5 s after a recovery as soon, in place of 2.25 s.
 
-**Cost.** A sound role that complains within 5 s of a recovery moves too, if another machine can take it. A sound log is still blamed once, before the second complaint.
+**Second reader.** Some ninety variants of the story (5 to 16 machines, 10 kB to 1 MB a second, one writer or 200) ended alike with 5b7ec30 and without, so it was undone. Those that failed both ways showed the cause above.
+
+**Test.** `a_complaint_does_not_wait_behind_the_payload_that_is_late` fails without the fix.
+
+**Cost.** None known. A sound log is still blamed first.

@@ -4,10 +4,7 @@
 use ledgerline_protocol::{Generation, messages::control::Complain};
 
 use super::state::Controller;
-use crate::health::{
-    probation::{self, Charge},
-    verdicts::FAILURE_TIMEOUT_MAX,
-};
+use crate::health::probation::{self, Charge};
 
 impl Controller {
     /// Keeps a generation's first complaint: it is the likeliest to name the cause, and the rest its effects.
@@ -24,9 +21,7 @@ impl Controller {
     pub(super) fn judge(&self, complaint: Complain) -> String {
         let Complain { accuser, accused, symptom, lossy_peers, .. } = complaint;
         let (timeout, now) = (self.failure_timeout(), self.host.runtime.now());
-        // The accuser may have waited for some seconds, if the accused kept answering.
-        let has_just_recovered =
-            self.has_recovered_within(probation::TERM + timeout + FAILURE_TIMEOUT_MAX);
+        let has_just_recovered = self.has_recovered_within(probation::TERM + timeout);
         self.roster.update(|roster| {
             let is_overdue = |node| roster.get(node).is_some_and(|it| it.is_overdue(timeout, now));
             let losses = |node| roster.get(node).map_or(0, |it| it.report.links.lossy_peers);

@@ -56,12 +56,13 @@ impl Complainer {
         }
     }
 
-    /// Repeats the complaint, to whichever controller there is, until dropped.
+    /// Repeats the complaint, to whichever controller there is, until dropped. That may be a log too,
+    /// so on the usual connection the complaint would wait behind the very payload that is late.
     pub async fn repeat(&self, accused: &Address, symptom: &str) -> Infallible {
-        let Host { controller, runtime, rpc, .. } = &*self.host;
+        let Host { controller, runtime, bypass, .. } = &*self.host;
         loop {
             let told = controller.wait_for(Option::clone).await;
-            drop(rpc.call(&told, &self.complaint(accused, symptom)));
+            drop(bypass.call(&told, &self.complaint(accused, symptom)));
             let replaced = controller.wait_until(|now| now.as_ref() != Some(&told));
             _ = runtime.timeout(INTERVAL, replaced).await;
         }

@@ -100,7 +100,17 @@ fn links_that_the_load_fills_are_no_failure() {
 
 #[test]
 fn a_sequencer_whose_links_trickle_loses_its_role() {
-    stage(Scenario::calm(5), async |cluster, story| {
+    trickle_at_the_sequencer(5, 100_000);
+}
+
+/// The payload would take 13 s to reach each log, of which one is the controller.
+#[test]
+fn a_complaint_does_not_wait_behind_the_payload_that_is_late() {
+    trickle_at_the_sequencer(6, 30_000);
+}
+
+fn trickle_at_the_sequencer(machines: usize, bytes_per_second: usize) {
+    stage(Scenario::calm(machines), async move |cluster, story| {
         let from = machine_at(
             cluster,
             &view(story).cluster_state.generation.as_ref().unwrap().sequencer.address,
@@ -111,7 +121,7 @@ fn a_sequencer_whose_links_trickle_loses_its_role() {
             (0..4).for_each(|key| transaction.set([key], vec![1; VALUE_BYTES_MAX]));
             Ok(())
         };
-        cluster.network.trickle(&links, 100_000);
+        cluster.network.trickle(&links, bytes_per_second);
         let work = async {
             for _ in 0..20 {
                 story.within(10 * SECOND, "commit", database.run(write)).await.unwrap().unwrap();
