@@ -171,7 +171,7 @@ sequencer's complaint, so this slows the loss of space while the trim point is p
 
 At its bound on half-received frames a node hung up on the largest, and a batch is always a little larger
 than the commit in it. 150 commits of 4 MB on nodes with 256 MiB showed it. A node's connection that has
-carried a batch now goes last. One can still be dropped if batches alone exceed the bound.
+carried a batch now goes last. Batches alone could still exceed the bound: [payloads-overflow-logs](bugs/payloads-overflow-logs.md).
 
 ## Many appends to one key stalled its replicas
 

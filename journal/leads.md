@@ -16,6 +16,7 @@ A sibling that was fixed with its bug is in that bug's file, and is not repeated
 | A server with a small disk is emptied only when it has failed | [full-disks-keep-shards](bugs/full-disks-keep-shards.md) |
 | Thousands of shards with bounds of 10 kB on one server | [long-bounds-swell-map](bugs/long-bounds-swell-map.md) |
 | A claim that is first in one line while it waits in another is not charged | [turn-idles-hot-key](bugs/turn-idles-hot-key.md) |
+| Batches alone can exceed the bound on frames | [payloads-overflow-logs](bugs/payloads-overflow-logs.md) |
 | The sample of keys is thinned in one step | [thinning-stalls-storage](bugs/thinning-stalls-storage.md) |
 
 ## Run, and found to be none

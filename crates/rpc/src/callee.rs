@@ -48,7 +48,7 @@ const CLIENT_FRAME_BYTES_MAX: usize = 16 << 20;
 const SMALL_FRAME_BYTES_MAX: usize = 32 << 10;
 /// TLS keeps a copy of up to this much of what a caller does not read.
 const TLS_UNSENT_BYTES_MAX: usize = 64 << 10;
-/// A ping cannot overtake a large frame, so while one arrives, pongs go unasked this often.
+/// A ping cannot overtake large frames, so while they arrive, pongs go unasked this often.
 const LARGE_FRAME_PONG: Duration = Duration::from_millis(100);
 /// A stream's turn begins once no more than this is unwritten of the turns before it.
 const TURNS_UNWRITTEN_BYTES_MAX: u64 = 256 << 10;
@@ -172,6 +172,7 @@ impl Connection for Session {
             (*self.input.lock(), self.outbox.unsent_bytes());
         Holding {
             bytes: arrived_bytes + unsent + unsent.min(TLS_UNSENT_BYTES_MAX),
+            arrived_bytes,
             expected_bytes: frame_bytes.saturating_sub(arrived_bytes),
             frame_age: since.map_or(Duration::ZERO, |since| now - since),
             is_vital: self.is_vital.load(Relaxed),
@@ -205,7 +206,7 @@ impl Session {
             return Err(self.refuse(runtime, reason).await);
         }
         let (mut in_a_row, mut founding) = (0, None);
-        let mut turn_began = runtime.now();
+        let (mut turn_began, mut unanswered) = (runtime.now(), Duration::ZERO);
         loop {
             self.outbox.below(QUEUED_BYTES_MAX).await;
             if self.trust == Trust::Node
@@ -223,7 +224,7 @@ impl Session {
                 },
                 None => {
                     let began = runtime.now();
-                    self.fill_frame(runtime, &mut reader).await?;
+                    self.fill_frame(runtime, &mut reader, &mut unanswered).await?;
                     turn_began = turn_began + (runtime.now() - began);
                 }
             }
@@ -264,26 +265,28 @@ impl Session {
         &self,
         runtime: &Runtime,
         reader: &mut FrameReader<impl AsyncRead + Unpin>,
+        unanswered: &mut Duration,
     ) -> io::Result<()> {
         match reader.unfinished().1 {
             ..=SMALL_FRAME_BYTES_MAX => self.fill(reader, None).await,
             bytes if bytes > CLIENT_FRAME_BYTES_MAX && self.trust == Trust::Client => {
                 self.refuse_frame(reader, bytes).await
             }
-            _ => self.fill_large_frame(runtime, reader).await,
+            _ => self.fill_large_frame(runtime, reader, unanswered).await,
         }
     }
 
+    /// `unanswered` is how long large frames have taken since the last pong. It adds up, since a run of
+    /// payloads gets no replies, however quick each one is.
     async fn fill_large_frame(
         &self,
         runtime: &Runtime,
         reader: &mut FrameReader<impl AsyncRead + Unpin>,
+        unanswered: &mut Duration,
     ) -> io::Result<()> {
         let ((_, frame_bytes), began) = (reader.unfinished(), runtime.now());
-        let mut last_pong = began;
         while reader.unfinished().0 < frame_bytes {
-            self.pong_if_due(&mut last_pong);
-            self.fill(reader, Some(began)).await?;
+            self.fill_with_pongs(reader, Some(began), unanswered).await?;
         }
         *self.input.lock() = Input::default();
         Ok(())
@@ -301,23 +304,30 @@ impl Session {
             Some(_) => return Err(frame::invalid("a frame of impossible length")),
         };
         self.send(Header::new(Kind::Refuse, id), &too_long(frame_bytes, CLIENT_FRAME_BYTES_MAX));
-        let (mut left, mut last_pong) = (frame_bytes, self.runtime.now());
+        let (mut left, mut unanswered) = (frame_bytes, Duration::ZERO);
         loop {
             left -= reader.discard(left);
             if left == 0 {
                 return Ok(());
             }
-            self.pong_if_due(&mut last_pong);
-            self.fill(reader, None).await?;
+            self.fill_with_pongs(reader, None, &mut unanswered).await?;
         }
     }
 
-    fn pong_if_due(&self, last_pong: &mut Instant) {
-        let now = self.runtime.now();
-        if now - *last_pong >= LARGE_FRAME_PONG {
-            *last_pong = now;
+    async fn fill_with_pongs(
+        &self,
+        reader: &mut FrameReader<impl AsyncRead + Unpin>,
+        since: Option<Instant>,
+        unanswered: &mut Duration,
+    ) -> io::Result<()> {
+        if *unanswered >= LARGE_FRAME_PONG {
+            *unanswered = Duration::ZERO;
             self.send(Header::new(Kind::Pong, 0), &());
         }
+        let began = self.runtime.now();
+        self.fill(reader, since).await?;
+        *unanswered += self.runtime.now() - began;
+        Ok(())
     }
 
     /// Returns the reason to refuse this caller, if there is one.

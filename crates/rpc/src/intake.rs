@@ -5,7 +5,8 @@
 //! may never let go. First to go are frames that arrive too slowly. Next is the client that holds most,
 //! and of its connections the largest, or of equal ones the newest, so that of many large commits
 //! some finish. A node goes only after every client that holds much. Callers that have sent a *vital*
-//! request, whose loss would cost a recovery, go last.
+//! request, whose loss would cost a recovery, go last. Their frames have room of their own while they
+//! arrive: every proxy may send one of the largest commits at once, and the receiver must hold them all anyway.
 //!
 //! What a stream sends is our own choice, and no reason to hang up. So streams that have much to
 //! send wait for one another, and keep to a part of the bound.
@@ -31,6 +32,8 @@ use crate::{CallerId, Quota, time_slice::TimeSlice};
 
 const FRAME_TIME_MAX: Duration = Duration::from_secs(2);
 const VITAL_FRAME_TIME_MAX: Duration = Duration::from_secs(10);
+/// Vital callers' frames that are not yet late count only beyond this: the largest commit from 32 proxies.
+const VITAL_BYTES_MAX: usize = 32 * (16 << 20);
 /// The bound may be passed by this part of it between audits.
 const AUDITS_IN_THE_BOUND: usize = 8;
 /// Large replies of streams wait while this part of the bound is being written.
@@ -70,6 +73,8 @@ pub(crate) trait Connection: Send + Sync {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Holding {
     pub bytes: usize,
+    /// Of those, its unfinished frame.
+    pub arrived_bytes: usize,
     /// What its unfinished frame will add.
     pub expected_bytes: usize,
     pub frame_age: Duration,
@@ -194,7 +199,11 @@ fn streaming_bytes_max(bytes_max: usize) -> usize {
 /// Those who must go for the rest to fit in `bytes_max`.
 fn excess(mut holdings: Vec<(CallerId, Holding)>, bytes_max: usize) -> Vec<CallerId> {
     let mut bytes: usize = holdings.iter().map(|(_, holding)| holding.bytes).sum();
-    if bytes <= bytes_max {
+    let vital =
+        holdings.iter().filter(|(_, it)| it.is_vital && it.frame_age <= VITAL_FRAME_TIME_MAX);
+    let vital_bytes = vital.map(|(_, it)| it.arrived_bytes).sum::<usize>().min(VITAL_BYTES_MAX);
+    let room = bytes_max.saturating_add(vital_bytes);
+    if bytes <= room {
         return Vec::new();
     }
     // Each is ranked by what its client would hold with it and all its smaller connections.
@@ -211,7 +220,7 @@ fn excess(mut holdings: Vec<(CallerId, Holding)>, bytes_max: usize) -> Vec<Calle
     }));
     ranked.sort_unstable();
     let mut victims = Vec::new();
-    while bytes > bytes_max
+    while bytes > room
         && ranked.len() > 1
         && let Some((_, caller, held)) = ranked.pop()
     {
@@ -249,6 +258,18 @@ mod tests {
             (CallerId { client: ClientId(client), connection: client }, holding)
         });
         assert_eq!(excess(holdings.into(), 100), [holdings[2].0]);
+    }
+
+    #[test]
+    fn vital_frames_have_room_of_their_own_unless_they_are_late_or_too_many() {
+        let victims = |count: u64, age: u64| {
+            let (bytes, frame_age) = (16 << 20, Duration::from_secs(age));
+            let frame = Holding { bytes, arrived_bytes: bytes, frame_age, ..Holding::default() };
+            let caller = |connection| CallerId { client: ClientId(0), connection };
+            let frames = (0..count).map(|it| (caller(it), Holding { is_vital: true, ..frame }));
+            excess(frames.collect(), 2 * bytes).len()
+        };
+        assert_eq!([victims(24, 1), victims(24, 11), victims(40, 1)], [0, 22, 6]);
     }
 
     #[test]

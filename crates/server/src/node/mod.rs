@@ -28,7 +28,7 @@ use ledgerline_protocol::{
     messages::{
         Request,
         control::{Admission, Directives},
-        log::{FetchBatch, Stage},
+        log::{FetchBatch, Stage, StagePiece},
         resolver::CheckBatch,
         sequencer::Order,
     },
@@ -104,7 +104,13 @@ pub async fn run(
             load: Load::new(&runtime).into(),
             intake: Intake::new(host.settings.memory(Share::Intake).max(INTAKE_BYTES_MIN))
                 .limiting_clients(host.settings.client_connections_max)
-                .favouring(&[Stage::TAG, Order::TAG, CheckBatch::TAG, FetchBatch::TAG]),
+                .favouring(&[
+                    Stage::TAG,
+                    StagePiece::TAG,
+                    Order::TAG,
+                    CheckBatch::TAG,
+                    FetchBatch::TAG,
+                ]),
             leaving: handle.leaving,
             remembered: Signal::default(),
             any_founding: host.rpc.unaffiliated(),

@@ -20,6 +20,7 @@ use crate::{
     cluster::Cluster,
     run::run,
     scenario::Scenario,
+    staged::inspect::status,
     story::Story,
     world::{Latency, Link},
 };
@@ -207,4 +208,63 @@ fn stop_between_chunks(seed: u64) {
     assert_eq!(report.violation, None);
     assert!(report.probes.contains_key("storage: asked for chunks again"));
     assert!(!report.probes.contains_key("storage: fell behind the trim point"));
+}
+
+/// Each of `clients` commits at once `keys` of `key_bytes`, with values of `value_bytes`.
+pub(super) async fn commit_through_many_proxies(
+    cluster: &Cluster,
+    story: &Story,
+    (proxies, clients, bytes_per_second): (u32, u32, u64),
+    (keys, key_bytes, value_bytes): (u32, usize, usize),
+) {
+    assert!(story.operator.configure(Configure::Proxies(Some(proxies))).await);
+    cluster.sleep(6 * SECOND).await;
+    cluster.network.limit_bandwidth(bytes_per_second);
+    let before = story.operator.generation();
+    let commit = async |client: u32| {
+        let fill = async |transaction: Transaction| {
+            for key in 0..keys {
+                let key = format!("{:7<key_bytes$}", format!("{client}/{key}/"));
+                transaction.set(key, vec![0; value_bytes]);
+            }
+            Ok(())
+        };
+        application(cluster).run(fill).await.unwrap();
+    };
+    join_all((0..clients).map(commit)).await;
+    assert_eq!(story.operator.generation(), before, "{:?}", status(story).await.recoveries);
+}
+
+pub(super) fn small_machines(count: usize) -> Scenario {
+    let mut scenario = Scenario::calm(count);
+    scenario.settings.memory_bytes = 256 << 20;
+    scenario.hardware.socket_buffer_bytes = 128 << 10;
+    scenario
+}
+
+/// Together, the proxies' payloads are more than a log takes of frames that are still arriving.
+#[test]
+fn the_largest_commits_through_many_proxies_at_once_cause_no_recovery() {
+    stage(small_machines(16), async |cluster, story| {
+        let commit = (95, 0, VALUE_BYTES_MAX);
+        commit_through_many_proxies(cluster, story, (8, 16, 1_250_000_000), commit).await;
+    });
+}
+
+/// Conflict ranges do not go in pieces, and all go to the one sequencer.
+#[test]
+fn commits_of_long_keys_through_many_proxies_at_once_cause_no_recovery() {
+    stage(small_machines(32), async |cluster, story| {
+        let commit = (650, 4900, 0);
+        commit_through_many_proxies(cluster, story, (24, 48, 1_250_000_000), commit).await;
+    });
+}
+
+/// They are too small for pieces, so read versions wait behind a run of payloads that get no reply.
+#[test]
+fn commits_of_half_a_megabyte_that_fill_the_links_of_the_logs_cause_no_recovery() {
+    stage(small_machines(16), async |cluster, story| {
+        let commit = (50, 0, 10_000);
+        commit_through_many_proxies(cluster, story, (8, 200, 125_000_000), commit).await;
+    });
 }

@@ -10,7 +10,11 @@ use ledgerline_protocol::{
     status::{NodeClass, health::is_healthy},
 };
 
-use super::{SECOND, application, seed};
+use super::{
+    SECOND, application,
+    large_commits::{commit_through_many_proxies, small_machines},
+    seed,
+};
 use crate::{
     cluster::{Cluster, Node},
     run::run,
@@ -268,4 +272,13 @@ fn the_old_address_of_a_node_that_has_moved_stays_forgotten_under_later_controll
             assert_eq!(status(story).await.missing, [], "under the next controller");
         });
     }
+}
+
+/// Version 9 has no pieces, so each payload is one frame.
+#[test]
+fn the_largest_commits_through_many_proxies_cause_no_recovery_before_the_upgrade_is_finalized() {
+    stage(small_machines(16), async |cluster, story| {
+        let commit = (95, 0, 100_000);
+        commit_through_many_proxies(cluster, story, (8, 16, 1_250_000_000), commit).await;
+    });
 }
