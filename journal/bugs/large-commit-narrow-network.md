@@ -25,8 +25,21 @@ and there were 9 recoveries, most for "is stuck, as log". At 1 Gbit/s, three suc
 **Tests.** `a_large_commit_causes_no_recovery_on_a_narrow_network` failed before. The stories after it in `client_routes.rs` also demand that the commit is served, beside small ones too, that it is too old on a network
 that is too narrow, and that links which trickle stop nothing.
 
-**Cost.** One more request in protocol 10. Such a payload takes a few more round trips (four for 1 MB, seven for 10 MB) and two more copies, and a proxy sends one at a time to each log. We have not measured that.
+**Cost.** One more request in protocol 10. Such a payload takes a few more round trips (four for 1 MB, seven for 10 MB) and two more copies, and a proxy sends one at a time to each log. The second reader has measured that, below.
 A storage server has a second connection to a log that it also probes.
 
 **What it does not cover.** A commit must reach its proxy and three logs within the five seconds of its read version, so 10 MB needs about 100 Mbit/s, also [if only the proxy's link is narrow](large-commit-slow-proxy.md). Conflict ranges still go to the resolvers at once.
 The shard moves that follow such a commit could make a heartbeat late: [copies-fill-narrow-link](copies-fill-narrow-link.md).
+
+**Second reader.** We found no commit lost, doubled or applied in part. In 26 simulated runs on three to nine machines, some 8,000 commits of up to 3 MB were each read back amid resets, cuts, trickles, freezes and power cuts.
+On real processes `huge`, `many-resolvers` and `loss` held, and so did large commits of both releases' clients at each step of an upgrade from 3cd6cf4. None of those had a narrow link. Many proxies at once still caused recoveries:
+[payloads-overflow-logs](payloads-overflow-logs.md).
+
+Five real nodes on eight cores, with disks in memory, two runs of 2 s each. So the figures are rough, and they include all other changes since 3cd6cf4:
+
+| | 3cd6cf4 | with pieces |
+|---|---|---|
+| `bench bulk`, 200 MB, from start to end | 6.1 s, 6.1 s | 5.7 s, 5.8 s |
+| commits of 600 kB a second, from eight clients | 294, 278 | 312, 307 |
+| commits of 10 MB a second, from one client | 26, 26 | 16, 19 |
+| their median time | 37 ms, 37 ms | 50 ms, 50 ms |

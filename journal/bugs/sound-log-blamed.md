@@ -16,3 +16,5 @@ so the complaint carries the count, fresh from the kernel. The machine stays on 
 
 **What it does not cover.** On one build, one seed of the hundred (49) blamed the sound end of a broken link, 1.2 s before the verdict on the lossy end. That is the rule of [wrong-machine-blamed](wrong-machine-blamed.md), which has
 nothing to go by while the losses of both ends look alike.
+
+**Second reader.** We read the rule, and ran `loss` once on real processes: with 3% lost, the sequencer's machine left by one recovery, and status named it. We did not try heavier losses there.

@@ -12,3 +12,5 @@ and so tried a log on the hung disk again and again.
 **Test.** `a_controller_that_two_machines_cannot_dial_resigns_if_a_third_has_a_hung_disk` failed before.
 
 **Cost.** If two coordinators answer probes but can dial nobody, a recovery that takes over 3 s may have to begin again under another controller.
+
+**Second reader.** We only read it, and ran its story. Resigning is always safe, and this rule needs stuck commits, so it cannot depose a controller whose cluster works.
