@@ -11,7 +11,7 @@ one commit of 400 kB stopped all others for over ten seconds, with no recovery a
 
 **Wrong guess.** That the second complaint came too late to count as a repeat, since a role waits for up to 3 s while the accused keeps answering. 5b7ec30 therefore counted 5 s after a recovery as soon, in place of 2.25 s.
 
-**Second reader.** Some ninety variants of the story (5 to 16 machines, 10 kB to 1 MB a second, one writer or 200) ended alike with 5b7ec30 and without, so it was undone. Those that failed both ways showed the cause above.
+**Second reader.** About a hundred variants of the story (5 to 16 machines, 10 kB to 1 MB a second, one writer or 200) ended alike with 5b7ec30 and without, so it was undone. Those that failed both ways showed the cause above.
 
 **Test.** `a_complaint_does_not_wait_behind_the_payload_that_is_late` fails without the fix.
 
