@@ -24,11 +24,13 @@ With five nodes on quiet cores, the users kept 100%, on the hot key too, beside 
 | `small-appends`; `fitting-appends`, to values with room; `baited-appends`, which go from small values to large; `appends`, one to every value in each commit | 256 MiB and 2 GiB |
 | `small-byte-maxes`, `small-compares`, `small-stamps` | 256 MiB |
 
-**Tests.** `small_appends_to_large_values_slow_nobody_else` gave 119 commits a second of 1,000 before. It goes by the clock, and at a load of 70 on 24 cores once gave 684 with the fix, so it now takes the best of up to ten measurements.
+**Tests.** `small_appends_to_large_values_slow_nobody_else` gave 119 commits a second of 1,000 before. It goes by the clock, and at a load of 70 on 24 cores once gave 684 with the fix, where it demands 700. For a while it took the best of ten measurements, which was weaker, and is undone.
 The story `a_flood_of_operations_that_may_copy_large_values_is_paced_beside_other_clients` needs no real clock. It had 150,000 a second let in before.
 The simulator charges nothing for storage's work, and the floods of `scripts/fuzz-cost bystanders` have no atomic operations, so neither had shown this.
 
 **Cost.** While any other client or connection is at work, the one that does most of those four operations gets 1,000 a second at a proxy at first, and 5,000 at most, **however small its values are**. It gets less while the cluster is saturated.
 A heavy hitter's commits are paced from six atomic operations or range clears, and no longer from about forty. Reports from storage of what such operations really cost could lift the ceiling for small values.
+
+**Second reader.** Transactions of 50,000 such operations still commit, one after another, beside another client: `transactions_of_very_many_paced_operations_all_commit_beside_other_clients`.
 
 **Not tried.** Data beyond memory. An honest transaction with tens of thousands of those operations may wait until it is too old, and need another attempt. And one commit is never split: one that appends to far more than 2,048 large values should hold storage up for as long as it takes to copy them.

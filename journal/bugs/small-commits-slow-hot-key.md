@@ -1,6 +1,6 @@
 # small-commits-slow-hot-key
 
-**As it stands:** open, and with no test in CI. A flood of commits that are just too small to be paced slows those who share a hot key. No answer is wrong, and there is no recovery.
+**As it stands:** open. A flood of commits that are just too small to be paced slows those who share a hot key. No answer is wrong, and there is no recovery.
 
 **How it showed.** `sudo scripts/check-promises hostile "attacks=['few-adds']" seconds=8`, in one run on eight quiet cores, as a variation on [appends-slow-everybody](appends-slow-everybody.md).
 One client made 30,000 commits a second, each of five additions to fresh keys. Users on keys of their own kept 100%, but five on a hot key kept **54%**, of the 70% promised. Status said that the pipeline's processor was saturated.
@@ -12,4 +12,5 @@ Commits of 40 sets (`small-sets`) left 100% and 94%. On cores that were three ti
 
 **To try.** Pace all of a heavy hitter's commits while the pipeline is saturated. That would also slow an honest application that saturates its cluster, so it needs the benchmarks.
 
-**Test.** Only the scenario, which fails. The simulator charges nothing for this work, and a rate on real processes that lies so near its limit would pass or fail by chance.
+**Test.** `a_flood_of_small_commits_leaves_a_hot_key_most_of_its_commits` is expected to fail. Its nodes are far slower than real ones, so that a flood is quick to play: the hot key falls from 530 commits a second to 20 or fewer.
+With the processors of the simulator's speed runs, which charge little for a mutation, it kept its 70%.

@@ -1,6 +1,9 @@
 //! More requests than can be served.
 
-use std::cell::{Cell, RefCell};
+use std::{
+    cell::{Cell, RefCell},
+    time::Duration,
+};
 
 use futures::future::join_all;
 use ledgerline_client::Transaction;
@@ -14,8 +17,8 @@ use ledgerline_runtime::race;
 
 use super::{SECOND, application, stage};
 use crate::{
-    scenario::Scenario,
-    world::{Barrier, Link},
+    scenario::{Costs, Scenario},
+    world::{Barrier, CpuCosts, Link},
 };
 
 /// A distant client gets only so many read versions a second, so enough callers make a queue stand.
@@ -142,4 +145,70 @@ fn a_flood_of_operations_that_may_copy_large_values_is_paced_beside_other_client
             race(measure, race(work, async { _ = join_all((0..20).map(flood)).await })).await;
         });
     }
+}
+
+/// Each takes many seconds' worth of the pace, and must not make the next too old for ever.
+#[test]
+fn transactions_of_very_many_paced_operations_all_commit_beside_other_clients() {
+    stage(Scenario::calm(3), async move |cluster, story| {
+        let database = application(cluster);
+        let operate = async |tx: Transaction| {
+            tx.get("read").await?;
+            (0..50_000).for_each(|key| tx.atomic(ByteMax, format!("x{key}"), "+"));
+            Ok(())
+        };
+        let large = async {
+            for _ in 0..3 {
+                story.within(20 * SECOND, "commit", database.run(operate)).await.unwrap().unwrap();
+            }
+        };
+        story.demand_progress(large).await.unwrap();
+    });
+}
+
+/// Known issue: small-commits-slow-hot-key.
+#[test]
+#[should_panic(expected = "the hot key slowed")]
+fn a_flood_of_small_commits_leaves_a_hot_key_most_of_its_commits() {
+    let mut scenario = Scenario::calm(5);
+    let received_kilobyte = Duration::from_micros(200);
+    let cpu = CpuCosts { received_kilobyte, ..CpuCosts::default() };
+    scenario.hardware.costs = Some(Costs { cpu, bytes_per_second: 1_250_000_000 });
+    stage(scenario, async move |cluster, _| {
+        let (users, flooder, done) = (application(cluster), application(cluster), Cell::new(0));
+        let update = async |tx: Transaction| {
+            tx.get("hot").await?;
+            tx.set("hot", "value");
+            Ok(())
+        };
+        let work = async |_| loop {
+            users.run(update).await.unwrap();
+            done.update(|count| count + 1);
+        };
+        let flood = async |worker: u32| {
+            for round in 0u32.. {
+                let add = async |tx: Transaction| {
+                    (0..5).for_each(|key| tx.add(format!("{worker}/{round}/{key}"), 1));
+                    Ok(())
+                };
+                flooder.run(add).await.unwrap();
+            }
+        };
+        let count = async || {
+            cluster.sleep(SECOND).await;
+            done.take();
+            cluster.sleep(SECOND).await;
+            done.get()
+        };
+        let measure = async {
+            let alone = count().await;
+            let flood = async { join_all((0..5000).map(flood)).await.len() };
+            let beside = race(count(), flood).await;
+            assert!(
+                beside * 10 >= alone * 7,
+                "the hot key slowed from {alone} to {beside} a second"
+            );
+        };
+        race(measure, async { _ = join_all((0..5).map(work)).await }).await;
+    });
 }
