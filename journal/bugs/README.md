@@ -9,6 +9,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [containers-take-no-turns](containers-take-no-turns.md) | Stores in containers that share a disk below its reserve, but no folder of it, can, rarely, free nothing after a clear | open |
 | [every-node-starved](every-node-starved.md) | Nothing commits while every node gets a processor only once in a second or two | open |
 | [hidden-crowd](hidden-crowd.md) | Many nodes that cannot see that they share cores may keep losing their controller | open |
+| [trickling-controller](trickling-controller.md) | A recovery waits behind the payloads of the controller's own node, if its links trickle | open |
 | [large-commit-slow-proxy](large-commit-slow-proxy.md) | A proxy whose own links trickle keeps its role, and serves no commit of megabytes | open |
 | [log-copies-narrow-link](log-copies-narrow-link.md) | On a narrow network, copying a retired log causes recoveries, or never ends | open |
 | [long-queues-delay-heartbeats](long-queues-delay-heartbeats.md) | On a narrow network with long queues, a commit of megabytes can cause a needless recovery | open |
