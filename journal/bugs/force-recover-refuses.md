@@ -30,4 +30,13 @@ Test: `a_forced_recovery_drops_nothing_because_the_last_log_is_away_for_a_while`
 **Found by a fourth reader.** A last log whose disk refused reads for those five seconds also said that it lacked the batch, and acknowledged commits were dropped although the disk healed.
 A log now answers `Unserved::Unreadable`, which is new in protocol version 10. The recovery then waits without a limit, and `status` names the log. If the sector is bad for good, an operator copies the folder to another disk, where it is plain damage.
 Test: `a_forced_recovery_drops_nothing_because_the_last_log_cannot_read_for_a_while`, with the mutant `history-unreadable-batch-is-a-gap`. That way out has not been run.
-By reading, two cases are left: a log of a cluster that is still at version 9 cannot say so, and a block that is [given up as bad](bad-sector.md) while the log opens counts as damage, even if it could be read later.
+
+**Found by a fifth reader.** Two more ways to the same loss, each of which dropped an acknowledged commit in the simulator.
+
+- At version 9 a log could not say that its disk refuses. It now gives no answer to that one request, and the controller waits for a log that answers a ping but not the request.
+- A block that was [given up as bad](bad-sector.md) while the log opened counted as damage, although it could be read later. If it held the last batches, the seal reply was simply shorter.
+  While a log keeps such a segment, it now calls every batch that it lacks unreadable, and a forced recovery without a witness also asks for the batch after the end, from blank logs too.
+  The segment gets no index, so a restart reads it again. `status` advises that restart, or the copy.
+
+Tests: `a_forced_recovery_at_version_9_drops_nothing_because_the_last_log_cannot_read_for_a_while`, and `a_forced_recovery_drops_nothing_for_blocks_that_the_last_log_could_not_read_at_its_start`, with the mutant `history-bad-blocks-are-a-gap`.
+It costs an operator's step even if the bad block held nothing of use. A last log that still runs 3cd6cf4 says that it lacks what it cannot read, so upgrade its node before you force a recovery.

@@ -22,8 +22,17 @@ const TEST_FILE: &str = "sector-test";
 
 /// As [`File::read`] from the file's start, with zeros in place of each bad block.
 pub async fn read_around(disk: &dyn Disk, file: &dyn File, len: usize) -> io::Result<Bytes> {
+    Ok(read_and_count(disk, file, len).await?.0)
+}
+
+/// As [`read_around`], with the number of bad blocks.
+pub async fn read_and_count(
+    disk: &dyn Disk,
+    file: &dyn File,
+    len: usize,
+) -> io::Result<(Bytes, usize)> {
     let error = match file.read(0, len).await {
-        Ok(bytes) => return Ok(bytes),
+        Ok(bytes) => return Ok((bytes, 0)),
         Err(error) => error,
     };
     let (mut content, mut bad_blocks, mut suspect_end) = (Vec::new(), 0, 0);
@@ -49,7 +58,7 @@ pub async fn read_around(disk: &dyn Disk, file: &dyn File, len: usize) -> io::Re
             break;
         }
     }
-    Ok(content.into())
+    Ok((content.into(), bad_blocks))
 }
 
 /// `None` if the block is bad, and an error if the disk is.

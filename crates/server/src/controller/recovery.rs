@@ -325,6 +325,7 @@ impl Controller {
                 }
                 self.await_stores().await;
                 let held = ending::of_what_is_held(logs, &teams);
+                self.wait_for_unread_tail(logs, &teams, &held).boxed_local().await?;
                 return self.end_before_gap(logs, &teams, held).boxed_local().await;
             };
             teams[team][member] = Some(seal_reply);
@@ -430,15 +431,31 @@ impl Controller {
                     probe("controller: a forced recovery ended before a batch that no log had");
                     return Some(Ending { watermark: end, tail: Vec::new() });
                 };
-                self.waiting_for.replace(Some(format!(
-                    "the disk of {log} to read batch {wanted}, which no other log has. If it never \
-                     will, copy what can be read of that node's folder to another disk"
-                )));
+                self.waiting_for.replace(Some(describe_unreadable(log, wanted)));
             } else {
                 self.waiting_for.replace(Some("a node with a recent store: start one".into()));
             }
             self.host.runtime.sleep(RESEAL_DELAY).await;
         }
+    }
+
+    /// A log's last batches may lie in blocks that it could not read at its start, and its seal reply then
+    /// leaves them out. `None` if the logs must be sealed again.
+    async fn wait_for_unread_tail(
+        &self,
+        logs: &LogSet,
+        teams: &[SealReplies],
+        held: &Ending,
+    ) -> Option<()> {
+        let next = held.end().number.next();
+        while !ending::has_witness(&teams[logs.team_of(next)])
+            && let said = self.denials(logs, teams, next).await?
+            && let Some((log, _)) = said.iter().find(|it| it.1 == Unserved::Unreadable)
+        {
+            self.waiting_for.replace(Some(describe_unreadable(log, next)));
+            self.host.runtime.sleep(RESEAL_DELAY).await;
+        }
+        Some(())
     }
 
     /// Why each log that may have batch `number` does not serve it. `None` unless all say so themselves:
@@ -454,12 +471,21 @@ impl Controller {
         let request = Subscribe { generation, team, from: number, last: Some(number), ranges };
         let mut denials = Vec::new();
         for (log, said) in logs.teams[team].iter().zip(&teams[team]) {
-            if said.as_ref().is_some_and(|said| said.memory == Memory::Blank) {
+            let is_blank = said.as_ref().is_some_and(|said| said.memory == Memory::Blank);
+            if is_blank && self.host.lost.read(|lost| lost.logs.contains(&log.machine)) {
                 continue;
             }
             let mut replies = self.host.rpc.stream(&log.address, &request);
             let reply = self.host.runtime.timeout(DENIAL_TIMEOUT, replies.next()).await;
-            let Ok(Ok(Err(why))) = reply else { return None };
+            let why = match reply {
+                Ok(Ok(reply)) => reply.err()?,
+                // Before version 10, a log that cannot read the batch says nothing.
+                _ => {
+                    let ping = self.host.rpc.peer(&log.address).ping();
+                    self.host.runtime.timeout(DENIAL_TIMEOUT, ping).await.ok()?.ok()?;
+                    Unserved::Unreadable
+                }
+            };
             denials.push((log.address.clone(), why));
         }
         Some(denials)
@@ -574,4 +600,11 @@ impl Controller {
 /// The last batch that the member's store has applied.
 fn applied(member: &Member) -> Option<BatchId> {
     member.report.storage.as_ref().map(|storage| storage.applied)
+}
+
+fn describe_unreadable(log: &Address, number: BatchNumber) -> String {
+    format!(
+        "the disk of {log} to read batch {number}, which no other log has. If the disk works again, \
+         restart that node. If it never will, copy what can be read of its folder to another disk"
+    )
 }

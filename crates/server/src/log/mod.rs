@@ -97,6 +97,8 @@ pub struct Log {
     trim: Cell<BatchNumber>,
     /// About how much of the disk holds batches that are wanted.
     kept_bytes: Cell<u64>,
+    /// See [`Store::has_bad_blocks`].
+    has_bad_blocks: Cell<bool>,
     searches: Searches,
     pub disk_health: DiskHealth,
 }
@@ -135,6 +137,7 @@ impl Log {
             sending_bytes: Cell::default(),
             trim: Cell::default(),
             kept_bytes: Cell::default(),
+            has_bad_blocks: Cell::default(),
         });
         tasks.spawn(this.clone().write());
         tasks.spawn(this.clone().follow_generations());
@@ -385,6 +388,7 @@ impl Log {
             if let Ok(store) = opened {
                 replicas.values().for_each(|replica| replica.coverage.borrow_mut().on_loaded());
                 self.replicas.replace(replicas);
+                self.has_bad_blocks.set(store.has_bad_blocks());
                 self.loaded.set(true);
                 return store;
             }
@@ -438,6 +442,7 @@ impl Log {
                 || members.any(|log| log.address == own.address && log.machine == own.machine)
         }));
         self.kept_bytes.set(store.kept_bytes());
+        self.has_bad_blocks.set(store.has_bad_blocks());
         if !surplus.is_empty() {
             let disk = self.disk.clone();
             self.tasks.spawn(async move {

@@ -31,7 +31,10 @@ use ledgerline_protocol::{
 use ledgerline_runtime::{BLOCK_BYTES, Disk, File};
 
 use super::{frame::Frame, index::Index, segment_name::SegmentName};
-use crate::{bad_sectors::read_around, halt::Halt};
+use crate::{
+    bad_sectors::{read_and_count, read_around},
+    halt::Halt,
+};
 
 const MAGIC: &[u8; 4] = b"LLog";
 const INDEX_MAGIC: &[u8; 4] = b"LIdx";
@@ -153,15 +156,15 @@ impl Segment {
         Ok(self.halt.unless_understood(self.name, index).await)
     }
 
-    /// Reads the whole segment, and lists the frames that are intact.
-    pub async fn scan(self: &Rc<Self>, disk: &dyn Disk) -> io::Result<Index> {
-        let content = read_around(disk, &*self.file, usize::MAX).await?;
+    /// Reads the whole segment, and lists the frames that are intact. Also counts its bad blocks.
+    pub async fn scan(self: &Rc<Self>, disk: &dyn Disk) -> io::Result<(Index, usize)> {
+        let (content, bad_blocks) = read_and_count(disk, &*self.file, usize::MAX).await?;
         let mut index = Index::new(self.name);
         for (frame, offset, len) in frames(0, &content, self.name.salt) {
             let frame = self.halt.unless_understood(self.name, frame).await;
             index.note(&frame, offset, len);
         }
-        Ok(index)
+        Ok((index, bad_blocks))
     }
 }
 

@@ -32,7 +32,7 @@ impl Log {
         feed: Feed<Subscribe>,
     ) -> Result<(), StreamClosed> {
         let Some(replica) = self.replica_for(request.generation, request.team) else {
-            return feed.send(&Err(self.why_unserved(request.from, Unserved::Missing))).await;
+            return self.refuse(&request, feed, request.from, Unserved::Missing).await;
         };
         let mut next = replica.stripe.number_from(request.from);
         loop {
@@ -60,7 +60,7 @@ impl Log {
                 {
                     continue;
                 }
-                return feed.send(&Err(self.why_unserved(next, obstacle))).await;
+                return self.refuse(&request, feed, next, obstacle).await;
             }
             let bytes = entries.iter().map(Entry::bytes).sum();
             if bytes > UNANNOUNCED_BYTES_MAX && request.last.is_none() {
@@ -76,15 +76,27 @@ impl Log {
         }
     }
 
-    fn why_unserved(&self, number: BatchNumber, obstacle: Unserved) -> Unserved {
+    async fn refuse(
+        &self,
+        request: &Subscribe,
+        feed: Feed<Subscribe>,
+        number: BatchNumber,
+        obstacle: Unserved,
+    ) -> Result<(), StreamClosed> {
         let version = self.host.cluster_state().map(|it| it.cluster_version);
-        if number <= self.trim.get() {
+        let why = if number <= self.trim.get() {
             Unserved::Trimmed
+        } else if obstacle == Unserved::Missing && !self.has_bad_blocks.get() {
+            Unserved::Missing
         } else if version >= Some(UNREADABLE_SINCE) {
-            obstacle
+            Unserved::Unreadable
+        } else if request.last == Some(request.from) && request.ranges == RangeList::default() {
+            // This is how a forced recovery asks, and it would drop a batch that is said to be missing.
+            return Ok(());
         } else {
             Unserved::Missing
-        }
+        };
+        feed.send(&Err(why)).await
     }
 
     pub(super) async fn find_commits(&self, request: FindCommits) -> Option<FoundCommits> {

@@ -64,6 +64,8 @@ struct Closed {
     segment: Rc<Segment>,
     /// The segment's last batch of each generation.
     lasts: BTreeMap<GenerationId, BatchNumber>,
+    /// Then it may hold more than is known, so it gets no index, and each start scans it anew.
+    has_bad_blocks: bool,
 }
 
 /// Which batches of a generation are still wanted.
@@ -116,15 +118,15 @@ impl Store {
         while let Some((_, segment)) = next {
             next = opened.try_next().await?;
             let index = next.as_mut().and_then(|(index, _)| index.take());
-            let index = match index.filter(|index| index.segment == segment.name) {
+            let (index, bad_blocks) = match index.filter(|index| index.segment == segment.name) {
                 Some(index) => {
                     probe("log: trusted a segment's index");
-                    index
+                    (index, 0)
                 }
                 None => segment.scan(&*disk).await?,
             };
             visit(&segment, &index);
-            store.close(segment, index);
+            store.close(segment, index, bad_blocks);
         }
         Ok(store)
     }
@@ -166,7 +168,7 @@ impl Store {
         // After a failed sync, nobody knows what the rest of the file holds.
         match written.is_ok() && active.end < self.segment_bytes {
             true => self.active = Some(active),
-            false => self.close(active.segment, active.index),
+            false => self.close(active.segment, active.index, 0),
         }
         written.map(|()| locations)
     }
@@ -176,14 +178,19 @@ impl Store {
         (self.closed.len() as u64 + 1) * self.segment_bytes
     }
 
+    /// Whether batches that seem to be missing may lie in blocks that could not be read at the start.
+    pub fn has_bad_blocks(&self) -> bool {
+        self.closed.iter().any(|closed| closed.has_bad_blocks)
+    }
+
     fn has_space_to_spare(&self) -> bool {
         self.disk.free_bytes() > 2 * self.reserve_bytes
     }
 
-    fn close(&mut self, segment: Rc<Segment>, index: Index) {
+    fn close(&mut self, segment: Rc<Segment>, index: Index, bad_blocks: usize) {
         let lasts = index.listings().map(|of| (of.stripe.generation, of.last())).collect();
-        self.closed.push(Closed { segment, lasts });
-        self.unwritten_index = Some(index);
+        self.closed.push(Closed { segment, lasts, has_bad_blocks: bad_blocks > 0 });
+        self.unwritten_index = (bad_blocks == 0).then_some(index);
     }
 
     async fn new_segment(&mut self) -> io::Result<Active> {
@@ -215,7 +222,10 @@ impl Store {
                     .and_then(|active| active.index.listing(generation))
                     .is_some_and(|newest| last <= trim.min(newest.watermark.number)),
             };
-        let spent = self.closed.extract_if(.., |closed| closed.lasts.iter().all(is_spent));
+        // Nothing shows that such a segment is of no use, until the log has been recruited again.
+        let is_unknown = |it: &Closed| it.has_bad_blocks && active.is_none();
+        let spent =
+            self.closed.extract_if(.., |it| !is_unknown(it) && it.lasts.iter().all(is_spent));
         self.spares.extend(spent.map(|closed| closed.segment));
         let extra = if self.has_space_to_spare() { self.closed.len() / SPARES_DIVISOR } else { 0 };
         // A node that has ceased to be a log must not sit on the room that its storage lacks.

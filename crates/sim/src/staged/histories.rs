@@ -19,7 +19,7 @@ use ledgerline_protocol::{
     },
     status::NodeClass,
 };
-use ledgerline_runtime::race;
+use ledgerline_runtime::{BLOCK_BYTES, race};
 
 use super::incidents::{SECOND, seed};
 use crate::{
@@ -38,8 +38,22 @@ const STORY_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Plays `plot` on a few seeds. The first five machines are the coordinators.
 fn play(scenario: Scenario, plot: impl AsyncFn(&Rc<Cluster>, &Story) + Copy + 'static) {
+    play_speaking(None, scenario, plot);
+}
+
+fn play_speaking(
+    protocols: Option<ProtocolRange>,
+    scenario: Scenario,
+    plot: impl AsyncFn(&Rc<Cluster>, &Story) + Copy + 'static,
+) {
     for seed in (0..4).map(|index| 4 * seed() + index) {
         let report = run(seed, scenario.clone(), async move |cluster, history| {
+            for (node, protocols) in cluster.nodes().iter().filter_map(|it| Some((it, protocols?)))
+            {
+                cluster.take_down(node);
+                node.protocols.set(protocols);
+                cluster.bring_up(node);
+            }
             let first = cluster.nodes().into_iter().take(5);
             cluster.set_seeds(&Vec::from_iter(first.map(|node| node.address.clone())));
             let story = Story::found(cluster.clone(), history).await?;
@@ -555,6 +569,89 @@ fn a_forced_recovery_drops_nothing_because_the_last_log_cannot_read_for_a_while(
         };
         let (database, ()) = futures::join!(force_recovery(cluster), interrupt);
         assert_eq!(get(&database).await, "kept");
+    });
+}
+
+#[test]
+fn a_forced_recovery_at_version_9_drops_nothing_because_the_last_log_cannot_read_for_a_while() {
+    play_with_one_log_left(ProtocolRange { oldest: 9, newest: 9 }, async |cluster, last| {
+        let drive = &last.nodes[0].drive;
+        let heal = async {
+            cluster.sleep(20 * SECOND).await;
+            drive.borrow().fail_reads(true);
+            start_stores(cluster);
+            cluster.sleep(40 * SECOND).await;
+            assert_waits_for_disk(cluster, last).await;
+            drive.borrow().fail_reads(false);
+        };
+        futures::join!(force_recovery(cluster), heal).0
+    });
+}
+
+/// The blocks are those that it wrote last, or end just before them.
+#[test]
+fn a_forced_recovery_drops_nothing_for_blocks_that_the_last_log_could_not_read_at_its_start() {
+    for protocols in [ProtocolRange::OWN, ProtocolRange { oldest: 9, newest: 9 }] {
+        play_with_one_log_left(protocols, async |cluster, last| {
+            let drive = &last.nodes[0].drive;
+            let end = drive.borrow().written_bytes("log-").div_ceil(BLOCK_BYTES);
+            let blocks = end - 10..end - cluster.rng.pick(&[0, 2]);
+            cluster.cut_power(last);
+            blocks.for_each(|it| drive.borrow().spoil_sector("log-", it * BLOCK_BYTES));
+            cluster.restore_power(last);
+            cluster.sleep(10 * SECOND).await;
+            let heal = async {
+                cluster.sleep(20 * SECOND).await;
+                start_stores(cluster);
+                cluster.sleep(40 * SECOND).await;
+                assert_waits_for_disk(cluster, last).await;
+                cluster.cut_power(last);
+                drive.borrow().mend_sectors();
+                cluster.restore_power(last);
+            };
+            futures::join!(force_recovery(cluster), heal).0
+        });
+    }
+}
+
+fn start_stores(cluster: &Rc<Cluster>) {
+    cluster.machines()[10..].iter().for_each(|store| cluster.restore_power(store));
+}
+
+/// If it does not wait, the caller finds what is lost.
+async fn assert_waits_for_disk(cluster: &Rc<Cluster>, log: &Machine) {
+    let seen = status(Operator::new(cluster).database.rpc(), &cluster.file()).await.unwrap();
+    let wanted = format!("the disk of {}", log.nodes[0].address);
+    assert!(
+        seen.waiting_for.as_ref().is_none_or(|it| it.contains(&wanted)),
+        "{:?}",
+        seen.waiting_for
+    );
+}
+
+/// Only one log is left with the last commit, which `recover` must keep. The stores are off.
+fn play_with_one_log_left(
+    protocols: ProtocolRange,
+    recover: impl AsyncFn(&Rc<Cluster>, &Machine) -> Database + Copy + 'static,
+) {
+    let mut scenario = Scenario::calm(13);
+    scenario.machines[..10].fill(vec![NodeClass::Pipeline]);
+    scenario.machines[10..].fill(vec![NodeClass::Storage]);
+    play_speaking(Some(protocols), scenario, async move |cluster, story| {
+        let (database, logs) = (&story.operator.database, logs(cluster, story).await);
+        let stores = cluster.machines().split_off(10);
+        stores.iter().for_each(|store| cluster.cut_power(store));
+        for value in ["early"; 20].into_iter().chain(["kept"]) {
+            set(database, value).await;
+        }
+        cluster.sleep(SECOND / 5).await;
+        for log in &logs[..3] {
+            cluster.cut_power(log);
+            put_in(log, &DiskImage::default());
+            cluster.restore_power(log);
+        }
+        cluster.sleep(5 * SECOND).await;
+        assert_eq!(get(&recover(cluster, &logs[3]).await).await, "kept");
     });
 }
 

@@ -157,6 +157,14 @@ impl Drive {
         self.folder.0.lock().files.keys().filter(|name| name.starts_with(prefix)).count()
     }
 
+    /// Up to the last byte that is not zero, in the last file whose name begins with `prefix`.
+    pub fn written_bytes(&self, prefix: &str) -> usize {
+        let state = self.folder.0.lock();
+        let file = state.files.iter().rfind(|(name, _)| name.starts_with(prefix));
+        file.and_then(|(_, file)| file.lock().iter().rposition(|&it| it != 0))
+            .map_or(0, |it| it + 1)
+    }
+
     pub fn flip_bit(&self) {
         let State { rng, files, flips, .. } = &mut *self.folder.0.lock();
         let written = files.iter().filter(|(_, file)| !file.lock().is_empty());
