@@ -110,6 +110,33 @@ fn any_two_machines_of_a_crowd_may_flap() {
     });
 }
 
+#[test]
+fn any_two_machines_of_a_crowd_may_have_bad_links_or_disks() {
+    stage(Scenario::calm(100), async |cluster, story| {
+        crowd_on_one_core(cluster, story).await;
+        let (rng, state) = (cluster.rng.fork(), view(story).cluster_state.clone());
+        let generation = state.generation.clone().unwrap();
+        let roles = [
+            &generation.sequencer,
+            &generation.proxies[0],
+            &generation.logs.teams[0][0],
+            &generation.logs.teams[0][1],
+            &state.coordinators.members[rng.below(5)],
+        ];
+        let mut victims = Vec::from(roles.map(|it| machine_at(cluster, &it.address)));
+        victims.push(controller(cluster, story));
+        victims.push(controller(cluster, story));
+        let mut victims = rng.sample(victims, 2);
+        victims.dedup_by_key(|machine| machine.id);
+        let faults = victims.iter().map(async |machine| {
+            cluster.sleep(rng.millis(1.0, 4000.0)).await;
+            let it = Misbehaviour::draw_wide(cluster, &rng, machine, story.operator.machine);
+            it.during(cluster, machine, cluster.sleep(15 * SECOND)).await
+        });
+        story.demand_progress(join_all(faults)).await.unwrap();
+    });
+}
+
 /// Known issue: hidden-crowd. No node can tell that it shares its core.
 #[test]
 #[should_panic(expected = "did not commit on a share of a core")]
