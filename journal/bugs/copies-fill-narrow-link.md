@@ -16,3 +16,6 @@ A ping goes ahead of each request, and one that takes a quarter of the failure t
 **Test.** `shard_moves_cause_no_recovery_on_a_narrow_network_with_long_queues` failed before. It plays 200 seeds, and passed on 600.
 
 **Cost.** A ping for each chunk. Many shards at once begin in chunks of 32 kB, and take fifteen round trips to reach full speed. Copies are slower from a source whose pings take over 60 ms, by distance or by stalls.
+
+**Second reader.** Emptying one of five real nodes, with 340 MiB, took 3 s on loopback with the fix and without. With round trips of 80 ms it took 18 s, against about 6 s, judged by the progress lines.
+There every ping counts as a queue, so the allowance stays at its least, and a destination copies at most 512 kB in a round trip. It is never less, so no repair starves. Each figure is of one run, on an idle cluster.

@@ -42,3 +42,6 @@ The simulator gives every process a core of its own, so nothing that one wastes 
 **Cost.** A field each in heartbeats, their replies, and the answer to a node that seeks the controller. With over 25 nodes for each core, or for a while after other signs of a crowd,
 a frozen sequencer takes 1 s to find, a frozen controller 2.5 s and a broken link 6 s. Packet loss takes far longer, and a bystander up to 3 s to find a new controller. With over 28 nodes and over four for each core, load adds no roles, though `configure` does.
 After a long outage that ends without a recovery, a client of many proxies may wait 2 s more, and a node 4 s to read the shard map. To force a recovery without frozen coordinators, first kill them.
+
+**Second reader.** Commits resumed in time on 154 seeds of `any_two_machines_of_a_crowd_may_have_bad_links_or_disks`, and on 200 of `--progress` with the core wait forced to a second. The crowd's story of few roles fails without the cap on the size, and also without the core wait.
+One stalling coordinator beside a controller that lost power left the timeout as it was, among 100 nodes, on 84 seeds. By reading, it can raise the timeout to a second, if it wins the election while 64 nodes seek it. It then stays the controller while its stalls are shorter than that.
