@@ -31,7 +31,9 @@ but a folder has an empty file `copying-…` for each team that it copies and is
 - The search for moved logs took nodes with part of a copy for members, and gave them the places of three logs that were only away and had the last copies. Those were excluded, so status called them safe to remove.
   Now a log keeps quiet about such a copy, after a restart too. The tests are `a_partial_copy_does_not_take_the_place_of_a_log_that_is_away` and its twin, and the mutants `log-copy-passes-for-member` and `log-forgets-that-it-copies`.
 - Former members with damage took the places of their silent successors, which never got them back if they were excluded. Now any whole log does: `an_excluded_log_that_has_lost_its_place_to_a_former_member_gets_it_back`.
-  While it is away the team does not name it, so status may call it safe to remove. By reading, that loses a batch only if more than two logs have failed at once.
+  While it is away the team does not name it, and status called it safe to remove. A later reader lost the held rows that way, on two of four seeds.
+  So after `upgrade finalize`, no machine is safe to remove while a retired team that is needed may have no copy of some batch (`Redundancy::is_unused`), and `exclude` waits that long.
+  The test is `a_log_that_has_lost_its_place_is_not_safe_to_remove_while_it_may_have_the_last_copy`, which fails without the rule.
 
 Ninety random histories of destroyed, erased, absent and damaged logs, failing reads and restarts of all nodes, each within what status allowed, healed and gave every held row. No way was found, by reading, to mislead a seal,
 a forced recovery or the search for a commit in doubt. Copying can cause a needless recovery on a [narrow link](log-copies-narrow-link.md).

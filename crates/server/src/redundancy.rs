@@ -23,6 +23,8 @@ use ledgerline_protocol::{
     },
 };
 
+use crate::log::REPAIRS_SINCE;
+
 /// From this version on, nodes report their disk tests, what their logs have, and holds.
 pub const FULL_REPORTS_SINCE: ProtocolVersion = 10;
 
@@ -92,8 +94,13 @@ impl<'a> Redundancy<'a> {
 
     /// Whether the machine has no role, no shard, and no log that is still kept. Besides storage and
     /// holds, any change feed and any commit in doubt may ask for what such a log has.
+    ///
+    /// No machine is, while a retired team that is needed may have no copy of some batch. A former member
+    /// can take the place of a silent log, so the last copy may be on a machine that the team does not name.
     pub fn is_unused(&self, machine: &Machine) -> bool {
-        self.cluster_state.addresses_on(machine).is_empty()
+        let has_former_members = self.cluster_state.cluster_version >= REPAIRS_SINCE;
+        !(has_former_members && self.needed().any(|logs| self.copies_in(logs) == 0))
+            && self.cluster_state.addresses_on(machine).is_empty()
             && self.cluster_state.pipeline().all(|process| process.machine != *machine)
             && self.distribution.servers_in_use.iter().all(|server| server.machine != *machine)
     }

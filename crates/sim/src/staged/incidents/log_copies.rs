@@ -3,7 +3,7 @@
 use std::{rc::Rc, time::Duration};
 
 use ledgerline_client::{Database, Transaction};
-use ledgerline_protocol::{KeyRange, Process, Version, limits::VALUE_BYTES_MAX};
+use ledgerline_protocol::{KeyRange, Process, Version, limits::VALUE_BYTES_MAX, status::NodeClass};
 use ledgerline_server::memory::roles_bytes;
 
 use super::{
@@ -225,6 +225,38 @@ fn a_partial_copy_does_not_take_the_place_of_a_log_that_is_away() {
 #[test]
 fn a_partial_copy_does_not_take_the_place_of_a_log_that_is_away_after_a_restart() {
     look_for_moved_logs_beside_partial_copies(true);
+}
+
+/// Logs with damage are replaced, and later take the places of their successors, which are excluded and away.
+#[test]
+fn a_log_that_has_lost_its_place_is_not_safe_to_remove_while_it_may_have_the_last_copy() {
+    stage_held_rows(async |cluster, story, old| {
+        drain_logs(cluster, story).await;
+        // So that the successors are seldom logs of the next generation too.
+        (0..10).for_each(|_| _ = cluster.add_machine(&[NodeClass::Pipeline]));
+        let tight = Some(DiskTrouble::Full(cluster.scenario.settings.disk_reserve_bytes * 17 / 2));
+        for pair in old.chunks(2) {
+            for node in pair.iter().map(|log| node_of(cluster, log)) {
+                let drive = node.drive.borrow();
+                drive.set_trouble(tight);
+                (2..12).for_each(|megabyte| drive.spoil_sector("log", megabyte << 20));
+            }
+            await_margin(cluster, story, |margin| margin < 2).await;
+            await_healing(cluster, story).await;
+        }
+        let mut new = view(story).cluster_state.retired[0].teams[0].clone();
+        new.retain(|log| !old.iter().any(|it| it.address == log.address));
+        exclude(story, &new).await;
+        cluster.sleep(20 * SECOND).await;
+        new.iter().for_each(|log| cluster.take_down(&node_of(cluster, log)));
+        cluster.sleep(30 * SECOND).await;
+        let safe = status(story).await.safe_to_remove;
+        assert!(
+            new.iter().all(|log| !safe.contains(&log.machine)),
+            "{safe:?} may have the last copy"
+        );
+        new.iter().for_each(|log| cluster.bring_up(&node_of(cluster, log)));
+    });
 }
 
 /// Logs with damage are replaced. Their successors are excluded, and are away when the controller finds the
