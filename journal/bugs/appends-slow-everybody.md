@@ -33,4 +33,8 @@ A heavy hitter's commits are paced from six atomic operations or range clears, a
 
 **Second reader.** Transactions of 50,000 such operations still commit, one after another, beside another client: `transactions_of_very_many_paced_operations_all_commit_beside_other_clients`.
 
-**Not tried.** Data beyond memory. An honest transaction with tens of thousands of those operations may wait until it is too old, and need another attempt. And one commit is never split: one that appends to far more than 2,048 large values should hold storage up for as long as it takes to copy them.
+**Not tried.** Data beyond memory. And one commit is never split: one that appends to far more than 2,048 large values should hold storage up for as long as it takes to copy them.
+
+**A later reader.** The pacing could keep an honest commit out for good. One of 30,000 such operations waited six seconds for the one before, and so grew too old. It was charged all the same, so its next attempt waited as long: twelve attempts failed in 70 s.
+Now a paced commit that has waited for over a second, and is nearly too old, is refused and not charged. The next attempt then finds no debt of its own.
+`commits_of_very_many_paced_operations_get_through_one_after_another` failed before, on four of four seeds.

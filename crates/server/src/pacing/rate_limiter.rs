@@ -167,6 +167,12 @@ impl<T> RateLimiter<T> {
         Some((transactions, request))
     }
 
+    /// Takes back the charge for a request that has just been popped, and is not served after all.
+    pub fn refund(&mut self, transactions: u32) {
+        self.tokens += f64::from(transactions);
+        self.period.started -= f64::from(transactions);
+    }
+
     pub fn drain(&mut self) -> impl Iterator<Item = T> {
         self.waiting_transactions = 0;
         self.waiting.drain(..).map(|(_, request)| request)

@@ -196,9 +196,17 @@ impl Proxy {
             paced.wait_until(|paced| paced.waiting() > 0).await;
             let admission = self.host.directives.read(|directives| directives.admission.clone());
             let now = self.host.runtime.now();
-            while let Some((_, mut transaction)) =
+            while let Some((units, mut transaction)) =
                 paced.update(|it| it.pop(now, &admission, Duration::ZERO))
             {
+                // If it were charged, its next attempt would wait as long, and grow as old.
+                if transaction.waited(now) > rate_limiter::WAIT_MAX
+                    && self.is_nearly_too_old(&transaction)
+                {
+                    paced.update(|it| it.refund(units));
+                    transaction.answer(&self.host, refused(OVERLOADED));
+                    continue;
+                }
                 drop(transaction.hold_back());
                 let priority = transaction.priority.min(Priority::Normal);
                 self.enqueue(transaction, priority, Weight::Heavy);

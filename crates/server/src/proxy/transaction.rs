@@ -1,5 +1,7 @@
 //! One transaction on its way through a proxy.
 
+use std::time::Duration;
+
 use futures::channel::oneshot;
 use ledgerline_protocol::{
     CommitId, ConflictRange, ConflictRanges, ConflictRangesBuilder, KEYSPACE_END,
@@ -142,6 +144,14 @@ impl Transaction {
         match self.asker {
             Asker::Client(_, arrival) if self.watcher.is_none() => Some(arrival),
             _ => None,
+        }
+    }
+
+    /// How long ago a client's request arrived.
+    pub fn waited(&self, now: Instant) -> Duration {
+        match self.asker {
+            Asker::Client(_, arrival) => now - arrival,
+            Asker::Proxy(_) => Duration::ZERO,
         }
     }
 

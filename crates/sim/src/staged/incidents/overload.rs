@@ -15,7 +15,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::race;
 
-use super::{SECOND, application, stage};
+use super::{SECOND, application, margins::stage_at_length, stage};
 use crate::{
     scenario::{Costs, Scenario},
     world::{Barrier, CpuCosts, Link},
@@ -211,4 +211,25 @@ fn a_flood_of_small_commits_leaves_a_hot_key_most_of_its_commits() {
         };
         race(measure, async { _ = join_all((0..5).map(work)).await }).await;
     });
+}
+
+/// Each has more operations than are let in during the life of a read version, so the next must wait too long.
+#[test]
+fn commits_of_very_many_paced_operations_get_through_one_after_another() {
+    for count in [24_000, 30_000] {
+        stage_at_length(Scenario::calm(5), async move |cluster, story| {
+            let database = application(cluster);
+            let operate = async |tx: Transaction| {
+                (0..count).for_each(|key| tx.atomic(ByteMax, format!("k{key}"), "x"));
+                Ok(())
+            };
+            let commits = async {
+                for _ in 0..6 {
+                    let commit = story.within(20 * SECOND, "commit", database.run(operate));
+                    commit.await.unwrap().unwrap();
+                }
+            };
+            story.demand_progress(commits).await.unwrap();
+        });
+    }
 }
