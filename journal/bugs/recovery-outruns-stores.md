@@ -14,4 +14,8 @@ A forced recovery does the same, before it looks for stores that are ahead.
 
 **Tests.** `stores_keep_a_new_controller_from_shortening_the_history`, with the mutant `recovery-stores-not-awaited`.
 
-**Cost.** The first recovery after a power cut takes up to half a second longer, or 3.5 s if an engine is slow to open. It takes three restarted machines, so the promise of progress is not touched. One field of a heartbeat, from protocol version 10.
+**Cost.** The first recovery after a power cut takes up to half a second longer, or 3.5 s if an engine is slow to open. It takes three restarted machines. One field of a heartbeat, from protocol version 10.
+
+**Second reader.** The wait could stop the cluster. A controller resigns after a second without progress if a rival reaches a node that it cannot. With two machines whose stores hung while opening, each cut off from some coordinators,
+every controller resigned in mid-wait, and the next began again: no commit in 25 s, on eight of eight seeds. Now a controller's first wait for stores does not count as being stuck, and commits resume after 3.6 s.
+So a controller that really is stuck may resign up to 3.5 s later, once. The test is `stores_that_hang_behind_broken_links_do_not_hold_up_the_recovery_from_a_power_cut`.

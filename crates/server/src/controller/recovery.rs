@@ -365,10 +365,15 @@ impl Controller {
     /// but those that are running get the time to find this controller, and to open their engines.
     async fn await_stores(&self) {
         let runtime = &self.host.runtime;
+        // Only the first wait is excused, or attempts that keep failing could keep it in office.
+        let is_first = self.excused_until.get().is_none();
+        let excuse = |until| is_first.then(|| self.excused_until.set(Some(until)));
+        excuse(runtime.now() + STORES_ROLL_CALL + STORES_OPENING_MAX);
         runtime.sleep_patiently((self.elected + STORES_ROLL_CALL) - runtime.now()).await;
         let is_opening = |it: &Member| it.report.is_opening_store && it.report.disk_error.is_none();
         let opened = self.roster.wait_until(|roster| !roster.up().any(is_opening));
         _ = runtime.timeout(STORES_OPENING_MAX, opened).await;
+        excuse(runtime.now());
     }
 
     /// Failures beyond what the cluster is built for must stop it, not shorten its history.

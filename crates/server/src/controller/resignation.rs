@@ -49,6 +49,7 @@ impl Controller {
         let rivals: Vec<_> = members.into_iter().filter(can_lead).collect();
         let last_commit = roster.last_commit.unwrap_or(self.elected);
         let troubled_since = self.recovering_since.get().unwrap_or(now).min(last_commit);
+        let troubled_since = troubled_since.max(self.excused_until.get().unwrap_or(troubled_since));
         let is_stuck = now - troubled_since > self.timeouts(TIMEOUTS_NONCRITICAL);
         if is_stuck && rivals.iter().any(|rival| !unreached(own).is_subset(&unreached(rival))) {
             probe("controller: left a recovery to another");

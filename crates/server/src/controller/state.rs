@@ -65,6 +65,8 @@ pub struct Controller {
     pub(super) are_logs_lost: Cell<bool>,
     /// Set while a recovery is under way.
     pub(super) recovering_since: Cell<Option<Instant>>,
+    /// When its first wait for stores to open ends. That is no sign of being stuck: any successor would wait too.
+    pub(super) excused_until: Cell<Option<Instant>>,
     pub(super) last_recovery: Cell<Instant>,
     /// Set while the roles could be placed better.
     pub(super) improvable_since: Cell<Option<Instant>>,
@@ -137,6 +139,7 @@ impl Controller {
             waiting_for: RefCell::new(Some("a new controller to hear from the nodes".into())),
             are_logs_lost: Cell::default(),
             recovering_since: Cell::default(),
+            excused_until: Cell::default(),
             last_recovery: Cell::new(now),
             improvable_since: Cell::default(),
             recoveries: RefCell::default(),

@@ -3,7 +3,11 @@
 use std::rc::Rc;
 
 use ledgerline_client::{Database, Transaction, admin, admin::Refounding};
-use ledgerline_protocol::{Address, status::NodeClass};
+use ledgerline_protocol::{
+    Address,
+    messages::control::{Configure, Identify},
+    status::NodeClass,
+};
 use ledgerline_runtime::{BLOCK_BYTES, race};
 
 use super::{SECOND, application, seed, stage, stage_on};
@@ -11,7 +15,7 @@ use crate::{
     cluster::{Cluster, Machine},
     operator::Operator,
     scenario::Scenario,
-    staged::inspect::{links_between, machine_at, status, view},
+    staged::inspect::{has_pipeline_role, links_between, machine_at, status, view},
     story::Story,
     world::{DiskImage, DiskTrouble},
 };
@@ -176,6 +180,79 @@ fn logs_that_move_in_a_power_cut_are_found() {
             read_back_and_write(cluster, story).await;
         });
     }
+}
+
+/// In a power cut, one log's disk goes to a machine of another name, and another log's is erased.
+/// Returns the machine that is gone.
+fn move_a_log_and_erase_another(cluster: &Rc<Cluster>, story: &Story) -> Rc<Machine> {
+    let (logs, mut machines) = (logs(cluster, story), cluster.machines());
+    machines.iter().for_each(|machine| cluster.cut_power(machine));
+    machines.retain(|machine| machine.id != logs[0].id);
+    machines.push(move_disk(cluster, &logs[0]));
+    logs[1].nodes[0].drive.borrow_mut().restore(&DiskImage::default());
+    machines.iter().for_each(|machine| cluster.restore_power(machine));
+    logs[0].clone()
+}
+
+/// Known issue: moved-log-beside-blank-one
+#[test]
+#[should_panic(expected = "serve again")]
+fn a_log_that_moves_beside_one_that_is_erased_is_found() {
+    with_pipeline_machines(async |cluster, story| {
+        move_a_log_and_erase_another(cluster, story);
+        read_back_and_write(cluster, story).await;
+    });
+}
+
+#[test]
+fn a_log_that_moves_beside_one_that_is_erased_loses_nothing_if_status_is_followed() {
+    with_pipeline_machines(async |cluster, story| {
+        let gone = move_a_log_and_erase_another(cluster, story).name.clone();
+        cluster.sleep(10 * SECOND).await;
+        let advice = status(story).await.waiting_for.unwrap();
+        assert!(advice.contains(gone.as_str()), "{advice}");
+        admin::declare_lost(story.operator.database.rpc(), &cluster.file(), gone).await.unwrap();
+        read_back_and_write(cluster, story).await;
+    });
+}
+
+/// After a power cut, the disks of two machines hang while their stores open. Each coordinator is cut
+/// off from one of the two, so whichever is the controller, some rival reaches a node that it cannot.
+#[test]
+fn stores_that_hang_behind_broken_links_do_not_hold_up_the_recovery_from_a_power_cut() {
+    stage(Scenario::calm(16), async |cluster, story| {
+        story.operator.configure(Configure::Proxies(Some(8))).await;
+        cluster.sleep(10 * SECOND).await;
+        let (state, rpc) = (view(story).cluster_state.clone(), story.operator.database.rpc());
+        let (coordinators, logs) = (&state.coordinators, logs(cluster, story));
+        // Only the links to role holders are probed. The recovery must do without these two.
+        let mut bad = cluster.machines();
+        bad.retain(|machine| {
+            has_pipeline_role(story, machine)
+                && logs.iter().all(|log| log.id != machine.id)
+                && coordinators.addresses().all(|it| *it != machine.nodes[0].address)
+        });
+        bad.truncate(2);
+        let mut good = cluster.machines();
+        good.retain(|machine| bad.iter().all(|bad| bad.id != machine.id));
+        cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
+        for machine in &bad {
+            let node = &machine.nodes[0];
+            let slow = |by| node.drive.borrow().set_trouble(Some(DiskTrouble::Slow(by)));
+            slow(SECOND / 10);
+            cluster.restore_power(machine);
+            while rpc.call(&node.address, &Identify).await.is_err() {
+                cluster.sleep(SECOND / 100).await;
+            }
+            slow(1000 * SECOND);
+        }
+        for (index, address) in coordinators.addresses().enumerate() {
+            cluster.network.cut(&links_between(&machine_at(cluster, address), [bad[index % 2].id]));
+        }
+        good.iter().for_each(|machine| cluster.restore_power(machine));
+        let database = application(cluster);
+        story.within(10 * SECOND, "commit", write(&database)).await.unwrap();
+    });
 }
 
 /// The last commit is on three logs. Two come back with old disks, and the third is slow to load. The
