@@ -11,9 +11,11 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [hidden-crowd](hidden-crowd.md) | Many nodes that cannot see that they share cores may keep losing their controller | open |
 | [trickling-controller](trickling-controller.md) | A recovery waits behind the payloads of the controller's own node, if its links trickle | open |
 | [large-commit-slow-proxy](large-commit-slow-proxy.md) | A proxy whose own links trickle keeps its role, and serves no commit of megabytes | open |
+| [last-copy-in-second-quarantine](last-copy-in-second-quarantine.md) | A fresh store with the last readable copy of some rows is quarantined, and not served | open |
 | [log-copies-narrow-link](log-copies-narrow-link.md) | On a narrow network, copying a retired log causes recoveries, or never ends | open |
 | [long-queues-delay-heartbeats](long-queues-delay-heartbeats.md) | On a narrow network with long queues, a commit of megabytes can cause a needless recovery | open |
 | [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |
+| [moved-log-beside-blank-one](moved-log-beside-blank-one.md) | A log that has moved takes the place of an erased one, and its own is waited for | open |
 | [old-nodes-counted](old-nodes-counted.md) | Status counts a node that still runs 3cd6cf4, which cannot say that its log is damaged or its disk bad | open |
 | [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | partly fixed |
 | [second-stores-not-repaired](second-stores-not-repaired.md) | Rebuilding nodes whose fresh stores all have bad blocks do not repair each other | open |

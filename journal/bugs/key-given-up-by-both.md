@@ -13,3 +13,5 @@
 **Test.** `before_an_upgrade_is_finalized_two_replicas_do_not_give_a_key_up_on_each_others_word` plays it with three delays. Without the fix, each delay lost the key on one to three of four seeds. The mutant is `disk-doubted-key-answered`.
 
 **Cost.** For some seconds at a time, a replica refuses a key that its disk has just failed to read.
+
+**Second reader.** By reading only, no circle is left: not through a cold read that was under way before the doubt, nor through three replicas, nor through a node's two stores.

@@ -16,4 +16,4 @@
 
 **Second reader.** The mutant fails that story. The last part of the cost is real, and is now the open bug [second-stores-not-repaired](second-stores-not-repaired.md).
 By reading, two nodes cannot rely on each other here, since a store answers nothing while it asks. But a range counts as served if the first store holds it, even where that cannot read it.
-So if both other replicas are gone as well, the only readable copy can still end in `quarantine-2`.
+So if both other replicas are gone as well, the only readable copy can still end in `quarantine-2`. That has since been shown: [last-copy-in-second-quarantine](last-copy-in-second-quarantine.md).

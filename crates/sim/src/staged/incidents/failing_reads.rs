@@ -6,10 +6,16 @@ use std::time::Duration;
 use futures::future::join_all;
 use ledgerline_client::Transaction;
 use ledgerline_engine::Fault;
-use ledgerline_protocol::{KeyRange, MutationKind, messages::storage::Get};
+use ledgerline_protocol::{KeyRange, MutationKind, messages::storage::Get, status::NodeClass};
 
-use super::{SECOND, TIME_LIMIT, application, seed, stage};
-use crate::{audit, cluster::Cluster, run::run, scenario::Scenario, story::Story};
+use super::{SECOND, TIME_LIMIT, application, margins::stage_at_length, seed, stage};
+use crate::{
+    audit,
+    cluster::{Cluster, Node},
+    run::run,
+    scenario::Scenario,
+    story::Story,
+};
 
 #[test]
 fn a_disk_whose_reads_keep_failing_is_reported_until_it_heals() {
@@ -403,4 +409,55 @@ fn rebuilding_nodes_with_different_bad_blocks_in_their_fresh_stores_repair_each_
         assert_eq!(read.await.unwrap().unwrap().len(), 100);
         nodes.iter().for_each(|node| node.drive.borrow().set_trouble(None));
     });
+}
+
+/// A node's first store has lost a row, which its fresh store has copied. Then the other replicas go.
+fn leave_a_row_to_a_fresh_store(does_a_read_fail: bool) {
+    let mut scenario = Scenario::calm(8);
+    scenario.machines[3..].fill(vec![NodeClass::Pipeline]);
+    (scenario.settings.cache_bytes_max, scenario.settings.shard_bytes_max) = (0, 4096);
+    scenario.settings.log_retention_versions = scenario.settings.window_versions;
+    stage_at_length(scenario, async move |cluster, story| {
+        let (database, nodes) = (&story.operator.database, cluster.nodes());
+        let ask = async |node: &Node, key: &'static str| {
+            let version = database.run(|tx| tx.read_version()).await.unwrap();
+            _ = database.rpc().call(&node.address, &Get { version, key: key.into() }).await;
+        };
+        for row in 0..100 {
+            let set = async |transaction: Transaction| {
+                transaction.set(format!("row/{row:02}"), vec![0; 1000]);
+                Ok(())
+            };
+            database.run(set).await.unwrap();
+        }
+        cluster.sleep(TIME_LIMIT).await;
+        let lost = Fault::CorruptRange("row/10".into().."row/11".into());
+        nodes[0].drive.borrow().corrupt_engine(lost);
+        // No rebuild can end while this row cannot be read.
+        nodes[..3].iter().for_each(|node| node.drive.borrow().corrupt_engine(unreadable("row/90")));
+        join_all(nodes[..3].iter().map(|node| ask(node, "row/90"))).await;
+        cluster.sleep(TIME_LIMIT / 2).await;
+        cluster.machines()[1..3].iter().for_each(|machine| cluster.destroy(machine));
+        if does_a_read_fail {
+            nodes[0].drive.borrow().corrupt_engine(unreadable("row/10"));
+            ask(&nodes[0], "row/10").await;
+        }
+        cluster.sleep(5 * SECOND).await;
+        nodes[0].drive.borrow().set_trouble(None);
+        let read = database.run(|tx: Transaction| tx.get("row/10"));
+        let row = story.within(TIME_LIMIT, "serve the last copy", read).await.unwrap();
+        assert!(row.unwrap().is_some());
+    });
+}
+
+#[test]
+fn a_fresh_store_serves_the_last_copy_of_a_row() {
+    leave_a_row_to_a_fresh_store(false);
+}
+
+/// Known issue: last-copy-in-second-quarantine
+#[test]
+#[should_panic(expected = "serve the last copy")]
+fn a_fresh_store_serves_the_last_copy_of_a_row_after_a_read_error_that_passes() {
+    leave_a_row_to_a_fresh_store(true);
 }
