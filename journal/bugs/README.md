@@ -9,7 +9,6 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [containers-take-no-turns](containers-take-no-turns.md) | Stores in containers that share a disk below its reserve, but no folder of it, can, rarely, free nothing after a clear | open |
 | [every-node-starved](every-node-starved.md) | Nothing commits while every node gets a processor only once in a second or two | open |
 | [hidden-crowd](hidden-crowd.md) | Many nodes that cannot see that they share cores may keep losing their controller | open |
-| [trickling-controller](trickling-controller.md) | A recovery waits behind the payloads of the controller's own node, if its links trickle | open |
 | [large-commit-slow-proxy](large-commit-slow-proxy.md) | A proxy whose own links trickle keeps its role, and serves no commit of megabytes | open |
 | [last-copy-in-second-quarantine](last-copy-in-second-quarantine.md) | A fresh store with the last readable copy of some rows is quarantined, and not served | open |
 | [log-copies-narrow-link](log-copies-narrow-link.md) | On a narrow network, copying a retired log causes recoveries, or never ends | open |
@@ -19,13 +18,14 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [old-nodes-counted](old-nodes-counted.md) | Status counts a node that still runs 3cd6cf4, which cannot say that its log is damaged or its disk bad | open |
 | [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | partly fixed |
 | [second-stores-not-repaired](second-stores-not-repaired.md) | Rebuilding nodes whose fresh stores all have bad blocks do not repair each other | open |
-| [small-commits-slow-hot-key](small-commits-slow-hot-key.md) | A flood of commits that are just too small to be paced slows those who share a hot key | open |
 | [slow-resolver-loop](slow-resolver-loop.md) | A resolver that was only behind was replaced again and again, and so were logs behind full links | partly fixed |
+| [small-commits-slow-hot-key](small-commits-slow-hot-key.md) | A flood of commits that are just too small to be paced slows those who share a hot key | open |
+| [trickling-controller](trickling-controller.md) | A recovery waits behind the payloads of the controller's own node, if its links trickle | open |
 | [unread-log-damage](unread-log-damage.md) | Status counted a log whose damage nobody had read | fixed, as far as it can be |
 | [aborted-commits-memory](aborted-commits-memory.md) | Commits that lost a conflict took all four logs far past their memory | fixed |
 | [ancient-resolves](ancient-resolves.md) | Resolving commits with an old read version starved the logs | fixed |
-| [appends-slow-everybody](appends-slow-everybody.md) | One client's small appends to large values, or its atomic additions, slowed all other clients | fixed |
 | [appends-memory](appends-memory.md) | One small transaction of appends took all replicas far over their memory budget | fixed |
+| [appends-slow-everybody](appends-slow-everybody.md) | One client's small appends to large values, or its atomic additions, slowed all other clients | fixed |
 | [applied-twice](applied-twice.md) | One oversized request made the other commits on its connection report "not committed" although they landed | fixed |
 | [atomic-replayed-after-move](atomic-replayed-after-move.md) | After a move away and back and a restart, a replica applied atomic operations twice | fixed |
 | [backup-damaged-page](backup-damaged-page.md) | One damaged page of the manifest made every version unrestorable, and could not be expired | fixed |

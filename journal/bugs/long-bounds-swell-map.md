@@ -18,3 +18,5 @@ from three servers that all others ask too, and the distributor of 40 TB would k
 
 **Second reader.** It eases no fault test. A temporary trace of any limit above `--shard-size` stayed empty through every story, 300 plain seeds and 40 wide ones, so only the planner's model tests the rule.
 By arithmetic, the harness's shards of 1 MiB would grow only with a gigabyte on each server and bounds of a kilobyte. By reading, no merge is undone by a split, since both go by the bounds of the joined shard.
+
+Its commit, 00f5255, also has by mistake the first half of the fixes of [large-commit-narrow-network](large-commit-narrow-network.md), [sound-log-blamed](sound-log-blamed.md) and [slow-resolver-loop](slow-resolver-loop.md): all that is outside `distributor/` and `cli/`.
