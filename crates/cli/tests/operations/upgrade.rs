@@ -6,6 +6,7 @@ use std::{
     fs,
     path::{Path, PathBuf},
     process::Stdio,
+    time::Duration,
 };
 
 use ledgerline_protocol::{
@@ -139,6 +140,12 @@ fn frame_versions(fixture: &Fixture) -> BTreeSet<u8> {
     versions
 }
 
+/// Whether any proxy has ever been sent the field that the new release adds to commits.
+fn has_seen_checksums(fixture: &Fixture) -> bool {
+    let log = |node| fs::read_to_string(fixture.cluster.plan().log_file(node)).unwrap();
+    (0..NODES).any(|node| log(node).contains("commits have checksums"))
+}
+
 #[tokio::test]
 async fn nodes_are_upgraded_rolled_back_and_finalized_under_load() {
     let (old, new) = (Build::this(), Build::next().await);
@@ -184,19 +191,27 @@ async fn nodes_are_upgraded_rolled_back_and_finalized_under_load() {
     new.restart(&mut fixture, 0).await;
     new.run(&fixture, "status --wait").await.output();
 
-    // The new release adds the node's processor to its heartbeats, but only once all understand that.
-    let progress = new.run(&fixture, "upgrade status").await.output();
-    assert!(progress.contains(&format!("at version {old_version}")), "{progress}");
-    assert!(progress.contains("can still be rolled back"), "{progress}");
-    assert!(!progress.contains(std::env::consts::ARCH), "{progress}");
-    assert_eq!(frame_versions(&fixture), old_frames);
-    let finalized = new.run(&fixture, "upgrade finalize").await.output();
-    assert!(finalized.contains(&format!("at version {new_version}")), "{finalized}");
-    let shows_processors = async {
+    // The new release adds a checksum to commits, but only once all understand that. The node's processor
+    // is in its heartbeats, which go in the newest version that the controller speaks too.
+    let shows_processors = async || {
         while !new.run(&fixture, "upgrade status").await.output().contains(std::env::consts::ARCH) {
         }
     };
-    eventually(shows_processors).await;
+    eventually(shows_processors()).await;
+    let progress = new.run(&fixture, "upgrade status").await.output();
+    assert!(progress.contains(&format!("at version {old_version}")), "{progress}");
+    assert!(progress.contains("can still be rolled back"), "{progress}");
+    assert!(!has_seen_checksums(&fixture));
+    assert_eq!(frame_versions(&fixture), old_frames);
+    let finalized = new.run(&fixture, "upgrade finalize").await.output();
+    assert!(finalized.contains(&format!("at version {new_version}")), "{finalized}");
+    eventually(shows_processors()).await;
+    let sends_checksums = async {
+        while !has_seen_checksums(&fixture) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    eventually(sends_checksums).await;
     old.run(&fixture, "upgrade status").await.output();
     old.run(&fixture, "status --wait").await.output();
     assert_eq!(increment(fixture.cluster.database()).await, count + 1);
