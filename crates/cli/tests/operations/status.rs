@@ -21,6 +21,13 @@ async fn status_tells_of_a_lost_node_and_of_a_lost_cluster() {
     }
 
     fixture.cluster.node(4).kill();
+    // Three logs go on committing until the recovery begins, and then the cluster is unavailable for a moment.
+    let (view, dead) = (fixture.cluster.database().view(), &fixture.cluster.nodes()[4].address);
+    eventually(view.wait_until(|view| {
+        let generation = view.as_ref().and_then(|view| view.cluster_state.generation.as_ref());
+        generation.is_some_and(|it| it.processes().all(|process| process.address != *dead))
+    }))
+    .await;
     eventually(fixture.cluster.wait_for(|s| s.available && s.failures_survivable == 1)).await;
     let text = fixture.run(&["status"]).await.output();
     assert!(text.contains("DEGRADED") && text.contains("1 more machine"), "{text}");
