@@ -21,6 +21,7 @@ mod error;
 pub mod job;
 mod layout;
 pub mod manifest;
+pub mod page_size;
 mod repository;
 pub mod restore;
 

@@ -20,7 +20,7 @@ use super::{
     plan::{Base, Plan, Stage},
     sorted_log::{Rows, SortedLog},
 };
-use crate::{Repository, Result};
+use crate::{Repository, Result, page_size::PageSize};
 
 const BASES_AT_ONCE: usize = 16;
 const SCAN_BYTES: usize = 1 << 20;
@@ -145,10 +145,11 @@ impl<'a> Audit<'a> {
     }
 
     async fn cluster_has(&self, mut range: KeyRange, rows: Rows) -> Result<bool> {
-        let mut expected = rows.into_iter();
+        let (mut expected, mut size) = (rows.into_iter(), PageSize::new(SCAN_BYTES));
         loop {
-            let scan = || Scan::from(&range).bytes_target(SCAN_BYTES);
+            let mut scan = || Scan::from(&range).bytes_target(size.for_attempt());
             let page = self.database.run(|tx| tx.snapshot().get_range(scan())).await?;
+            size.on_success();
             if !page.rows.iter().all(|row| expected.next().as_ref() == Some(row)) {
                 return Ok(false);
             }

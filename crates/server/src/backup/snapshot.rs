@@ -4,7 +4,7 @@
 use std::{convert::Infallible, pin::pin, time::Duration};
 
 use futures::{TryStreamExt, stream};
-use ledgerline_backup::{Error, Result, data_file::DataFile};
+use ledgerline_backup::{Error, Result, data_file::DataFile, page_size::PageSize};
 use ledgerline_client::{Options, Scan, Transaction};
 use ledgerline_protocol::{
     Key, KeyRange, Mutation, MutationKind, Mutations, SYSTEM_BEGIN, Version, key_after,
@@ -29,14 +29,17 @@ impl Session<'_> {
         loop {
             self.checkpoints.wait_until(|_| self.is_snapshot_due()).await;
             let begin = self.manifest.borrow().next_key();
-            let files = stream::try_unfold(begin, async |begin| {
-                if begin == SYSTEM_BEGIN {
-                    return Ok::<_, Error>(None);
-                }
-                let (end, version, file) = self.read_range_file(&begin).await?;
-                assert!(begin < end, "a range file covers no keys");
-                Ok(Some(((KeyRange::new(begin, end.clone()), version, file), end)))
-            });
+            let files = stream::try_unfold(
+                (begin, PageSize::new(SCAN_PAGE_BYTES)),
+                async |(begin, mut page)| {
+                    if begin == SYSTEM_BEGIN {
+                        return Ok::<_, Error>(None);
+                    }
+                    let (end, version, file) = self.read_range_file(&begin, &mut page).await?;
+                    assert!(begin < end, "a range file covers no keys");
+                    Ok(Some(((KeyRange::new(begin, end.clone()), version, file), (end, page))))
+                },
+            );
             let uploads = files.map_ok(async |(range, version, file)| {
                 Ok((range, self.writer.put_range(version, file).await?))
             });
@@ -59,16 +62,23 @@ impl Session<'_> {
     }
 
     /// The rows from `begin` on at one version, and the key before which they are complete.
-    async fn read_range_file(&self, begin: &Key) -> Result<(Key, Version, DataFile)> {
+    async fn read_range_file(
+        &self,
+        begin: &Key,
+        page: &mut PageSize,
+    ) -> Result<(Key, Version, DataFile)> {
         let options = Options { bulk_scans: true, read_your_writes: false, ..Options::default() };
         let database = self.backup.database.with_options(options);
-        Ok(database.run(|tx| self.read_rows(tx, begin.clone())).await?)
+        let file = database.run(|tx| self.read_rows(tx, begin.clone(), page.for_attempt())).await?;
+        page.on_success();
+        Ok(file)
     }
 
     async fn read_rows(
         &self,
         tx: Transaction,
         mut next: Key,
+        page_bytes: usize,
     ) -> ledgerline_client::Result<(Key, Version, DataFile)> {
         let runtime = &self.backup.host.runtime;
         let (version, began) = (tx.read_version().await?, runtime.now());
@@ -78,7 +88,7 @@ impl Session<'_> {
         let mut file = DataFile::default();
         while next != SYSTEM_BEGIN && file.bytes() < bytes_max {
             let scan =
-                Scan::new(next.clone(), SYSTEM_BEGIN).bytes_target(SCAN_PAGE_BYTES.min(bytes_max));
+                Scan::new(next.clone(), SYSTEM_BEGIN).bytes_target(page_bytes.min(bytes_max));
             let page = match tx.snapshot().get_range(scan).await {
                 Err(_) if file.bytes() > 0 => break,
                 page => page?,

@@ -20,7 +20,7 @@ use crate::{
     model::Row,
     scenario::Scenario,
     story::Story,
-    world::{BucketTrouble, DiskTrouble},
+    world::{BucketTrouble, DiskTrouble, Latency, Link},
 };
 
 /// A cluster that backs itself up, and into whose keys under `k` that backup is restored.
@@ -370,5 +370,55 @@ fn a_damaged_page_costs_only_the_versions_that_need_it() {
         let start = catalog.start_of_last(SECOND / 2, Duration::MAX).await.unwrap();
         catalog.expire_before(start).await.unwrap();
         site.catalog().await.verify(runtime, drop).await.unwrap();
+    });
+}
+
+impl Site {
+    /// Each shard costs a scan a round trip.
+    async fn write_many_shards(&self) {
+        self.write(|tx| (0..300).for_each(|row| tx.set(format!("k{row:03}"), [0; 1000]))).await;
+        while self.database.run(|tx| tx.locations(keys())).await.unwrap().len() < 60 {
+            self.cluster.sleep(SECOND).await;
+        }
+    }
+}
+
+fn small_shards(machines: usize) -> Scenario {
+    let mut scenario = Scenario::calm(machines);
+    (scenario.settings.window_versions, scenario.settings.shard_bytes_max) = (1_000_000, 4 << 10);
+    scenario
+}
+
+#[test]
+fn a_snapshot_ends_although_a_full_page_cannot_be_read_in_time() {
+    let mut scenario = small_shards(12);
+    scenario.hardware.network = Latency::steady(SECOND / 25);
+    stage(scenario, async |cluster, story| {
+        let site = Site::new(cluster, story);
+        site.write_many_shards().await;
+        site.start_backup(3600 * SECOND).await;
+    });
+}
+
+#[test]
+fn a_restore_is_resumed_although_a_full_page_cannot_be_read_in_time() {
+    stage(small_shards(5), async |cluster, story| {
+        let site = Site::new(cluster, story);
+        site.write_many_shards().await;
+        site.start_backup(3600 * SECOND).await;
+        for _ in 0..5 {
+            site.write(|tx| tx.add("k000", 1)).await;
+            site.backed_up().await;
+        }
+        job::stop(&site.database).await.unwrap();
+        let sizes = Sizes { transaction_bytes: 100_000, log_stage_bytes: 1 };
+        site.abandon(&Request { sizes, ..request(Moment::Newest, true) }, 0.9).await;
+        cluster.sleep(5 * SECOND).await;
+
+        let servers = Vec::from_iter(cluster.machines().iter().map(|it| it.id));
+        let clients = cluster.network.machines().into_iter().filter(|it| !servers.contains(it));
+        let links = clients.flat_map(|to| servers.iter().map(move |&from| Link { from, to }));
+        cluster.network.slow_down(&Vec::from_iter(links), SECOND / 20);
+        assert!(site.restore(Moment::Newest, false).await.unwrap().was_resumed);
     });
 }

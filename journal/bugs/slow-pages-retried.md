@@ -1,0 +1,18 @@
+# slow-pages-retried
+
+**As it stands:** fixed. A resumed restore, or a backup's snapshot, never ended if one page took longer to read than its version lives. No answer was wrong.
+
+**How it showed.** On seed 1798880939575599 at 2b590f4, one of the fresh seeds of a run of the suite: "did not restore a backup within 123s". Its versions lived for a fraction of the shipped time, and its reads were cold.
+With the shipped five seconds it takes under 200 kB a second for a restore, and 50 kB for a snapshot.
+
+**Cause.** The audit of a resumed restore asked for a megabyte in one transaction, and each retry asked for the same. The snapshot's first page had the same flaw. `import` already asked its source for less.
+
+**Fix.** [`PageSize`](../../crates/backup/src/page_size.rs): each retry asks for half as much, and each success for half as much again.
+
+**Wrong guess.** Starting each range file at the full size again also ends, but spends most of its time on attempts that fail.
+
+**Tests.** `a_restore_is_resumed_although_a_full_page_cannot_be_read_in_time` and `a_snapshot_ends_although_a_full_page_cannot_be_read_in_time` failed before, on three of three seeds.
+
+**Cost.** After retries for other reasons, such as a recovery, a few pages are smaller.
+
+**Not changed, and not tried.** The distributor reads the shard map, and `import` compares its target, in fixed pages of some 250 kB. By reading, they would not end either at under 50 kB a second.
