@@ -94,9 +94,12 @@ impl Placement {
             (drawbacks(member), class == NodeClass::Storage, roles, class == NodeClass::Any)
         };
 
+        // Any one proxy or resolver can stop a generation. So it is better to have fewer than to have one on
+        // a machine that has had a part in several failures in a row, even if only as the accuser.
         let is_fit = |member: &&Member| {
             drawbacks(member) < Drawbacks { is_absent: true, ..Drawbacks::default() }
                 && roster.problem_to_avoid(member).is_none()
+                && drawbacks(member).blame <= Charge::Stuck.blame()
         };
         let shape = Shape::wanted(roster, cluster_state).within(roster.up().filter(is_fit).count());
         // With one proxy, its sequencer and resolver are best on the same node: no hop at all.

@@ -12,6 +12,7 @@ use ledgerline_protocol::{
 
 use super::{SECOND, application, stage};
 use crate::scenario::Scenario;
+use crate::world::{Barrier, Link};
 
 fn commit_with(resolvers: u32, fill: fn(&Transaction)) {
     stage(Scenario::calm(9), async move |cluster, story| {
@@ -81,4 +82,21 @@ fn resolving_the_most_attempts_causes_no_recovery_with_160_resolvers() {
         assert!(resolutions == vec![Resolution::NotCommitted; request.attempts.len()]);
         assert_eq!(story.operator.generation(), state.ordinal());
     });
+}
+
+/// Probes pass on the connections that are open, so only the sequencer's complaints tell of it.
+#[test]
+fn a_machine_that_cannot_be_dialled_is_no_resolver_although_all_are_wanted() {
+    for victim in 0..5 {
+        stage(Scenario::calm(5), async move |cluster, story| {
+            let (machines, to) = (cluster.machines(), cluster.machines()[victim].id);
+            let links = machines.iter().filter(|it| it.id != to).map(|it| Link { from: it.id, to });
+            cluster.network.bar_dials(&Vec::from_iter(links), Barrier::Refuse);
+            let widen = async {
+                assert!(story.operator.configure(Configure::Resolvers(Some(5))).await);
+                cluster.sleep(30 * SECOND).await;
+            };
+            story.demand_progress(widen).await.unwrap();
+        });
+    }
 }
