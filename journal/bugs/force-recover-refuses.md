@@ -39,4 +39,4 @@ Test: `a_forced_recovery_drops_nothing_because_the_last_log_cannot_read_for_a_wh
   The segment gets no index, so a restart reads it again. `status` advises that restart, or the copy.
 
 Tests: `a_forced_recovery_at_version_9_drops_nothing_because_the_last_log_cannot_read_for_a_while`, and `a_forced_recovery_drops_nothing_for_blocks_that_the_last_log_could_not_read_at_its_start`, with the mutant `history-bad-blocks-are-a-gap`.
-It costs an operator's step even if the bad block held nothing of use. A last log that still runs 3cd6cf4 says that it lacks what it cannot read, so upgrade its node before you force a recovery.
+It costs an operator's step even if the bad block held nothing of use. A last log that still runs 3cd6cf4 says that it lacks what it cannot read, so [it is not believed](old-log-believed.md).

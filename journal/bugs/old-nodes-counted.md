@@ -4,7 +4,7 @@
 
 **How it shows.** A node of 3cd6cf4 counts towards `failures_survivable` although its log is damaged, or its disk crawls while it is no log. For commits that only a hold needs, it also counts if it came back with an old or empty disk. While such a node is the controller, status is that release's own, and may also forget a dead node that has no role and no shard.
 A node that it has forgotten, and that no controller of this release has ever heard of, is not listed later either. If `finalize` overlooks it, it exits when it is started with the old release.
-By reading, an old log that cannot read a batch also says that it lacks it, so [a forced recovery](force-recover-refuses.md) may drop commits that are only unreadable for a while.
+An old controller also forces a recovery with that release's flaws. A new one [does not believe an old log](old-log-believed.md).
 
 **Cause.** 3cd6cf4 neither tests its disk nor notes damage, so it has nothing to report.
 

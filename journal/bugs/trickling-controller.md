@@ -1,13 +1,20 @@
 # trickling-controller
 
-**As it stands:** open. If the controller's node is also a proxy, and its links carry only some 30 kB a second, a recovery can stop commits for over ten seconds. No answer is wrong.
+**As it stands:** fixed. If the controller's node was also a proxy, and its links carried only some 30 kB a second, a recovery could stop commits for over ten seconds. No answer was wrong.
 
-**How it showed.** In `ledgerline-sim --progress --wide`, on one seed of 200: status waited for "the logs that may hold the last commits", which were all well.
+**How it showed.** In `ledgerline-sim --progress --wide`, on seed 199 at 2b590f4: status waited for "the logs that may hold the last commits", which were all well.
 
-**Cause.** As in [trickling-sequencer](trickling-sequencer.md), we think: the requests to seal the logs go on the node's usual connections, behind the payloads of the generation that is ending.
-The controller does not resign, since its probes find those peers only busy.
+**Cause.** As in [trickling-sequencer](trickling-sequencer.md): the requests to seal the logs go on the node's usual connections, behind the payloads of the generation that is ending.
+The controller did not resign, since its probes found those peers only busy.
 
-**What a fix needs.** Connections of its own for the recovery (`controller/recovery.rs`). Those of heartbeats would do for sealing, but not for copying a tail. It has not been tried.
+**Fix.** Once sealing has taken a second, the controller pings each log on the usual connection. If that takes two seconds, and a ping on the connection of heartbeats passes it, the controller resigns (`resignation.rs`).
+Only sealing is watched: a large tail fills the links by itself, and a resignation would throw that work away.
 
-**Test.** None yet. It was seed 199, which any change may draw anew. A story with five proxies on five machines, commits of 400 kB and the controller's links at 30 kB a second
-passed on 19 seeds, so it takes more than that. In the failing seed a commit of 10 MB was going in chunks, and a second machine was down.
+**Not chosen.** Connections of its own for the recovery. Elections and the swap would need them too, and each would have to be dialled when the network is at its worst.
+
+**Wrong guess.** A first story, with many small commits, passed: probes then found the links broken, and the controller resigned for that. It takes a few payloads of just under the size that goes in pieces.
+
+**Tests.** `a_recovery_does_not_wait_behind_the_payloads_of_the_controllers_own_node` and `commits_resume_if_a_log_dies_while_the_controllers_links_are_full_of_payloads` failed before, on four of four seeds.
+The second also showed [blamed-machine-keeps-role](blamed-machine-keeps-role.md).
+
+**Cost.** One more election, after about three seconds, where a queue of two seconds would soon have cleared by itself.

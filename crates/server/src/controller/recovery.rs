@@ -10,7 +10,7 @@ use std::{cell::Cell, collections::BTreeSet, pin::pin, time::Duration};
 
 use futures::{
     FutureExt, StreamExt, TryFutureExt, TryStreamExt,
-    future::{try_join, try_join_all},
+    future::{pending, try_join, try_join_all},
     stream::{self, FuturesUnordered},
 };
 use ledgerline_protocol::{
@@ -35,7 +35,7 @@ use super::{
     roster::Member,
     state::Controller,
 };
-use crate::{cursor::last_readable, health::probation::Charge, history};
+use crate::{cursor::last_readable, health::probation::Charge, history, log::UNREADABLE_SINCE};
 
 const RESEAL_DELAY: Duration = Duration::from_millis(50);
 /// Every recovery waits for logs for a moment. Only after this long is an operator told that the
@@ -276,7 +276,14 @@ impl Controller {
                 None
             };
             let gathered = async { Some(self.gather_seal_replies(&logs, suspect_logs).await) };
-            if let Some(ending) = race(gathered, moved).await {
+            let queued = async {
+                self.until_seal_is_queued(&logs).boxed_local().await;
+                self.is_seal_queued.set(true);
+                pending().await
+            };
+            let ending = race(gathered, race(moved, queued)).await;
+            self.is_seal_queued.set(false);
+            if let Some(ending) = ending {
                 break (logs, ending);
             }
         };
@@ -431,17 +438,39 @@ impl Controller {
                     return Some(ending);
                 }
                 let wanted = end.number.next();
+                // This is decided first, since the log may be upgraded just after it has answered.
+                let old = self.old_log_that_may_have(logs, teams, wanted);
                 let denials = self.denials(logs, teams, wanted).await?;
-                let Some((log, _)) = denials.iter().find(|it| it.1 == Unserved::Unreadable) else {
-                    probe("controller: a forced recovery ended before a batch that no log had");
-                    return Some(Ending { watermark: end, tail: Vec::new() });
-                };
-                self.waiting_for.replace(Some(describe_unreadable(log, wanted)));
+                let unreadable = denials.iter().find(|it| it.1 == Unserved::Unreadable);
+                self.waiting_for.replace(Some(match (unreadable, old) {
+                    (Some((log, _)), _) => describe_unreadable(log, wanted),
+                    (None, Some(log)) => describe_old(log, wanted),
+                    (None, None) => {
+                        probe("controller: a forced recovery ended before a batch that no log had");
+                        return Some(Ending { watermark: end, tail: Vec::new() });
+                    }
+                }));
             } else {
                 self.waiting_for.replace(Some("a node with a recent store: start one".into()));
             }
             self.host.runtime.sleep(RESEAL_DELAY).await;
         }
+    }
+
+    /// A log that may have batch `number`, and whose release says that it lacks what it cannot read.
+    fn old_log_that_may_have<'a>(
+        &self,
+        logs: &'a LogSet,
+        teams: &[SealReplies],
+        number: BatchNumber,
+    ) -> Option<&'a Address> {
+        let team = logs.team_of(number);
+        let is_blank = |said: &SealReply| said.memory == Memory::Blank;
+        let can_tell = |it: &Member| it.info.release.protocols.newest >= UNREADABLE_SINCE;
+        (logs.teams[team].iter().zip(&teams[team]))
+            .filter(|(_, said)| !said.as_ref().is_some_and(is_blank))
+            .map(|(log, _)| &log.address)
+            .find(|log| !self.roster.read(|roster| roster.get(log).is_some_and(can_tell)))
     }
 
     /// A log's last batches may lie in blocks that it could not read at its start, and its seal reply then
@@ -611,5 +640,12 @@ fn describe_unreadable(log: &Address, number: BatchNumber) -> String {
     format!(
         "the disk of {log} to read batch {number}, which no other log has. If the disk works again, \
          restart that node. If it never will, copy what can be read of its folder to another disk"
+    )
+}
+
+fn describe_old(log: &Address, number: BatchNumber) -> String {
+    format!(
+        "{log} to be upgraded. It says that it lacks batch {number}, but its release also says so of \
+         what its disk cannot read just now. Start that node with this release"
     )
 }

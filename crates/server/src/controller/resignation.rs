@@ -7,19 +7,46 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use ledgerline_protocol::{ClusterState, Machine, status::Problem};
+use futures::future::join_all;
+use ledgerline_protocol::{ClusterState, LogSet, Machine, Process, status::Problem};
 use ledgerline_runtime::{Instant, probe};
 
 use super::{
     roster::{Health, Member, Roster},
     state::Controller,
 };
-use crate::health::timing::TIMEOUTS_NONCRITICAL;
+use crate::{health::timing::TIMEOUTS_NONCRITICAL, host::Host};
 
 /// Another coordinator must have done better for this long: probes notice changes at different times.
 const OUTDONE_TIME_MAX: Duration = Duration::from_secs(3);
 
+/// A ping that takes this long, while one on another connection passes it, is in a long queue.
+const QUEUED_TIME_MAX: Duration = Duration::from_secs(2);
+
 impl Controller {
+    /// Ends if the requests to seal wait behind the payloads of a proxy on this node. Probes take that
+    /// for a busy link, but any other controller could seal at once. Later steps of a recovery fill the
+    /// links themselves, so there a queue is no reason to resign.
+    pub(super) async fn until_seal_is_queued(&self, logs: &LogSet) {
+        let Host { runtime, rpc, bypass, .. } = &*self.host;
+        let is_queued = async |log: &Process| {
+            let mut shared = rpc.peer(&log.address).ping();
+            if runtime.patiently(QUEUED_TIME_MAX, &mut shared).await.is_ok() {
+                return false;
+            }
+            let direct = runtime.timeout(self.failure_timeout(), bypass.peer(&log.address).ping());
+            // A log that has only just woken up answers both.
+            matches!(direct.await, Ok(Ok(())))
+                && runtime.patiently(self.failure_timeout(), shared).await.is_err()
+        };
+        loop {
+            runtime.sleep(self.timeouts(TIMEOUTS_NONCRITICAL)).await;
+            if join_all(logs.teams.iter().flatten().map(is_queued)).await.contains(&true) {
+                return;
+            }
+        }
+    }
+
     /// `outdone_since` is kept from one call to the next.
     pub(super) fn reason_to_resign(
         &self,
@@ -56,6 +83,11 @@ impl Controller {
             return Some(
                 "commits or its recovery are stuck, and others reach nodes that it cannot",
             );
+        }
+
+        if self.is_seal_queued.get() && rivals.len() > 1 {
+            probe("controller: made way, since its requests wait behind payloads");
+            return Some("its recovery waits behind what its own node is sending to the logs");
         }
 
         // Probes may pass on old connections, while heartbeats cannot open new ones. With one

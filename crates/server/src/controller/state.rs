@@ -67,6 +67,8 @@ pub struct Controller {
     pub(super) recovering_since: Cell<Option<Instant>>,
     /// When its first wait for stores to open ends. That is no sign of being stuck: any successor would wait too.
     pub(super) excused_until: Cell<Option<Instant>>,
+    /// Set while its requests to seal the logs wait in its own node's queues.
+    pub(super) is_seal_queued: Cell<bool>,
     pub(super) last_recovery: Cell<Instant>,
     /// Set while the roles could be placed better.
     pub(super) improvable_since: Cell<Option<Instant>>,
@@ -140,6 +142,7 @@ impl Controller {
             are_logs_lost: Cell::default(),
             recovering_since: Cell::default(),
             excused_until: Cell::default(),
+            is_seal_queued: Cell::default(),
             last_recovery: Cell::new(now),
             improvable_since: Cell::default(),
             recoveries: RefCell::default(),

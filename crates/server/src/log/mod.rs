@@ -58,7 +58,6 @@ use ledgerline_protocol::{
 use ledgerline_rpc::{Incoming, Responder};
 use ledgerline_runtime::{Disk, Signal, Tasks, probe, race};
 
-pub use self::repair::REPAIRS_SINCE;
 use self::{
     batch_cache::BatchCache,
     frame::Frame,
@@ -69,6 +68,7 @@ use self::{
     store::{Store, Wanted},
     unnamed::Unnamed,
 };
+pub use self::{repair::REPAIRS_SINCE, serve::UNREADABLE_SINCE};
 use crate::{health::DiskHealth, history, host::Host, memory::Share};
 
 /// A heartbeat names only the newest. In the others, the log counts only as one that may have skipped batches.

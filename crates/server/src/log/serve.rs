@@ -23,7 +23,8 @@ const UNANNOUNCED_BYTES_MAX: usize = 512 << 10;
 const COMMITS_IN_A_ROW_MAX: usize = 8192;
 /// Reading this much from the disk counts as one commit, so a step reads about a megabyte.
 const DISK_BYTES_PER_COMMIT: usize = 128;
-const UNREADABLE_SINCE: ProtocolVersion = 10;
+/// Releases that speak this version tell a batch that is missing from one that cannot be read.
+pub const UNREADABLE_SINCE: ProtocolVersion = 10;
 
 impl Log {
     pub(super) async fn feed_subscriber(

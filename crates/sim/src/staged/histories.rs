@@ -509,6 +509,56 @@ fn a_recovery_is_forced_although_the_last_log_lacks_a_batch_that_another_team_kn
     });
 }
 
+/// A log of the release before says the same whether it lacks a batch or cannot read it. Here it lacks
+/// one, since the simulator has no other way to make it say so.
+#[test]
+fn a_forced_recovery_drops_nothing_on_the_word_of_a_log_of_the_release_before() {
+    let mut scenario = Scenario::calm(14);
+    scenario.machines[5..].fill(vec![NodeClass::Pipeline]);
+    play_speaking(
+        Some(ProtocolRange { oldest: 9, newest: 9 }),
+        scenario,
+        async |cluster, story| {
+            let database = &story.operator.database;
+            assert!(story.operator.configure(Configure::LogTeams(Some(2))).await);
+            let logs = logs(cluster, story).await;
+            let last = &logs[3].nodes[0];
+            set(database, "kept").await;
+            cluster.sleep(SECOND).await;
+            last.drive.borrow().set_trouble(Some(DiskTrouble::Slow(SECOND / 10)));
+            let load = async {
+                loop {
+                    commit(database).await;
+                }
+            };
+            race(load, cluster.sleep(SECOND / 10)).await;
+            cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
+            last.drive.borrow().set_trouble(None);
+            logs[..3].iter().for_each(|log| put_in(log, &DiskImage::default()));
+            for node in cluster.nodes().iter().filter(|it| it.address != last.address) {
+                node.protocols.set(ProtocolRange::OWN);
+            }
+            cluster.machines().iter().for_each(|machine| cluster.restore_power(machine));
+            cluster.sleep(5 * SECOND).await;
+
+            let upgrade = async {
+                cluster.sleep(40 * SECOND).await;
+                let seen = status(Operator::new(cluster).database.rpc(), &cluster.file()).await;
+                let waiting_for = seen.unwrap().waiting_for.expect("took the old log at its word");
+                assert!(
+                    waiting_for.contains(&format!("{} to be upgraded", last.address)),
+                    "{waiting_for}"
+                );
+                cluster.take_down(last);
+                last.protocols.set(ProtocolRange::OWN);
+                cluster.bring_up(last);
+            };
+            let (database, ()) = futures::join!(force_recovery(cluster), upgrade);
+            assert_eq!(get(&database).await, "kept");
+        },
+    );
+}
+
 /// The blank logs refuse every batch meanwhile, which must not pass for a gap.
 #[test]
 fn a_forced_recovery_drops_nothing_because_the_last_log_is_away_for_a_while() {

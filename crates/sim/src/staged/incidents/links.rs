@@ -2,13 +2,23 @@
 
 use futures::future::join_all;
 use ledgerline_client::Transaction;
-use ledgerline_protocol::{limits::VALUE_BYTES_MAX, status::NodeClass};
+use ledgerline_protocol::{
+    CommitId, Mutation, MutationKind,
+    limits::VALUE_BYTES_MAX,
+    messages::{
+        control::Configure,
+        proxy::{Commit, Priority},
+    },
+    status::NodeClass,
+};
 use ledgerline_runtime::race;
 
-use super::{SECOND, application, stage};
+use super::{SECOND, application, seed, stage, stage_on};
 use crate::{
+    cluster::Cluster,
     scenario::Scenario,
-    staged::inspect::{links_between, machine_at, status, view},
+    staged::inspect::{controller, links_between, machine_at, status, view},
+    story::Story,
     world::Link,
 };
 
@@ -129,4 +139,61 @@ fn trickle_at_the_sequencer(machines: usize, bytes_per_second: usize) {
         };
         story.demand_progress(work).await.unwrap();
     });
+}
+
+/// Gives the controller's node payloads that its links need most of a minute to carry, and then plays `body`.
+async fn trickle_at_the_controller(cluster: &Cluster, story: &Story, body: impl AsyncFnOnce()) {
+    assert!(story.operator.configure(Configure::Proxies(Some(5))).await);
+    cluster.sleep(6 * SECOND).await;
+    let (database, own) = (&story.operator.database, controller(cluster, story));
+    let read_version = database.run(|tx: Transaction| tx.read_version()).await.unwrap();
+    let others = cluster.machines().into_iter().filter(|it| it.id != own.id);
+    let links = Vec::from_iter(others.map(|to| Link { from: own.id, to: to.id }));
+    cluster.network.trickle(&links, 30_000);
+    let (value, mut commits) = (vec![1; 90_000], Vec::new());
+    for attempt in 0..3 {
+        let set = Mutation::new(MutationKind::Set, b"key", &value);
+        let commit = Commit {
+            ordinal: story.operator.generation(),
+            priority: Priority::Normal,
+            holds_turn: false,
+            id: CommitId { client: 0, attempt },
+            read_version,
+            reads: Default::default(),
+            writes: Default::default(),
+            mutations: std::iter::repeat_n(set, 5).collect(),
+        };
+        commits.push(database.rpc().call(&own.nodes[0].address, &commit));
+        cluster.sleep(SECOND / 1000).await;
+    }
+    body().await;
+}
+
+#[test]
+fn a_recovery_does_not_wait_behind_the_payloads_of_the_controllers_own_node() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let ten_seconds_later = async || {
+            let before = story.operator.generation();
+            story.demand_progress(cluster.sleep(10 * SECOND)).await.unwrap();
+            let seen = status(story).await;
+            assert!(story.operator.generation() > before, "{:?}", seen.waiting_for);
+        };
+        trickle_at_the_controller(cluster, story, ten_seconds_later).await;
+    });
+}
+
+/// On most seeds the controller resigns anyway, since it misses the dead machine before others do.
+#[test]
+fn commits_resume_if_a_log_dies_while_the_controllers_links_are_full_of_payloads() {
+    for seed in (0..12).map(|index| 12 * seed() + index) {
+        stage_on(seed, Scenario::calm(5), async |cluster, story| {
+            let kill_a_log = async || {
+                let logs = view(story).cluster_state.generation.clone().unwrap().logs;
+                let mut logs = logs.teams[0].iter().map(|log| machine_at(cluster, &log.address));
+                cluster.cut_power(&logs.find(|it| it.id != controller(cluster, story).id).unwrap());
+                story.demand_progress(cluster.sleep(20 * SECOND)).await.unwrap();
+            };
+            trickle_at_the_controller(cluster, story, kill_a_log).await;
+        });
+    }
 }
