@@ -16,11 +16,11 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |
 | [moved-log-beside-blank-one](moved-log-beside-blank-one.md) | A log that has moved takes the place of an erased one, and its own is waited for | open |
 | [old-nodes-counted](old-nodes-counted.md) | Status counts a node that still runs 3cd6cf4, which cannot say that its log is damaged or its disk bad | open |
+| [payloads-pass-budget](payloads-pass-budget.md) | Logs and the sequencer hold what all proxies have in flight, beyond their memory budget | open |
 | [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | partly fixed |
 | [second-stores-not-repaired](second-stores-not-repaired.md) | Rebuilding nodes whose fresh stores all have bad blocks do not repair each other | open |
 | [slow-resolver-loop](slow-resolver-loop.md) | A resolver that was only behind was replaced again and again, and so were logs behind full links | partly fixed |
 | [small-commits-slow-hot-key](small-commits-slow-hot-key.md) | A flood of commits that are just too small to be paced slows those who share a hot key | open |
-| [trickling-controller](trickling-controller.md) | A recovery waits behind the payloads of the controller's own node, if its links trickle | open |
 | [unread-log-damage](unread-log-damage.md) | Status counted a log whose damage nobody had read | fixed, as far as it can be |
 | [aborted-commits-memory](aborted-commits-memory.md) | Commits that lost a conflict took all four logs far past their memory | fixed |
 | [ancient-resolves](ancient-resolves.md) | Resolving commits with an old read version starved the logs | fixed |
@@ -35,6 +35,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [backup-taken-by-clone](backup-taken-by-clone.md) | A copy of a cluster wrote into the original's backup, which then restored a mixture | fixed |
 | [backup-wrong-clock](backup-wrong-clock.md) | One wrong clock made `expire --keep` delete new versions, and `restore --time` give old data | fixed |
 | [bad-sector](bad-sector.md) | A sector that answers EIO was never repaired or reported, and could stop the cluster | fixed |
+| [blamed-machine-keeps-role](blamed-machine-keeps-role.md) | With as many proxies or resolvers as nodes, a machine that stopped every generation kept its role | fixed |
 | [bypass-hides-key](bypass-hides-key.md) | `BYPASS_UNREADABLE` hid a versionstamped key | fixed |
 | [catalog-memory](catalog-memory.md) | `restore`, `verify` and `expire` took memory in proportion to the backup's age | fixed |
 | [client-changes-route](client-changes-route.md) | Beside starved machines a client changed its route for ever, and committed nothing | fixed |
@@ -99,6 +100,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [moved-coordinator-waits](moved-coordinator-waits.md) | A coordinator that comes back from a power cut at another address needed an operator | fixed |
 | [node-without-zone](node-without-zone.md) | A node without `--zone` counted as outside its own machine's zone | fixed |
 | [old-client-hangs](old-client-hangs.md) | A client that was too old waited in silence during a rolling upgrade | fixed |
+| [old-log-believed](old-log-believed.md) | A forced recovery dropped commits that a log of 3cd6cf4 only could not read for a while | fixed |
 | [old-manifest-cut-short](old-manifest-cut-short.md) | A store of 3cd6cf4 whose MANIFEST is cut short has its later files deleted | fixed |
 | [order-too-large](order-too-large.md) | With seven resolvers, one legal transaction caused a recovery at every attempt | fixed |
 | [passing-read-error-loses-keys](passing-read-error-loses-keys.md) | Seconds of read errors on all three replicas lost a key for good | fixed |
@@ -123,6 +125,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [shard-map-too-long](shard-map-too-long.md) | At 40 TB, size estimates, split points and boundary keys failed at every retry | fixed |
 | [shell-quoted-keyword](shell-quoted-keyword.md) | The shell took a quoted key for a keyword | fixed |
 | [slow-names](slow-names.md) | A name that took over 2 s to resolve could never be dialled, and stuck look-ups hung the log | fixed |
+| [slow-pages-retried](slow-pages-retried.md) | A resumed restore or a snapshot retried for ever a page that it could not read in time | fixed |
 | [small-clear-frees-nothing](small-clear-frees-nothing.md) | On a full disk, clearing under a sixth of the data freed nothing | fixed |
 | [sockets-linger](sockets-linger.md) | A destroyed database kept its sockets for half a minute | fixed |
 | [sound-log-blamed](sound-log-blamed.md) | A sequencer that loses packets can have a sound log replaced first | fixed |
@@ -134,6 +137,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [survivable-counts-bad-logs](survivable-counts-bad-logs.md) | Status counted a log with a dead disk or known damage as a copy | fixed |
 | [team-shrinks](team-shrinks.md) | More resolvers silently took a team's fourth log | fixed |
 | [thinning-stalls-storage](thinning-stalls-storage.md) | At half a terabyte, thinning the sample of keys held the thread for over half a second | fixed |
+| [trickling-controller](trickling-controller.md) | A recovery waited behind the payloads of the controller's own node, if its links trickled | fixed |
 | [trickling-sequencer](trickling-sequencer.md) | A sequencer whose links only trickled kept its role, since its complaints waited behind its payloads | fixed |
 | [trim-starts-over](trim-starts-over.md) | The logs are never trimmed while the distributor is replaced more often than every 30 s | fixed |
 | [turn-idles-hot-key](turn-idles-hot-key.md) | A client's claims of two keys kept a hot key from everybody, at no charge | fixed |

@@ -85,3 +85,31 @@ impl StagedPayloads {
 fn cost(payload: &Payload) -> usize {
     payload.bytes() + OVERHEAD_BYTES
 }
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::GenerationId;
+
+    use super::*;
+
+    /// Known issue: payloads-pass-budget. Each proxy has sent all but the end of one commit.
+    #[test]
+    #[should_panic(expected = "more than a whole node's budget")]
+    fn the_pieces_of_many_proxies_fit_in_a_small_node() {
+        let (mut staged, generation) =
+            (StagedPayloads::default(), GenerationId { ordinal: 1, attempt: 0 });
+        for proxy in 0..16 {
+            let (id, bytes) = (PayloadId { proxy, sequence: 0 }, vec![0; 9_500_000].into());
+            _ = staged.add_piece(StagePiece {
+                generation,
+                id,
+                settled_below: 0,
+                offset: 0,
+                is_last: false,
+                bytes,
+            });
+        }
+        let held: usize = staged.unfinished.values().map(|(_, bytes)| bytes.len()).sum();
+        assert!(held <= 128 << 20, "{held} bytes are more than a whole node's budget");
+    }
+}
