@@ -14,7 +14,8 @@
 //!   that is quarantined, and only such a store is discarded, so two damaged servers cannot rely on each
 //!   other.
 //! - Only the first store is served. So a second is quarantined for damage only once another server has
-//!   read what the first lacks. Until then it is opened again and again, since the trouble may pass.
+//!   read what the first lacks, and the first or another server has read the rest of what the second
+//!   holds. Until then it is opened again and again, since the trouble may pass.
 //! - It never counts as a copy: the inventory tells only of the new store.
 //! - It holds back the trim point while it follows the stream, or it could not go on answering. So it
 //!   does while a disk error keeps it from opening, since that may pass.
@@ -34,14 +35,14 @@ use ledgerline_engine::{Engine, EngineError};
 use ledgerline_protocol::limits::COPIES;
 use ledgerline_protocol::messages::storage::{Digest, Fetch, ReadError, Scan};
 use ledgerline_protocol::status::StorageReport;
-use ledgerline_protocol::{BatchId, Key, KeyRange};
+use ledgerline_protocol::{BatchId, Key, KeyRange, Version};
 use ledgerline_runtime::{Disk, Signal, Tasks, probe, race};
 
 use super::assignment::Assignment;
 use super::cache::Cache;
 use super::copy;
 use super::persist::{DISK_RETRY_AFTER, load_manifest, open};
-use super::range_map::RangeSet;
+use super::range_map::{RangeMap, RangeSet};
 use super::reads::Read;
 use super::server::Server;
 use super::shared::Ending;
@@ -55,6 +56,8 @@ const DIGEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// After this many failures in a row, what the others have read so far is too old to go by.
 const ATTEMPTS: u32 = 10;
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
+/// After a failure the old store is asked for one row, and then for this many times more each time.
+const CHUNK_GROWTH: u32 = 32;
 
 /// The store that was quarantined, if there is one.
 pub struct Quarantine {
@@ -209,10 +212,58 @@ impl Quarantine {
             return true;
         }
         let Some(assignment) = self.assignment.get() else { return false };
-        let served = self.server().map(|old| old.shared.store.borrow().held().clone());
-        let unserved = assignment.ranges.without(served.unwrap_or_default().ranges());
+        let held = self.server().map(|old| old.shared.store.borrow().held().clone());
+        let unserved = assignment.ranges.without(held.unwrap_or_default().ranges());
+        let served = assignment.ranges.without(unserved.ranges());
         let ranges = futures::stream::iter(unserved.ranges());
         ranges.all(|range| self.others_can_read(range.clone(), 1)).await
+            && self.is_readable_without_new_store(served).await
+    }
+
+    /// The old store holds `served`, but is in quarantine because it cannot read all that it holds.
+    async fn is_readable_without_new_store(&self, mut served: RangeSet) -> bool {
+        if served.is_empty() {
+            return true;
+        }
+        // A row that nobody can read must not stand in the way, if the new store lacks it too.
+        if let Ok(held) = self.held_by_new_store().await {
+            served = served.without(served.without(held.ranges()).ranges());
+        }
+        let present = self.host.runtime.timeout(DIGEST_TIMEOUT, cursor::watermark(&self.host));
+        let Ok(present) = present.await else { return false };
+        let ranges = futures::stream::iter(served.ranges());
+        ranges.all(|range| self.old_store_or_other_can_read(range.clone(), present.version)).await
+    }
+
+    /// Only for when the new store has no server.
+    async fn held_by_new_store(&self) -> Result<RangeMap<Version>, EngineError> {
+        match open(&self.host.halt, &*self.engine).await? {
+            Some(metadata) => Ok(load_manifest(&self.host.halt, &metadata).await?.held),
+            None => Ok(RangeMap::default()),
+        }
+    }
+
+    /// Asks this node as a copier would. The new store has no server, so only the old one can answer.
+    async fn old_store_or_other_can_read(&self, mut range: KeyRange, version: Version) -> bool {
+        let Host { runtime, rpc, .. } = &*self.host;
+        let (mut failures, mut bytes_max) = (0, u32::MAX);
+        while !range.is_empty() && failures < ATTEMPTS {
+            let fetch = Fetch { version, range: range.clone(), reverse: false, bytes_max };
+            let reply = runtime.timeout(DIGEST_TIMEOUT, rpc.call(self.host.address(), &fetch));
+            if let Ok(Ok(Ok(chunk))) = reply.await {
+                (range.begin, failures) = (chunk.range.end, 0);
+                bytes_max = bytes_max.saturating_mul(CHUNK_GROWTH);
+            } else if bytes_max > 1 {
+                bytes_max = 1;
+            } else if let Some(end) = self.others_read_start_of(&range, 1).await {
+                probe("storage: relied on another for what it could not read in quarantine");
+                (range.begin, failures) = (end, 0);
+            } else {
+                failures += 1;
+                runtime.sleep(LOOK_EVERY).await;
+            }
+        }
+        range.is_empty()
     }
 
     async fn others_can_read(&self, mut range: KeyRange, readers: usize) -> bool {

@@ -1,0 +1,148 @@
+//! Damage in the fresh store of a node that is still rebuilding.
+
+use std::rc::Rc;
+
+use futures::future::join_all;
+use ledgerline_client::Transaction;
+use ledgerline_engine::Fault;
+use ledgerline_protocol::messages::storage::{Digest, Get};
+use ledgerline_protocol::{KeyRange, MutationKind, status::NodeClass};
+
+use super::{SECOND, TIME_LIMIT, margins::stage_at_length};
+use crate::{
+    cluster::{Cluster, Node},
+    scenario::Scenario,
+    story::Story,
+};
+
+fn corrupt(key: &str) -> Fault {
+    Fault::CorruptRange(key.into()..format!("{key}0").into())
+}
+
+fn unreadable(key: &str) -> Fault {
+    Fault::UnreadableRange(key.into()..format!("{key}0").into())
+}
+
+async fn ask(story: &Story, node: &Node, key: &'static str) {
+    let database = &story.operator.database;
+    let version = database.run(|tx| tx.read_version()).await.unwrap();
+    _ = database.rpc().call(&node.address, &Get { version, key: key.into() }).await;
+}
+
+/// The first three nodes hold everything, and cannot end their rebuilds, since none can read `row/90`.
+/// Their first stores have also lost one of `lost_rows` each, for as far as those go.
+fn while_all_rebuild(
+    lost_rows: &'static [&str],
+    incident: impl AsyncFnOnce(&Rc<Cluster>, &Story) + 'static,
+) {
+    let mut scenario = Scenario::calm(8);
+    scenario.machines[3..].fill(vec![NodeClass::Pipeline]);
+    (scenario.settings.cache_bytes_max, scenario.settings.shard_bytes_max) = (0, 4096);
+    scenario.settings.log_retention_versions = scenario.settings.window_versions;
+    stage_at_length(scenario, async move |cluster, story| {
+        for row in 0..100 {
+            let set = async |transaction: Transaction| {
+                transaction.set(format!("row/{row:02}"), vec![0; 1000]);
+                Ok(())
+            };
+            story.operator.database.run(set).await.unwrap();
+        }
+        cluster.sleep(TIME_LIMIT).await;
+        let nodes = &cluster.nodes()[..3];
+        for (node, row) in nodes.iter().zip(lost_rows) {
+            node.drive.borrow().corrupt_engine(corrupt(row));
+        }
+        nodes.iter().for_each(|node| node.drive.borrow().corrupt_engine(unreadable("row/90")));
+        join_all(nodes.iter().map(|node| ask(story, node, "row/90"))).await;
+        cluster.sleep(TIME_LIMIT / 2).await;
+        incident(cluster, story).await;
+    });
+}
+
+fn destroy_the_other_replicas(cluster: &Rc<Cluster>) {
+    cluster.machines()[1..3].iter().for_each(|machine| cluster.destroy(machine));
+}
+
+async fn expect_row(story: &Story, key: &'static str) {
+    let read = story.operator.database.run(|tx: Transaction| tx.get(key));
+    let row = story.within(TIME_LIMIT, "serve the last copy", read).await.unwrap();
+    assert_eq!(row.unwrap().as_deref(), Some(&[0; 1000][..]));
+}
+
+/// Damages the fresh store of node 0 for good, and waits until a third store has taken its place.
+async fn expect_third_store(cluster: &Cluster, story: &Story) {
+    let (database, node) = (&story.operator.database, &cluster.nodes()[0]);
+    node.drive.borrow().corrupt_engine(corrupt("row/20"));
+    let add = async |transaction: Transaction| {
+        transaction.atomic(MutationKind::Add, "row/20", [1]);
+        Ok(())
+    };
+    database.run(add).await.unwrap();
+    let rebuilt = async {
+        loop {
+            cluster.sleep(SECOND).await;
+            let version = database.run(|tx| tx.read_version()).await.unwrap();
+            // A quarantined store gives no digests.
+            let digest = Digest { version, range: KeyRange::single(b"row/20") };
+            if matches!(database.rpc().call(&node.address, &digest).await, Ok(Ok(_))) {
+                return;
+            }
+        }
+    };
+    let outcome = story.within(TIME_LIMIT, "replace the fresh store", rebuilt).await;
+    expect_row(story, "row/10").await;
+    outcome.unwrap();
+}
+
+#[test]
+fn a_fresh_store_with_the_last_copy_of_a_row_is_kept_while_it_cannot_be_opened() {
+    while_all_rebuild(&["row/10"], async |cluster, story| {
+        let node = &cluster.nodes()[0];
+        destroy_the_other_replicas(cluster);
+        cluster.take_down(node);
+        node.drive.borrow().corrupt_engine(Fault::UnreadableMetadata);
+        cluster.bring_up(node);
+        cluster.sleep(TIME_LIMIT).await;
+        node.drive.borrow().set_trouble(None);
+        expect_row(story, "row/10").await;
+    });
+}
+
+#[test]
+fn a_fresh_store_with_a_bad_block_serves_the_last_copy_of_another_row() {
+    while_all_rebuild(&["row/10"], async |cluster, story| {
+        let node = &cluster.nodes()[0];
+        destroy_the_other_replicas(cluster);
+        node.drive.borrow().corrupt_engine(corrupt("row/20"));
+        ask(story, node, "row/20").await;
+        cluster.sleep(TIME_LIMIT).await;
+        expect_row(story, "row/10").await;
+        expect_row(story, "row/20").await;
+    });
+}
+
+#[test]
+fn a_fresh_store_is_replaced_if_the_first_can_read_all_that_it_holds() {
+    while_all_rebuild(&[], async |cluster, story| {
+        destroy_the_other_replicas(cluster);
+        expect_third_store(cluster, story).await;
+    });
+}
+
+#[test]
+fn a_fresh_store_is_replaced_if_others_can_read_what_the_first_cannot() {
+    while_all_rebuild(&["row/10"], async |cluster, story| {
+        expect_third_store(cluster, story).await;
+    });
+}
+
+/// Known issue: second-stores-not-repaired
+#[test]
+#[should_panic(expected = "replace the fresh store")]
+fn fresh_stores_are_replaced_if_the_first_stores_have_different_bad_blocks() {
+    while_all_rebuild(&["row/10", "row/40", "row/60"], async |cluster, story| {
+        let others = &cluster.nodes()[1..3];
+        others.iter().for_each(|node| node.drive.borrow().corrupt_engine(corrupt("row/20")));
+        expect_third_store(cluster, story).await;
+    });
+}
