@@ -455,9 +455,7 @@ fn a_fresh_store_serves_the_last_copy_of_a_row() {
     leave_a_row_to_a_fresh_store(false);
 }
 
-/// Known issue: last-copy-in-second-quarantine
 #[test]
-#[should_panic(expected = "serve the last copy")]
 fn a_fresh_store_serves_the_last_copy_of_a_row_after_a_read_error_that_passes() {
     leave_a_row_to_a_fresh_store(true);
 }
