@@ -10,7 +10,6 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [every-node-starved](every-node-starved.md) | Nothing commits while every node gets a processor only once in a second or two | open |
 | [hidden-crowd](hidden-crowd.md) | Many nodes that cannot see that they share cores may keep losing their controller | open |
 | [large-commit-slow-proxy](large-commit-slow-proxy.md) | A proxy whose own links trickle keeps its role, and serves no commit of megabytes | open |
-| [last-copy-in-second-quarantine](last-copy-in-second-quarantine.md) | A fresh store with the last readable copy of some rows is quarantined, and not served | open |
 | [log-copies-narrow-link](log-copies-narrow-link.md) | On a narrow network, copying a retired log causes recoveries, or never ends | open |
 | [long-queues-delay-heartbeats](long-queues-delay-heartbeats.md) | On a narrow network with long queues, a commit of megabytes can cause a needless recovery | open |
 | [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |
@@ -82,6 +81,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [large-commit-narrow-network](large-commit-narrow-network.md) | On links of 100 Mbit/s, one commit of 9.5 MB causes recoveries for as long as it is retried | fixed |
 | [large-tail](large-tail.md) | A recovery with a large tail failed for ever, with every node up | fixed |
 | [last-copy-given-up](last-copy-given-up.md) | The last copy of a key was given up if its disk refused to read it for ten minutes while an atomic operation waited | fixed |
+| [last-copy-in-second-quarantine](last-copy-in-second-quarantine.md) | A fresh store with the last readable copy of some rows was quarantined, and not served | fixed |
 | [layer-call-overtaken](layer-call-overtaken.md) | A commit or a retry that overtook a save or a pop left a stale index entry, or an item to be popped again | fixed |
 | [leap-breaks-holds](leap-breaks-holds.md) | An import or a restore broke every hold at once, and gave a backup a gap | fixed |
 | [leftover-files](leftover-files.md) | A folder whose identity is damaged is adopted by any cluster | fixed |

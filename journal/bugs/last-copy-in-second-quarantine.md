@@ -1,13 +1,26 @@
 # last-copy-in-second-quarantine
 
-**As it stands:** open. It is what the fix of [second-quarantine-not-served](second-quarantine-not-served.md) left, and takes faults on all three replicas.
+**As it stands:** fixed. It was what the fix of [second-quarantine-not-served](second-quarantine-not-served.md) left, and took faults on all three replicas.
 
-**How it shows.** In the simulator. A node's first store has a bad block, and its fresh store has copied those rows, but the rebuild has not ended. The other two replicas are lost. Then one read of the fresh store fails.
-The rows stay unavailable after that error has passed. `status` says that the shard has no copy up, and points to `force-recover`. Nothing is deleted: on a real disk the rows would be in `storage/quarantine-2`, which is never served.
+**How it showed.** In the simulator. A node's first store had a bad block, and its fresh store had copied those rows, but the rebuild had not ended. The other two replicas were lost. Then one read of the fresh store failed.
+The rows stayed unavailable after that error had passed. `status` said that the shard had no copy up, and pointed to `force-recover`. On a real disk the rows would have been in `storage/quarantine-2`, which is never served.
 
-**Cause.** `Quarantine::may_take_new_store` takes a range for served if the first store holds it. That store is in quarantine because it cannot read some of what it holds, and nobody knows which parts.
+**Cause.** `Quarantine::may_take_new_store` took a range for served if the first store held it. That store is in quarantine because it cannot read some of what it holds, and nobody knows which parts.
 
-**What is left to try.** No fix has been tried. To ask the others about every range would keep the second store closed whenever all replicas are rebuilding, which widens [second-stores-not-repaired](second-stores-not-repaired.md).
-The first store could read each range before it is relied on. Serving every quarantined store would mend both bugs.
+**Fix.** What both stores hold must now be read too, before the second is quarantined. The node fetches it from its first store as a copier would, at the present version. From a row that this cannot read, another server's live store must read on.
+What the second store holds is taken from its manifest. If it cannot be opened, it is taken to hold everything. The old rule stays as it was, so no store is quarantined that was not before.
 
-**Test.** `a_fresh_store_serves_the_last_copy_of_a_row_after_a_read_error_that_passes` is expected to fail. `a_fresh_store_serves_the_last_copy_of_a_row` is the same without the failed read, and passes.
+**Options that lost.**
+- To ask only the others. A node with no other replica up could then never replace a damaged fresh store.
+- To ask for all that is assigned. A row that no replica can read is what keeps a rebuild from ending, and would then keep every damaged fresh store too.
+- To count the others' quarantined stores. One that is short of room is discarded on the word of two live stores, so they could rely on each other.
+- To serve every quarantined store. That is the whole cure, and a much larger change: see [second-stores-not-repaired](second-stores-not-repaired.md).
+
+**Tests.** `a_fresh_store_serves_the_last_copy_of_a_row_after_a_read_error_that_passes`, and the stories in `second_stores.rs`. Two of those keep a fresh store that cannot be opened or has a bad block, and two show that it is still replaced when it may be.
+The mutant `disk-first-quarantine-unread` fails the first three on each of 40 seeds.
+
+**Cost.** Before a second quarantine, the node reads as much as its fresh store holds. Meanwhile only the first store answers, and the trim point waits. No format or message changes.
+A fresh store with lasting damage is now kept in more cases, which widens [second-stores-not-repaired](second-stores-not-repaired.md). That deletes nothing and hides nothing for good, so it is the lesser bug.
+
+**What it does not cover.** A copy that has been read can still fail before the third store has copied it, whether it is the first store's or another server's. If it was the last that is served, only a person can get the rows out of `quarantine-2`, and without the later commits.
+That takes one more fault on top of those on all three replicas. It is by reading only: the simulator cannot damage a store that is in quarantine already.

@@ -15,5 +15,5 @@
 **Cost.** The second store answers nothing while the others read, which for much data takes long. If every replica of such a shard has lasting damage in its second store, they do not repair each other: the nodes stay `REBUILDING`, the logs grow, and the rows stay.
 
 **Second reader.** The mutant fails that story. The last part of the cost is real, and is now the open bug [second-stores-not-repaired](second-stores-not-repaired.md).
-By reading, two nodes cannot rely on each other here, since a store answers nothing while it asks. But a range counts as served if the first store holds it, even where that cannot read it.
-So if both other replicas are gone as well, the only readable copy can still end in `quarantine-2`. That has since been shown: [last-copy-in-second-quarantine](last-copy-in-second-quarantine.md).
+By reading, two nodes cannot rely on each other here, since a store answers nothing while it asks. But a range counted as served if the first store held it, even where that could not read it.
+So if both other replicas were gone as well, the only readable copy could still end in `quarantine-2`. That has since been shown, and fixed: [last-copy-in-second-quarantine](last-copy-in-second-quarantine.md).
