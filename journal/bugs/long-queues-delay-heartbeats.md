@@ -11,3 +11,5 @@ a proxy's chunks beside its pieces, a log's large entry for several storage serv
 **What a fix needs.** One allowance for all that a node sends in bulk, and one for all that it asks for. It has not been tried. A network that queues each connection by itself, as Linux's `fq_codel` does, should not show it.
 
 **Test.** `a_large_commit_causes_no_recovery_on_nine_machines_with_long_queues` is expected to fail.
+
+**Second reader,** by running. With a megabyte, three and five machines passed 160 runs of 160, so their stories now play both sizes. Nine machines failed 5 of 160.

@@ -202,7 +202,10 @@ fn a_large_commit_causes_no_recovery_on_a_narrow_network() {
 /// Small commits go on meanwhile, if `has_company`.
 fn serve_a_large_commit(machines: usize, proxies: u32, has_company: bool) {
     let mut scenario = Scenario::calm(machines);
-    // With more, they run into long-queues-delay-heartbeats.
+    // With the usual buffers, nine machines run into long-queues-delay-heartbeats.
+    if machines < 9 {
+        serve_a_large_commit_on(seed(), scenario.clone(), proxies, has_company);
+    }
     scenario.hardware.socket_buffer_bytes = 256 << 10;
     serve_a_large_commit_on(seed(), scenario, proxies, has_company);
 }
