@@ -144,6 +144,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [turn-over-any-range](turn-over-any-range.md) | Three requests a second kept any range from everybody | fixed |
 | [undialled-controller](undialled-controller.md) | A controller that took no new connections kept leading, and beside a hung disk nothing committed | fixed |
 | [unknown-engine-layout](unknown-engine-layout.md) | A store of an unknown layout did not stop the node | fixed |
+| [unread-tail-dropped](unread-tail-dropped.md) | A recovery dropped the last commits if three logs were blank or could not read them at their start | fixed |
 | [unreadable-key-stops-replicas](unreadable-key-stops-replicas.md) | If no replica could ever read a key that was added to, they stopped serving their other keys too | fixed |
 | [until-leaves-hold](until-leaves-hold.md) | `changes --until --hold` did not move the hold, so a periodic reader lost changes | fixed |
 | [vital-zones-empty](vital-zones-empty.md) | Without a controller, `vital_zones` said that any zone could be lost | fixed |

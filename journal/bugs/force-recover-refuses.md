@@ -40,3 +40,5 @@ Test: `a_forced_recovery_drops_nothing_because_the_last_log_cannot_read_for_a_wh
 
 Tests: `a_forced_recovery_at_version_9_drops_nothing_because_the_last_log_cannot_read_for_a_while`, and `a_forced_recovery_drops_nothing_for_blocks_that_the_last_log_could_not_read_at_its_start`, with the mutant `history-bad-blocks-are-a-gap`.
 It costs an operator's step even if the bad block held nothing of use. A last log that still runs 3cd6cf4 says that it lacks what it cannot read, so [it is not believed](old-log-believed.md).
+
+**Second reader,** by running. A recovery that has a witness did not ask, and dropped such commits by itself: [unread-tail-dropped](unread-tail-dropped.md).

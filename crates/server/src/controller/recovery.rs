@@ -316,8 +316,11 @@ impl Controller {
         };
         let members = logs.teams.iter().enumerate();
         let places = members.flat_map(|(team, logs)| (0..logs.len()).map(move |at| (team, at)));
-        let mut answers: FuturesUnordered<_> = places.map(ask).collect();
-        let mut teams = Vec::from_iter(logs.teams.iter().map(|team| vec![None; team.len()]));
+        let ask_all = || {
+            let teams = Vec::from_iter(logs.teams.iter().map(|team| vec![None; team.len()]));
+            (FuturesUnordered::from_iter(places.clone().map(&ask)), teams)
+        };
+        let (mut answers, mut teams) = ask_all();
         loop {
             let answer = self.host.runtime.timeout(ADVISE_AFTER, answers.next()).await;
             let Ok(answer) = answer else {
@@ -337,6 +340,11 @@ impl Controller {
             };
             teams[team][member] = Some(seal_reply);
             if let Some(ending) = ending::decide(logs, &teams) {
+                if self.wait_for_unread_tail(logs, &teams, &ending).boxed_local().await.is_none() {
+                    self.host.runtime.sleep(RESEAL_DELAY).await;
+                    (answers, teams) = ask_all();
+                    continue;
+                }
                 let unbroken = |t: &SealReply| t.memory == Memory::Unbroken;
                 if teams.iter().any(|team| !team.iter().flatten().any(unbroken)) {
                     probe("controller: a team of restarted logs was a witness");
@@ -474,7 +482,8 @@ impl Controller {
     }
 
     /// A log's last batches may lie in blocks that it could not read at its start, and its seal reply then
-    /// leaves them out. `None` if the logs must be sealed again.
+    /// leaves them out. So this waits while such logs and the blank ones are enough to have acknowledged
+    /// the next batch. `None` if the logs must be sealed again.
     async fn wait_for_unread_tail(
         &self,
         logs: &LogSet,
@@ -482,10 +491,19 @@ impl Controller {
         held: &Ending,
     ) -> Option<()> {
         let next = held.end().number.next();
-        while !ending::has_witness(&teams[logs.team_of(next)])
-            && let said = self.denials(logs, teams, next).await?
-            && let Some((log, _)) = said.iter().find(|it| it.1 == Unserved::Unreadable)
-        {
+        let team = logs.team_of(next);
+        while !ending::has_unbroken_witness(&teams[team]) {
+            let mut unreadable = self.denials(logs, teams, next).await?;
+            unreadable.retain(|(_, why)| *why == Unserved::Unreadable);
+            let is_in_doubt = |log: &Process, said: &SealReply| match said.memory {
+                Memory::Unbroken => false,
+                Memory::FromDisk => unreadable.iter().any(|it| it.0 == log.address),
+                Memory::Blank => true,
+            };
+            // Without an unbroken witness, all have answered.
+            let replies = logs.teams[team].iter().zip(teams[team].iter().flatten());
+            let in_doubt = replies.filter(|(log, said)| is_in_doubt(log, said)).count();
+            let Some((log, _)) = unreadable.first().filter(|_| in_doubt >= COPIES) else { break };
             self.waiting_for.replace(Some(describe_unreadable(log, next)));
             self.host.runtime.sleep(RESEAL_DELAY).await;
         }

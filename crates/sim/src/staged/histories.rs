@@ -664,6 +664,94 @@ fn a_forced_recovery_drops_nothing_for_blocks_that_the_last_log_could_not_read_a
     }
 }
 
+/// Two disks are erased, so the last log of the three passes for a witness.
+#[test]
+fn a_recovery_of_three_machines_drops_nothing_for_blocks_that_could_not_be_read() {
+    for protocols in [ProtocolRange::OWN, ProtocolRange { oldest: 9, newest: 9 }] {
+        play_speaking(Some(protocols), Scenario::calm(3), async |cluster, story| {
+            let machines = cluster.machines();
+            let last = &machines[cluster.rng.below(3)];
+            set(&story.operator.database, "early").await;
+            cluster.sleep(20 * SECOND).await;
+            set(&story.operator.database, "kept").await;
+            machines.iter().for_each(|machine| cluster.cut_power(machine));
+            let others = machines.iter().filter(|machine| machine.id != last.id);
+            others.for_each(|machine| put_in(machine, &DiskImage::default()));
+            spoil_last_blocks(last);
+            machines.iter().for_each(|machine| cluster.restore_power(machine));
+            mend_later(cluster, last).await;
+            assert_eq!(get(&story.operator.database).await, "kept");
+        });
+    }
+}
+
+/// The last commit is on three logs. Two of them are erased, and the third cannot read it for a while.
+#[test]
+fn a_recovery_beside_two_blank_logs_drops_nothing_for_blocks_that_a_third_could_not_read() {
+    play(ten_machines(), async |cluster, story| {
+        let (database, logs) = (&story.operator.database, logs(cluster, story).await);
+        set(database, "early").await;
+        cluster.sleep(SECOND).await;
+        let without_the_commit = image(&logs[3]);
+        set(database, "kept").await;
+        cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
+        logs[..2].iter().for_each(|log| put_in(log, &DiskImage::default()));
+        spoil_last_blocks(&logs[2]);
+        put_in(&logs[3], &without_the_commit);
+        cluster.machines().iter().for_each(|machine| cluster.restore_power(machine));
+        mend_later(cluster, &logs[2]).await;
+        assert_eq!(get(database).await, "kept");
+    });
+}
+
+#[test]
+fn a_recovery_drops_nothing_for_blocks_that_no_log_could_read_for_a_while() {
+    play(ten_machines(), async |cluster, story| {
+        let (database, logs) = (&story.operator.database, logs(cluster, story).await);
+        set(database, "kept").await;
+        cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
+        logs.iter().for_each(|log| spoil_last_blocks(log));
+        cluster.machines().iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(30 * SECOND).await;
+        for log in &logs {
+            cluster.cut_power(log);
+            log.nodes[0].drive.borrow().mend_sectors();
+            cluster.restore_power(log);
+        }
+        assert_eq!(get(database).await, "kept");
+    });
+}
+
+/// Only two machines are at fault, so nothing may wait for an operator.
+#[test]
+fn a_recovery_does_not_wait_for_two_logs_that_are_blank_or_have_bad_blocks() {
+    for blanks in 0..=2 {
+        play(ten_machines(), async move |cluster, story| {
+            let (database, logs) = (&story.operator.database, logs(cluster, story).await);
+            set(database, "kept").await;
+            cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
+            logs[..2].iter().for_each(|log| spoil_last_blocks(log));
+            logs[..blanks].iter().for_each(|log| put_in(log, &DiskImage::default()));
+            cluster.machines().iter().for_each(|machine| cluster.restore_power(machine));
+            assert_eq!(story.within(10 * SECOND, "read", get(database)).await.unwrap(), "kept");
+        });
+    }
+}
+
+fn spoil_last_blocks(log: &Machine) {
+    let drive = log.nodes[0].drive.borrow();
+    let end = drive.written_bytes("log-").div_ceil(BLOCK_BYTES);
+    (end - 3..end).for_each(|block| drive.spoil_sector("log-", block * BLOCK_BYTES));
+}
+
+async fn mend_later(cluster: &Rc<Cluster>, log: &Rc<Machine>) {
+    cluster.sleep(30 * SECOND).await;
+    assert_waits_for_disk(cluster, log).await;
+    cluster.cut_power(log);
+    log.nodes[0].drive.borrow().mend_sectors();
+    cluster.restore_power(log);
+}
+
 fn start_stores(cluster: &Rc<Cluster>) {
     cluster.machines()[10..].iter().for_each(|store| cluster.restore_power(store));
 }
