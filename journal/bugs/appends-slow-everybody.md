@@ -38,3 +38,6 @@ A heavy hitter's commits are paced from six atomic operations or range clears, a
 **A later reader.** The pacing could keep an honest commit out for good. One of 30,000 such operations waited six seconds for the one before, and so grew too old. It was charged all the same, so its next attempt waited as long: twelve attempts failed in 70 s.
 Now a paced commit that has waited for over a second, and is nearly too old, is refused and not charged. The next attempt then finds no debt of its own.
 `commits_of_very_many_paced_operations_get_through_one_after_another` failed before, on four of four seeds.
+
+**Second reader,** of that last fix, by running. Commits of up to 150,000 operations, with up to three at once or with 4.7 s between the read and the commit, all got through, on one seed each.
+`rival_commits_of_very_many_paced_operations_all_get_through` keeps one case.

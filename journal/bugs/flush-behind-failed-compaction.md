@@ -12,3 +12,5 @@ So the flush came exactly when there was no room. It failed, the store was opene
 **Test.** The same one, unchanged. With its image in memory on a busy machine, it failed five runs of six before, and four at once passed after.
 
 **Cost.** One write after each opening of such a store waits for about a second, and three at most.
+
+**Second reader,** by reading. The wait is bounded, and nothing was found. Its test fails without the fix only on a busy machine.

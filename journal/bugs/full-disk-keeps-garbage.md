@@ -21,3 +21,5 @@ The simulator missed it because its engine takes no space.
 **Second reader.** The fix left a gap: just *above* the last quarter the collector still had only an eighth of the free space, so a disk with a third of its reserve stayed full after a clear of three quarters of its rows.
 Now more free space never allows less. `a_large_clear_frees_a_disk_that_is_just_above_the_last_quarter_of_its_reserve` took 53 s or failed before, and takes 8 s; `more_free_space_never_allows_less` has the rule.
 The cost is that clears may be refused while one such file is emptied. It has at most three sixteenths of the reserve to move.
+
+**Another reader,** by reading. The new limit never falls as free space grows, and never exceeds it. Nothing found.

@@ -40,3 +40,7 @@ a forced recovery or the search for a commit in doubt. Copying can cause a needl
 Eight real nodes under a hold went from 3cd6cf4 to this release, back, and forward again. After `finalize`, two logs were killed and their teams made up, and then two more were killed. The feed gave every row at each step.
 
 **Left.** Nothing is copied before `upgrade finalize`, nor to a disk with less than nine times the reserve free. An excluded machine's retired logs are not moved: `exclude` waits for the hold, as before.
+
+**Second reader,** of the last two fixes. By running: `exclude` does not wait for ever. With every log of a hold destroyed, no machine at all is safe to remove until the hold ends (`an_exclusion_ends_with_a_hold_whose_logs_are_all_gone`),
+and power cuts under a hold do not keep a spare from being so (`a_power_cut_under_a_hold_keeps_no_unused_machine_from_being_safe_to_remove`). By reading: a heartbeat names only 128 whole generations,
+so with more that are needed, restarted logs can hold up every exclusion until the older ones are trimmed. Nothing was found in the `copying-…` files.

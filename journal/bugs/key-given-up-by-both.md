@@ -15,3 +15,5 @@
 **Cost.** For some seconds at a time, a replica refuses a key that its disk has just failed to read.
 
 **Second reader.** By reading only, no circle is left: not through a cold read that was under way before the doubt, nor through three replicas, nor through a node's two stores.
+
+**Another reader,** by reading. Nothing found. A doubt could outlast a cancelled inquiry, but only a new assignment cancels one, and a quarantined store follows none.

@@ -13,3 +13,5 @@ A fourth log was dropped at each dip, and added again as soon as that had passed
 The simulator missed it because its engine takes no space, so its disks do not hover.
 
 **Cost.** If all disks are nearly full and only a little is freed on those without a log, commits may stay refused for thirty seconds longer. A new controller has forgotten which disks were full.
+
+**Second reader,** by reading. Nothing found. The memory ends by itself after thirty seconds of heartbeats.

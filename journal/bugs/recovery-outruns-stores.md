@@ -19,3 +19,5 @@ A forced recovery does the same, before it looks for stores that are ahead.
 **Second reader.** The wait could stop the cluster. A controller resigns after a second without progress if a rival reaches a node that it cannot. With two machines whose stores hung while opening, each cut off from some coordinators,
 every controller resigned in mid-wait, and the next began again: no commit in 25 s, on eight of eight seeds. Now a controller's first wait for stores does not count as being stuck, and commits resume after 3.6 s.
 So a controller that really is stuck may resign up to 3.5 s later, once. The test is `stores_that_hang_behind_broken_links_do_not_hold_up_the_recovery_from_a_power_cut`.
+
+**Another reader,** by reading. No loss or hang found. Each further attempt of a recovery waits up to 3 s again for a store that hangs. A store in quarantine is not waited for, nor is its position heard beside a fresh one.

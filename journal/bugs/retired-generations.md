@@ -42,3 +42,5 @@ Five real processes went from 3cd6cf4 through a mixed cluster, a rollback and `f
 **What is left.** Machines may take turns to fail for ever, each failure must be followed by a generation that commits, and each such generation needs an entry until it is trimmed. So no rule about *when* to recover
 can keep both the promise and a bound: that takes another place for the list, as considered above. `the_cluster_state_stays_small_through_many_failures_while_nothing_is_trimmed` is expected to fail.
 By the sizes above, the state that stopped 180 machines now takes several thousand failures with nothing trimmed, once the upgrade is finalized. That has not been run.
+
+**Another reader,** by reading. No recovery that commits depend on is put off. While an optional one is, `status` calls the cluster available, but says that it survives no failure.

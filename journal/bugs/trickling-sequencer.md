@@ -16,3 +16,5 @@ one commit of 400 kB stopped all others for over ten seconds, with no recovery a
 **Test.** `a_complaint_does_not_wait_behind_the_payload_that_is_late` fails without the fix.
 
 **Cost.** None known. A sound log is still blamed first.
+
+**Another reader,** by reading. No other place sends a complaint, and nothing was found.

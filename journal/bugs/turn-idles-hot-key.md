@@ -22,3 +22,5 @@ In the earlier stories, those who had to go on never lost a conflict, and so nev
 **Seen by reading, and not tried.** Seniority is whatever the client says. One that really writes the hot key in each of its quick turns can therefore always be first. And among claims that have gone to the back, one can still hold up the others.
 
 **Second reader.** By reading only, the new wait neither spins nor panics, whoever joins or leaves a line. No further attack was run.
+
+**Another reader,** by reading. No panic, busy loop or lost call was found in the new accounts of `lines.rs` and `turns.rs`.

@@ -3,7 +3,10 @@
 use std::{rc::Rc, time::Duration};
 
 use ledgerline_client::{Database, Transaction};
-use ledgerline_protocol::{KeyRange, Process, Version, limits::VALUE_BYTES_MAX, status::NodeClass};
+use ledgerline_protocol::{
+    KeyRange, Process, Version, limits::VALUE_BYTES_MAX, messages::control::Configure,
+    status::NodeClass,
+};
 use ledgerline_server::memory::roles_bytes;
 
 use super::{
@@ -283,6 +286,52 @@ fn an_excluded_log_that_has_lost_its_place_to_a_former_member_gets_it_back() {
         new.iter().for_each(|log| cluster.take_down(&node_of(cluster, log)));
         cluster.sleep(10 * SECOND).await;
         new.iter().for_each(|log| cluster.bring_up(&node_of(cluster, log)));
+    });
+}
+
+/// No machine is safe to remove while held commits may have no copy. That must end with the hold.
+#[test]
+fn an_exclusion_ends_with_a_hold_whose_logs_are_all_gone() {
+    stage_at_length(storage_machines(), async |cluster, story| {
+        add_pipeline_machines(cluster, story, 10).await;
+        let (database, old) = (application(cluster), logs(story));
+        hold_a_commit(&database, story).await;
+        drain_logs(cluster, story).await;
+        destroy(cluster, &old);
+        cluster.sleep(10 * SECOND).await;
+        let next = &logs(story)[..1];
+        exclude(story, next).await;
+        cluster.sleep(60 * SECOND).await;
+        assert_eq!(status(story).await.safe_to_remove, []);
+        database.release_changes("reader").await.unwrap();
+        let drained = async {
+            while !status(story).await.safe_to_remove.contains(&next[0].machine) {
+                cluster.sleep(SECOND).await;
+            }
+        };
+        story.within(60 * SECOND, "drain", drained).await.unwrap();
+    });
+}
+
+/// No log of the held commits has run without a break, and some lack the last batches.
+#[test]
+fn a_power_cut_under_a_hold_keeps_no_unused_machine_from_being_safe_to_remove() {
+    stage_held_rows(async |cluster, story, _| {
+        let machines = cluster.machines();
+        for _ in 0..3 {
+            story.commit().await;
+            machines.iter().for_each(|machine| cluster.cut_power(machine));
+            machines.iter().for_each(|machine| cluster.restore_power(machine));
+        }
+        let spare = cluster.add_machine(&[NodeClass::Storage]).name.clone();
+        cluster.sleep(3 * SECOND).await;
+        assert!(story.operator.configure(Configure::Exclude(vec![spare.clone()])).await);
+        let drained = async {
+            while !status(story).await.safe_to_remove.contains(&spare) {
+                cluster.sleep(SECOND).await;
+            }
+        };
+        story.within(60 * SECOND, "drain", drained).await.unwrap();
     });
 }
 

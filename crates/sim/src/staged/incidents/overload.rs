@@ -233,3 +233,22 @@ fn commits_of_very_many_paced_operations_get_through_one_after_another() {
         });
     }
 }
+
+/// Each waits for the others' debts too, and reads before it writes.
+#[test]
+fn rival_commits_of_very_many_paced_operations_all_get_through() {
+    stage_at_length(Scenario::calm(5), async |cluster, story| {
+        let database = application(cluster);
+        let operate = async |tx: Transaction| {
+            tx.get("read").await?;
+            (0..22_000).for_each(|key| tx.atomic(ByteMax, format!("k{key}"), "x"));
+            Ok(())
+        };
+        let commits = async |_| {
+            for _ in 0..3 {
+                story.within(70 * SECOND, "commit", database.run(operate)).await.unwrap().unwrap();
+            }
+        };
+        story.demand_progress(join_all((0..3).map(commits))).await.unwrap();
+    });
+}
