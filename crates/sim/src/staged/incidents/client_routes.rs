@@ -318,6 +318,29 @@ fn a_large_commit_causes_no_recovery_on_nine_machines_with_long_queues() {
     }
 }
 
+/// Known issue: small-commits-wait-for-large. Only some seeds fail, and any change draws them anew.
+#[test]
+#[should_panic(expected = "small commits waited for")]
+fn small_commits_do_not_wait_for_a_large_one_on_nine_machines_with_a_narrow_network() {
+    let mut scenario = Scenario::calm(9);
+    scenario.hardware.socket_buffer_bytes = 256 << 10;
+    for seed in (0..600).map(|it| seed() * 600 + it) {
+        stage_on(seed, scenario.clone(), async |cluster, story| {
+            assert!(story.operator.configure(Configure::Proxies(Some(1))).await);
+            cluster.sleep(3 * SECOND).await;
+            let database = application(cluster);
+            cluster.network.limit_bandwidth(12_500_000);
+            let large = async {
+                cluster.sleep(SECOND).await;
+                count_during(cluster, &database, (1, 9_500_000), cluster.sleep(SECOND)).await;
+                cluster.sleep(10 * SECOND).await;
+            };
+            let (longest, _) = work_during(cluster, &application(cluster), large).await;
+            assert!(longest < 2 * SECOND, "small commits waited for {longest:?}");
+        });
+    }
+}
+
 /// Known issue: large-commit-slow-proxy.
 #[test]
 #[should_panic(expected = "did not serve a large commit")]
