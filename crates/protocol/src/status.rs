@@ -354,6 +354,12 @@ pub struct Status {
 }
 
 impl Status {
+    /// What a coordinator waits for if the others no longer answer it. It cannot tell what they need.
+    pub const DECLARED_LOST: &str =
+        "the other coordinators to elect a controller, since this one was declared lost";
+}
+
+impl Status {
     /// How the backup is doing, if one is running.
     pub fn backup(&self) -> Option<&BackupReport> {
         let mut up = self.nodes.iter().filter(|node| node.down_for.is_none());

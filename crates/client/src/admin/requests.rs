@@ -98,7 +98,11 @@ pub async fn status(rpc: &Rpc, cluster: &ClusterFile) -> Result<Status, AdminErr
         answer => answer,
     };
     let answers = cluster.seeds.iter().map(|seed| answer_of(rpc, seed, ask(seed)));
-    let rank = |status: &Status| (status.available, status.generation, status.nodes.len());
+    let rank = |status: &Status| {
+        let is_informed =
+            !status.waiting_for.as_ref().is_some_and(|it| it.starts_with(Status::DECLARED_LOST));
+        (status.available, status.generation, is_informed, status.nodes.len())
+    };
     best_answer(rpc, answers, |status| status.available && status.waiting_for.is_none(), rank).await
 }
 

@@ -91,7 +91,7 @@ impl Node {
         status.available = is_committing;
         let (mut voters, mut refusal) = (0, None);
         let (mut silent, mut blank) = (Vec::<&Process>::new(), Vec::new());
-        let mut mute = Vec::new();
+        let (mut mute, mut absent) = (Vec::new(), Vec::new());
         for (member, (reply, pong, is_listening)) in members.iter().zip(replies) {
             match reply {
                 Ok(Ok(CoordinatorReply::Answer(answer))) if answer.is_blank => blank.push(member),
@@ -104,7 +104,10 @@ impl Node {
                 // Some other node has its address.
                 Ok(Err(_)) if pong == Ok(Ok(())) => silent.push(member),
                 _ if is_listening == Ok(true) => mute.push(member),
-                _ => silent.push(member),
+                _ => {
+                    silent.push(member);
+                    absent.push(member);
+                }
             }
         }
         let (count, needed) = (members.len(), cluster_state.coordinators.votes_needed());
@@ -117,7 +120,16 @@ impl Node {
         let reason = if status.is_quorum_lost {
             advice::on_lost_quorum(&silent, &blank)
         } else if is_given_up {
-            "the other coordinators to elect a controller, since this one was declared lost".into()
+            // This may be the only seed that is left, so it names those that are not there at all.
+            self.host
+                .lost
+                .read(|lost| absent.retain(|it| !lost.coordinators.contains(&it.machine)));
+            match absent.is_empty() {
+                true => Status::DECLARED_LOST.into(),
+                false => {
+                    format!("{}. {}", Status::DECLARED_LOST, advice::start_or_declare_lost(&absent))
+                }
+            }
         } else if voters < needed && !mute.is_empty() {
             advice::on_mute_coordinators(&mute, &silent)
         } else if voters >= needed || silent.is_empty() {

@@ -5,8 +5,8 @@ use std::rc::Rc;
 use ledgerline_client::{Database, Transaction, admin, admin::Refounding};
 use ledgerline_protocol::{
     Address,
-    messages::control::{Configure, Identify},
-    status::NodeClass,
+    messages::control::{Configure, GetStatus, Identify},
+    status::{NodeClass, Status},
 };
 use ledgerline_runtime::{BLOCK_BYTES, race};
 
@@ -192,6 +192,33 @@ fn move_a_log_and_erase_another(cluster: &Rc<Cluster>, story: &Story) -> Rc<Mach
     logs[1].nodes[0].drive.borrow_mut().restore(&DiskImage::default());
     machines.iter().for_each(|machine| cluster.restore_power(machine));
     logs[0].clone()
+}
+
+/// One of the two comes back empty after it was declared lost, and cannot tell what the survivor needs.
+#[test]
+fn status_names_a_missing_coordinator_beside_one_that_is_back_after_it_was_declared_lost() {
+    for index in 0..3 {
+        stage(Scenario::calm(3), async move |cluster, story| {
+            let machines = cluster.machines();
+            let (erased, missing) = (&machines[index], &machines[(index + 1) % 3]);
+            [erased, missing].into_iter().for_each(|machine| cluster.cut_power(machine));
+            cluster.sleep(3 * SECOND).await;
+            let rpc = story.operator.database.rpc();
+            admin::declare_lost(rpc, &cluster.file(), erased.name.clone()).await.unwrap();
+            erased.nodes[0].drive.borrow_mut().restore(&DiskImage::default());
+            cluster.restore_power(erased);
+            cluster.sleep(5 * SECOND).await;
+            for _ in 0..5 {
+                let advice = status(story).await.waiting_for.unwrap();
+                assert!(advice.contains(missing.name.as_str()), "{advice}");
+                assert!(!advice.starts_with(Status::DECLARED_LOST), "{advice}");
+            }
+            let own = rpc.call(&erased.nodes[0].address, &GetStatus { forwarded: false }).await;
+            let advice = own.unwrap().waiting_for.unwrap();
+            assert!(advice.contains(missing.name.as_str()), "{advice}");
+            cluster.restore_power(missing);
+        });
+    }
 }
 
 /// Known issue: moved-log-beside-blank-one
