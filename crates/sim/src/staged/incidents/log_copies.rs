@@ -18,6 +18,7 @@ use super::{
 };
 use crate::{
     cluster::Cluster,
+    scenario::Scenario,
     staged::inspect::{controller, status, view},
     story::Story,
     world::{DiskImage, DiskTrouble},
@@ -373,4 +374,32 @@ fn commits_that_storage_has_yet_to_apply_outlive_all_their_first_logs() {
         let read = database.run(|tx: Transaction| tx.get([ROWS - 1]));
         story.within(30 * SECOND, "serve a read", read).await.unwrap().unwrap().unwrap();
     });
+}
+
+/// Of six machines, two logs of a team are lost under a hold. The four that are left should survive one more.
+fn lose_two_held_logs_of_six(teams: u32) {
+    let mut scenario = Scenario::calm(6);
+    scenario.settings.replace_after = 5 * SECOND;
+    stage_at_length(scenario, async move |cluster, story| {
+        assert!(story.operator.configure(Configure::LogTeams(Some(teams))).await);
+        cluster.sleep(10 * SECOND).await;
+        let (database, old) = (application(cluster), logs(story));
+        hold_a_commit(&database, story).await;
+        cluster.sleep(5 * SECOND).await;
+        destroy(cluster, &old[..2]);
+        cluster.sleep(90 * SECOND).await;
+        assert_eq!(status(story).await.failures_survivable, 1, "the copies were not made up");
+    });
+}
+
+#[test]
+fn held_logs_of_one_team_are_copied_to_the_machines_that_are_left() {
+    lose_two_held_logs_of_six(1);
+}
+
+/// Known issue: other-teams-are-no-spares.
+#[test]
+#[should_panic(expected = "the copies were not made up")]
+fn held_logs_of_two_teams_are_copied_to_the_machines_that_are_left() {
+    lose_two_held_logs_of_six(2);
 }
