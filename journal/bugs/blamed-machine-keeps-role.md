@@ -13,3 +13,6 @@ In a story of [trickling-controller](trickling-controller.md), a proxy whose con
 The random runs seldom draw that many roles together with such a fault.
 
 **Cost.** In such a cluster, fewer proxies and resolvers during the probation, and one more recovery at its end.
+
+**Second reader.** By running: commits went on beside a machine that could not be dialled, while the others lost 1 to 8% of their packets, in 135 runs. On the one seed counted, there were up to 16 recoveries in half a minute, which was not compared with the code before.
+By reading: the roles come back after each term, which doubles up to 64 seconds. A machine with a slow log or packet loss that is too common to avoid counts as fit, but ranks behind a blamed one, which could then keep its role. No run showed commits stopped by that. Overload was not tried.

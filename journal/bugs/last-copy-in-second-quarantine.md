@@ -24,3 +24,5 @@ A fresh store with lasting damage is now kept in more cases, which widens [secon
 
 **What it does not cover.** A copy that has been read can still fail before the third store has copied it, whether it is the first store's or another server's. If it was the last that is served, only a person can get the rows out of `quarantine-2`, and without the later commits.
 That takes one more fault on top of those on all three replicas. It is by reading only: the simulator cannot damage a store that is in quarantine already.
+
+**Second reader,** by reading only. Nothing was found. The check only adds a condition, gives up after ten failures in a row, and asks for a version that is a lower bound, so a long read does not outlive it.

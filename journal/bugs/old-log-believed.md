@@ -13,3 +13,5 @@ A log of 3cd6cf4 does not start with a block that it cannot read, so its seal re
 so there the log really lacks the batch, and the story shows only that it is not believed.
 
 **Cost.** In mid-upgrade, a forced recovery past a real gap needs that one node upgraded first. A controller that itself runs 3cd6cf4 has none of these checks.
+
+**Second reader,** by reading only. Nothing was found. A log that the roster does not know counts as old, which errs toward waiting.

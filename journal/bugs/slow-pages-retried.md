@@ -16,3 +16,5 @@ With the shipped five seconds it takes under 200 kB a second for a restore, and 
 **Cost.** After retries for other reasons, such as a recovery, a few pages are smaller.
 
 **Not changed, and not tried.** The distributor reads the shard map, and `import` compares its target, in fixed pages of some 250 kB. By reading, they would not end either at under 50 kB a second.
+
+**Second reader,** by reading only. The size never reaches zero, and decides nothing about which rows are compared or saved. A smaller page does not shorten a long run of shards without rows.

@@ -18,3 +18,6 @@ Only sealing is watched: a large tail fills the links by itself, and a resignati
 The second also showed [blamed-machine-keeps-role](blamed-machine-keeps-role.md).
 
 **Cost.** One more election, after about three seconds, where a queue of two seconds would soon have cleared by itself.
+
+**Second reader,** by running, with and without the resignation. No loop of resignations showed. After a power cut, with stores catching up over links of 30 to 300 kB a second, it made recoveries at most 1.4 seconds longer, in 81 runs.
+It does not help if every node is a proxy with such a queue: the recovery then took 47 seconds either way, which is what the links needed for the payloads.

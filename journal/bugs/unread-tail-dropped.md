@@ -8,7 +8,7 @@ The cluster went on by itself without an acknowledged commit, although that disk
 **Cause.** A log that has [given a block up](bad-sector.md) still counts toward a witness, and only a forced recovery without a witness asked whether it had. In a team of three, even the last log is a witness.
 
 **Fix.** Every recovery whose witness rests on disks asks the team for the batch after the end (`Controller::wait_for_unread_tail`). If three logs are blank or call it unreadable, it waits, and `status` names one.
-If a log has meanwhile found the batch, or is silent, the logs are sealed again.
+If a log has meanwhile found the batch, or answers no ping, the logs are sealed again. One that answers only the ping counts as unable to read.
 
 **Tests.** `a_recovery_of_three_machines_drops_nothing_for_blocks_that_could_not_be_read`, `a_recovery_beside_two_blank_logs_drops_nothing_for_blocks_that_a_third_could_not_read` and
 `a_recovery_drops_nothing_for_blocks_that_no_log_could_read_for_a_while` each lost the commit before. `a_recovery_does_not_wait_for_two_logs_that_are_blank_or_have_bad_blocks` guards the other side.
@@ -18,3 +18,7 @@ The mutant is `recovery-bad-blocks-are-the-end`. It has not been tried on real p
 
 **What it does not reach,** by reading. A log that runs 3cd6cf4 cannot say that it has bad blocks. And with several teams, the batch may lie below a watermark that another team knows. The recovery then goes on and storage waits
 for the batch, but a log that is recruited again may reuse the segment, if all that it could read of it is trimmed.
+
+**Second reader.** No endless loop was found. By running: with two teams, at versions 9 and 10, the recovery ended beside a log with bad blocks and a blank one that died around the seal and was declared lost.
+Where it waits, stopping the named node, `declare-lost` and `force-recover` got the cluster going. By reading: a log that serves the next batch lists it when it is sealed again, and 3cd6cf4 answers the question at once.
+`force-recover` alone does not end the wait while that node runs.
