@@ -42,6 +42,14 @@ A sibling that was fixed with its bug is in that bug's file, and is not repeated
 | A wiped node that all have forgotten, whose file names only dead nodes | It has no address to ask, and nobody has its own |
 | Damage that nothing has read is unknown | Storage is read through by `ledgerline check`, which the guide says to run regularly |
 
+## Seen once, and not explained
+
+These have no name and no test, since later changes have drawn their seeds anew. None lost data or gave a wrong answer.
+
+- A wide seed, 152, on a tree between 2b590f4 and 0fbfb19: nodes kept losing touch with the controller under a flood, and a client went unanswered for 60 s.
+- Wide seed 1574 once failed to found its cluster, and the lossy machine's story once failed on seed 49.
+- Of 1,600 seeds of `--progress --wide`, six failed. Not all were traced to a known issue.
+
 ## Not run
 
 - Real S3, a real FoundationDB as the source of an import since the fixes, the container, and the dashboard. We had none of those to try.
