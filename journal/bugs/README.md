@@ -117,6 +117,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [record-many-entries](record-many-entries.md) | A record with 70,000 index entries could never be replaced | fixed |
 | [recovery-burst](recovery-burst.md) | 327 recoveries in a second | fixed |
 | [recovery-outruns-stores](recovery-outruns-stores.md) | With all logs put back in time, a new controller recovered before the stores could object | fixed |
+| [refused-node-leaves-label](refused-node-leaves-label.md) | A node that was refused for its release first made an empty file in the folder | fixed |
 | [relay-cannot-dial](relay-cannot-dial.md) | No new client could commit through a proxy that took no new connections | fixed |
 | [resolver-memory](resolver-memory.md) | Conflict ranges took a resolver to 3.1 GiB of 2 | fixed |
 | [restore-audit-rereads-log](restore-audit-rereads-log.md) | A restore that is interrupted after gigabytes of log begins again, or checks for very long | fixed |

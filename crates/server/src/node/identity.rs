@@ -7,7 +7,7 @@
 use std::{io, sync::Arc};
 
 use ledgerline_engine::Engine;
-use ledgerline_protocol::{ClusterId, ClusterState, FoundingId, NodeId};
+use ledgerline_protocol::{ClusterId, ClusterState, FoundingId, NodeId, Release};
 use ledgerline_runtime::{Disk, Runtime};
 
 use super::setup::NodeError;
@@ -36,6 +36,7 @@ impl Identity {
         disk: &dyn Disk,
         engine: &dyn Engine,
         expected: ClusterId,
+        release: &Release,
     ) -> Result<(TwinFile<Self>, Self), NodeError> {
         let names = disk.list().await?;
         let (mut file, saved) = TwinFile::<Self>::open(disk, "identity").await?;
@@ -57,6 +58,8 @@ impl Identity {
         if identity.cluster != expected {
             return Err(NodeError::WrongCluster { found: identity.cluster, expected });
         }
+        // Before anything is written, and before any role opens its files.
+        identity.cluster_state.iter().try_for_each(|it| release.check(it.cluster_version))?;
         if !is_saved {
             file.save(&identity).await?;
         }

@@ -76,10 +76,8 @@ pub async fn run(
 ) -> Result<Exit, NodeError> {
     let NodeOptions { cluster, address, machine, zone, class, settings } = options;
     let Hardware { runtime, listener, disk, engine, object_stores } = hardware;
-    let (file, identity) = Identity::load(&runtime, &*disk, &*engine, cluster.id).await?;
     let release = Release::speaking(runtime.protocols());
-    // Before any role opens its files.
-    identity.cluster_state.iter().try_for_each(|it| release.check(it.cluster_version))?;
+    let (file, identity) = Identity::load(&runtime, &*disk, &*engine, cluster.id, &release).await?;
     let (rpc, mut loopback) = Rpc::with_loopback(runtime.clone(), cluster.id, address.clone());
     identity.founding.inspect(|&founding| rpc.cluster_identity().join(founding));
     let process = Process { address, machine, boot: BootId(runtime.random()) };

@@ -157,6 +157,11 @@ impl Drive {
         self.folder.0.lock().files.keys().filter(|name| name.starts_with(prefix)).count()
     }
 
+    #[cfg(test)]
+    pub fn remove_files(&self, prefix: &str) {
+        self.folder.0.lock().files.retain(|name, _| !name.starts_with(prefix));
+    }
+
     /// Up to the last byte that is not zero, in the last file whose name begins with `prefix`.
     pub fn written_bytes(&self, prefix: &str) -> usize {
         let state = self.folder.0.lock();
