@@ -14,6 +14,14 @@ use crate::{cluster::Cluster, scenario::Scenario};
 
 /// Twenty workers each change a key of their own under `notes/`, and must keep 70% of their commits.
 async fn assert_others_go_on(cluster: &Cluster, neighbour: impl Future<Output = Infallible>) {
+    assert_others_keep(70, cluster, neighbour).await;
+}
+
+async fn assert_others_keep(
+    percent: u32,
+    cluster: &Cluster,
+    neighbour: impl Future<Output = Infallible>,
+) {
     let (database, commits) = (application(cluster), Cell::new(0));
     let work = async |worker: u8| {
         let change = async |transaction: Transaction| {
@@ -33,7 +41,7 @@ async fn assert_others_go_on(cluster: &Cluster, neighbour: impl Future<Output = 
         let alone = commits.take() / 3;
         race(cluster.sleep(12 * SECOND), async { match neighbour.await {} }).await;
         let beside = commits.take() / 12;
-        assert!(beside * 10 >= alone * 7, "{beside} commits a second, and {alone} alone");
+        assert!(beside * 100 >= alone * percent, "{beside} commits a second, and {alone} alone");
     };
     race(measure, async { _ = join_all((0..20).map(work)).await }).await;
 }
