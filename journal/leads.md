@@ -17,6 +17,7 @@ A sibling that was fixed with its bug is in that bug's file, and is not repeated
 | Thousands of shards with bounds of 10 kB on one server | [long-bounds-swell-map](bugs/long-bounds-swell-map.md) |
 | A claim that is first in one line while it waits in another is not charged | [turn-idles-hot-key](bugs/turn-idles-hot-key.md) |
 | Batches alone can exceed the bound on frames | [payloads-overflow-logs](bugs/payloads-overflow-logs.md) |
+| A client keeps writing conflict ranges over the users' own keys | [wide-conflicts-starve-writers](bugs/wide-conflicts-starve-writers.md) |
 | The sample of keys is thinned in one step | [thinning-stalls-storage](bugs/thinning-stalls-storage.md) |
 
 ## Run, and found to be none
@@ -36,7 +37,6 @@ A sibling that was fixed with its bug is in that bug's file, and is not repeated
 | lead | why |
 |---|---|
 | A wrong `declare-lost` can split three or four machines | A machine that is cut off from everybody cannot be told from one that is gone, and the command exists to go on without it |
-| A client that keeps writing conflict ranges over the users' own keys leaves them 46 to 63% | That is contention: P3 demands that each such write abort those who have read the keys, and the client could as well clear them. It holds no turn, and keeps nothing once it stops. The 25% that `hostile` demands there is what its attack leaves, with a margin, and no bound for every writer |
 | A third bad disk during a catch-up; three disks put back in time | Nothing that is left knows of the later state. The promise is for two |
 | A client that is cut off for 30 s gets "unknown" from the retry loop | The logs cannot keep every attempt's id for ever. It is never applied twice |
 | A wiped node that all have forgotten, whose file names only dead nodes | It has no address to ask, and nobody has its own |

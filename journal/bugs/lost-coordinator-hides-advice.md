@@ -11,4 +11,4 @@
 
 **Test.** `status_names_a_missing_coordinator_beside_one_that_is_back_after_it_was_declared_lost` failed before.
 
-**Cost.** None known. Only its author has read the fix.
+**Cost.** None known. A second reader found nothing, by reading only.

@@ -8,6 +8,6 @@
 
 **Fix.** The label is written after that check (`node/identity.rs`).
 
-**Test.** `a_release_that_is_refused_leaves_no_label_in_the_folder` failed before. The earlier tests began with a folder that had its label.
+**Test.** `a_release_that_is_refused_leaves_no_label_in_the_folder` failed before. The scenario now holds, on the same seed. The earlier tests began with a folder that had its label.
 
-**Cost.** None.
+**Cost.** None. Only its author has read the fix.

@@ -10,7 +10,7 @@ use ledgerline_protocol::{
 use ledgerline_runtime::race;
 
 use super::{SECOND, application, stage};
-use crate::{cluster::Cluster, scenario::Scenario};
+use crate::{cluster::Cluster, scenario::Scenario, world::Latency};
 
 /// Twenty workers each change a key of their own under `notes/`, and must keep 70% of their commits.
 async fn assert_others_go_on(cluster: &Cluster, neighbour: impl Future<Output = Infallible>) {
@@ -209,5 +209,28 @@ fn turns_that_write_only_elsewhere_do_not_keep_a_hot_key_from_others() {
             _ = transaction.commit().await;
         };
         assert_hot_key_is_served(cluster, async { join_all((0..4).map(squat)).await[0] }).await;
+    });
+}
+
+/// Known issue: wide-conflicts-starve-writers.
+#[test]
+#[should_panic(expected = "commits a second, and")]
+fn blind_writes_of_a_wide_conflict_range_leave_others_a_quarter_of_their_commits() {
+    let mut scenario = Scenario::calm(3);
+    scenario.hardware.network = Latency::steady(SECOND / 1000);
+    stage(scenario, async |cluster, _| {
+        let write = async |transaction: Transaction| {
+            transaction.add_write_conflict_range("notes/", "notes0");
+            Ok(())
+        };
+        let attack = async |connection: u32| {
+            let database = application(cluster);
+            cluster.sleep(connection * SECOND / 5000).await;
+            loop {
+                database.run(write).await.unwrap();
+            }
+        };
+        let attacks = async { join_all((0..5).map(attack)).await.remove(0) };
+        assert_others_keep(25, cluster, attacks).await;
     });
 }
