@@ -16,8 +16,9 @@ The mutant is `recovery-bad-blocks-are-the-end`. It has not been tried on real p
 
 **Cost.** The recovery after a power cut takes one more round trip for each log of a team. With three such logs it needs an operator's step, even if the bad blocks held nothing of use: a restart, or a copy of the folder to another disk.
 
-**What it does not reach,** by reading. A log that runs 3cd6cf4 cannot say that it has bad blocks. And with several teams, the batch may lie below a watermark that another team knows. The recovery then goes on and storage waits
-for the batch, but a log that is recruited again may reuse the segment, if all that it could read of it is trimmed.
+**What it does not reach,** by reading. A log that runs 3cd6cf4 cannot say that it has bad blocks.
+
+**What it left.** With several teams, the batch may lie below a watermark that another team knows. The recovery then goes on, and storage waits for the batch: see [unread-segment-reused](unread-segment-reused.md).
 
 **Second reader.** No endless loop was found. By running: with two teams, at versions 9 and 10, the recovery ended beside a log with bad blocks and a blank one that died around the seal and was declared lost.
 Where it waits, stopping the named node, `declare-lost` and `force-recover` got the cluster going. By reading: a log that serves the next batch lists it when it is sealed again, and 3cd6cf4 answers the question at once.

@@ -434,7 +434,13 @@ impl Log {
             }
             true
         });
-        let (mut surplus, own) = (store.trim(wanted), &self.host.info.process);
+        let own = &self.host.info.process;
+        // An earlier boot wrote no batch of the history after one of this boot's generations opened.
+        let are_old_batches_trimmed = cluster_state.generation.as_ref().is_some_and(|current| {
+            current.logs.teams.iter().flatten().any(|log| log == own)
+                && current.logs.opening.number <= trim
+        });
+        let mut surplus = store.trim(wanted, !are_old_batches_trimmed);
         surplus.extend(self.unnamed.forget(|generation| {
             let logs = cluster_state.retired.iter().filter(|logs| logs.generation == generation);
             let mut members = logs.flat_map(|logs| logs.teams.iter().flatten());

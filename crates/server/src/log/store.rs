@@ -212,7 +212,14 @@ impl Store {
     }
 
     /// Gives up the segments that hold nothing wanted, and returns the files to remove.
-    pub fn trim(&mut self, wanted: impl Fn(GenerationId) -> Wanted) -> Vec<String> {
+    ///
+    /// A segment with bad blocks may hold any batch of an earlier boot, so it stays while
+    /// `are_old_batches_wanted`.
+    pub fn trim(
+        &mut self,
+        wanted: impl Fn(GenerationId) -> Wanted,
+        are_old_batches_wanted: bool,
+    ) -> Vec<String> {
         let active = self.active.as_ref();
         let is_spent =
             |(&generation, &last): (&GenerationId, &BatchNumber)| match wanted(generation) {
@@ -222,8 +229,7 @@ impl Store {
                     .and_then(|active| active.index.listing(generation))
                     .is_some_and(|newest| last <= trim.min(newest.watermark.number)),
             };
-        // Nothing shows that such a segment is of no use, until the log has been recruited again.
-        let is_unknown = |it: &Closed| it.has_bad_blocks && active.is_none();
+        let is_unknown = |it: &Closed| it.has_bad_blocks && are_old_batches_wanted;
         let spent =
             self.closed.extract_if(.., |it| !is_unknown(it) && it.lasts.iter().all(is_spent));
         self.spares.extend(spent.map(|closed| closed.segment));

@@ -722,6 +722,47 @@ fn a_recovery_drops_nothing_for_blocks_that_no_log_could_read_for_a_while() {
     });
 }
 
+/// A log of the other team stays up, and knows that the unread batches were committed. So the recovery
+/// goes on while storage waits for them. Their last log is recruited again, and needs room.
+#[test]
+fn a_log_that_is_recruited_again_keeps_the_blocks_that_it_could_not_read() {
+    let mut scenario = Scenario::calm(13);
+    scenario.machines[..5].fill(vec![NodeClass::Storage]);
+    scenario.machines[5..].fill(vec![NodeClass::Pipeline]);
+    scenario.settings.log_segment_bytes = 64 << 10;
+    play(scenario, async |cluster, story| {
+        let database = &story.operator.database;
+        assert!(story.operator.configure(Configure::LogTeams(Some(2))).await);
+        cluster.sleep(20 * SECOND).await;
+        let generation = database.view().get().unwrap().cluster_state.generation.clone().unwrap();
+        // Each round of batches begins with this team, so the batch after the end is its own.
+        let first = generation.logs.team_of(generation.logs.opening.number.next());
+        let teams = &generation.logs.teams;
+        let survivor = teams[first].iter().find(|log| **log != generation.sequencer).unwrap();
+        let logs = teams[1 - first].iter().map(|log| cluster.machine_at(&log.address).unwrap());
+        let logs = Vec::from_iter(logs);
+        let (drive, before) = (&logs[2].nodes[0].drive, image(&logs[3]));
+        let first_spoiled = drive.borrow().file_names("log-").pop().unwrap();
+        set(database, "kept").await;
+        cluster.sleep(SECOND / 10).await;
+
+        let mut machines = cluster.machines();
+        machines.retain(|machine| machine.name != survivor.machine);
+        machines.iter().for_each(|machine| cluster.cut_power(machine));
+        logs[..2].iter().for_each(|log| put_in(log, &DiskImage::default()));
+        put_in(&logs[3], &before);
+        for file in drive.borrow().file_names("log-").iter().filter(|it| **it >= first_spoiled) {
+            (0..20).for_each(|block| drive.borrow().spoil_sector(file, block * BLOCK_BYTES));
+        }
+        machines.iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(30 * SECOND).await;
+        cluster.cut_power(&logs[2]);
+        drive.borrow().mend_sectors();
+        cluster.restore_power(&logs[2]);
+        assert_eq!(story.within(30 * SECOND, "read", get(database)).await.unwrap(), "kept");
+    });
+}
+
 /// Only two machines are at fault, so nothing may wait for an operator.
 #[test]
 fn a_recovery_does_not_wait_for_two_logs_that_are_blank_or_have_bad_blocks() {

@@ -154,7 +154,13 @@ impl Drive {
 
     #[cfg(test)]
     pub fn count_files(&self, prefix: &str) -> usize {
-        self.folder.0.lock().files.keys().filter(|name| name.starts_with(prefix)).count()
+        self.file_names(prefix).len()
+    }
+
+    /// In order.
+    #[cfg(test)]
+    pub fn file_names(&self, prefix: &str) -> Vec<String> {
+        self.folder.0.lock().files.keys().filter(|name| name.starts_with(prefix)).cloned().collect()
     }
 
     #[cfg(test)]
