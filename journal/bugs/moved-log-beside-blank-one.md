@@ -1,13 +1,19 @@
 # moved-log-beside-blank-one
 
-**As it stands:** open. Nothing is lost, and the advice of `status` works.
+**As it stands:** fixed. Nothing was lost, and the advice of `status` worked.
 
-**How it shows.** In the simulator. During a power cut one log's disk goes to a machine of another name, and another log's disk is erased. A disk from before the generation should do the same.
-The recovery waits for the machine that is gone, although its log is running.
+**How it showed.** In the simulator. During a power cut one log's disk went to a machine of another name, and another log's disk was erased.
+The recovery waited for the machine that was gone, although its log was running.
 
-**Cause.** A log does not say which member it was. `LogSet::relocate` gives one on an unknown machine the place of a member whose address is taken by a node without the stripe, here the erased one. So the old name is still waited for.
+**Cause.** A log did not say which member it was. `LogSet::relocate` gave one on an unknown machine the place of a member whose address was taken by a node without the stripe, here the erased one. So the old name was still waited for.
 
-**Why the other place will not do.** The controller sees the same if that log did come from the taken address, and the silent member is only slow. That one may have the last copy of a commit:
-see `a_log_that_has_moved_never_takes_the_place_of_one_that_is_loading`. A fix needs each log to keep its place in the team on its disk, or the team to name node ids. Neither has been tried.
+**Why the other place would not do.** The controller saw the same if that log did come from the taken address, and the silent member was only slow. That one may have the last copy of a commit:
+see `a_log_that_has_moved_never_takes_the_place_of_one_that_is_loading`.
 
-**Tests.** `a_log_that_moves_beside_one_that_is_erased_is_found` is expected to fail. `a_log_that_moves_beside_one_that_is_erased_loses_nothing_if_status_is_followed` passes.
+**Fix.** A team names each member's boot id. Sixteen bits of a boot id are now those of the node id, which is kept on the disk, so a log that has moved finds its own place. If no member matches, or several do, the old rule decides.
+
+**Options that lost.** Keeping the place on each log's disk, or node ids in the team. Both change a stored format, and would not work before `finalize`.
+
+**Tests.** `a_log_that_moves_beside_one_that_is_erased_is_found` failed before. In `a_log_that_moves_beside_one_that_is_erased_loses_nothing_if_status_is_followed` the disk now loses its node id too, so that there is advice to follow.
+
+**Cost.** A boot id has 48 random bits, not 64. The old rule, and its `declare-lost`, remain for a generation whose log ran 3cd6cf4, and for a disk that has lost its identity as well.

@@ -333,8 +333,8 @@ impl LogSet {
     }
 
     /// Names each of a team's `holders` that has moved, in the place of a member that is not where it
-    /// was. That is the member of its machine, or else one whose address another node has taken: a
-    /// member that is only silent may still hold batches, and must be waited for.
+    /// was. That is the member of its machine, or of its disk, or else one whose address another node
+    /// has taken: a member that is only silent may still hold batches, and must be waited for.
     pub fn relocate(
         &mut self,
         team: usize,
@@ -344,11 +344,14 @@ impl LogSet {
         let team = &mut self.teams[team];
         let mut moved = holders.to_vec();
         moved.retain(|holder| team.iter().all(|member| member.address != holder.address));
-        moved.sort_by_key(|holder| team.iter().all(|member| member.machine != holder.machine));
+        let distance = |member: &Process, holder: &Process| {
+            (member.machine != holder.machine, !member.boot.seems_to_share_disk_with(holder.boot))
+        };
+        moved.sort_by_key(|holder| team.iter().map(|member| distance(member, holder)).min());
         for holder in moved {
             let vacant =
                 team.iter_mut().filter(|it| holders.iter().all(|h| h.address != it.address));
-            let rank = |it: &&mut Process| (it.machine != holder.machine, !is_taken(&it.address));
+            let rank = |it: &&mut Process| (distance(it, holder), !is_taken(&it.address));
             if let Some(member) = vacant.min_by_key(rank) {
                 *member = Process { boot: member.boot, ..holder.clone() };
             }

@@ -77,9 +77,24 @@ number!(
     NodeId, "{:016x}"
 );
 number!(
-    /// Drawn at every start of a process, and never stored.
+    /// Drawn at every start of a process, and never stored by it.
     BootId, "{:016x}"
 );
+
+impl BootId {
+    /// These bits are the node id's, so a [`Process`] hints at its disk. In 3cd6cf4 they were random.
+    const DISK_BITS: u64 = 0xffff;
+
+    pub fn new(disk: NodeId, random: u64) -> Self {
+        Self((random & !Self::DISK_BITS) | (disk.0 & Self::DISK_BITS))
+    }
+
+    /// Only a hint: one pair of disks in 65,536 passes for one disk.
+    pub fn seems_to_share_disk_with(self, other: Self) -> bool {
+        (self.0 ^ other.0) & Self::DISK_BITS == 0
+    }
+}
+
 name!(
     /// `host:port`.
     Address

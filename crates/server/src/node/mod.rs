@@ -80,7 +80,7 @@ pub async fn run(
     let (file, identity) = Identity::load(&runtime, &*disk, &*engine, cluster.id, &release).await?;
     let (rpc, mut loopback) = Rpc::with_loopback(runtime.clone(), cluster.id, address.clone());
     identity.founding.inspect(|&founding| rpc.cluster_identity().join(founding));
-    let process = Process { address, machine, boot: BootId(runtime.random()) };
+    let process = Process { address, machine, boot: BootId::new(identity.node, runtime.random()) };
     let info = NodeInfo { id: identity.node, process, class, zone, release };
     tracing::info!(node = %info.id, boot = %info.process.boot, release = info.release.name, "starting");
     let inherited = Inherited::load(runtime.clone(), disk.clone()).await?;
