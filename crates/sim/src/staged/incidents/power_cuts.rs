@@ -221,9 +221,7 @@ fn status_names_a_missing_coordinator_beside_one_that_is_back_after_it_was_decla
     }
 }
 
-/// Known issue: moved-log-beside-blank-one
 #[test]
-#[should_panic(expected = "serve again")]
 fn a_log_that_moves_beside_one_that_is_erased_is_found() {
     with_pipeline_machines(async |cluster, story| {
         move_a_log_and_erase_another(cluster, story);
@@ -231,9 +229,11 @@ fn a_log_that_moves_beside_one_that_is_erased_is_found() {
     });
 }
 
+/// The disk that moves has lost its node id too, so nothing tells which member it was.
 #[test]
 fn a_log_that_moves_beside_one_that_is_erased_loses_nothing_if_status_is_followed() {
     with_pipeline_machines(async |cluster, story| {
+        logs(cluster, story)[0].nodes[0].drive.borrow().remove_files("identity");
         let gone = move_a_log_and_erase_another(cluster, story).name.clone();
         cluster.sleep(10 * SECOND).await;
         let advice = status(story).await.waiting_for.unwrap();
