@@ -15,6 +15,8 @@ With the shipped five seconds it takes under 200 kB a second for a restore, and 
 
 **Cost.** After retries for other reasons, such as a recovery, a few pages are smaller.
 
-**Not changed, and not tried.** The distributor reads the shard map, and `import` compares its target, in fixed pages of some 250 kB. By reading, they would not end either at under 50 kB a second.
+**Siblings.** `import` compared its target in fixed pages of some 250 kB. It now shares the audit's loop (`backup/src/compare.rs`), and has no slow test of its own.
+The distributor reads the shard map in such pages too, and that has not changed. We tried it with every link at 50 to 200 kB a second, and versions that lived for one second. Some seeds got no distributor's report in 30 s,
+but most of those did so with shrinking pages too, and in the one that we traced, probes were calling links broken. So we could not show that the change helps, and left it out.
 
 **Second reader,** by reading only. The size never reaches zero, and decides nothing about which rows are compared or saved. A smaller page does not shorten a long run of shards without rows.

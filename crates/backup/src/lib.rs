@@ -16,6 +16,7 @@
 
 mod catalog;
 mod clock;
+pub mod compare;
 pub mod data_file;
 mod error;
 pub mod job;

@@ -8,8 +8,8 @@
 use std::{collections::BTreeMap, mem::replace, pin::pin};
 
 use futures::{SinkExt, StreamExt, TryStreamExt, channel::mpsc, future::try_join, stream};
-use ledgerline_client::{Database, Options, Scan};
-use ledgerline_protocol::{Key, KeyRange, Mutation, Value, key_after};
+use ledgerline_client::{Database, Options};
+use ledgerline_protocol::{Key, KeyRange, Mutation, Value};
 use ledgerline_runtime::File;
 
 use super::{
@@ -20,7 +20,7 @@ use super::{
     plan::{Base, Plan, Stage},
     sorted_log::{Rows, SortedLog},
 };
-use crate::{Repository, Result, page_size::PageSize};
+use crate::{Repository, Result, compare::first_difference};
 
 const BASES_AT_ONCE: usize = 16;
 const SCAN_BYTES: usize = 1 << 20;
@@ -144,20 +144,8 @@ impl<'a> Audit<'a> {
             .collect())
     }
 
-    async fn cluster_has(&self, mut range: KeyRange, rows: Rows) -> Result<bool> {
-        let (mut expected, mut size) = (rows.into_iter(), PageSize::new(SCAN_BYTES));
-        loop {
-            let mut scan = || Scan::from(&range).bytes_target(size.for_attempt());
-            let page = self.database.run(|tx| tx.snapshot().get_range(scan())).await?;
-            size.on_success();
-            if !page.rows.iter().all(|row| expected.next().as_ref() == Some(row)) {
-                return Ok(false);
-            }
-            match page.rows.last() {
-                Some((last, _)) if page.more => range.begin = key_after(last),
-                _ => return Ok(expected.next().is_none()),
-            }
-        }
+    async fn cluster_has(&self, range: KeyRange, rows: Rows) -> Result<bool> {
+        Ok(first_difference(&self.database, range, rows).await?.is_none())
     }
 }
 

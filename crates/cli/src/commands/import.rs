@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_backup::compare::first_difference;
 use ledgerline_client::{Database, ErrorKind, Scan as OwnScan};
 use ledgerline_layers::{Row, Scan, Store, Transaction};
 use ledgerline_loadgen::{ForeignStore, ForeignTransaction, Library};
@@ -182,14 +183,12 @@ async fn write(target: &Database, mut rows: &[Row]) -> Result<()> {
 }
 
 async fn compare(target: &Database, range: &KeyRange, expected: &[Row]) -> Result<()> {
-    let scan = || OwnScan::from(range).limit(expected.len() + 1);
-    let found = target.run(|tx| tx.snapshot().get_range(scan())).await?.rows;
-    let mut places = 0..=expected.len();
-    let Some(at) = places.find(|at| found.get(*at) != expected.get(*at)) else { return Ok(()) };
-    let keys = [found.get(at), expected.get(at)].into_iter().flatten().map(|(key, _)| key);
+    let Some(key) = first_difference(target, range.clone(), expected.to_vec()).await? else {
+        return Ok(());
+    };
     bail!(
         "the copy differs from the source at the key {}: stop all writers of both clusters, and \
          import again with --overwrite",
-        Escaped(keys.min().expect("they differ"))
+        Escaped(&key)
     )
 }
