@@ -150,14 +150,17 @@ def lost_shards(folder):
     rig.demand("X13", min(rig.holders("storage")) >= 5, "a node of the pipeline class holds shards")
 
     def owners(key):
-        addresses = sys.modules["fdb"].locality.get_addresses_for_key(db, key).wait()
+        tr = db.create_transaction()
+        tr.options.set_read_system_keys()
+        addresses = sys.modules["fdb"].locality.get_addresses_for_key(tr, key).wait()
         return frozenset(int(it.split(b".")[2]) for it in addresses)
 
     teams = {key: owners(key) for key in rows}
+    map_team = owners(b"\xff/shards/")  # Nothing is promised if the shard map is lost too.
     others = {owners(it) for it in [b"\xfe", *(b"outside/k/%05d" % n for n in range(0, 2000, 10)), b"outside/r/"]}
-    victims = next(iter(set(teams.values()) - others), None) or next(
-        it for it in teams.values() if it != owners(b"\xfe")
-    )
+    candidates = [it for it in teams.values() if it != map_team]
+    victims = next((it for it in candidates if it not in others), candidates[0])
+    rig.say(f"the shard map is on {sorted(map_team)}, and {sorted(victims)} lose their disks")
     rig.destroy(*victims)
     rig.start(*victims)
     sleep(10)
