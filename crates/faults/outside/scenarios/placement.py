@@ -13,6 +13,17 @@ from .common import bench, scenario
 
 ROUTER = "ip netns exec router nft"
 
+# Run as `python -c`, with a cluster file. It keeps asking for keys in every shard of `rows/`.
+READ_EVERYWHERE = """
+import fdb, os, sys, time
+fdb.api_version(730)
+read = fdb.transactional(lambda tr: [it.wait() for it in [tr[b"rows/" + os.urandom(10)] for _ in range(200)]])
+db = fdb.open(sys.argv[1])
+while True:
+    read(db)
+    time.sleep(0.01)
+"""
+
 
 def load(db, prefix, megabytes, in_order=False, pause=0):
     """In transactions of 100 kB, as the guide says."""
@@ -34,9 +45,13 @@ def count_packets(machines):
     sh(f"{ROUTER} 'add table t; add chain t c {{ type filter hook forward priority 0; }}; {''.join(rules)}'")
 
 
+def counted(name):
+    return int(subprocess.check_output(f"{ROUTER} list counter t {name}", shell=True).split(b"bytes")[1].split()[0])
+
+
 def received(m):
     """The bytes that a machine has had from other machines, since `count_packets`."""
-    return int(subprocess.check_output(f"{ROUTER} list counter t m{m}", shell=True).split(b"bytes")[1].split()[0])
+    return counted(f"m{m}")
 
 
 def counter(rig, m, name):
@@ -67,19 +82,31 @@ def copy_rate(folder, megabytes=200, rate_mib=2, seconds=10):
     rig = Rig(folder, 3, spare=1, tuning=f"--shard-size 8MiB --copy-rate {rate_mib}MiB", clients=0)
     load(rig.database(), b"rows/", megabytes)
     readers = bench(rig, "readers", "mix", "--style", "reads", "--keys", 2000, "--rate", 3000, "--seconds", 200)
+    # The benchmark's keys are in one shard, which may be the first to leave the excluded machine.
+    everywhere = rig.background("everywhere", sys.executable, "-c", READ_EVERYWHERE, rig.file)
     sleep(15)
     assert readers.poll() is None, open(f"{folder}/readers.log").read()
     count_packets([3])
+    for m in range(3):
+        sh(f"{ROUTER} 'add counter t from{m}; add rule t c ip saddr {ip(m)} ip daddr {ip(3)} counter name from{m}'")
     rig.start(3)
     rig.wait("the new node", lambda: rig.node(3).get("up"), 30)
     rig.command("exclude", "--no-wait", "m0")
     assert rig.wait("the copying", lambda: received(3) > 5e6, 60)
-    before, began = received(3), now()
-    sleep(seconds)
-    rate = (received(3) - before) / (now() - began) / 2**20
-    rig.say(f"the new node received {rate:.1f} MiB a second")
+    before = {name: (counted(name), now()) for name in ("m3", "from0", "from1", "from2")}
+    reads = []
+    for second in range(seconds + 1):
+        sleep(min(second, 1))
+        reads.append([counter(rig, m, "reads_total") for m in range(3)])
+    rate, *each = [(counted(name) - count) / (now() - began) / 2**20 for name, (count, began) in before.items()]
+    fewest = min(new - old for pair in zip(reads, reads[1:]) for old, new in zip(*pair))
+    rig.say(f"the new node received {rate:.1f} MiB a second: {[round(it, 2) for it in each]}")
+    rig.say(f"each of the others served at least {fewest:.0f} reads in every second")
+    assert fewest >= 100, "a node had next to no readers, and so no limit"
     rig.demand("S6", rate < 3 * rate_mib * 1.2, f"three nodes gave {rate:.1f} MiB a second")  # With all headers.
+    rig.demand("S6", max(each) < rate_mib * 1.2, f"one node gave {max(each):.1f} MiB a second")
     readers.kill()
+    everywhere.kill()
     rig.settle()
     return rig
 
