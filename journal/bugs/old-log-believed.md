@@ -2,7 +2,7 @@
 
 **As it stands:** fixed. A forced recovery could drop acknowledged commits on the word of a log that still ran 3cd6cf4.
 
-**How it showed.** By reading, as the last of the ways in [force-recover-refuses](force-recover-refuses.md). It was not run with the real 3cd6cf4.
+**How it showed.** By reading, as the last of the ways in [force-recover-refuses](force-recover-refuses.md). It was later shown with the real 3cd6cf4, and so was the fix: r14 in [the verdicts](../../docs/verdicts.md).
 
 **Cause.** That release answers "missing" also for a batch that its disk cannot read just now. If it was the last log of its team, the controller ended the history before that batch.
 

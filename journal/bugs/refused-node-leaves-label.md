@@ -10,4 +10,7 @@
 
 **Test.** `a_release_that_is_refused_leaves_no_label_in_the_folder` failed before. The scenario now holds, on the same seed. The earlier tests began with a folder that had its label.
 
-**Cost.** None. Only its author has read the fix.
+**Cost.** None.
+
+**Second reader.** `two-releases` held at ce14c02, on a fresh seed. By reading, the check comes before the identity and the label are written, and a folder that was accepted still is.
+A damaged folder can still gain a file first: a missing twin of `identity` is made anew, empty, and a bad block in one leaves `sector-test`. Nothing that was there is changed.

@@ -12,7 +12,7 @@ If a log has meanwhile found the batch, or answers no ping, the logs are sealed 
 
 **Tests.** `a_recovery_of_three_machines_drops_nothing_for_blocks_that_could_not_be_read`, `a_recovery_beside_two_blank_logs_drops_nothing_for_blocks_that_a_third_could_not_read` and
 `a_recovery_drops_nothing_for_blocks_that_no_log_could_read_for_a_while` each lost the commit before. `a_recovery_does_not_wait_for_two_logs_that_are_blank_or_have_bad_blocks` guards the other side.
-The mutant is `recovery-bad-blocks-are-the-end`. It has not been tried on real processes.
+The mutant is `recovery-bad-blocks-are-the-end`. On real processes, 2b590f4 lost the commit and ce14c02 did not: r13 in [the verdicts](../../docs/verdicts.md).
 
 **Cost.** The recovery after a power cut takes one more round trip for each log of a team. With three such logs it needs an operator's step, even if the bad blocks held nothing of use: a restart, or a copy of the folder to another disk.
 
