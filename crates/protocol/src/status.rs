@@ -108,6 +108,9 @@ pub struct NodeReport {
     /// It does not know yet how far its store has got.
     #[serde(with = "Since::<10>")]
     pub is_opening_store: bool,
+    /// The memory that it has for the payloads that all proxies have in flight.
+    #[serde(with = "Since::<10>")]
+    pub payload_room_bytes: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -27,6 +27,7 @@ pub mod memory;
 mod metrics;
 mod node;
 mod pacing;
+mod payload_room;
 mod proxy;
 mod redundancy;
 pub mod resolver;

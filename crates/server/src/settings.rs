@@ -62,6 +62,11 @@ impl Settings {
         share.of(self.memory_bytes)
     }
 
+    /// The part of a log's share that may go to payloads which are in no batch yet.
+    pub(crate) fn staged_bytes_max(&self) -> usize {
+        self.memory(Share::LogCache) / 2
+    }
+
     /// The most versions between a chunked commit's first chunk and its delivery.
     pub fn chunked_versions_max(&self) -> u64 {
         self.window_versions / 5

@@ -167,6 +167,9 @@ pub struct Directives {
     /// Logs may forget every batch up to here.
     pub trim: BatchNumber,
     pub admission: Admission,
+    /// The least that any node of the pipeline has reported. Zero if that is not known.
+    #[serde(with = "crate::codec::Since::<10>")]
+    pub payload_room_bytes: usize,
 }
 
 /// How much proxies may let in. System transactions always pass.

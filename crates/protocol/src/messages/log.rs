@@ -151,6 +151,13 @@ impl StagePiece {
     pub const VERSION: crate::ProtocolVersion = 10;
 }
 
+/// No commit waits any more for this payload, and no more of it will come.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Settled {
+    pub generation: GenerationId,
+    pub id: PayloadId,
+}
+
 /// The payloads that the log has lately staged, and then others as they come. Some may be repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FollowStaged {

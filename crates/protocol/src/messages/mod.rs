@@ -98,6 +98,7 @@ requests! {
     32 Client   Call   proxy::ResolveCommits => Result<Vec<proxy::Resolution>, proxy::Refusal>;
 
     40 Node     Call   sequencer::Order => Result<sequencer::Ordered, sequencer::Dropped>;
+    41 Node     Stream sequencer::BorrowRoom => ();
     42 Node     Call   sequencer::GetWatermark => crate::BatchId;
     43 Node     Stream sequencer::FollowWatermark => crate::BatchId;
     49 Operator Call   sequencer::AdvanceVersion => ();
@@ -105,6 +106,7 @@ requests! {
     50 Node     Call   resolver::CheckBatch => Vec<(u16, proxy::Abort)>;
     51 Client   Stream resolver::AwaitTurn => crate::Version;
 
+    55 Node     Notice log::Settled => ();
     56 Node     Call   log::StagePiece => Result<(), log::LogError>;
     57 Node     Notice log::Stage => ();
     58 Node     Stream log::FollowStaged => Vec<log::PayloadId>;

@@ -45,6 +45,19 @@ pub enum Dropped {
     PastDeadline,
 }
 
+/// Asks for room in the memory of the logs and the sequencer, for a payload that is yet to be sent.
+/// The one reply grants it, and the end of the stream gives it back.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BorrowRoom {
+    pub generation: GenerationId,
+    pub bytes: usize,
+}
+
+impl BorrowRoom {
+    /// The first protocol version that has this, and [`Settled`](super::log::Settled).
+    pub const VERSION: crate::ProtocolVersion = 10;
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetWatermark {
     pub generation: GenerationId,

@@ -65,6 +65,9 @@ impl Controller {
             let has_news = roster.set_problems(problems, now);
 
             self.assessment.borrow_mut().suspects = suspects(roster);
+            let room = |it: &Process| Some(roster.get(&it.address)?.report.payload_room_bytes);
+            let least = cluster_state.pipeline().map(room).min().flatten();
+            self.assessment.borrow_mut().payload_room_bytes = least.unwrap_or(0);
             has_news
         });
         if has_news {

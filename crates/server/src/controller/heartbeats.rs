@@ -138,6 +138,7 @@ impl Controller {
             lost: self.lost.borrow().clone(),
             trim: self.trim.get(),
             admission: self.throttle.borrow().admission.clone(),
+            payload_room_bytes: assessment.payload_room_bytes,
         }
     }
 

@@ -81,6 +81,7 @@ pub struct Assessment {
     pub present_timeout: Duration,
     /// As in the directives.
     pub core_wait: Duration,
+    pub payload_room_bytes: usize,
     pub suspects: Vec<Process>,
 }
 
@@ -131,6 +132,7 @@ impl Controller {
                 failure_timeout: directives.failure_timeout,
                 present_timeout: directives.failure_timeout,
                 core_wait: directives.core_wait,
+                payload_room_bytes: directives.payload_room_bytes,
                 suspects: Vec::new(),
             }),
             distribution: RefCell::default(),

@@ -36,7 +36,9 @@ impl BatchCache {
 impl Log {
     /// Lets go of the batches that are trimmed or do not fit, unless their replica must keep them.
     pub(super) fn shrink_cache(&self) {
-        let bytes_max = BYTES_MAX.min(self.host.settings.memory(Share::LogCache));
+        let settings = &self.host.settings;
+        let staged = self.staged_bytes().min(settings.staged_bytes_max());
+        let bytes_max = BYTES_MAX.min(settings.memory(Share::LogCache) - staged);
         let mut cache = self.cache.borrow_mut();
         for _ in 0..cache.batches.len() {
             let oldest @ (generation, number, bytes) = cache.batches[0];

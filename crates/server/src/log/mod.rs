@@ -50,8 +50,8 @@ use ledgerline_protocol::{
         Request,
         log::{
             Advance, Append, Batch, ConfirmUnsealed, FetchBatch, FetchRun, Fill, FindCommits,
-            FollowStaged, Inherit, LogError, Memory, Open, Seal, SealReply, Stage, StagePiece,
-            Subscribe,
+            FollowStaged, Inherit, LogError, Memory, Open, Seal, SealReply, Settled, Stage,
+            StagePiece, Subscribe,
         },
     },
 };
@@ -150,9 +150,12 @@ impl Log {
         !self.loaded.get()
     }
 
-    pub fn queues(&self) -> [(&'static str, usize); 2] {
-        let cached = self.cache.borrow().bytes();
-        [("log_unwritten_batches", self.unwritten.read(Vec::len)), ("log_cached_bytes", cached)]
+    pub fn queues(&self) -> [(&'static str, usize); 3] {
+        [
+            ("log_unwritten_batches", self.unwritten.read(Vec::len)),
+            ("log_cached_bytes", self.cache.borrow().bytes()),
+            ("log_staged_bytes", self.staged_bytes()),
+        ]
     }
 
     /// The generations of which the log is or was a member, each with the index of its team.
@@ -232,6 +235,9 @@ impl Log {
             StagePiece::TAG => {
                 incoming.call().map(|(piece, reply)| reply.send(&self.on_piece(piece)))
             }
+            Settled::TAG => incoming.notice().and_then(|Settled { generation, id }| {
+                self.replica(generation).map(|it| it.staging.update(|staging| staging.settle(id)))
+            }),
             FollowStaged::TAG => {
                 incoming.stream().and_then(|(FollowStaged { generation }, feed)| {
                     let replica = self.unsealed(generation).ok()?;

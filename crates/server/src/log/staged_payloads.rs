@@ -1,6 +1,6 @@
 //! The payloads of one generation that a log holds in memory until they are decided.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use ledgerline_protocol::messages::log::{
     Decision, LogError, Payload, PayloadId, Stage, StagePiece,
@@ -21,6 +21,8 @@ pub struct StagedPayloads {
     unfinished: BTreeMap<usize, (u64, Vec<u8>)>,
     /// For each proxy.
     settled_below: BTreeMap<usize, u64>,
+    /// Those of `payloads` that their proxies have called settled, one by one.
+    settled: BTreeSet<PayloadId>,
     /// The latest to arrive, oldest first, and how many ever have.
     arrivals: VecDeque<PayloadId>,
     arrived: usize,
@@ -33,12 +35,7 @@ impl StagedPayloads {
         if self.unfinished.get(&id.proxy).is_some_and(|(sequence, _)| *sequence < settled_below) {
             self.unfinished.remove(&id.proxy);
         }
-        if self.bytes > bytes_max {
-            let is_settled = |id: &PayloadId| id.sequence < self.settled_below[&id.proxy];
-            for (_, settled) in self.payloads.extract_if(.., |id, _| is_settled(id)) {
-                self.bytes -= cost(&settled);
-            }
-        }
+        self.make_room(bytes_max);
         self.bytes += cost(&payload);
         self.bytes -= self.payloads.insert(id, payload).as_ref().map_or(0, cost);
         assert!(self.bytes >= self.payloads.len() * OVERHEAD_BYTES, "staged bytes are miscounted");
@@ -49,10 +46,40 @@ impl StagedPayloads {
         self.arrived += 1;
     }
 
+    fn make_room(&mut self, bytes_max: usize) {
+        if self.bytes > bytes_max {
+            let settled = std::mem::take(&mut self.settled);
+            let is_settled = |id: &PayloadId| {
+                id.sequence < self.settled_below[&id.proxy] || settled.contains(id)
+            };
+            for (_, settled) in self.payloads.extract_if(.., |id, _| is_settled(id)) {
+                self.bytes -= cost(&settled);
+            }
+        }
+    }
+
+    /// A whole payload stays until its room is needed, since its decision may still be on the way.
+    pub fn settle(&mut self, id: PayloadId) {
+        if self.unfinished.get(&id.proxy).is_some_and(|(sequence, _)| *sequence == id.sequence) {
+            self.unfinished.remove(&id.proxy);
+        }
+        self.settled.retain(|id| self.payloads.contains_key(id));
+        self.settled.extend(self.payloads.contains_key(&id).then_some(id));
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes + self.unfinished.values().map(|(_, so_far)| so_far.len()).sum::<usize>()
+    }
+
     /// Returns the whole encoded payload with its last piece, and an error if one is missing.
-    pub fn add_piece(&mut self, piece: StagePiece) -> Result<Option<Vec<u8>>, LogError> {
+    pub fn add_piece(
+        &mut self,
+        piece: StagePiece,
+        bytes_max: usize,
+    ) -> Result<Option<Vec<u8>>, LogError> {
         let StagePiece { id, offset, is_last, bytes, .. } = piece;
         if offset == 0 {
+            self.make_room(bytes_max);
             self.unfinished.insert(id.proxy, (id.sequence, Vec::new()));
         }
         let so_far = self.unfinished.get_mut(&id.proxy).filter(|(sequence, so_far)| {
@@ -78,7 +105,7 @@ impl StagedPayloads {
     }
 
     pub fn clear(&mut self) {
-        (self.payloads, self.bytes, self.unfinished) = Default::default();
+        (self.payloads, self.bytes, self.unfinished, self.settled) = Default::default();
     }
 }
 
@@ -100,14 +127,10 @@ mod tests {
             (StagedPayloads::default(), GenerationId { ordinal: 1, attempt: 0 });
         for proxy in 0..16 {
             let (id, bytes) = (PayloadId { proxy, sequence: 0 }, vec![0; 9_500_000].into());
-            _ = staged.add_piece(StagePiece {
-                generation,
-                id,
-                settled_below: 0,
-                offset: 0,
-                is_last: false,
-                bytes,
-            });
+            _ = staged.add_piece(
+                StagePiece { generation, id, settled_below: 0, offset: 0, is_last: false, bytes },
+                0,
+            );
         }
         let held: usize = staged.unfinished.values().map(|(_, bytes)| bytes.len()).sum();
         assert!(held <= 128 << 20, "{held} bytes are more than a whole node's budget");

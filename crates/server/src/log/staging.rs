@@ -16,16 +16,22 @@ use ledgerline_protocol::{
 use ledgerline_rpc::{Feed, Responder, StreamClosed};
 use ledgerline_runtime::{probe, race};
 
-use super::{Log, STRAGGLER_TIMEOUT, Waiter, replica::Replica};
-use crate::memory::Share;
+use super::{Log, STRAGGLER_TIMEOUT, Waiter, replica::Replica, staged_payloads::StagedPayloads};
 
 /// How long a decision waits for a payload that the other logs already had.
 const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Log {
+    /// Of the newest generation that is not sealed.
+    pub(super) fn staged_bytes(&self) -> usize {
+        let replicas = self.replicas.borrow();
+        let newest = replicas.values().rfind(|replica| !replica.sealed.get());
+        newest.map_or(0, |replica| replica.staging.read(StagedPayloads::bytes))
+    }
+
     pub(super) fn on_stage(&self, stage: Stage) {
         if let Ok(replica) = self.unsealed(stage.generation) {
-            let bytes_max = self.host.settings.memory(Share::LogCache) / 2;
+            let bytes_max = self.host.settings.staged_bytes_max();
             replica.staging.update(|staging| staging.insert(stage, bytes_max));
         }
     }
@@ -33,7 +39,8 @@ impl Log {
     pub(super) fn on_piece(&self, piece: StagePiece) -> Result<(), LogError> {
         let StagePiece { generation, id, settled_below, .. } = piece;
         let replica = self.unsealed(generation)?;
-        if let Some(whole) = replica.staging.update(|staging| staging.add_piece(piece))? {
+        let bytes_max = self.host.settings.staged_bytes_max();
+        if let Some(whole) = replica.staging.update(|it| it.add_piece(piece, bytes_max))? {
             let payload = codec::in_version(StagePiece::VERSION, || codec::decode(&whole));
             let payload = payload.map_err(|_| LogError::Skipped)?;
             self.on_stage(Stage { generation, id, settled_below, payload });

@@ -168,6 +168,7 @@ fn new_host(
         lost: Default::default(),
         trim: BatchNumber(0),
         admission: Admission::default(),
+        payload_room_bytes: 0,
     };
     Host {
         runtime: rpc.runtime().clone(),

@@ -16,7 +16,7 @@ use ledgerline_protocol::{
         coordinator::AskCoordinator,
         proxy::{Commit, GetReadVersion, ResolveCommits},
         resolver::{AwaitTurn, CheckBatch},
-        sequencer::{AdvanceVersion, FollowWatermark, GetWatermark, Order},
+        sequencer::{AdvanceVersion, BorrowRoom, FollowWatermark, GetWatermark, Order},
     },
 };
 use ledgerline_rpc::{Feed, Incoming, Responder};
@@ -73,6 +73,9 @@ impl Node {
         match incoming.tag() {
             Order::TAG => incoming.call().map(|(order, reply): (Order, _)| {
                 self.pipeline.with_role(order.generation, role, |s| s.on_order(order, reply))
+            }),
+            BorrowRoom::TAG => incoming.stream().map(|(BorrowRoom { generation, bytes }, feed)| {
+                self.pipeline.with_role(generation, role, move |s| s.on_borrow_room(bytes, feed))
             }),
             GetWatermark::TAG => incoming.call().map(|(GetWatermark { generation }, reply)| {
                 self.pipeline.with_role(generation, role, |s| s.on_get_watermark(reply))

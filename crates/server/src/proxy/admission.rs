@@ -57,7 +57,8 @@ const UNDER_WAY_MAX: usize = 1024;
 const UNBOUNDED_RATE_MAX: f64 = 5000.0;
 /// Those that have a rate limiter.
 const PRIORITIES: [Priority; 2] = [Priority::Batch, Priority::Normal];
-const OVERLOADED: Refusal = Refusal::Overloaded { retry_after: Duration::from_millis(50) };
+pub(super) const OVERLOADED: Refusal =
+    Refusal::Overloaded { retry_after: Duration::from_millis(50) };
 /// How often rate limiters are looked at while somebody waits at them.
 const RATE_LIMITER_TICK: Duration = Duration::from_millis(2);
 /// A commit counts as large from this fraction of a full batch.

@@ -2,7 +2,7 @@
 //! answers back to the clients.
 //!
 //! Both go at once, unless the mutations go first in [`super::pieces`], and the proxy has no part in
-//! anything after that. So no other proxy's commit ever waits for this one.
+//! anything after that. So no other proxy's commit ever waits for this one, except for [`super::room`].
 
 use std::{convert::Infallible, rc::Rc, time::Duration};
 
@@ -20,7 +20,9 @@ use ledgerline_protocol::{
 use ledgerline_rpc::Peer;
 use ledgerline_runtime::{probe, provoke, race};
 
-use super::{Failed, Proxy, queue::Queue, refused, transaction::Transaction};
+use super::{
+    Failed, Proxy, admission::OVERLOADED, queue::Queue, refused, transaction::Transaction,
+};
 use crate::{memory::Share, pause_if_large};
 
 /// The sequencer has better evidence of who holds a commit up, so it gets to complain first.
@@ -32,6 +34,8 @@ pub(super) enum Unordered {
     Never,
     /// Likewise, since its transactions grew too old on their way to the logs.
     TooSlow,
+    /// Likewise, since other payloads had the room that it needed.
+    NoRoom,
     /// It may be in a batch, and that may survive the recovery.
     Unknown,
 }
@@ -57,6 +61,7 @@ impl Proxy {
                 let outcome = || match unordered {
                     Unordered::Never => refused(Refusal::Unavailable),
                     Unordered::TooSlow => CommitOutcome::NotCommitted(Abort::TooOld),
+                    Unordered::NoRoom => refused(OVERLOADED),
                     Unordered::Unknown => CommitOutcome::Unknown,
                 };
                 return transactions.into_iter().for_each(|t| t.answer(&self.host, outcome()));
@@ -76,8 +81,8 @@ impl Proxy {
         assert!(aborts.next().is_none(), "an abort matched no transaction of the payload");
     }
 
-    /// Sends a payload now. The future, which must be run to its end, ends once its batch is
-    /// committed.
+    /// Sends a payload now, or once there is room. The future, which must be run to its end, ends
+    /// once its batch is committed.
     pub(super) fn send(
         self: &Rc<Self>,
         transactions: &[Transaction],
@@ -104,11 +109,14 @@ impl Proxy {
         let id = PayloadId { proxy: self.index, sequence };
         let team = self.team_in_turn();
         let stage = Stage { generation, id, settled_below, payload };
-        let transfer = self.stage_in_pieces(team, &stage);
-        let transfer = transfer.map(|transfer| (transfer, self.time_left(transactions)));
-        match transfer {
-            Some(_) => self.queue.update(|queue| queue.bytes_in_pieces += bytes),
-            None => self.stage(team, &stage),
+        let staging = match self.take_room(bytes) {
+            Some(room) => Ok((room, self.begin_staging(team, &stage))),
+            None => Err(stage),
+        };
+        let is_staged = matches!(staging, Ok((_, None)));
+        let time_left = (!is_staged).then(|| self.time_left(transactions));
+        if !is_staged {
+            self.queue.update(|queue| queue.bytes_in_pieces += bytes);
         }
 
         let checks = (0..).zip(transactions).map(|(place, transaction)| transaction.check(place));
@@ -128,22 +136,38 @@ impl Proxy {
 
         let this = self.clone();
         async move {
+            let settle_unordered = |it: &mut Queue| it.on_settled(sequence, Duration::ZERO);
+            let mut time_left = time_left.unwrap_or_default();
+            let (room, transfer) = match staging {
+                Ok(begun) => begun,
+                Err(stage) => {
+                    let room = this.await_room((id, team), bytes, time_left).await;
+                    time_left = time_left.saturating_sub(this.host.runtime.now() - began);
+                    let begun = room.map(|room| (room, this.begin_staging(team, &stage)));
+                    if !matches!(begun, Ok((_, Some(_)))) {
+                        this.queue.update(|queue| queue.bytes_in_pieces -= bytes);
+                    }
+                    begun.inspect_err(|_| this.queue.update(settle_unordered))?
+                }
+            };
             pause_if_large(bytes).await;
             let shares = this.partitions.partition(checks.into_iter()).into_iter();
             pause_if_large(bytes).await;
             let shares = shares.map(|checks| share::encode(&checks)).collect();
             pause_if_large(bytes).await;
-            if let Some((transfer, limit)) = &transfer {
-                let staged = this.await_transfer(transfer, *limit).await;
+            if let Some(transfer) = &transfer {
+                let staged = this.await_transfer(transfer, time_left).await;
                 this.queue.update(|queue| queue.bytes_in_pieces -= bytes);
-                let settle = |it: &mut Queue| it.on_settled(sequence, Duration::ZERO);
-                staged.inspect_err(|_| this.queue.update(settle))?;
+                staged
+                    .inspect_err(|_| room.on_settled())
+                    .inspect_err(|_| this.queue.update(settle_unordered))?;
             }
             let reply = this.sequencer.call(&Order { shares, ..order });
             let reply = race(reply, async { match this.watch_sequencer().await {} });
             let failure = |error| this.fail(&this.sequencer, format!("{error}, as sequencer"));
             let reply = this.unless_failed(reply.map_err(failure)).await;
             this.queue.update(|it| it.on_settled(sequence, this.host.runtime.now() - began));
+            room.on_settled();
             match reply {
                 Ok(Ok(ordered)) => {
                     let is_in_time = deadline.is_none_or(|last| ordered.batch_id.version <= last);
@@ -198,7 +222,7 @@ impl Proxy {
 
     /// A fourth log that has far more unread than is in flight is behind the three that commit. It
     /// goes without, so that it cannot fill this node's memory.
-    fn stage(&self, team: usize, stage: &Stage) {
+    pub(super) fn stage(&self, team: usize, stage: &Stage) {
         let slack = self.host.settings.memory(Share::CommitQueue) / 2;
         let unsent_max = self.queue.read(Queue::bytes_in_flight) + slack;
         let mut spare = self.log_teams[team].len() - COPIES;

@@ -15,10 +15,11 @@ mod pieces;
 mod queue;
 mod read_version;
 mod resolve;
+mod room;
 mod shares;
 mod transaction;
 
-use std::{cell::Cell, convert::Infallible, fmt::Display, rc::Rc, time::Duration};
+use std::{cell::Cell, convert::Infallible, fmt::Display, rc::Rc, sync::Arc, time::Duration};
 
 use ledgerline_protocol::{
     BatchId, Generation, GenerationId,
@@ -26,14 +27,14 @@ use ledgerline_protocol::{
 };
 use ledgerline_rpc::Peer;
 use ledgerline_runtime::{Pacer, Signal, Tasks, race};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Semaphore};
 
 use self::{
     admission::AdmissionQueues, queue::Queue, read_version::Readers, shares::Partitions,
     transaction::Transaction,
 };
 pub use self::{admission::permitted, resolve::ClientLines, transaction::validate};
-use crate::{health::Complainer, host::Host};
+use crate::{health::Complainer, host::Host, payload_room::PARTS_OF_A_PROXY_MAX};
 
 /// A proxy's rounds are this far apart, and further for every proxy that there is, since each round
 /// costs the one sequencer some messages.
@@ -54,6 +55,10 @@ pub struct Proxy {
     log_teams: Vec<Vec<Peer>>,
     /// For each log, the line of the payloads that go to it in [`pieces`].
     transfer_lines: Vec<Vec<Mutex<()>>>,
+    /// How much of its own part of the [`room`] is taken.
+    own_room_used: Signal<usize>,
+    /// The parts that it may yet ask the sequencer for.
+    borrowable: Arc<Semaphore>,
     rounds: Cell<usize>,
     failed: Signal<bool>,
     /// The highest that the sequencer has told this proxy of.
@@ -89,6 +94,8 @@ impl Proxy {
                 .map(|it| it.iter().map(|_| Mutex::new(())).collect())
                 .collect(),
             log_teams: teams.map(|team| team.iter().map(peer).collect()).collect(),
+            own_room_used: Signal::default(),
+            borrowable: Semaphore::new(PARTS_OF_A_PROXY_MAX as usize).into(),
             rounds: Cell::default(),
             failed: Signal::new(false),
             watermark: generation.logs.opening.into(),

@@ -49,8 +49,17 @@ impl Drop for Transfer {
 }
 
 impl Proxy {
+    /// `None` if the payload has gone whole.
+    pub(super) fn begin_staging(self: &Rc<Self>, team: usize, stage: &Stage) -> Option<Transfer> {
+        let transfer = self.stage_in_pieces(team, stage);
+        if transfer.is_none() {
+            self.stage(team, stage);
+        }
+        transfer
+    }
+
     /// Begins to send the payload, if it should go in pieces.
-    pub(super) fn stage_in_pieces(self: &Rc<Self>, team: usize, stage: &Stage) -> Option<Transfer> {
+    fn stage_in_pieces(self: &Rc<Self>, team: usize, stage: &Stage) -> Option<Transfer> {
         let piece_bytes = match has_large_part(&stage.payload) {
             true => PIECE_BYTES,
             false if provoke("proxy: sent a small payload in pieces") => {

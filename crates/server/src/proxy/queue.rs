@@ -25,7 +25,7 @@ pub(super) struct Queue {
     /// The bytes and the transactions of each payload in flight, by sequence number.
     in_flight: BTreeMap<u64, (usize, usize)>,
     bytes_in_flight: usize,
-    /// Of those, the payloads that are still going to the logs in pieces.
+    /// Of those, the payloads that wait for room, or are still going to the logs in pieces.
     pub bytes_in_pieces: usize,
     transactions_in_flight: usize,
     /// How long the last two payloads took.

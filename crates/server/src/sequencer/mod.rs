@@ -5,7 +5,7 @@
 //! nothing is left for its proxy to do: its conflict ranges are here, and three logs hold its
 //! mutations ([`pending`]). From then on, only small messages move ([`round`]), and the first three
 //! logs of each team to sync are enough. A slow proxy delays only its own clients, and a slow log
-//! nobody.
+//! nobody. The sequencer also lends the proxies room for large payloads ([`loans`]).
 //!
 //! Invariants:
 //!
@@ -14,6 +14,7 @@
 //!   Nothing above it is acknowledged, read or delivered to storage, so no recovery ever has to
 //!   take anything back.
 
+mod loans;
 mod pending;
 mod round;
 
@@ -34,7 +35,10 @@ use ledgerline_protocol::{
 use ledgerline_rpc::{Feed, Peer, Responder};
 use ledgerline_runtime::{Instant, Pacer, Signal, Tasks, probe, provoke};
 
-use self::pending::{Pending, Request};
+use self::{
+    loans::Loans,
+    pending::{Pending, Request},
+};
 use crate::{
     health::{Complainer, Laggards},
     history,
@@ -65,6 +69,7 @@ pub struct Sequencer {
     /// By each log of each team.
     batches_appended: Vec<Vec<Cell<u64>>>,
     pending: Signal<Pending<Responder<Order>>>,
+    loans: Loans,
     /// The rounds above the watermark, oldest first.
     in_flight: Signal<VecDeque<InFlight>>,
     watermark: Signal<BatchId>,
@@ -111,6 +116,7 @@ impl Sequencer {
             teams: logs.teams.iter().map(|team| team.iter().map(peer).collect()).collect(),
             batches_appended: logs.teams.iter().map(|it| vec![Cell::default(); it.len()]).collect(),
             pending: Signal::new(pending.with_local_proxy(is_local)),
+            loans: Loans::default(),
             in_flight: Signal::default(),
             watermark: Signal::new(logs.opening),
             announced: logs.opening.into(),

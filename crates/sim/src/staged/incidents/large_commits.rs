@@ -268,3 +268,105 @@ fn commits_of_half_a_megabyte_that_fill_the_links_of_the_logs_cause_no_recovery(
         commit_through_many_proxies(cluster, story, (8, 200, 125_000_000), commit).await;
     });
 }
+
+/// Runs `work`, and returns the most that any log has had staged meanwhile.
+async fn most_staged_during(cluster: &Cluster, work: impl Future<Output = ()>) -> u64 {
+    let most = Cell::new(0);
+    let watch = async {
+        loop {
+            for node in cluster.nodes() {
+                let queues = node.handle().unwrap().observe().await.unwrap().metrics.queues;
+                most.update(|most| most.max(queues["log_staged_bytes"]));
+            }
+            cluster.sleep(SECOND / 200).await;
+        }
+    };
+    race(work, watch).await;
+    most.get()
+}
+
+#[test]
+fn the_payloads_of_many_proxies_fit_in_a_small_node() {
+    // What the roles share of 128 MiB and of 256.
+    for (memory_bytes, staged_max) in [(42 << 20, 10_000_000), (155 << 20, 30_000_000)] {
+        let mut scenario = small_machines(20);
+        scenario.settings.memory_bytes = memory_bytes;
+        stage(scenario, async move |cluster, story| {
+            let (load, commit) = ((16, 16, 1_250_000_000), (95, 0, VALUE_BYTES_MAX));
+            let commits = commit_through_many_proxies(cluster, story, load, commit);
+            let most = most_staged_during(cluster, commits).await;
+            // The fourth log may still have one whose room has been lent again.
+            assert!((1 << 20..staged_max + 10_000_000).contains(&most), "a log held {most} bytes");
+        });
+    }
+}
+
+#[test]
+fn a_large_commit_does_not_wait_for_the_room_that_two_slow_proxies_have() {
+    stage(small_machines(14), async |cluster, story| {
+        assert!(story.operator.configure(Configure::Proxies(Some(8))).await);
+        cluster.sleep(6 * SECOND).await;
+        let (database, ordinal) = (&story.operator.database, story.operator.generation());
+        let view = database.view().get().unwrap();
+        let generation = view.cluster_state.generation.as_ref().unwrap();
+        let has_one_role = |it: &&Process| generation.processes().filter(|p| p == it).count() == 1;
+        let proxies = Vec::from_iter(generation.proxies.iter().filter(has_one_role));
+        let machine = |process: &Process| cluster.machine_at(&process.address).unwrap().id;
+        for from in proxies[..2].iter().map(|it| machine(it)) {
+            let logs = generation.logs.teams.iter().flatten().map(machine);
+            cluster.network.trickle(&Vec::from_iter(logs.map(|to| Link { from, to })), 1_000_000);
+        }
+        let read_version = database.run(|tx: Transaction| tx.read_version()).await.unwrap();
+        let send = |proxy: usize, attempt, values| {
+            let set = Mutation::new(MutationKind::Set, b"key", &[0; VALUE_BYTES_MAX]);
+            let commit = Commit {
+                ordinal,
+                priority: Priority::Normal,
+                holds_turn: false,
+                id: CommitId { client: 0, attempt },
+                read_version,
+                reads: Default::default(),
+                writes: Default::default(),
+                mutations: std::iter::repeat_n(set, values).collect(),
+            };
+            database.rpc().call(&proxies[proxy].address, &commit)
+        };
+        let _slow = [send(0, 0, 60), send(0, 1, 95), send(1, 2, 60), send(1, 3, 95)];
+        cluster.sleep(SECOND / 2).await;
+        let outcome = story.within(SECOND, "commit", send(2, 4, 95)).await.unwrap();
+        assert!(matches!(outcome, Ok(CommitOutcome::Committed(_))), "{outcome:?}");
+    });
+}
+
+/// More is asked for than the logs' links carry, so the line for room never ends.
+#[test]
+fn large_and_small_commits_go_on_while_proxies_wait_for_room() {
+    stage(small_machines(12), async |cluster, story| {
+        assert!(story.operator.configure(Configure::Proxies(Some(8))).await);
+        cluster.sleep(6 * SECOND).await;
+        cluster.network.limit_bandwidth(125_000_000);
+        let (before, large, small) = (story.operator.generation(), Cell::new(0), Cell::new(0));
+        let load = async |client: u32| {
+            let (keys, count) = if client == 0 { (1, &small) } else { (50, &large) };
+            let fill = async |transaction: Transaction| {
+                let value = vec![0; if client == 0 { 10 } else { VALUE_BYTES_MAX }];
+                (0..keys).for_each(|key| transaction.set(format!("{client}/{key}"), value.clone()));
+                Ok(())
+            };
+            let database = application(cluster);
+            loop {
+                database.run(fill).await.unwrap();
+                count.update(|count| count + 1);
+                cluster.sleep(SECOND / 4).await;
+            }
+        };
+        let count = async {
+            cluster.sleep(6 * SECOND).await;
+            _ = (large.take(), small.take());
+            cluster.sleep(8 * SECOND).await;
+        };
+        race(count, async { _ = join_all((0..25).map(load)).await }).await;
+        assert!(large.get() >= 8 && small.get() >= 4, "{large:?} large, {small:?} small");
+        assert_eq!(story.operator.generation(), before, "{:?}", status(story).await.recoveries);
+    });
+}

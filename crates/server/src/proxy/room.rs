@@ -1,0 +1,102 @@
+//! Taking [room](crate::payload_room) for a payload.
+
+use std::time::Duration;
+
+use ledgerline_protocol::messages::{
+    log::{PayloadId, Settled},
+    sequencer::BorrowRoom,
+};
+use ledgerline_rpc::{Peer, Replies};
+use ledgerline_runtime::{Signal, probe, provoke, race};
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::{Proxy, commit::Unordered};
+use crate::payload_room::{PARTS_OF_A_PROXY_MAX, PayloadRoom};
+
+/// A payload waits for room for this part of the window. If each waited until it was nearly too old,
+/// none in a long line would commit.
+const WAIT_DIVISOR: u32 = 4;
+
+/// Dropping it gives it back.
+pub(super) enum Room {
+    Unlimited,
+    Own { used: Signal<usize>, bytes: usize },
+    Borrowed { _loan: (Replies<()>, OwnedSemaphorePermit), logs: Vec<Peer>, settled: Settled },
+}
+
+impl Drop for Room {
+    fn drop(&mut self) {
+        if let Self::Own { used, bytes } = self {
+            used.update(|used| *used -= *bytes);
+        }
+    }
+}
+
+impl Room {
+    /// A log that has missed the batch would otherwise keep the payload until this proxy sent another.
+    pub fn on_settled(&self) {
+        if let Self::Borrowed { logs, settled, .. } = self {
+            Peer::notify(logs, settled);
+        }
+    }
+}
+
+impl Proxy {
+    /// The room that can be had without waiting.
+    pub(super) fn take_room(&self, bytes: usize) -> Option<Room> {
+        let can_borrow = || {
+            self.host.cluster_state().is_some_and(|it| it.cluster_version >= BorrowRoom::VERSION)
+        };
+        if self.generation.proxies.len() == 1 || !can_borrow() {
+            return Some(Room::Unlimited);
+        }
+        let fits = self.fits_own_room(self.own_room_used.get(), bytes);
+        (fits && !provoke("proxy: had no room of its own")).then(|| self.take_own_room(bytes))
+    }
+
+    /// Takes a loan or the proxy's own room, whichever comes first.
+    pub(super) async fn await_room(
+        &self,
+        (id, team): (PayloadId, usize),
+        bytes: usize,
+        time_left: Duration,
+    ) -> Result<Room, Unordered> {
+        let generation = self.id();
+        let is_own_possible = !provoke("proxy: waited only for a loan");
+        let own = async {
+            let fits = |used: &usize| is_own_possible && self.fits_own_room(*used, bytes);
+            self.own_room_used.wait_until(fits).await;
+            Ok(self.take_own_room(bytes))
+        };
+        let borrowed = async {
+            let parts = PayloadRoom::known_to(&self.host).parts_for(bytes);
+            let turn = self.borrowable.clone().acquire_many_owned(parts.min(PARTS_OF_A_PROXY_MAX));
+            let turn = turn.await.expect("it is never closed");
+            let mut loan = self.sequencer.stream(&BorrowRoom { generation, bytes });
+            if let Err(error) = loan.next().await {
+                self.fail(&self.sequencer, format!("{error}, as sequencer"));
+                return Err(Unordered::Never);
+            }
+            probe("proxy: borrowed room for a payload");
+            let (logs, settled) = (self.log_teams[team].clone(), Settled { generation, id });
+            Ok(Room::Borrowed { _loan: (loan, turn), logs, settled })
+        };
+        let failed = async {
+            self.failed.wait_until(|failed| *failed).await;
+            Err(Unordered::Never)
+        };
+        let wait_max = Duration::from_micros(self.host.settings.window_versions) / WAIT_DIVISOR;
+        let room = race(failed, race(own, borrowed));
+        let late = if time_left < wait_max { Unordered::TooSlow } else { Unordered::NoRoom };
+        self.host.runtime.timeout(wait_max.min(time_left), room).await.unwrap_or(Err(late))
+    }
+
+    fn fits_own_room(&self, used: usize, bytes: usize) -> bool {
+        used + bytes <= PayloadRoom::known_to(&self.host).own_bytes(self.generation.proxies.len())
+    }
+
+    fn take_own_room(&self, bytes: usize) -> Room {
+        self.own_room_used.update(|used| *used += bytes);
+        Room::Own { used: self.own_room_used.clone(), bytes }
+    }
+}
