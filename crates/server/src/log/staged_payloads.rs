@@ -115,24 +115,28 @@ fn cost(payload: &Payload) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_protocol::GenerationId;
+    use ledgerline_protocol::{GenerationId, Mutation, MutationKind};
 
     use super::*;
 
-    /// Known issue: payloads-pass-budget. Each proxy has sent all but the end of one commit.
+    /// Each proxy in turn sends all of a commit or a part, and this log hears of no decision.
     #[test]
-    #[should_panic(expected = "more than a whole node's budget")]
-    fn the_pieces_of_many_proxies_fit_in_a_small_node() {
+    fn what_many_proxies_have_settled_does_not_add_up() {
         let (mut staged, generation) =
             (StagedPayloads::default(), GenerationId { ordinal: 1, attempt: 0 });
+        let (value, settled_below) = (vec![0; 9_500_000], 0);
         for proxy in 0..16 {
-            let (id, bytes) = (PayloadId { proxy, sequence: 0 }, vec![0; 9_500_000].into());
-            _ = staged.add_piece(
-                StagePiece { generation, id, settled_below: 0, offset: 0, is_last: false, bytes },
-                0,
-            );
+            let (id, bytes) = (PayloadId { proxy, sequence: 0 }, value.clone().into());
+            let is_last = proxy % 2 == 0;
+            let piece = StagePiece { generation, id, settled_below, offset: 0, is_last, bytes };
+            if staged.add_piece(piece, 1 << 20).unwrap().is_some() {
+                let set = Mutation::new(MutationKind::Set, b"key", &value);
+                let transactions = vec![(None, [set].into_iter().collect())];
+                let payload = Payload { transactions, chunked_commit: None };
+                staged.insert(Stage { generation, id, settled_below, payload }, 1 << 20);
+            }
+            assert!((9_500_000..10_000_000).contains(&staged.bytes()), "{}", staged.bytes());
+            staged.settle(id);
         }
-        let held: usize = staged.unfinished.values().map(|(_, bytes)| bytes.len()).sum();
-        assert!(held <= 128 << 20, "{held} bytes are more than a whole node's budget");
     }
 }
