@@ -1,13 +1,29 @@
 # payloads-pass-budget
 
-**As it stands:** open. With commits of megabytes through many proxies at once, a log or the sequencer can pass its memory budget. No answer is wrong, but under a container's limit the logs could be killed together.
+**As it stands:** fixed from cluster version 10, so only after `upgrade finalize`. With commits of megabytes through many proxies at once, a log or the sequencer could pass its memory budget. No answer was wrong.
 
-**How it shows.** By reading, and in a test of the log's staging alone. It has not been measured on real processes. Sixteen proxies that each send a commit of 9.5 MB make a log hold 152 MB, whatever its `--memory`.
-Below 28 nodes there is one proxy, unless it is overloaded or more are configured.
+**How it showed.** By reading, and then in the simulator: with commits of 9.5 MB through sixteen proxies, a log of 256 MiB held 143 MB of payloads. Under a container's limit the logs could have been killed together.
 
-**Cause.** Each proxy bounds what it has in flight, but nothing bounds the sum. The fix of [payloads-overflow-logs](payloads-overflow-logs.md) at first listed this as an exception in [the guide](../../docs/memory.md). That weakened the promise, and has been undone.
+**Cause.** Each proxy bounded what it had in flight, but nothing bounded the sum. The fix of [payloads-overflow-logs](payloads-overflow-logs.md) at first listed this as an exception in [the guide](../../docs/memory.md). That weakened the promise, and was undone.
 
-**What a fix needs.** Room that is handed out among the proxies, such as leave from the sequencer for each large payload. It will not do for each log to refuse pieces by itself: the four could fill up with different payloads,
-of which none reaches three. That is a change of the commit protocol, and has not been tried.
+**Fix.** With several proxies, a payload needs room before any of it is sent ([`payload_room.rs`](../../crates/server/src/payload_room.rs)). The room is half of the log's share on the pipeline's smallest node, and 16 MiB at least. A log's cache gives way to it.
+Half is divided among the proxies. The sequencer lends the other half, and no proxy borrows more than a third of that. A larger payload counts as a third, so three of the largest can be in flight.
+A payload that has waited for 1.25 s is refused as overloaded. When one that had a loan is settled, its logs are told, since one that missed the batch would keep it.
 
-**Test.** `the_pieces_of_many_proxies_fit_in_a_small_node` is expected to fail.
+| other way | why not |
+|---|---|
+| Each log refuses pieces by itself | The four could fill up with different payloads, of which none reaches three |
+| Fewer proxies on small nodes | Nodes of 256 MiB could have only two or three, whatever the size of their commits |
+| A fixed part for each proxy, and no loans | Each must be able to send one commit of 10 MB |
+| One large payload at a time | Built first. It served 54 commits where there had been 188, and one slow proxy would hold up all large commits |
+
+**Tests.** `the_payloads_of_many_proxies_fit_in_a_small_node`: a log now holds 28 MB on nodes of 256 MiB, and 9.5 MB on those of 128. The two stories after it have slow proxies, and a line for room that never ends.
+The first test fed one log by hand, so it could not see this fix. **Nothing has been measured on real processes,** and the sequencer's memory not at all: it is bounded by the same count of bytes.
+
+**Cost.** Two requests and two fields in protocol 10. A lone proxy takes no room. With several:
+
+- A payload that does not fit its proxy's own part takes one more round trip. That part is 26 MB divided by the proxies on nodes of 2 GiB, and 8 MB so divided on small ones.
+- Up to 2 GiB, only three commits of 10 MB are in flight in the whole cluster, however many teams of logs it has. In the simulator, eight proxies at 1 Gbit/s served 154 commits of 5 MB in 8 s, and 188 before.
+- If a node of the pipeline has under 200 MiB or so, only one is. There a payload that needs a loan does wait for another client's proxy, and a slow one can have it refused.
+
+**What it does not cover.** A log that is behind its team can hold payloads for a moment after their room has been lent again. A loan ends after 10 s, or with its connection, even if its payload is still held.
