@@ -15,6 +15,7 @@
 //! [`room`] and [`turn`] keep collectors from filling the disk.
 
 mod budget;
+mod claim;
 mod collector;
 mod deleter;
 mod folder;

@@ -5,7 +5,8 @@
 //!
 //! - A lap with many victims stays above the reserve. As room shrinks, it lets victims go.
 //! - One victim may use the reserve, but not its last quarter, which lets clears commit. A store
-//!   moves on only while it could finish, and those that share a disk take [turns](super::turn).
+//!   moves on only while it could finish, and those that share a disk take [turns](super::turn),
+//!   or make [claims](super::claim).
 //! - But a victim that needs only three quarters of that quarter, or of what is left of it, always
 //!   goes ahead. Otherwise a disk that is near that line could stay there after a large clear.
 #![allow(clippy::disallowed_types, reason = "real stores must not all draw the same")]
@@ -60,6 +61,16 @@ impl Room {
     /// each take what the other needed to finish, so each draws its own limit, and one gets ahead.
     pub fn for_one_file(self) -> u64 {
         self.free.saturating_sub(self.kept).max(self.free.min(self.reserve / 4) / 4 * 3)
+    }
+
+    /// Whether victims with so much left to move may be kept.
+    pub fn allows(self, to_move: u64) -> bool {
+        to_move <= self.for_one_file().max(self.for_many_files())
+    }
+
+    /// As it is for the store that has claimed `bytes`.
+    pub fn with_claim(self, bytes: u64) -> Self {
+        Self { free: self.free + bytes, ..self }
     }
 
     /// With the limit that was drawn for `earlier`.

@@ -6,14 +6,14 @@
 //!
 //! A turn is a lock on the byte whose offset is the time of day in seconds, which its holder moves on
 //! at each step. Only locks near the present count, so a frozen holder's turn runs out, and a dead
-//! one's ends at once. Nothing but progress rests on this. Stores that have no folder or no clock in
-//! common, as in some containers, go on side by side, and have only the limits of [`room`](super::room).
+//! one's ends at once. Nothing but progress rests on this. A store that cannot see the top folder,
+//! as in most containers, may be unseen by the others, and so makes a [claim](super::claim) as well.
 #![allow(clippy::disallowed_methods, reason = "real processes share only the real clock")]
 
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use libc::{F_OFD_GETLK, F_OFD_SETLK, F_RDLCK, F_UNLCK, F_WRLCK, c_int};
@@ -28,6 +28,8 @@ const PAUSE: Duration = POLL.saturating_mul(3);
 
 pub(super) struct Turn {
     top: Option<File>,
+    /// Whether `top` is that of the whole disk, and so the one that others lock.
+    pub is_seen_by_all: bool,
     state: State,
 }
 
@@ -43,12 +45,15 @@ impl Turn {
         let folder = fs::canonicalize(folder).unwrap_or_default();
         let device = |path: &Path| fs::metadata(path).ok().map(|it| it.dev());
         let on_disk = folder.ancestors().take_while(|it| device(it) == device(&folder));
-        Self { top: on_disk.filter_map(|it| File::open(it).ok()).last(), state: State::Unwanted }
+        let (path, top) = on_disk.filter_map(|it| Some((it, File::open(it).ok()?))).last().unzip();
+        let mounts = fs::read_to_string("/proc/self/mountinfo").unwrap_or_default();
+        let is_seen_by_all = path.is_some_and(|path| is_whole_disk(path, &mounts));
+        Self { top, is_seen_by_all, state: State::Unwanted }
     }
 
     #[cfg(test)]
     pub fn at(top: &Path) -> Self {
-        Self { top: File::open(top).ok(), state: State::Unwanted }
+        Self { top: File::open(top).ok(), is_seen_by_all: false, state: State::Unwanted }
     }
 
     /// Takes the turn or renews it, and says whether it could. It never blocks.
@@ -114,9 +119,25 @@ impl Turn {
     }
 }
 
+/// Whether a file system's own root is mounted at `path`. An overlay is some folder of another.
+fn is_whole_disk(path: &Path, mounts: &str) -> bool {
+    let field = |mount: &str, index| mount.split(' ').nth(index).map(PathBuf::from);
+    let mount = mounts.lines().rfind(|mount| field(mount, 4).is_some_and(|it| it == path));
+    mount.is_some_and(|it| field(it, 3) == Some("/".into()) && !it.contains(" - overlay "))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_container_s_folders_are_not_taken_for_whole_disks() {
+        let mounts = "1 0 0:50 / / rw - overlay overlay rw
+2 1 8:1 /nodes/a /data rw - ext4 /dev/sda1 rw
+3 1 8:2 / /disk rw shared:1 - ext4 /dev/sda2 rw";
+        let paths = ["/", "/data", "/disk", "/disk/a"];
+        assert_eq!(paths.map(|it| is_whole_disk(it.as_ref(), mounts)), [false, false, true, false]);
+    }
 
     fn turns(folder: &Path) -> [Turn; 3] {
         [(); 3].map(|()| Turn::at(folder))

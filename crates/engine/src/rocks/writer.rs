@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use rust_rocksdb::{ReadTier, properties};
 
+use super::claim::Claim;
 use super::index::{
     self, COUNT_KEY, Changes, Entry, FLUSHES_IN_A_MERGE, LAYOUT, LAYOUT_KEY, METADATA_KEY,
 };
@@ -59,6 +60,7 @@ pub(super) struct Writer {
     /// That of the last step, if it has left victims.
     last_room: Option<Room>,
     pub turn: Turn,
+    claim: Claim,
 }
 
 /// A file that must stay until the index is durable without any pointer to it.
@@ -125,6 +127,7 @@ impl Writer {
             writes_left: UNMERGED_WRITES_MAX,
             last_room: None,
             turn: Turn::on_disk_of(disk.folder()),
+            claim: Claim::default(),
         })
     }
 
@@ -231,24 +234,37 @@ impl Writer {
         Ok(self.usage.files.values().any(FileUsage::is_victim))
     }
 
+    /// Says whether the next step may go ahead. Above the reserve, any store can still finish a file.
+    fn claim_room(&mut self, disk: &Disk, room: Room) -> Result<bool> {
+        if self.turn.is_seen_by_all || !room.is_full() {
+            self.claim.release();
+            return Ok(true);
+        }
+        let victims = self.usage.files.values().filter(|file| file.is_victim());
+        let (to_move, step) = (victims.map(FileUsage::live_bytes).sum(), room.for_one_step());
+        self.claim.cover(disk.folder(), to_move, step as u64, |_| Ok(disk.room()?.limited_as(room)))
+    }
+
     /// Takes one step of the sweep, unless there is too little garbage, or it is another store's turn.
     /// Returns the size of the live data that it has passed over.
     pub fn collect(&mut self, disk: &Disk) -> Result<Option<u64>> {
         let mut changes = Changes::default();
-        if !disk.room()?.is_scarce() {
+        if !disk.room()?.with_claim(self.claim.bytes()).is_scarce() {
             self.turn.end();
         } else if !self.turn.take() {
+            self.claim.release();
             return Ok(None);
         }
         // Measured again, since another store may have taken a step before the turn came.
-        let room = disk.room()?;
+        let room = disk.room()?.with_claim(self.claim.bytes());
         let room = self.last_room.take().map_or(room, |last| room.limited_as(last));
-        if !self.choose_victims(disk, room, &mut changes)? {
+        if !self.choose_victims(disk, room, &mut changes)? || !self.claim_room(disk, room)? {
             // The index must hear of released victims before the sweep passes them by.
             if !changes.batch.is_empty() {
                 self.apply(disk, changes)?;
             }
             self.turn.end();
+            self.claim.release();
             return Ok(None);
         }
         let (rows, next, passed_bytes) = disk.read(|| self.read_ahead(disk, room))?;
@@ -263,6 +279,9 @@ impl Writer {
         let empty = Vec::from_iter(empty.map(|it| (it, self.usage.remove_file(it, &mut changes))));
         self.apply(disk, changes)?;
         self.last_room = self.usage.files.values().any(FileUsage::is_victim).then_some(room);
+        if self.last_room.is_none() {
+            self.claim.release();
+        }
         let (sequence, count) = (disk.db.latest_sequence_number(), self.count);
         let has_emptied = !empty.is_empty();
         self.emptied.extend(empty.into_iter().map(|(number, bytes)| Emptied {

@@ -1,0 +1,83 @@
+//! Setting aside the room that a store needs to finish emptying a file, on a disk that is full.
+//!
+//! It is for stores whose [turns](super::turn) others may not see. All that those have in common is
+//! the free space, so a claim is a file with no name, whose blocks are allocated and never written.
+//! The others then begin only what they can finish beside it. It shrinks as values are moved, and
+//! ends with its process.
+//!
+//! A claim takes early what the last step would have taken anyway, and no more. Nothing but progress
+//! rests on it, so a store whose file system cannot make one goes on without.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use rustix::fs::{FallocateFlags, Mode, OFlags};
+
+use super::room::Room;
+use crate::Result;
+
+/// A claim grows in this many parts, with a look at the disk after each. Whole claims that were made
+/// at the same moment could fill it.
+const PARTS: u64 = 32;
+
+#[derive(Default)]
+pub(super) struct Claim {
+    file: Option<File>,
+    len: u64,
+}
+
+impl Claim {
+    /// What it takes of the disk.
+    pub fn bytes(&self) -> u64 {
+        self.file.as_ref().and_then(|file| file.metadata().ok()).map_or(0, |it| it.blocks() * 512)
+    }
+
+    /// Claims `to_move`, and hands back what the next `step` will write. Returns false, and keeps
+    /// nothing, if others have taken the room meanwhile. `measure` is told what is claimed so far.
+    pub fn cover(
+        &mut self,
+        folder: &Path,
+        to_move: u64,
+        step: u64,
+        measure: impl Fn(u64) -> Result<Room>,
+    ) -> Result<bool> {
+        while self.len < to_move {
+            if self.resize(folder, to_move.min(self.len + to_move.div_ceil(PARTS))).is_err() {
+                self.release();
+                return Ok(true);
+            }
+            // Taking comes before looking, so of two that claim at once, one at least sees the other.
+            let bytes = self.bytes();
+            if !measure(bytes)?.with_claim(bytes).allows(to_move) {
+                self.release();
+                return Ok(false);
+            }
+        }
+        if self.resize(folder, to_move.saturating_sub(step)).is_err() {
+            self.release();
+        }
+        Ok(true)
+    }
+
+    pub fn release(&mut self) {
+        // Some file systems free a closed file's blocks only later.
+        self.file.take().inspect(|file| _ = file.set_len(0));
+        self.len = 0;
+    }
+
+    fn resize(&mut self, folder: &Path, len: u64) -> io::Result<()> {
+        let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
+        let file = match &mut self.file {
+            Some(file) => file,
+            none => none.insert(rustix::fs::open(folder, flags, Mode::WUSR)?.into()),
+        };
+        match len > self.len {
+            true => rustix::fs::fallocate(file, FallocateFlags::empty(), self.len, len - self.len)?,
+            false => file.set_len(len)?,
+        }
+        self.len = len;
+        Ok(())
+    }
+}
