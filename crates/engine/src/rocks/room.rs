@@ -89,9 +89,9 @@ fn draw_kept(reserve: u64) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::rocks::turn::Turn;
+    use crate::rocks::{claim::Claim, turn::Turn};
 
-    const RESERVE: u64 = 512 << 20;
+    const RESERVE: u64 = 32 << 20;
 
     fn room(free: u64) -> Room {
         Room { free, reserve: RESERVE, promised: 0, kept: RESERVE / 16 * 5 }
@@ -102,34 +102,51 @@ mod tests {
         assert!((0..128).map(|it| room(RESERVE / 64 * it).for_one_file()).is_sorted());
     }
 
-    /// Two stores each empty a file of the largest size, and always step at the same moment. They have
-    /// drawn the highest limit, so no later draw can help them.
-    fn check_that_a_file_is_freed(tops: [&Path; 2]) {
-        let mut stores = tops.map(|top| (Turn::at(top), RESERVE / 2));
+    /// Two stores each empty a file of the largest size, and always look at the disk at the same moment.
+    /// They have drawn the highest limit, so no later draw can help them.
+    fn check_that_a_file_is_freed(tops: [&Path; 2], makes_claims: bool) {
+        let mut stores = tops.map(|top| (Turn::at(top), Claim::default(), RESERVE / 2));
         let mut free = RESERVE / 16 * 15;
-        while stores.iter().all(|(_, left)| *left > 0) {
-            let room = room(free);
-            for (turn, left) in &mut stores {
-                if *left <= room.for_one_file() && turn.take_at(100) {
-                    *left -= room.for_one_step() as u64;
-                    free -= room.for_one_step() as u64;
+        while stores.iter().all(|(.., left)| *left > 0) {
+            let (before, mut claimed) = (free, stores.each_ref().map(|it| it.1.bytes()));
+            let seen = [1, 0].map(|other| room(free - claimed[other]));
+            for (own, (turn, claim, left)) in stores.iter_mut().enumerate() {
+                let (step, unclaimed) = (seen[own].for_one_step() as u64, free - claimed[1 - own]);
+                let measure = |own_claim| Ok(room(unclaimed - own_claim));
+                if *left <= seen[own].for_one_file()
+                    && turn.take_at(100)
+                    && (!makes_claims || claim.cover(tops[own], *left, step, measure).unwrap())
+                {
+                    (*left, free) = (*left - step, free - step);
                 }
+                claimed[own] = claim.bytes();
             }
-            assert!(free < room.free, "the stores have stopped each other");
+            assert!(free < before, "the stores have stopped each other");
         }
     }
 
     #[test]
     fn of_two_stores_that_share_a_folder_one_frees_a_file() {
         let top = tempfile::tempdir().unwrap();
-        check_that_a_file_is_freed([top.path(); 2]);
+        check_that_a_file_is_freed([top.path(); 2], false);
     }
 
-    /// Known issue: containers-take-no-turns.
     #[test]
-    #[should_panic(expected = "the stores have stopped each other")]
     fn of_two_stores_that_share_only_a_disk_one_frees_a_file() {
         let tops = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        check_that_a_file_is_freed([tops[0].path(), tops[1].path()]);
+        check_that_a_file_is_freed([tops[0].path(), tops[1].path()], true);
+    }
+
+    /// The rival's claim grows exactly as this one does.
+    #[test]
+    fn claims_that_are_made_at_once_do_not_fill_the_disk() {
+        let (folder, mut claim) = (tempfile::tempdir().unwrap(), Claim::default());
+        let measure = |claimed| {
+            let free = RESERVE / 16 * 15 - 2 * claimed;
+            assert!(free > RESERVE / 4, "clears would be refused");
+            Ok(room(free))
+        };
+        assert_eq!(claim.cover(folder.path(), RESERVE / 2, 0, measure), Ok(false));
+        assert_eq!(claim.bytes(), 0);
     }
 }
