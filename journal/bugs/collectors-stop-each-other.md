@@ -1,6 +1,6 @@
 # collectors-stop-each-other
 
-**As it stands:** fixed, except in some containers. While a disk has less than twice its reserve free, its stores take turns at collecting.
+**As it stands:** fixed. While a disk has less than twice its reserve free, its stores take turns at collecting.
 
 **How it showed.** `a_small_clear_frees_a_full_disk_that_several_stores_share` failed in 2 of 19 runs after the fixes of [collector-fills-disk](collector-fills-disk.md) and [small-clear-frees-nothing](small-clear-frees-nothing.md).
 
@@ -13,7 +13,7 @@ So a frozen holder stops them for ten seconds, and they still take turns afterwa
 
 A plain `flock` cannot be taken from a frozen holder, and a waiter cannot tell one from a store whose sweep takes an hour. A lock file needs a folder that all the stores may write.
 
-**What it does not reach.** Stores that see no folder of the disk in common, as in containers that each mount a subfolder, cannot take turns. They have the drawn limits, and so the old, rare race. That is [containers-take-no-turns](containers-take-no-turns.md), which is open.
+**What it does not reach.** Stores that see no folder of the disk in common, as in containers that each mount a subfolder, cannot take turns. They claim their room instead: [containers-take-no-turns](containers-take-no-turns.md).
 
 **Tests.** The same one, which fails on a standstill again. It passed 510 runs of 510, three at a time on a busy machine. The tests in `turn.rs` have a frozen and a dead holder.
 

@@ -1,16 +1,18 @@
 # containers-take-no-turns
 
-**As it stands:** open. It is what is left of [collectors-stop-each-other](collectors-stop-each-other.md). No data is lost.
+**As it stands:** fixed, on file systems that have `fallocate` and `O_TMPFILE`. It was what was left of [collectors-stop-each-other](collectors-stop-each-other.md). No data was lost.
 
-**How it shows.** Stores share a disk that is below its reserve, but see no folder of it in common, as in containers that each mount a subfolder. After a clear, two can begin to empty a file at once,
-and each take the room that the other needs to finish. Commits then stay refused until a little space is freed, or more is cleared. Before there were turns, one run in 234 ended so.
+**How it showed.** Stores share a disk that is below its reserve, but see no folder of it in common, as in containers that each mount a subfolder. After a clear, two could begin to empty a file at once,
+and each take the room that the other needed to finish. Commits then stayed refused until a little space was freed, or more was cleared. Before there were turns, one run in 234 ended so.
 
 **Cause.** A turn is a lock on the highest folder of the disk that a store can see, and each of these sees another.
 
-| way out | why not |
-|---|---|
-| Limits drawn at random, and small steps | They are in place, and make it rare |
-| Claiming the room with `fallocate` before a file is begun | Not built. It needs nothing but the disk, and is the one to try. But a frozen store would keep its claim, which a turn's lease avoids, and a claim takes the disk below its reserve at once |
+**Fix.** [`claim.rs`](../../crates/engine/src/rocks/claim.rs). Below the reserve, a store that cannot see the root of its file system first allocates what it has left to move, in a file with no name, and hands that back step by step.
+Others see less free space, and begin only what they can finish beside it. A claim grows in 32 parts, and is given up whole if the room goes meanwhile, so claims that are made at once do not fill the disk.
+A store that sees the root makes no claim, and works as before.
 
-**Test.** `of_two_stores_that_share_only_a_disk_one_frees_a_file` is expected to fail. It has the real turns and limits, but counts the bytes itself, and has the two stores step together, so that chance has no part.
-With a folder in common, the same steps free a file.
+**Tests.** `of_two_stores_that_share_only_a_disk_one_frees_a_file` failed before. It has the real turns, limits and claims, but counts the bytes itself, and has the two stores step together, so that chance has no part.
+`a_small_clear_frees_a_full_disk_of_which_stores_share_no_folder` has three real stores on bind mounts of one ext4 disk. Without the fix it would fail only rarely. No other file system has been tried on a full disk.
+
+**Cost.** No format changes. In a container, a full disk is as low from the start of a file's collection as it used to be at the end, which leaves compactions less room for longer.
+A frozen store keeps its claim until it runs again or dies, and so may keep others from emptying a large file. One that froze at its last step always did.
