@@ -19,6 +19,7 @@ So rows that have been cleared since, or whose shard has moved away, need no roo
 - By reading, the engine's collector hardly runs meanwhile. A failed write ends it, and the next write follows at once when the store has been opened again.
 
 **Tests.** `a_clear_frees_storage_that_has_no_room_for_the_rows_before_it` failed before. `merged_segments_leave_the_engine_as_they_would_one_by_one` is new, and the simulator provokes merging. All that is on the model engine.
+`merged_segments_leave_rocksdb_as_they_leave_the_model_one_by_one` has merged writes on the real one, with value files and restarts, though not on a full disk.
 `a_clear_of_older_rows_makes_room_for_those_that_wait` is expected to fail.
 
-**Second reader.** Read only: a chunk that takes over a drop while segments are being merged, a failed write that had reached the disk, and what RocksDB's writer does with a merged batch. Nothing was found. No merged write has been run on RocksDB.
+**Second reader.** Read only: a chunk that takes over a drop while segments are being merged, a failed write that had reached the disk, and what RocksDB's writer does with a merged batch. Nothing was found.
