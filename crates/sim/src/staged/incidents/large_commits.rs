@@ -301,9 +301,9 @@ fn the_payloads_of_many_proxies_fit_in_a_small_node() {
     }
 }
 
-#[test]
-fn a_large_commit_does_not_wait_for_the_room_that_two_slow_proxies_have() {
-    stage(small_machines(14), async |cluster, story| {
+/// Each of `slow` proxies, whose links to the logs trickle, has two large commits. Another gets one.
+fn check_that_a_commit_passes_slow_proxies(scenario: Scenario, slow: usize) {
+    stage(scenario, async move |cluster, story| {
         assert!(story.operator.configure(Configure::Proxies(Some(8))).await);
         cluster.sleep(6 * SECOND).await;
         let (database, ordinal) = (&story.operator.database, story.operator.generation());
@@ -312,7 +312,7 @@ fn a_large_commit_does_not_wait_for_the_room_that_two_slow_proxies_have() {
         let has_one_role = |it: &&Process| generation.processes().filter(|p| p == it).count() == 1;
         let proxies = Vec::from_iter(generation.proxies.iter().filter(has_one_role));
         let machine = |process: &Process| cluster.machine_at(&process.address).unwrap().id;
-        for from in proxies[..2].iter().map(|it| machine(it)) {
+        for from in proxies[..slow].iter().map(|it| machine(it)) {
             let logs = generation.logs.teams.iter().flatten().map(machine);
             cluster.network.trickle(&Vec::from_iter(logs.map(|to| Link { from, to })), 1_000_000);
         }
@@ -331,11 +331,19 @@ fn a_large_commit_does_not_wait_for_the_room_that_two_slow_proxies_have() {
             };
             database.rpc().call(&proxies[proxy].address, &commit)
         };
-        let _slow = [send(0, 0, 60), send(0, 1, 95), send(1, 2, 60), send(1, 3, 95)];
+        let attempts = 2 * slow as u64;
+        let _slow = Vec::from_iter(
+            (0..attempts).map(|it| send(it as usize / 2, it, [60, 95][it as usize % 2])),
+        );
         cluster.sleep(SECOND / 2).await;
-        let outcome = story.within(SECOND, "commit", send(2, 4, 95)).await.unwrap();
+        let outcome = story.within(SECOND, "commit", send(slow, attempts, 95)).await.unwrap();
         assert!(matches!(outcome, Ok(CommitOutcome::Committed(_))), "{outcome:?}");
     });
+}
+
+#[test]
+fn a_large_commit_does_not_wait_for_the_room_that_two_slow_proxies_have() {
+    check_that_a_commit_passes_slow_proxies(small_machines(14), 2);
 }
 
 /// More is asked for than the logs' links carry, so the line for room never ends.
