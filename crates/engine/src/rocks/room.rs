@@ -5,7 +5,8 @@
 //!
 //! - A lap with many victims stays above the reserve. As room shrinks, it lets victims go.
 //! - One victim may use the reserve, but not its last quarter, which lets clears commit. A store
-//!   moves on only while it could finish, and those that share a disk take [turns](super::turn).
+//!   moves on only while it could finish, and those that share a disk take [turns](super::turn),
+//!   or make [claims](super::claim).
 //! - But a victim that needs only three quarters of that quarter, or of what is left of it, always
 //!   goes ahead. Otherwise a disk that is near that line could stay there after a large clear.
 #![allow(clippy::disallowed_types, reason = "real stores must not all draw the same")]
@@ -62,6 +63,16 @@ impl Room {
         self.free.saturating_sub(self.kept).max(self.free.min(self.reserve / 4) / 4 * 3)
     }
 
+    /// Whether victims with so much left to move may be kept.
+    pub fn allows(self, to_move: u64) -> bool {
+        to_move <= self.for_one_file().max(self.for_many_files())
+    }
+
+    /// As it is for the store that has claimed `bytes`.
+    pub fn with_claim(self, bytes: u64) -> Self {
+        Self { free: self.free + bytes, ..self }
+    }
+
     /// With the limit that was drawn for `earlier`.
     pub fn limited_as(self, earlier: Self) -> Self {
         Self { kept: earlier.kept, ..self }
@@ -78,9 +89,9 @@ fn draw_kept(reserve: u64) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::rocks::turn::Turn;
+    use crate::rocks::{claim::Claim, turn::Turn};
 
-    const RESERVE: u64 = 512 << 20;
+    const RESERVE: u64 = 32 << 20;
 
     fn room(free: u64) -> Room {
         Room { free, reserve: RESERVE, promised: 0, kept: RESERVE / 16 * 5 }
@@ -91,34 +102,51 @@ mod tests {
         assert!((0..128).map(|it| room(RESERVE / 64 * it).for_one_file()).is_sorted());
     }
 
-    /// Two stores each empty a file of the largest size, and always step at the same moment. They have
-    /// drawn the highest limit, so no later draw can help them.
-    fn check_that_a_file_is_freed(tops: [&Path; 2]) {
-        let mut stores = tops.map(|top| (Turn::at(top), RESERVE / 2));
+    /// Two stores each empty a file of the largest size, and always look at the disk at the same moment.
+    /// They have drawn the highest limit, so no later draw can help them.
+    fn check_that_a_file_is_freed(tops: [&Path; 2], makes_claims: bool) {
+        let mut stores = tops.map(|top| (Turn::at(top), Claim::default(), RESERVE / 2));
         let mut free = RESERVE / 16 * 15;
-        while stores.iter().all(|(_, left)| *left > 0) {
-            let room = room(free);
-            for (turn, left) in &mut stores {
-                if *left <= room.for_one_file() && turn.take_at(100) {
-                    *left -= room.for_one_step() as u64;
-                    free -= room.for_one_step() as u64;
+        while stores.iter().all(|(.., left)| *left > 0) {
+            let (before, mut claimed) = (free, stores.each_ref().map(|it| it.1.bytes()));
+            let seen = [1, 0].map(|other| room(free - claimed[other]));
+            for (own, (turn, claim, left)) in stores.iter_mut().enumerate() {
+                let (step, unclaimed) = (seen[own].for_one_step() as u64, free - claimed[1 - own]);
+                let measure = |own_claim| Ok(room(unclaimed - own_claim));
+                if *left <= seen[own].for_one_file()
+                    && turn.take_at(100)
+                    && (!makes_claims || claim.cover(tops[own], *left, step, measure).unwrap())
+                {
+                    (*left, free) = (*left - step, free - step);
                 }
+                claimed[own] = claim.bytes();
             }
-            assert!(free < room.free, "the stores have stopped each other");
+            assert!(free < before, "the stores have stopped each other");
         }
     }
 
     #[test]
     fn of_two_stores_that_share_a_folder_one_frees_a_file() {
         let top = tempfile::tempdir().unwrap();
-        check_that_a_file_is_freed([top.path(); 2]);
+        check_that_a_file_is_freed([top.path(); 2], false);
     }
 
-    /// Known issue: containers-take-no-turns.
     #[test]
-    #[should_panic(expected = "the stores have stopped each other")]
     fn of_two_stores_that_share_only_a_disk_one_frees_a_file() {
         let tops = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        check_that_a_file_is_freed([tops[0].path(), tops[1].path()]);
+        check_that_a_file_is_freed([tops[0].path(), tops[1].path()], true);
+    }
+
+    /// The rival's claim grows exactly as this one does.
+    #[test]
+    fn claims_that_are_made_at_once_do_not_fill_the_disk() {
+        let (folder, mut claim) = (tempfile::tempdir().unwrap(), Claim::default());
+        let measure = |claimed| {
+            let free = RESERVE / 16 * 15 - 2 * claimed;
+            assert!(free > RESERVE / 4, "clears would be refused");
+            Ok(room(free))
+        };
+        assert_eq!(claim.cover(folder.path(), RESERVE / 2, 0, measure), Ok(false));
+        assert_eq!(claim.bytes(), 0);
     }
 }
