@@ -156,9 +156,7 @@ fn a_spare_with_a_bad_disk_does_not_count_once_it_is_upgraded() {
     count_a_spare_with_a_bad_disk(ProtocolRange::OWN);
 }
 
-/// Known issue: old-nodes-counted.
 #[test]
-#[should_panic(expected = "beside a disk that crawls")]
 fn a_spare_with_a_bad_disk_does_not_count_before_it_is_upgraded() {
     count_a_spare_with_a_bad_disk(OLD);
 }
