@@ -1,17 +1,33 @@
 # old-nodes-counted
 
-**As it stands:** open. No release can close it, though a part could be narrowed. It is what is left of [status-at-version-9](status-at-version-9.md), and ends when the last node of 3cd6cf4 has been upgraded.
+**As it stands:** fixed while the controller runs this release. Open while it runs 3cd6cf4, which no release can close. It is what is left of [status-at-version-9](status-at-version-9.md).
 
-**How it shows.** A node of 3cd6cf4 counts towards `failures_survivable` although its log is damaged, or its disk crawls while it is no log. For commits that only a hold needs, it also counts if it came back with an old or empty disk. While such a node is the controller, status is that release's own, and may also forget a dead node that has no role and no shard.
+**How it showed.** A node of 3cd6cf4 counted towards `failures_survivable` although its log was damaged, or its disk crawled while it was no log. For commits that only a hold needs, it also counted if it came back with an old or empty disk.
+
+**Cause.** 3cd6cf4 neither tests its disk nor notes damage, so its heartbeats are the same either way. To count no old node would not do: a sound cluster would survive no failure, and `status --wait` would never allow the second machine of [an upgrade](../../docs/upgrades.md).
+
+**Fix.** The controller asks (`controller/old_nodes.rs`, which goes with version 9).
+
+- Every three seconds it has each old node `Open` generation 0, which never exists. The log syncs an empty frame for that. The node counts for five seconds after each test that took under 750 ms.
+- It reads each team with an old member through, by subscriptions to no keys. A log that has restarted counts only after that. An old log says "missing" of a skipped batch too, so the team is read in step,
+  and a gap costs a copy only if fewer than three logs have the batch. Otherwise two logs that had skipped different batches would hold up an upgrade for as long as a hold stands.
+
+**Tests.** In `sim/src/staged/incidents/version_9.rs`, `old_logs_*`, `an_old_spare_counts_again_*` and `a_spare_with_a_bad_disk_does_not_count_before_it_is_upgraded` failed before. `batches_that_old_logs_have_skipped_do_not_hold_up_an_upgrade` guards the other side.
+The mutant is `status-counts-old-logs`. The simulator's old nodes are this code with the old protocol, so the scenario `old-logs` does the same to real logs of 3cd6cf4. No real disk was made to crawl.
+
+**Cost,** until the last node is upgraded. Each old node syncs 4 kB every three seconds, into at most three segments. If that hangs or fails, the node loses its roles, as a log would.
+Each log of such a team reads up to 16 MB a second, and 64 MB after a restart, a recovery or an election. Under a hold, each step of a rollback now waits for that, as each step of an upgrade does, and so may a step after an election.
+Damage to a log that has not restarted is unknown until a pass comes to it, and a new controller must find it again. 3cd6cf4 reads through the kernel's cache, which can hide damage for as long as it has the batch.
+
+## What is left
+
+While a node of 3cd6cf4 is the controller, status is that release's own. It counts all of the above, and may forget a dead node that has no role and no shard.
 A node that it has forgotten, and that no controller of this release has ever heard of, is not listed later either. If `finalize` overlooks it, it exits when it is started with the old release.
 An old controller also forces a recovery with that release's flaws. A new one [does not believe an old log](old-log-believed.md).
 
-**Cause.** 3cd6cf4 neither tests its disk nor notes damage, so it has nothing to report.
+**Why there is no whole fix.** Only a coordinator can be the controller. Until one has been upgraded, and again once the last has been rolled back, none of our code decides anything.
+`a_spare_with_a_bad_disk_does_not_count_before_any_coordinator_is_upgraded` is expected to fail.
 
-**Why there is no whole fix.** An old controller runs none of our code. A new one gets the same heartbeats from a sound old node as from such a bad one, so by those it must count both or neither.
-If it counted neither, a sound cluster would survive no failure from the first upgraded machine on. `status --wait`, of either release, would then never allow the second, and [no upgrade](../../docs/upgrades.md) could end.
-
-**Test.** `a_spare_with_a_bad_disk_does_not_count_before_it_is_upgraded` is expected to fail.
-
-**Second reader.** The argument holds for an old controller, and for heartbeats. But a new controller could also ask: an old log answers `Subscribe` and `FetchBatch`, so one that is empty, old or damaged could be found by reading its batches through.
-That has not been tried. It would be a second scrub, over the network, for the minutes of one upgrade.
+**An option that lost,** by reading; it was not built. An upgraded coordinator could take the office, which would shorten that time to the first coordinator's restart. Ballots make that safe for the data.
+But old coordinators refuse a candidate while they have a controller, so it would have to depose that one first, by promising itself a higher ballot. Any coordinator may win the election that follows, and the last two candidates are made to wait,
+so it could take many rounds, in which no failure is repaired. A new controller that has resigned for its broken links would depose its sound successor in the same way, which puts *Progress* at risk for the sake of `status`.

@@ -1,6 +1,6 @@
 # status-at-version-9
 
-**As it stands:** fixed for every node that runs this release, without waiting for `upgrade finalize`. What is left is in the nodes that still run 3cd6cf4: [old-nodes-counted](old-nodes-counted.md).
+**As it stands:** fixed for every node that runs this release, without waiting for `upgrade finalize`. For the nodes that still run 3cd6cf4, see [old-nodes-counted](old-nodes-counted.md).
 
 **How it showed.** Until the upgrade was finalized, a dead node with no role and no shard was forgotten at a change of controller, and `finalize` then overlooked it too ([status-forgets-nodes](status-forgets-nodes.md)).
 `failures_survivable` knew nothing of damaged logs and holds ([survivable-counts-bad-logs](survivable-counts-bad-logs.md)), nor of a spare's bad disk ([survivable-counts-bad-disks](survivable-counts-bad-disks.md)).
@@ -14,7 +14,7 @@
 - The list of nodes is kept at version 9 too. 3cd6cf4 never reads those keys. A controller adds the missing machines that its predecessor passed on, in case that one kept no list.
 
 **A wrong guess.** At first a log that had been restarted with 3cd6cf4 was no copy of held commits, since it cannot say that it is whole. The real pair (`check-promises upgrade`) then stayed `DEGRADED` at the second machine of its rollback.
-Such a log now counts for commits that only a hold needs.
+Such a log now counts once the controller has read it through.
 
 **An option that lost.** To send every request in the newest shared version is less code. But a role of the pipeline could then get a field that it cannot pass on, or must not store.
 

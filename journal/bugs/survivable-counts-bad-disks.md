@@ -9,7 +9,7 @@
 **Fix.** Every node writes one block every three seconds (`node/disk_test.rs`), and reports the median of the last three times, or a quarter of the latest if that is more. `redundancy.rs` leaves out a node whose test
 fails, or takes 250 ms more than the failure timeout. Status calls it `BAD DISK`. The test moves no role. While full disks refuse commits, no failure is survivable.
 
-**An option that lost.** The log's `recurring_write` needs no new field. But it says nothing of a spare, and is a minute out of date both ways. It stands in for a node that runs 3cd6cf4.
+**An option that lost.** The log's `recurring_write` needs no new field. But it says nothing of a spare, and is a minute out of date both ways. It stands in for a node that runs 3cd6cf4, which [the controller makes write](old-nodes-counted.md).
 
 **Tests.** In `sim/src/staged/incidents/margins.rs`: `failures_that_status_calls_survivable_*` and `a_spare_machine_with_a_bad_disk_does_not_count`, which covers `vital_zones` too.
 The storms' disk troubles always passed, so nothing was ever lost beside one on status's word. Some runs now end with that (`sim/src/dares.rs`).

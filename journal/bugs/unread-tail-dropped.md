@@ -16,7 +16,7 @@ The mutant is `recovery-bad-blocks-are-the-end`. It has not been tried on real p
 
 **Cost.** The recovery after a power cut takes one more round trip for each log of a team. With three such logs it needs an operator's step, even if the bad blocks held nothing of use: a restart, or a copy of the folder to another disk.
 
-**What it does not reach,** by reading. A log that runs 3cd6cf4 cannot say that it has bad blocks. And with several teams, the batch may lie below a watermark that another team knows. The recovery then goes on and storage waits
+**What it does not reach,** by reading. A log that runs 3cd6cf4 needs no such check: it answers no seal until it has read every segment that has no index, and this release writes no index of a segment with bad blocks. And with several teams, the batch may lie below a watermark that another team knows. The recovery then goes on and storage waits
 for the batch, but a log that is recruited again may reuse the segment, if all that it could read of it is trimmed.
 
 **Second reader.** No endless loop was found. By running: with two teams, at versions 9 and 10, the recovery ended beside a log with bad blocks and a blank one that died around the seal and was declared lost.

@@ -8,8 +8,7 @@
 //! - A log is a copy if it has run without a break and knows of no damage. One that has restarted may have an old
 //!   disk. It counts only in a retired team, and only if it is *whole*: it has read back or fetched every batch.
 //!   A log that was killed often lacks the last few. That costs no copy if three others are whole.
-//! - A log of the release before cannot say that it is whole. It counts all the same for batches that only a hold
-//!   needs, or a reader that is away would hold up an upgrade or a rollback for an hour.
+//! - A node of the release before reports none of this, so the controller finds it out (`controller/old_nodes.rs`).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,12 +27,16 @@ use crate::log::REPAIRS_SINCE;
 /// From this version on, nodes report their disk tests, what their logs have, and holds.
 pub const FULL_REPORTS_SINCE: ProtocolVersion = 10;
 
+/// Logs of retired teams that lack only batches which three other members were found to have.
+pub type HarmlessGaps = BTreeSet<((GenerationId, usize), Process)>;
+
 pub struct Redundancy<'a> {
     status: &'a Status,
     cluster_state: &'a ClusterState,
     distribution: &'a Distribution,
     /// The nodes that count.
     sound: BTreeMap<&'a Address, &'a NodeStatus>,
+    harmless_gaps: Option<&'a HarmlessGaps>,
 }
 
 impl<'a> Redundancy<'a> {
@@ -46,7 +49,12 @@ impl<'a> Redundancy<'a> {
         };
         let sound = status.nodes.iter().filter(is_sound);
         let sound = sound.map(|node| (&node.info.process.address, node)).collect();
-        Some(Self { status, cluster_state, distribution: status.distribution.as_ref()?, sound })
+        let distribution = status.distribution.as_ref()?;
+        Some(Self { status, cluster_state, distribution, sound, harmless_gaps: None })
+    }
+
+    pub fn with_harmless(self, gaps: &'a HarmlessGaps) -> Self {
+        Self { harmless_gaps: Some(gaps), ..self }
     }
 
     /// Leaves out nodes that are listed as up, but whose state is not known.
@@ -174,18 +182,15 @@ impl<'a> Redundancy<'a> {
 
     fn standings(&self, logs: &LogSet, team: usize) -> Vec<Standing> {
         let mut counted = BTreeSet::new();
-        let are_all_up = || logs.teams[team].iter().all(|log| self.node_of(log).is_some());
         let standing = |log| {
             let Some(node) = self.node_of(log) else { return Standing::Absent };
             let is_damaged = has_damaged_log(self.status, node)
                 && node.report.log_lacks_through >= Some(logs.first);
             let standing = if node.report.whole_logs.contains(&(logs.generation, team)) {
                 Standing::Whole
-            } else if node.info.release.protocols.newest < FULL_REPORTS_SINCE
-                && self.is_only_held(logs)
-            {
-                if are_all_up() { Standing::Whole } else { Standing::Unbroken }
             } else if node.info.process == *log && !is_damaged {
+                Standing::Unbroken
+            } else if node.info.process != *log && self.are_gaps_harmless(logs, team, node) {
                 Standing::Unbroken
             } else {
                 return Standing::Lacking;
@@ -196,12 +201,9 @@ impl<'a> Redundancy<'a> {
         logs.teams[team].iter().map(standing).collect()
     }
 
-    /// Whether these logs are retired, and storage has all their batches on disk.
-    fn is_only_held(&self, logs: &LogSet) -> bool {
-        self.retired().any(|(retired, next)| {
-            retired.generation == logs.generation
-                && next.opening.number <= self.distribution.durable
-        })
+    fn are_gaps_harmless(&self, logs: &LogSet, team: usize, node: &NodeStatus) -> bool {
+        let log = || ((logs.generation, team), node.info.process.clone());
+        self.harmless_gaps.is_some_and(|gaps| gaps.contains(&log()))
     }
 
     /// Each set of retired logs, with the one after it.
@@ -220,7 +222,7 @@ impl<'a> Redundancy<'a> {
 enum Standing {
     Absent,
     Lacking,
-    /// It has all that it acknowledged.
+    /// It has all that it acknowledged, or else all that three others do not have.
     Unbroken,
     Whole,
 }

@@ -1,5 +1,6 @@
 """A cluster of an earlier build is upgraded to this one."""
 
+import glob
 import os
 import random
 from time import sleep
@@ -79,4 +80,41 @@ def upgrade(folder, old, machines=6):
     for version in versions:
         restore(version, BIN)
     rig.demand("B1", not (rig.status().get("backup") or {}).get("gaps"), "the backup has a gap")
+    return rig
+
+
+@scenario
+def old_logs(folder, old):
+    """The logs of a held commit run the build in `old="'FOLDER'"`. Three come back empty, damaged and empty (O12)."""
+    old, others = os.path.abspath(old), range(5, 11)
+    classes = dict.fromkeys(range(5), "storage") | dict.fromkeys(others, "pipeline")
+    rig = Rig(folder, spare=len(others), classes=classes, clients=1, build=old)
+    for m in rig.machines:
+        rig.kill(m)
+        rig.builds[m] = BIN
+        rig.start(m)
+        rig.settle("U1")
+    rig.start(*others)
+    assert rig.wait("old logs", lambda: min(rig.holders("log"), default=0) in others, 60)
+    sleep(10)
+    rig.settle("U1")
+    logs, held = rig.holders("log"), str(rig.status()["version"])
+    rig.command("changes", "--prefix", "feed/", "--after", held, "--until", held, "--hold", "mine", timeout=20)
+    sleep(5)
+    for m, expected in zip(logs, [2, 1, 0]):
+        if expected == 1:
+            rig.kill(m)
+            for path in glob.glob(f"{rig.disk(m)}/data/log-*"):
+                with open(path, "r+b") as file:
+                    for offset in range(30, os.path.getsize(path), 40960):
+                        file.seek(offset)
+                        file.write(b"damage")
+        else:
+            rig.destroy(m)
+        rig.start(m)
+        sleep(30)
+        said = rig.status().get("failures_survivable")
+        rig.demand("O12", said == expected, f"after machine {m}, {said} failures are survivable, not {expected}")
+    rig.command("changes", "--hold", "mine", "--release")
+    rig.settle("U1")
     return rig

@@ -13,7 +13,7 @@
 //! - The other [`monitor`]s the nodes' health ([`assessment`]), the view's hints and the
 //!   [backlog](crate::pacing::backlog), and decides on the controller's own [`resignation`].
 //!
-//! Three lesser ones look for [`moved_logs`], fill [`short_teams`], and keep the list of [`known_nodes`]. All share one [`state`], which
+//! Lesser ones look for [`moved_logs`], fill [`short_teams`], check [`old_nodes`], and keep the list of [`known_nodes`]. All share one [`state`], which
 //! [`requests`] feed too. [`crate::health`] explains failure detection as a whole.
 
 mod assessment;
@@ -25,6 +25,7 @@ mod heartbeats;
 pub mod known_nodes;
 mod monitor;
 mod moved_logs;
+mod old_nodes;
 pub mod paxos;
 mod placement;
 mod recovery;
@@ -77,7 +78,7 @@ pub async fn run(
             controller.give_up_nodes();
             let listing = async { match controller.keep_known_nodes(database).await {} };
             let logs = race(controller.look_for_moved_logs(), controller.fill_short_teams());
-            let watch = race(controller.monitor(), logs);
+            let watch = race(controller.monitor(), race(logs, controller.check_old_nodes()));
             race(controller.maintain_cluster_state(), race(watch, listing)).await
         });
         let why = why.await;

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     health::timing::TIMEOUTS_NONCRITICAL,
-    redundancy::{FULL_REPORTS_SINCE, Redundancy},
+    redundancy::{FULL_REPORTS_SINCE, HarmlessGaps, Redundancy},
 };
 
 /// An idle generation commits an empty batch at least twice a second.
@@ -73,7 +73,9 @@ impl Controller {
                 recoveries: self.recent_recoveries(),
             }
         });
-        add_margins(&mut status, &view, self.throttle.borrow().admission.space, &self.unknown());
+        let (space, gaps) =
+            (self.throttle.borrow().admission.space, self.old_nodes.harmless_gaps());
+        add_margins(&mut status, &view, space, &self.unknown(), &gaps);
         status
     }
 
@@ -88,7 +90,9 @@ impl Controller {
                 let is_partial = self.hears_in_full(member) && member.report.disk_test.is_none();
                 member.lateness(now) > silence_max || is_partial
             });
-            unknown.map(|member| member.process().address.clone()).collect()
+            let old = roster.up().filter(|member| self.is_old(member));
+            let untested = old.filter(|it| !self.old_nodes.has_passed_disk_test(it.process(), now));
+            unknown.chain(untested).map(|member| member.process().address.clone()).collect()
         })
     }
 
@@ -125,12 +129,19 @@ impl Controller {
 
     pub(super) fn nodes(&self) -> Vec<NodeStatus> {
         let (view, now) = (self.view.get(), self.host.runtime.now());
+        let report_of = |member: &Member| {
+            let mut report = member.report.clone();
+            if self.is_old(member) {
+                self.old_nodes.complete(member.process(), &mut report);
+            }
+            report
+        };
         let describe = |member: &Member| NodeStatus {
             info: member.info.clone(),
             down_for: member.out_of_reach_since().map(|since| now - since),
             problem: member.problem,
             roles: if member.is_up() { roles(&view, member) } else { Vec::new() },
-            report: member.report.clone(),
+            report: report_of(member),
         };
         self.roster.read(|roster| roster.members().map(describe).collect())
     }
@@ -194,8 +205,15 @@ fn is_serving(roster: &Roster, server: &Replica) -> bool {
 
 /// Fills in what the cluster can do without. While it waits for something, or refuses commits for want of
 /// room, that is nothing.
-fn add_margins(status: &mut Status, view: &View, space: Space, unknown: &BTreeSet<Address>) {
-    let redundancy = Redundancy::of(status, &view.cluster_state).map(|it| it.without(unknown));
+fn add_margins(
+    status: &mut Status,
+    view: &View,
+    space: Space,
+    unknown: &BTreeSet<Address>,
+    gaps: &HarmlessGaps,
+) {
+    let redundancy = Redundancy::of(status, &view.cluster_state)
+        .map(|it| it.without(unknown).with_harmless(gaps));
     let settled =
         redundancy.as_ref().filter(|_| status.waiting_for.is_none() && space == Space::Enough);
     let up = status.nodes.iter().filter(|node| node.down_for.is_none());

@@ -1,18 +1,24 @@
 //! Status during the upgrade from protocol version 9, before that is finalized. A node of the release
 //! before is played by one that speaks only that version.
 
-use std::rc::Rc;
+use std::{collections::BTreeSet, rc::Rc};
 
 use ledgerline_client::{Options, Transaction, admin};
 use ledgerline_protocol::{
     Process, ProtocolRange, Trust,
+    limits::VALUE_BYTES_MAX,
     messages::control::{Configure, GetStatus},
-    status::{NodeClass, health::is_healthy},
+    status::{
+        NodeClass,
+        health::{has_damaged_log, is_healthy},
+    },
 };
+use ledgerline_server::memory::roles_bytes;
 
 use super::{
     SECOND, application,
     large_commits::{commit_through_many_proxies, small_machines},
+    margins::{node_of, storage_machines},
     seed,
 };
 use crate::{
@@ -21,7 +27,7 @@ use crate::{
     scenario::Scenario,
     staged::inspect::{controller, machine_at, status, view},
     story::Story,
-    world::DiskTrouble,
+    world::{DiskImage, DiskTrouble},
 };
 
 const OLD: ProtocolRange = ProtocolRange { oldest: 9, newest: 9 };
@@ -159,6 +165,146 @@ fn a_spare_with_a_bad_disk_does_not_count_once_it_is_upgraded() {
 #[test]
 fn a_spare_with_a_bad_disk_does_not_count_before_it_is_upgraded() {
     count_a_spare_with_a_bad_disk(OLD);
+}
+
+/// Known issue: old-nodes-counted.
+#[test]
+#[should_panic(expected = "under an old controller")]
+fn a_spare_with_a_bad_disk_does_not_count_before_any_coordinator_is_upgraded() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let logs = logs(story);
+        let is_spare = |node: &Rc<Node>| logs.iter().all(|log| log.address != node.address);
+        let spare = cluster.nodes().into_iter().find(is_spare).unwrap();
+        assert_eq!(status(story).await.failures_survivable, 2);
+        spare.drive.borrow().set_trouble(Some(DiskTrouble::Slow(SECOND * 3 / 2)));
+        cluster.sleep(10 * SECOND).await;
+        assert_eq!(status(story).await.failures_survivable, 1, "under an old controller");
+    });
+}
+
+/// The coordinators are five upgraded machines for storage. `incident` gets the four logs, which are old.
+fn stage_old_logs(incident: impl AsyncFnOnce(&Rc<Cluster>, &Story, Vec<Rc<Node>>) + 'static) {
+    let mut scenario = storage_machines();
+    scenario.settings.memory_bytes = roles_bytes(128 << 20);
+    stage(scenario, async |cluster, story| {
+        upgrade(cluster, story, None).await;
+        for _ in 0..10 {
+            let node = &cluster.add_machine(&[NodeClass::Pipeline]).nodes[0];
+            cluster.take_down(node);
+            node.protocols.set(OLD);
+            cluster.bring_up(node);
+        }
+        cluster.sleep(40 * SECOND).await;
+        let logs = Vec::from_iter(logs(story).iter().map(|log| node_of(cluster, log)));
+        assert!(has_new_controller(cluster, story));
+        assert!(logs.iter().all(|log| log.protocols.get() == OLD));
+        assert_eq!(status(story).await.failures_survivable, 2);
+        incident(cluster, story, logs).await;
+    });
+}
+
+async fn restart_with(cluster: &Rc<Cluster>, node: &Rc<Node>, disk: Option<&DiskImage>) {
+    cluster.take_down(node);
+    disk.inspect(|disk| node.drive.borrow_mut().restore(disk));
+    cluster.bring_up(node);
+    cluster.sleep(30 * SECOND).await;
+}
+
+/// More than a log keeps in memory.
+async fn commit_much(cluster: &Cluster) {
+    let database = application(cluster);
+    for row in 0..200 {
+        let fill = async |transaction: Transaction| {
+            transaction.set([row], vec![1; VALUE_BYTES_MAX]);
+            Ok(())
+        };
+        database.run(fill).await.unwrap();
+    }
+}
+
+#[test]
+fn old_logs_that_come_back_with_empty_or_old_disks_are_no_copies_of_held_commits() {
+    for is_empty in [true, false] {
+        stage_old_logs(async move |cluster, story, logs| {
+            let image = |log: &Rc<Node>| log.drive.borrow().image();
+            let disks =
+                logs.iter().map(|log| if is_empty { Default::default() } else { image(log) });
+            let disks = Vec::from_iter(disks);
+            hold_a_commit(cluster, story).await;
+            for ((log, disk), expected) in logs.iter().zip(&disks).zip([2, 1, 0]) {
+                restart_with(cluster, log, Some(disk)).await;
+                assert_eq!(status(story).await.failures_survivable, expected);
+            }
+        });
+    }
+}
+
+#[test]
+fn old_logs_with_damage_are_no_copies_whether_or_not_they_have_restarted() {
+    for do_restart in [false, true] {
+        stage_old_logs(async move |cluster, story, logs| {
+            hold_a_commit(cluster, story).await;
+            commit_much(cluster).await;
+            for log in logs[..2].iter().filter(|_| do_restart) {
+                restart_with(cluster, log, None).await;
+            }
+            assert_eq!(status(story).await.failures_survivable, 2);
+            for log in &logs[..2] {
+                (0..2000).for_each(|_| log.drive.borrow().flip_bit());
+            }
+            cluster.sleep(10 * SECOND).await;
+            let status = status(story).await;
+            assert!(status.failures_survivable < 2, "damaged logs count as copies");
+            let damaged = status.nodes.iter().filter(|node| has_damaged_log(&status, node));
+            let damaged = BTreeSet::from_iter(damaged.map(|node| &node.info.process.address));
+            assert_eq!(damaged, logs[..2].iter().map(|log| &log.address).collect());
+        });
+    }
+}
+
+/// Two logs lack different batches, so only two are whole.
+#[test]
+fn batches_that_old_logs_have_skipped_do_not_hold_up_an_upgrade() {
+    stage_old_logs(async |cluster, story, logs| {
+        hold_a_commit(cluster, story).await;
+        let generation = story.operator.generation();
+        logs[0].drive.borrow().set_trouble(Some(DiskTrouble::Slow(SECOND / 2)));
+        commit_much(cluster).await;
+        logs[0].drive.borrow().set_trouble(None);
+        cluster.sleep(SECOND).await;
+        assert_eq!(story.operator.generation(), generation);
+        logs[1].drive.borrow().set_trouble(Some(DiskTrouble::Slow(SECOND)));
+        story.commit().await;
+        story.commit().await;
+        cluster.take_down(&logs[1]);
+        logs[1].drive.borrow().set_trouble(None);
+        logs[1].protocols.set(ProtocolRange::OWN);
+        cluster.bring_up(&logs[1]);
+        cluster.sleep(70 * SECOND).await;
+        let whole = status(story).await.nodes.into_iter().filter(|node| {
+            node.report.whole_logs.iter().any(|(whole, _)| whole.ordinal == generation)
+        });
+        assert_eq!(whole.count(), 2);
+        check_soon_healthy(cluster, story).await;
+        restart_with(cluster, &logs[0], None).await;
+        check_soon_healthy(cluster, story).await;
+    });
+}
+
+#[test]
+fn an_old_spare_counts_again_when_its_disk_has_stopped_hanging_or_failing() {
+    for trouble in [DiskTrouble::Slow(20 * SECOND), DiskTrouble::Failing(1.0)] {
+        stage_old_logs(async move |cluster, story, _| {
+            let idle = status(story).await.nodes.into_iter().find(|node| node.roles.is_empty());
+            let spare = node_of(cluster, &idle.unwrap().info.process);
+            spare.drive.borrow().set_trouble(Some(trouble));
+            cluster.sleep(6 * SECOND).await;
+            assert!(!is_healthy(&status(story).await), "{trouble:?}");
+            spare.drive.borrow().set_trouble(None);
+            cluster.sleep(20 * SECOND).await;
+            check_soon_healthy(cluster, story).await;
+        });
+    }
 }
 
 #[test]
