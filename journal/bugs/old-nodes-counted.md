@@ -11,8 +11,9 @@
 - Every three seconds it has each old node `Open` generation 0, which never exists. The log syncs an empty frame for that. The node counts for five seconds after each test that took under 750 ms.
 - It reads each team with an old member through, by subscriptions to no keys. A log that has restarted counts only after that. An old log says "missing" of a skipped batch too, so the team is read in step,
   and a gap costs a copy only if fewer than three logs have the batch. Otherwise two logs that had skipped different batches would hold up an upgrade for as long as a hold stands.
+- Nor does a gap count that ends before all that storage and holds need. After a power cut under a hold, the trim point may stay below what the logs have dropped, since 3cd6cf4 stores no samples.
 
-**Tests.** In `sim/src/staged/incidents/version_9.rs`, `old_logs_*`, `an_old_spare_counts_again_*` and `a_spare_with_a_bad_disk_does_not_count_before_it_is_upgraded` failed before. `batches_that_old_logs_have_skipped_do_not_hold_up_an_upgrade` guards the other side.
+**Tests.** In `sim/src/staged/incidents/version_9.rs`, `old_logs_*`, `an_old_spare_counts_again_*` and `a_spare_with_a_bad_disk_does_not_count_before_it_is_upgraded` failed before. `batches_that_old_logs_*` guard the other side.
 The mutant is `status-counts-old-logs`. The simulator's old nodes are this code with the old protocol, so the scenario `old-logs` does the same to real logs of 3cd6cf4. No real disk was made to crawl.
 
 **Cost,** until the last node is upgraded. Each old node syncs 4 kB every three seconds, into at most three segments. If that hangs or fails, the node loses its roles, as a log would.

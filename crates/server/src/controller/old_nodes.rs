@@ -12,6 +12,7 @@ use std::{
     cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},
     num::NonZeroU64,
+    ops::RangeInclusive,
     rc::Rc,
     time::Duration,
 };
@@ -20,8 +21,8 @@ use futures::future::join_all;
 use ledgerline_protocol::{
     BatchNumber, GenerationId, Process, RangeList,
     limits::COPIES,
-    messages::log::{Open, Stripe, Subscribe, Unserved},
-    status::NodeReport,
+    messages::log::{Entry, Open, Stripe, Subscribe, Unserved},
+    status::{Distribution, NodeReport},
 };
 use ledgerline_runtime::Instant;
 
@@ -88,6 +89,8 @@ struct Pass {
     last: BatchNumber,
     /// How many batches to ask for. A log reads them all, unless it is stopped in time.
     step: u64,
+    /// See [`Controller::last_unneeded`].
+    has_searched: bool,
 }
 
 /// Best first.
@@ -275,7 +278,9 @@ impl Controller {
     /// Goes on with the team's pass, until that ends or the `deadline` has come.
     async fn read_team(&self, team: &Team, deadline: Instant) {
         let runtime = &self.host.runtime;
-        while runtime.now() < deadline {
+        let is_need_known =
+            || self.distribution.borrow().as_ref().is_some_and(|it| it.are_holds_known);
+        while runtime.now() < deadline && is_need_known() {
             let Some(mut pass) = team.pass.get().or_else(|| self.new_pass(team)) else { return };
             pass.next = team.stripe.number_from(pass.next.max(self.trim.get().next()));
             let began = runtime.now();
@@ -305,33 +310,19 @@ impl Controller {
                 own.map(|it| it.number).max().filter(|_| logs.generation == team.stripe.generation)
             })
         })?;
-        Some(Pass { next: team.stripe.first, last, step: STEP_BATCHES_MAX })
+        Some(Pass { next: team.stripe.first, last, step: STEP_BATCHES_MAX, has_searched: false })
     }
 
     /// Asks each member for the next batches. Returns whether the pass has more to find out.
     async fn step(&self, team: &Team, pass: &mut Pass) -> bool {
-        let (Pass { next, last, step }, stride) = (*pass, team.stripe.stride.get());
-        let request = Subscribe {
-            generation: team.stripe.generation,
-            team: team.stripe.team(),
-            from: next,
-            last: Some(last.min(next.plus(step * stride))),
-            ranges: RangeList::default(),
-        };
+        let (Pass { next, last, step, .. }, stride) = (*pass, team.stripe.stride.get());
         // How many batches in a row it serves. Nothing more is expected of one that is no copy.
         let ask = async |log: &Log| match log.in_this_pass.get() {
             Finding::Lacks(_) => Ok(Some(0)),
-            _ if log.is_silent.get() => Ok(None),
-            _ if self.roster.read(|roster| roster.health(&log.process) != Health::Up) => Ok(None),
-            _ => {
-                let mut replies = self.host.rpc.stream(&log.process.address, &request);
-                match self.host.runtime.patiently(STEP_TIMEOUT, replies.next()).await {
-                    Ok(Ok(Ok(entries))) => Ok(Some(entries.len() as u64)),
-                    Ok(Ok(Err(Unserved::Trimmed))) => Err(Unserved::Trimmed),
-                    Ok(Ok(Err(_))) => Ok(Some(0)),
-                    _ => Ok(None),
-                }
-            }
+            _ => match self.read(team, log, next..=last.min(next.plus(step * stride))).await {
+                Some(Err(Unserved::Trimmed)) => Err(Unserved::Trimmed),
+                reply => Ok(reply.map(|entries| entries.map_or(0, |it| it.len() as u64))),
+            },
         };
         let answers = join_all(team.members.iter().map(ask)).await.into_iter();
         // The next step begins at the new trim point.
@@ -347,13 +338,18 @@ impl Controller {
         } else {
             Finding::Unknown
         };
+        if deniers > 0
+            && served.len() < COPIES
+            && !std::mem::replace(&mut pass.has_searched, true)
+            && let Some(unneeded) = self.last_unneeded(team, next..=last).await
+        {
+            pass.next = unneeded.next();
+            return true;
+        }
         let done = served.last().copied();
         for (log, answer) in team.members.iter().zip(answers) {
             match answer {
-                None => {
-                    log.is_silent.set(true);
-                    log.note(Finding::Unknown);
-                }
+                None => log.note(Finding::Unknown),
                 Some(count) if count < done.unwrap_or(1) => log.note(gap),
                 Some(_) => {}
             }
@@ -361,5 +357,54 @@ impl Controller {
         let Some(done) = done else { return false };
         (pass.next, pass.step) = (next.plus(done * stride), STEP_BATCHES_MAX.min(2 * done));
         true
+    }
+
+    /// A batch of `numbers` that neither storage nor a hold needs, as late a one as is easily found.
+    ///
+    /// A power cut may set the trim point back for as long as a hold stands, so logs need not have all above it.
+    async fn last_unneeded(
+        &self,
+        team: &Team,
+        numbers: RangeInclusive<BatchNumber>,
+    ) -> Option<BatchNumber> {
+        let Distribution { durable, oldest_hold, .. } =
+            self.distribution.borrow().clone().filter(|it| it.are_holds_known)?;
+        let (mut low, mut high, mut found) = (*numbers.start(), durable.min(*numbers.end()), None);
+        while team.stripe.number_from(low) <= high {
+            let middle = low.plus(high.since(low) / 2);
+            let number = team.stripe.number_from(middle);
+            let replies = team.members.iter().map(|log| self.read(team, log, number..=number));
+            let replies = if number <= high { join_all(replies).await } else { Vec::new() };
+            let entry = replies.into_iter().flatten().flatten().flatten().next();
+            let version = entry.map(|entry| entry.batch_id.version);
+            if number > high || oldest_hold.as_ref().is_some_and(|it| version > Some(it.version)) {
+                high = middle.previous();
+            } else {
+                (low, found) = (number.next(), version.map(|_| number).or(found));
+            }
+            self.host.runtime.sleep(STEP_INTERVAL).await;
+        }
+        found
+    }
+
+    /// The log's first reply about these batches. `None` if it is silent.
+    async fn read(
+        &self,
+        team: &Team,
+        log: &Log,
+        numbers: RangeInclusive<BatchNumber>,
+    ) -> Option<Result<Vec<Entry>, Unserved>> {
+        if log.is_silent.get() || self.roster.read(|it| it.health(&log.process) != Health::Up) {
+            return None;
+        }
+        let (generation, team, (from, last)) =
+            (team.stripe.generation, team.stripe.team(), numbers.into_inner());
+        let request =
+            Subscribe { generation, team, from, last: Some(last), ranges: RangeList::default() };
+        let mut replies = self.host.rpc.stream(&log.process.address, &request);
+        let reply = self.host.runtime.patiently(STEP_TIMEOUT, replies.next()).await;
+        let reply = reply.ok().and_then(Result::ok);
+        log.is_silent.set(reply.is_none());
+        reply
     }
 }

@@ -184,7 +184,13 @@ fn a_spare_with_a_bad_disk_does_not_count_before_any_coordinator_is_upgraded() {
 
 /// The coordinators are five upgraded machines for storage. `incident` gets the four logs, which are old.
 fn stage_old_logs(incident: impl AsyncFnOnce(&Rc<Cluster>, &Story, Vec<Rc<Node>>) + 'static) {
-    let mut scenario = storage_machines();
+    stage_old_logs_beside(storage_machines(), incident);
+}
+
+fn stage_old_logs_beside(
+    mut scenario: Scenario,
+    incident: impl AsyncFnOnce(&Rc<Cluster>, &Story, Vec<Rc<Node>>) + 'static,
+) {
     scenario.settings.memory_bytes = roles_bytes(128 << 20);
     stage(scenario, async |cluster, story| {
         upgrade(cluster, story, None).await;
@@ -260,6 +266,30 @@ fn old_logs_with_damage_are_no_copies_whether_or_not_they_have_restarted() {
             assert_eq!(damaged, logs[..2].iter().map(|log| &log.address).collect());
         });
     }
+}
+
+/// A distributor of the release before stores no samples, so after a power cut nobody knows how far
+/// the logs were trimmed.
+#[test]
+fn batches_that_old_logs_trimmed_before_a_power_cut_do_not_hold_up_an_upgrade() {
+    let mut scenario = storage_machines();
+    scenario.settings.log_segment_bytes = 4 << 10;
+    stage_old_logs_beside(scenario, async |cluster, story, _| {
+        cluster.sleep(60 * SECOND).await;
+        hold_a_commit(cluster, story).await;
+        cluster.sleep(60 * SECOND).await;
+        let node = cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Node);
+        let forget = async |tx: Transaction| {
+            tx.clear(b"\xff/trim-samples");
+            Ok(())
+        };
+        node.with_options(Options::system()).run(forget).await.unwrap();
+        cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
+        cluster.machines().iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(15 * SECOND).await;
+        assert_eq!(status(story).await.distribution.unwrap().trim.0, 0);
+        check_soon_healthy(cluster, story).await;
+    });
 }
 
 /// Two logs lack different batches, so only two are whole.
