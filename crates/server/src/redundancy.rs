@@ -186,11 +186,11 @@ impl<'a> Redundancy<'a> {
             let Some(node) = self.node_of(log) else { return Standing::Absent };
             let is_damaged = has_damaged_log(self.status, node)
                 && node.report.log_lacks_through >= Some(logs.first);
+            let are_gaps_harmless =
+                node.info.process != *log && self.are_gaps_harmless(logs, team, node);
             let standing = if node.report.whole_logs.contains(&(logs.generation, team)) {
                 Standing::Whole
-            } else if node.info.process == *log && !is_damaged {
-                Standing::Unbroken
-            } else if node.info.process != *log && self.are_gaps_harmless(logs, team, node) {
+            } else if node.info.process == *log && !is_damaged || are_gaps_harmless {
                 Standing::Unbroken
             } else {
                 return Standing::Lacking;
