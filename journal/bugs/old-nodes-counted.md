@@ -6,7 +6,7 @@
 
 **Cause.** 3cd6cf4 neither tests its disk nor notes damage, so its heartbeats are the same either way. To count no old node would not do: a sound cluster would survive no failure, and `status --wait` would never allow the second machine of [an upgrade](../../docs/upgrades.md).
 
-**Fix.** The controller asks (`controller/old_nodes.rs`, which goes with version 9).
+**Fix.** The controller asks (`controller/old_nodes.rs` and `old_findings.rs`, which go with version 9).
 
 - Every three seconds it has each old node `Open` generation 0, which never exists. The log syncs an empty frame for that. The node counts for five seconds after each test that took under 750 ms.
 - It reads each team with an old member through, by subscriptions to no keys. A log that has restarted counts only after that. An old log says "missing" of a skipped batch too, so the team is read in step,

@@ -25,6 +25,7 @@ mod heartbeats;
 pub mod known_nodes;
 mod monitor;
 mod moved_logs;
+mod old_findings;
 mod old_nodes;
 pub mod paxos;
 mod placement;

@@ -1,5 +1,5 @@
 //! Finding out what a node of protocol version 9 cannot report: whether its disk works, and what its log has.
-//! This module goes when version 9 does. Only `status` uses what it finds.
+//! This module and [`old_findings`](super::old_findings) go when version 9 does. Only `status` uses the findings.
 //!
 //! - **Its disk** is tested by opening a generation that never exists. The log syncs one empty frame for that, and
 //!   drops it at its next trim. The node counts only while such tests pass.
@@ -9,12 +9,7 @@
 //! Nothing is stored, and a finding is about one boot. A new controller begins again.
 
 use std::{
-    cell::{Cell, RefCell},
-    collections::{BTreeMap, BTreeSet},
-    num::NonZeroU64,
-    ops::RangeInclusive,
-    rc::Rc,
-    time::Duration,
+    cell::Cell, collections::BTreeSet, num::NonZeroU64, ops::RangeInclusive, rc::Rc, time::Duration,
 };
 
 use futures::future::join_all;
@@ -22,15 +17,16 @@ use ledgerline_protocol::{
     BatchNumber, GenerationId, Process, RangeList,
     limits::COPIES,
     messages::log::{Entry, Open, Stripe, Subscribe, Unserved},
-    status::{Distribution, NodeReport},
+    status::Distribution,
 };
 use ledgerline_runtime::Instant;
 
 use super::{
+    old_findings::{Finding, Log, Pass, Team},
     roster::{Health, Member, Roster},
     state::Controller,
 };
-use crate::redundancy::{FULL_REPORTS_SINCE, HarmlessGaps};
+use crate::redundancy::FULL_REPORTS_SINCE;
 
 /// Generations count from 1, so no log keeps this one, and no recovery asks for it.
 const TEST_STRIPE: Stripe = Stripe {
@@ -53,106 +49,6 @@ const FIRST_STEP_INTERVAL: Duration = Duration::from_millis(4);
 const STEP_TIMEOUT: Duration = Duration::from_secs(2);
 /// As many empty batches as fit in one reply.
 const STEP_BATCHES_MAX: u64 = 2048;
-
-#[derive(Default)]
-pub(super) struct OldNodes {
-    /// The nodes whose disks are being tested, and until when each counts.
-    disks: RefCell<BTreeMap<Process, Instant>>,
-    /// The teams that are kept and have an old member.
-    teams: RefCell<BTreeMap<(GenerationId, usize), Rc<Team>>>,
-}
-
-/// Lasts until a member restarts, or the team retires.
-struct Team {
-    stripe: Stripe,
-    /// Its last batch, if it is retired.
-    end: Option<BatchNumber>,
-    size: usize,
-    /// Those that the controller has heard.
-    members: Vec<Log>,
-    pass: Cell<Option<Pass>>,
-    last_pass_ended: Cell<Option<Instant>>,
-}
-
-struct Log {
-    process: Process,
-    /// The worst of the last pass and of this one.
-    finding: Cell<Finding>,
-    in_this_pass: Cell<Finding>,
-    /// It has failed to answer in this pass, and is not waited for again.
-    is_silent: Cell<bool>,
-}
-
-#[derive(Clone, Copy)]
-struct Pass {
-    next: BatchNumber,
-    last: BatchNumber,
-    /// How many batches to ask for. A log reads them all, unless it is stopped in time.
-    step: u64,
-    /// See [`Controller::last_unneeded`].
-    has_searched: bool,
-}
-
-/// Best first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Finding {
-    Whole,
-    /// Three others have each batch that it lacks.
-    HarmlessGaps,
-    Unknown,
-    /// It lacks a batch that has fewer than three copies. The number is the end of that pass.
-    Lacks(BatchNumber),
-}
-
-impl OldNodes {
-    /// Adds what the old node would report of its log, if it could.
-    pub(super) fn complete(&self, process: &Process, report: &mut NodeReport) {
-        for (&id, team) in self.teams.borrow().iter() {
-            match team.finding_of(process) {
-                Finding::Whole if team.end.is_some() => report.whole_logs.push(id),
-                Finding::Lacks(last) => {
-                    report.log_lacks_through = report.log_lacks_through.max(Some(last))
-                }
-                _ => {}
-            }
-        }
-    }
-
-    /// Of members of either release.
-    pub(super) fn harmless_gaps(&self) -> HarmlessGaps {
-        let teams = self.teams.borrow();
-        let retired = teams.iter().filter(|(_, team)| team.end.is_some());
-        let logs = retired.flat_map(|(&id, team)| team.members.iter().map(move |log| (id, log)));
-        let logs = logs.filter(|(_, log)| log.finding.get() == Finding::HarmlessGaps);
-        logs.map(|(id, log)| (id, log.process.clone())).collect()
-    }
-
-    pub(super) fn has_passed_disk_test(&self, process: &Process, now: Instant) -> bool {
-        self.disks.borrow().get(process).is_some_and(|&until| now < until)
-    }
-}
-
-impl Team {
-    fn finding_of(&self, process: &Process) -> Finding {
-        let log = self.members.iter().find(|log| log.process == *process);
-        log.map_or(Finding::Unknown, |log| log.finding.get())
-    }
-}
-
-impl Log {
-    fn note(&self, finding: Finding) {
-        self.in_this_pass.update(|worst| worst.max(finding));
-        self.finding.update(|worst| worst.max(finding));
-    }
-
-    fn end_pass(&self) {
-        self.is_silent.set(false);
-        let found = self.in_this_pass.replace(Finding::Whole);
-        if found != Finding::Unknown {
-            self.finding.set(found);
-        }
-    }
-}
 
 impl Controller {
     pub(super) fn is_old(&self, member: &Member) -> bool {

@@ -18,7 +18,7 @@ use ledgerline_runtime::{Instant, Signal, Tasks};
 
 use super::{
     election,
-    old_nodes::OldNodes,
+    old_findings::OldNodes,
     paxos::{Deposed, Proposer},
     placement::Placement,
     roster::Roster,
