@@ -273,7 +273,7 @@ fn old_logs_with_damage_are_no_copies_whether_or_not_they_have_restarted() {
 #[test]
 fn batches_that_old_logs_trimmed_before_a_power_cut_do_not_hold_up_an_upgrade() {
     let mut scenario = storage_machines();
-    scenario.settings.log_segment_bytes = 4 << 10;
+    scenario.settings.log_segment_bytes = 32 << 10;
     stage_old_logs_beside(scenario, async |cluster, story, _| {
         cluster.sleep(60 * SECOND).await;
         hold_a_commit(cluster, story).await;
