@@ -36,7 +36,7 @@ but a folder has an empty file `copying-…` for each team that it copies and is
   The test is `a_log_that_has_lost_its_place_is_not_safe_to_remove_while_it_may_have_the_last_copy`, which fails without the rule.
 
 Ninety random histories of destroyed, erased, absent and damaged logs, failing reads and restarts of all nodes, each within what status allowed, healed and gave every held row. No way was found, by reading, to mislead a seal,
-a forced recovery or the search for a commit in doubt. Copying can cause a needless recovery on a [narrow link](log-copies-narrow-link.md).
+a forced recovery or the search for a commit in doubt. Copying could cause a needless recovery on a [narrow link](log-copies-narrow-link.md).
 Eight real nodes under a hold went from 3cd6cf4 to this release, back, and forward again. After `finalize`, two logs were killed and their teams made up, and then two more were killed. The feed gave every row at each step.
 
 **Left.** Nothing is copied before `upgrade finalize`, nor to a disk with less than nine times the reserve free. An excluded machine's retired logs are not moved: `exclude` waits for the hold, as before.

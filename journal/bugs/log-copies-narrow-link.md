@@ -1,12 +1,19 @@
 # log-copies-narrow-link
 
-**As it stands:** open. On a narrow network, [copying a retired log](held-logs-not-copied.md) can cause a needless recovery, and on a very narrow one it never ends. No answer is wrong, and status tells of the missing copies.
+**As it stands:** fixed. On a narrow network, [copying a retired log](held-logs-not-copied.md) could cause a needless recovery, and on a very narrow one it never ended. No answer was wrong, and status told of the missing copies.
 
 **How it showed.** In the simulator, with four held commits of 9.5 MB and two logs destroyed. At 100 Mbit/s the team healed, but on 5 seeds of 16 a log of the current generation was replaced as too slow.
 At 12 Mbit/s there were four recoveries in 150 s, and the team stayed short. We have not seen it on real nodes.
 
-**Cause,** by reading. `FetchRun` sends a batch whole, over the connection that commits use too. `log/repair.rs` waits five seconds for it, and then asks for all of it again.
+**Cause.** `FetchRun` sent a batch whole, over the connection that commits use too. `log/repair.rs` waited five seconds for it, and then asked for all of it again.
 
-**What a fix needs.** A large batch must go in pieces, and only as many as meet no queue, as [shards do](copies-fill-narrow-link.md). A longer wait alone would leave the recoveries. Neither has been tried.
+**Fix.** A run goes in pieces, one at a time (`log/runs.rs`). They begin at 16 kB and double up to a megabyte, and one that takes 10 ms longer than a ping halves them. After each, the link is left idle for one and a half times as long. The five seconds are now for each piece.
+The source keeps the encoded run meanwhile. A checksum of the whole keeps pieces of two different runs from being joined.
 
-**Test.** `large_held_commits_are_copied_on_a_narrow_network` is expected to fail.
+**Wrong guess.** That small pieces would do. With pieces of 20 ms and no pauses, the source and the destination were found slow as logs on 8 seeds of 20.
+
+**Tests.** `copying_large_held_commits_causes_no_recovery_on_a_narrow_network` plays both speeds, and then reads from the copy alone. `large_held_commits_are_copied_on_a_narrow_network` now makes its copy,
+but the feed with which it ends runs into [feeds-fill-narrow-link](feeds-fill-narrow-link.md).
+
+**Cost.** `FetchRun` has another form in protocol version 10. A copy takes only two fifths of a narrow link. A turn of copying takes five more round trips to reach full speed. A source keeps up to 16 MB and one more run, outside the memory shares, and beyond that sends askers to its teammates.
+A run whose connection breaks is begun again.

@@ -239,14 +239,35 @@ pub struct FetchBatch {
     pub number: BatchNumber,
 }
 
-/// A team's batches from `first` on, up to `last`, one that this log lacks, or about half a megabyte.
-/// Since version 10.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FetchRun {
+/// A team's batches from `first` on, up to `last`, one that the log lacks, or about half a megabyte.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
     pub generation: GenerationId,
     pub team: usize,
     pub first: BatchNumber,
     pub last: BatchNumber,
+}
+
+/// Some bytes of a run's encoded [`Batch`]es. There are none if the log lacks the first, or is busy with other
+/// runs. Since version 10.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchRun {
+    pub run: Run,
+    pub offset: usize,
+    pub bytes_max: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RunPiece {
+    /// Of the whole run.
+    pub checksum: u64,
+    pub is_last: bool,
+    pub bytes: Bytes,
+}
+
+impl RunPiece {
+    /// The protocol version in which the batches are encoded.
+    pub const VERSION: crate::ProtocolVersion = 10;
 }
 
 /// Has a log, for the next few seconds, fetch what it lacks of a retired team's batches. It need not be a

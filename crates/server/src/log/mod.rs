@@ -25,6 +25,7 @@ pub mod index;
 mod inherit;
 mod repair;
 mod replica;
+mod runs;
 mod scrub;
 mod searches;
 pub mod segment;
@@ -63,6 +64,7 @@ use self::{
     frame::Frame,
     index::{Index, Listing},
     replica::Replica,
+    runs::KeptRuns,
     searches::Searches,
     segment::{Location, Segment},
     store::{Store, Wanted},
@@ -94,6 +96,7 @@ pub struct Log {
     cache: RefCell<BatchCache>,
     /// Of the batches that are on their way to new logs.
     sending_bytes: Cell<usize>,
+    kept_runs: KeptRuns,
     trim: Cell<BatchNumber>,
     /// About how much of the disk holds batches that are wanted.
     kept_bytes: Cell<u64>,
@@ -135,6 +138,7 @@ impl Log {
             cache: RefCell::default(),
             searches: Searches::default(),
             sending_bytes: Cell::default(),
+            kept_runs: KeptRuns::default(),
             trim: Cell::default(),
             kept_bytes: Cell::default(),
             has_bad_blocks: Cell::default(),

@@ -14,46 +14,25 @@ use std::{cell::Cell, ops::RangeInclusive, rc::Rc, time::Duration};
 
 use futures::channel::oneshot;
 use ledgerline_protocol::{
-    Address, BatchNumber, ProtocolVersion,
-    messages::log::{Batch, FetchRun, Fill, Memory, Stripe},
+    BatchNumber, ProtocolVersion,
+    messages::log::{Batch, Fill, Memory, Run, Stripe},
 };
-use ledgerline_rpc::Responder;
 
-use super::{Log, UPKEEP_INTERVAL, Waiter, frame::Frame, replica::Replica};
+use super::{
+    Log, UPKEEP_INTERVAL, Waiter,
+    frame::Frame,
+    replica::Replica,
+    runs::{RUN_BYTES, RunFetcher, weight},
+};
 
 pub const REPAIRS_SINCE: ProtocolVersion = 10;
 /// A log stops filling a stripe when it has not been asked to for this long.
 const FILL_FOR: Duration = Duration::from_secs(5);
 const BYTES_PER_SECOND: u64 = 32 << 20;
-/// A run that is handed over ends with the batch that passes this size.
-const RUN_BYTES: usize = 512 << 10;
-/// What a batch counts toward that, beyond its mutations and ids.
-const BATCH_OVERHEAD_BYTES: usize = 1024;
 /// After so many runs, the other stripes have their turn.
 const RUNS_IN_A_ROW_MAX: usize = 64;
-const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
-
-fn weight(batch: &Batch) -> usize {
-    batch.bytes() + size_of_val(&batch.commits[..]) + BATCH_OVERHEAD_BYTES
-}
 
 impl Log {
-    pub(super) async fn hand_over_run(self: Rc<Self>, ask: FetchRun, reply: Responder<FetchRun>) {
-        let (mut run, mut bytes) = (Vec::new(), 0);
-        if let Some(replica) = self.replica_for(ask.generation, ask.team) {
-            let mut number = replica.stripe.number_from(ask.first);
-            while number <= ask.last
-                && bytes < RUN_BYTES
-                && let Some(batch) = replica.batch(number).await
-            {
-                bytes += weight(&batch);
-                run.push(Batch::clone(&batch));
-                number = number.plus(replica.stripe.stride.get());
-            }
-        }
-        reply.send(&run);
-    }
-
     /// `None` if the log cannot take the stripe.
     pub(super) fn on_fill(&self, Fill { generation, team }: Fill) -> Option<()> {
         let cluster_state = self.host.cluster_state().filter(|_| self.has_room_for_copies())?;
@@ -75,6 +54,7 @@ impl Log {
 
     pub(super) async fn repair(self: Rc<Self>) {
         loop {
+            self.kept_runs.forget_abandoned(self.host.runtime.now());
             let mut has_copied = false;
             let replicas = Vec::from_iter(self.replicas.borrow().values().cloned());
             for replica in replicas {
@@ -127,7 +107,7 @@ impl Log {
     }
 
     /// In the order in which to ask them.
-    fn teammates(&self, replica: &Replica) -> Option<Vec<Address>> {
+    fn teammates(&self, replica: &Replica) -> Option<Vec<RunFetcher>> {
         let (cluster_state, stripe) = (self.host.cluster_state()?, replica.stripe);
         let logs = cluster_state.log_sets().find(|logs| logs.generation == stripe.generation)?;
         let mut team =
@@ -137,7 +117,7 @@ impl Log {
         team.retain(|address| address != self.host.address());
         let suspects = self.host.directives.get().suspects;
         team.sort_by_key(|address| suspects.iter().any(|suspect| suspect.address == *address));
-        Some(team)
+        Some(team.iter().map(|it| RunFetcher::new(self.host.rpc.peer(it))).collect())
     }
 
     /// The beginning of `lack`, from the first teammate that has it. Those that do not answer are struck off.
@@ -145,20 +125,20 @@ impl Log {
         &self,
         replica: &Replica,
         lack: &RangeInclusive<BatchNumber>,
-        teammates: &mut Vec<Address>,
+        teammates: &mut Vec<RunFetcher>,
     ) -> Vec<Batch> {
         let (stripe, first, last) = (replica.stripe, *lack.start(), *lack.end());
-        let request = FetchRun { generation: stripe.generation, team: stripe.team(), first, last };
+        let request = Run { generation: stripe.generation, team: stripe.team(), first, last };
         let is_as_asked = |run: &[Batch]| {
             let numbers = (first.0..=last.0).step_by(stripe.stride.get() as usize).take(run.len());
             run.iter().map(|batch| batch.batch_id.number.0).eq(numbers)
         };
-        for teammate in teammates.clone() {
-            let reply = self.host.rpc.call(&teammate, &request);
-            match self.host.runtime.timeout(FETCH_TIMEOUT, reply).await {
-                Ok(Ok(run)) if run.is_empty() => {}
-                Ok(Ok(run)) if is_as_asked(&run) => return run,
-                _ => teammates.retain(|other| *other != teammate),
+        let mut place = 0;
+        while let Some(teammate) = teammates.get_mut(place) {
+            match teammate.fetch(&self.host.runtime, request).await {
+                Some(run) if run.is_empty() => place += 1,
+                Some(run) if is_as_asked(&run) => return run,
+                _ => _ = teammates.remove(place),
             }
         }
         Vec::new()

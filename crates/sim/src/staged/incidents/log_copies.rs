@@ -356,6 +356,33 @@ fn large_held_commits_are_copied_on_a_narrow_network() {
 }
 
 #[test]
+fn copying_large_held_commits_causes_no_recovery_on_a_narrow_network() {
+    for bytes_per_second in [1_500_000, 12_500_000] {
+        stage_held_rows(async move |cluster, story, old| {
+            let fill = async |transaction: Transaction| {
+                (0..95).for_each(|row| transaction.set([1, row], vec![1; VALUE_BYTES_MAX]));
+                Ok(())
+            };
+            let database = application(cluster);
+            for _ in 0..4 {
+                database.run(fill).await.unwrap();
+            }
+            cluster.sleep(20 * SECOND).await;
+            destroy(cluster, &old[..2]);
+            cluster.sleep(12 * SECOND).await;
+            let before = story.operator.generation();
+            cluster.network.limit_bandwidth(bytes_per_second);
+            let healed = await_margin(cluster, story, |margin| margin == 2);
+            story.within(150 * SECOND, "copy large commits", healed).await.unwrap();
+            assert_eq!(story.operator.generation(), before, "{:?}", status(story).await.recoveries);
+            // Otherwise the feed runs into feeds-fill-narrow-link. Only the copy can serve it.
+            cluster.network.limit_bandwidth(1_250_000_000);
+            destroy(cluster, &old[2..]);
+        });
+    }
+}
+
+#[test]
 fn commits_that_storage_has_yet_to_apply_outlive_all_their_first_logs() {
     let mut scenario = storage_machines();
     scenario.settings.replace_after = SECOND / 2;
