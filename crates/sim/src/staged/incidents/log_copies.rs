@@ -336,9 +336,9 @@ fn a_power_cut_under_a_hold_keeps_no_unused_machine_from_being_safe_to_remove() 
     });
 }
 
-/// Known issue: log-copies-narrow-link.
+/// Known issue: feeds-fill-narrow-link. The copy is made, but the feed that follows it is not served.
 #[test]
-#[should_panic(expected = "did not copy a large commit")]
+#[should_panic(expected = "did not feed the held rows")]
 fn large_held_commits_are_copied_on_a_narrow_network() {
     stage_held_rows(async |cluster, story, old| {
         let fill = async |transaction: Transaction| {
