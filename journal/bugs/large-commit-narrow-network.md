@@ -28,7 +28,7 @@ that is too narrow, and that links which trickle stop nothing.
 **Cost.** One more request in protocol 10. Such a payload takes a few more round trips (four for 1 MB, seven for 10 MB) and two more copies, and a proxy sends one at a time to each log. The second reader has measured that, below.
 A storage server has a second connection to a log that it also probes.
 
-**What it does not cover.** A commit must reach its proxy and three logs within the five seconds of its read version, so 10 MB needs about 100 Mbit/s, also [if only the proxy's link is narrow](large-commit-slow-proxy.md). Conflict ranges still go to the resolvers at once.
+**What it does not cover.** A commit must reach its proxy and three logs within the five seconds of its read version, so 10 MB needs about 100 Mbit/s. If only the proxy's link is narrow, [it loses its role](large-commit-slow-proxy.md). Conflict ranges still go to the resolvers at once.
 The shard moves that follow such a commit could make a heartbeat late: [copies-fill-narrow-link](copies-fill-narrow-link.md).
 
 **Second reader.** We found no commit lost, doubled or applied in part. In 26 simulated runs on three to nine machines, some 8,000 commits of up to 3 MB were each read back amid resets, cuts, trickles, freezes and power cuts.

@@ -108,6 +108,9 @@ pub struct NodeReport {
     /// It does not know yet how far its store has got.
     #[serde(with = "Since::<10>")]
     pub is_opening_store: bool,
+    /// As proxy, it has lately been too slow with a large commit, and far slower than another node.
+    #[serde(with = "Since::<10>")]
+    pub has_narrow_link: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -196,12 +199,14 @@ pub enum Problem {
     Stalls,
     HungDisk,
     SlowLog,
+    /// Never sent, since clients of version 9 could not decode it. See [`NodeStatus::known_problem`].
+    NarrowLink,
 }
 
 impl Problem {
     /// Whether the node does all its work, but late.
     pub fn is_slowness(self) -> bool {
-        matches!(self, Self::PacketLoss | Self::Stalls | Self::SlowLog)
+        matches!(self, Self::PacketLoss | Self::Stalls | Self::SlowLog | Self::NarrowLink)
     }
 }
 
@@ -215,6 +220,7 @@ impl fmt::Display for Problem {
             Self::Stalls => "is starved of processor time",
             Self::HungDisk => "has a disk that hangs",
             Self::SlowLog => "is far slower than its team, as log",
+            Self::NarrowLink => "has a link too narrow for large commits",
         })
     }
 }
@@ -310,6 +316,14 @@ pub struct NodeStatus {
     pub roles: Vec<Role>,
     /// The last report heard from the node.
     pub report: NodeReport,
+}
+
+impl NodeStatus {
+    /// Its `problem`, or else the one that only its report tells of.
+    pub fn known_problem(&self) -> Option<Problem> {
+        let is_narrow = self.report.has_narrow_link && self.down_for.is_none();
+        self.problem.or(is_narrow.then_some(Problem::NarrowLink))
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -57,6 +57,8 @@ pub struct Host {
     pub stalled_until: Cell<Instant>,
     pub crowding: RefCell<Crowding>,
     pub links: RefCell<Links>,
+    /// Until then the node reports that its link is narrow.
+    pub link_narrow_until: Cell<Instant>,
     pub prober: Rc<RefCell<Prober>>,
     /// How late storage applies batches. Zero except in drills.
     pub storage_lag: Signal<Duration>,

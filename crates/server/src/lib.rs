@@ -20,6 +20,7 @@ mod health;
 mod history;
 mod host;
 mod inherited;
+mod link_speed;
 mod links;
 mod log;
 mod lost;

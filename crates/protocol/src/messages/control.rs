@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -208,6 +209,17 @@ pub struct Complain {
 pub struct Probe {
     pub from: Address,
 }
+
+/// To any node, which sends [`Padding`] to each of `logs`, and says how long three took to get it, unless that
+/// is too long to be of use. Since version 10.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TimeSample {
+    pub logs: Vec<Address>,
+}
+
+/// To any node, which drops it. Since version 10.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Padding(pub Bytes);
 
 /// To the controller, from the distributor, a few times a second: its summary of the shard map.
 #[derive(Clone, Debug, Serialize, Deserialize)]

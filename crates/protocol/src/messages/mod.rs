@@ -84,6 +84,8 @@ requests! {
     10 Node     Call   control::ReportDistribution => control::Membership;
     11 Node     Call   control::Probe => Option<crate::status::Packets>;
     12 Operator Call   control::Seek => bool;
+    13 Node     Call   control::TimeSample => Option<std::time::Duration>;
+    14 Node     Call   control::Padding => ();
     17 Operator Call   control::Survey => control::DiskContents;
     18 Client   Call   control::GetFounding => Option<crate::FoundingId>;
     19 Client   Call   control::GetMetrics => crate::metrics::NodeMetrics;

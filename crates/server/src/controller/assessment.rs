@@ -166,7 +166,8 @@ pub(super) fn problems(
             let is_slow = slow_logs.contains(address).then_some(Problem::SlowLog);
             let own = verdicts::own_problem(&member.report, limits);
             // `SlowLog` outranks `Stalls`, for which alone a fourth log is not replaced.
-            return own.filter(|&it| it != Problem::Stalls).or(is_slow).or(own);
+            let is_narrow = member.report.has_narrow_link.then_some(Problem::NarrowLink);
+            return own.filter(|&it| it != Problem::Stalls).or(is_slow).or(own).or(is_narrow);
         }
         // With fewer than three broken links, the two machines at the other ends may be the bad ones.
         let is_cut_off = edges.iter().filter(|edge| edge.contains(&machine)).count() >= COPIES;

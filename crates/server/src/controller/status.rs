@@ -6,7 +6,7 @@ use ledgerline_protocol::{
     Address, ClusterState, Process, View,
     messages::control::Space,
     shard_map::Replica,
-    status::{Distribution, NodeStatus, RecoveryStatus, Role, Status},
+    status::{Distribution, NodeStatus, Problem, RecoveryStatus, Role, Status},
 };
 
 use super::{
@@ -128,7 +128,7 @@ impl Controller {
         let describe = |member: &Member| NodeStatus {
             info: member.info.clone(),
             down_for: member.out_of_reach_since().map(|since| now - since),
-            problem: member.problem,
+            problem: member.problem.filter(|it| *it != Problem::NarrowLink),
             roles: if member.is_up() { roles(&view, member) } else { Vec::new() },
             report: member.report.clone(),
         };

@@ -188,6 +188,7 @@ fn new_host(
         stalls: Cell::default(),
         present_stall: Cell::default(),
         stalled_until: Cell::default(),
+        link_narrow_until: Cell::default(),
         crowding: Default::default(),
         links: Default::default(),
         prober: Default::default(),

@@ -51,6 +51,7 @@ impl Node {
             log_lacks_through: self.log.lacks_through(),
             whole_logs: self.log.whole_generations(),
             is_opening_store: self.storage.is_opening(),
+            has_narrow_link: self.host.runtime.now() < self.host.link_narrow_until.get(),
         }
     }
 }

@@ -10,8 +10,8 @@ use ledgerline_protocol::{
         changes::{FollowChanges, HoldChanges},
         control::{
             Complain, Configure, DeclareLost, FindController, FollowView, GetFounding, GetMetrics,
-            GetStatus, Heartbeat, Identify, Identity, Learn, Probe, ReportDistribution, Seek,
-            Survey,
+            GetStatus, Heartbeat, Identify, Identity, Learn, Padding, Probe, ReportDistribution,
+            Seek, Survey, TimeSample,
         },
         coordinator::AskCoordinator,
         proxy::{Commit, GetReadVersion, ResolveCommits},
@@ -22,7 +22,7 @@ use ledgerline_protocol::{
 use ledgerline_rpc::{Feed, Incoming, Responder};
 
 use super::{pipeline::Pipeline, relay::Relayable, state::Node};
-use crate::{health::probes, proxy::Proxy};
+use crate::{health::probes, link_speed, proxy::Proxy};
 
 const BACKED_UP_RETRY: Duration = Duration::from_millis(100);
 
@@ -161,6 +161,12 @@ impl Node {
             Probe::TAG => incoming.call().map(|(ask, reply)| {
                 self.tasks.spawn(async move { reply.send(&probes::answer(&this.host, ask).await) })
             }),
+            TimeSample::TAG => incoming.call().map(|(ask, reply)| {
+                self.tasks.spawn(async move {
+                    reply.send(&link_speed::on_time_sample(&this.host, ask).await)
+                })
+            }),
+            Padding::TAG => incoming.call().map(|(Padding(_), reply)| reply.send(&())),
             Seek::TAG => incoming.call().map(|(ask, reply)| {
                 self.tasks.spawn(async move { reply.send(&this.on_seek(ask).await) })
             }),

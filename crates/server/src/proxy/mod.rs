@@ -33,7 +33,7 @@ use self::{
     transaction::Transaction,
 };
 pub use self::{admission::permitted, resolve::ClientLines, transaction::validate};
-use crate::{health::Complainer, host::Host};
+use crate::{health::Complainer, host::Host, link_speed::LinkTest};
 
 /// A proxy's rounds are this far apart, and further for every proxy that there is, since each round
 /// costs the one sequencer some messages.
@@ -54,6 +54,7 @@ pub struct Proxy {
     log_teams: Vec<Vec<Peer>>,
     /// For each log, the line of the payloads that go to it in [`pieces`].
     transfer_lines: Vec<Vec<Mutex<()>>>,
+    link_test: LinkTest,
     rounds: Cell<usize>,
     failed: Signal<bool>,
     /// The highest that the sequencer has told this proxy of.
@@ -89,6 +90,7 @@ impl Proxy {
                 .map(|it| it.iter().map(|_| Mutex::new(())).collect())
                 .collect(),
             log_teams: teams.map(|team| team.iter().map(peer).collect()).collect(),
+            link_test: LinkTest::default(),
             rounds: Cell::default(),
             failed: Signal::new(false),
             watermark: generation.logs.opening.into(),

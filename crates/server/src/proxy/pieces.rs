@@ -6,7 +6,7 @@
 //! queue, and the payload is ordered only once three logs have it all. Until then it has no number,
 //! so nothing waits for it, and it can be given up without a recovery.
 
-use std::{collections::VecDeque, rc::Rc, time::Duration};
+use std::{rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use ledgerline_protocol::{
@@ -14,18 +14,16 @@ use ledgerline_protocol::{
     limits::COPIES,
     messages::log::{Payload, Stage, StagePiece, StagedChunk},
 };
-use ledgerline_rpc::Peer;
 use ledgerline_runtime::{Instant, Signal, probe, provoke, race};
 
 use super::{Proxy, commit::Unordered};
-use crate::health::timing::{OUTLIER_FACTOR, TIMEOUTS_NONCRITICAL};
+use crate::{
+    health::timing::{OUTLIER_FACTOR, TIMEOUTS_NONCRITICAL},
+    link_speed::{PIECE_BYTES, send_pieces},
+};
 
 /// A transaction or a chunk with more bytes of mutations than this makes its payload go in pieces.
 const WHOLE_BYTES_MAX: usize = 512 << 10;
-const PIECE_BYTES: usize = 64 << 10;
-const PIECES_IN_FLIGHT_FIRST: usize = 2;
-/// A piece that takes this much longer than the quickest, and a quarter more, has met a queue.
-const QUEUEING_MAX: Duration = Duration::from_millis(30);
 
 /// A payload on its way. Dropping it stops the pieces for a log that is behind the others.
 pub(super) struct Transfer {
@@ -82,7 +80,9 @@ impl Proxy {
                 let Some(_turn) = race(over, turn).await else { return };
                 let is_wanted = || !state.read(|state| state.is_over);
                 let pieces = pieces.iter().take_while(|_| is_wanted());
-                let outcome = this.send_pieces(&this.log_teams[team][member], pieces).await;
+                let pieces = pieces.inspect(|piece| this.link_test.on_carried(piece.bytes.len()));
+                let log = &this.log_teams[team][member];
+                let outcome = send_pieces(&this.host.runtime, log, pieces, |reply| reply).await;
                 state.update(|state| match outcome {
                     Ok(()) => state.holders.push((member, this.host.runtime.now())),
                     Err(error) => state.failures.push((member, error)),
@@ -92,29 +92,9 @@ impl Proxy {
         Some(Transfer { team, began: self.host.runtime.now(), state })
     }
 
-    /// Each piece that has met no queue lets one more be on its way, and each other one fewer.
-    async fn send_pieces(
-        &self,
-        log: &Peer,
-        mut pieces: impl Iterator<Item = &StagePiece>,
-    ) -> Result<(), String> {
-        let (runtime, mut in_flight) = (&self.host.runtime, VecDeque::new());
-        let (mut allowed, mut quickest) = (PIECES_IN_FLIGHT_FIRST, Duration::MAX);
-        loop {
-            let more = pieces.by_ref().take(allowed.saturating_sub(in_flight.len()));
-            in_flight.extend(more.map(|piece| (runtime.now(), log.call(piece))));
-            let Some((sent, reply)) = in_flight.pop_front() else { return Ok(()) };
-            reply.await.map_err(|it| it.to_string())?.map_err(|it| it.to_string())?;
-            let took = runtime.now() - sent;
-            quickest = quickest.min(took);
-            let has_queued = took > quickest + quickest / 4 + QUEUEING_MAX;
-            allowed = if has_queued { (allowed - 1).max(1) } else { allowed + 1 };
-        }
-    }
-
     /// Ends once three logs have the payload, or after `limit`.
     pub(super) async fn await_transfer(
-        &self,
+        self: &Rc<Self>,
         Transfer { team, began, state }: &Transfer,
         limit: Duration,
     ) -> Result<(), Unordered> {
@@ -135,9 +115,12 @@ impl Proxy {
                 let lacking = (0..logs.len()).find(|it| ![first, second].contains(it));
                 (lacking.expect("a team has three logs"), "takes payloads too slowly".into())
             }
-            // All logs are slow, so the network is narrow, and no recovery would find better ones.
+            // All logs are slow, so no recovery would find better ones. But another proxy might be quicker.
             _ => {
                 probe("proxy: gave up on a payload that took too long to send");
+                let (this, logs) =
+                    (self.clone(), Vec::from_iter(logs.iter().map(|it| it.address().clone())));
+                self.tasks.spawn(async move { this.link_test.run(&this.host, logs).await });
                 return Err(Unordered::TooSlow);
             }
         };

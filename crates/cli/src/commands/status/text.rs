@@ -186,6 +186,7 @@ impl Report<'_> {
             None if node.problem == Some(Problem::PacketLoss) => "PACKET LOSS".into(),
             None if node.problem == Some(Problem::Stalls) => "STARVED".into(),
             None if node.problem == Some(Problem::SlowLog) => "SLOW LOG".into(),
+            None if node.report.has_narrow_link => "NARROW LINK".into(),
             None if is_nearly_full(self.0, node) => "NEARLY FULL".into(),
             None if is_rebuilding(node) => "REBUILDING".into(),
             None if is_excluded(self.0, node) => "draining".into(),
@@ -267,6 +268,7 @@ impl Report<'_> {
             }
             Problem::Stalls => "check its CPU quota, and what else runs there.".into(),
             Problem::SlowLog => "check its disk, its network, and what else runs there.".into(),
+            Problem::NarrowLink => "check the speed of its network, and what else uses it.".into(),
             Problem::HungDisk => "check or replace the disk.".into(),
         }
     }
@@ -276,7 +278,7 @@ impl Report<'_> {
             self.up().map(|node| (node.info.id, &node.info.process.address)).collect();
         let step = |node: &NodeStatus| {
             let (address, machine) = (&node.info.process.address, &node.info.process.machine);
-            if let Some(problem) = node.problem {
+            if let Some(problem) = node.known_problem() {
                 Some(format!("{address} {problem}: {}", self.remedy(node, problem)))
             } else if node.down_for.is_some() {
                 Some(format!("Start {address}, or give it up with `ledgerline exclude {machine}`."))

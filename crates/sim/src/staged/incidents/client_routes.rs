@@ -355,3 +355,45 @@ fn a_large_commit_is_served_although_all_links_of_its_proxy_trickle() {
         story.within(10 * SECOND, "serve a large commit", commit).await.unwrap();
     });
 }
+
+/// The commit is too old before it has even arrived.
+#[test]
+fn a_proxy_whose_links_trickle_both_ways_is_named_and_replaced() {
+    stage(Scenario::calm(7), async |cluster, story| {
+        assert!(story.operator.configure(Configure::Proxies(Some(1))).await);
+        let (database, [Link { to: from, .. }, _]) = client(cluster, story);
+        let links = cluster.network.machines().into_iter().map(|to| Link { from, to });
+        cluster.network.trickle(&Vec::from_iter(links.flat_map(Link::both_ways)), 1_500_000);
+        let commit = count_during(cluster, &database, (1, 9_500_000), cluster.sleep(SECOND));
+        story.within(20 * SECOND, "serve a large commit", commit).await.unwrap();
+        let narrow = status(story).await.nodes.into_iter().filter(|it| it.report.has_narrow_link);
+        let narrow = narrow.map(|it| machine_at(cluster, &it.info.process.address).id);
+        assert_eq!(Vec::from_iter(narrow), [from]);
+    });
+}
+
+#[test]
+fn no_proxy_blames_its_own_link_while_all_are_as_narrow() {
+    for (bytes_per_second, clients) in [(6_000_000, 1), (8_000_000, 2), (12_500_000, 4)] {
+        let mut scenario = Scenario::calm(7);
+        scenario.hardware.socket_buffer_bytes = 256 << 10;
+        stage(scenario, async move |cluster, story| {
+            cluster.network.limit_bandwidth(bytes_per_second);
+            let keep_trying = async |_| {
+                let database = application(cluster);
+                loop {
+                    let transaction = database.begin();
+                    (0..190).for_each(|part| transaction.set(part.to_string(), [0; 50_000]));
+                    _ = transaction.commit().await;
+                }
+            };
+            let watch = async {
+                for _ in 0..10 {
+                    cluster.sleep(3 * SECOND).await;
+                    assert!(status(story).await.nodes.iter().all(|it| !it.report.has_narrow_link));
+                }
+            };
+            race(async { _ = join_all((0..clients).map(keep_trying)).await }, watch).await;
+        });
+    }
+}

@@ -1,0 +1,131 @@
+//! Sending in bulk without filling a queue, and finding out whether a node's own link is narrow.
+//!
+//! A proxy that is too slow with a large commit cannot tell whether its own link is at fault, or the whole network,
+//! where a recovery would be in vain. So it has another node send a sample to its logs, and then sends one itself.
+//! Only if it takes several times as long, with little else to carry, does it report a narrow link.
+
+use std::{
+    cell::Cell, collections::VecDeque, fmt::Display, iter::repeat_n, pin::pin, time::Duration,
+};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use ledgerline_protocol::{
+    Address,
+    limits::COPIES,
+    messages::{
+        Call,
+        control::{Padding, TimeSample},
+    },
+};
+use ledgerline_rpc::Peer;
+use ledgerline_runtime::{Instant, Runtime, probe};
+
+use crate::host::Host;
+
+pub const PIECE_BYTES: usize = 64 << 10;
+const PIECES_IN_FLIGHT_FIRST: usize = 2;
+/// A piece that takes this much longer than the quickest, and a quarter more, has met a queue.
+const QUEUEING_MAX: Duration = Duration::from_millis(30);
+
+/// A fifth of the largest commit.
+const SAMPLE_BYTES: usize = 2 << 20;
+/// A node that needs longer for the sample would hardly serve the largest commit either.
+const SAMPLE_TIME_MAX: Duration = Duration::from_millis(750);
+/// A link is narrow if the sample takes this many times as long as from another node, and so many failure timeouts.
+const NARROW_FACTOR: u32 = 4;
+const NARROW_TIMEOUTS: f32 = 2.0;
+/// One of the nodes that are asked may be in trouble too.
+const NODES_ASKED: usize = 2;
+/// So long passes between tests.
+const REST: Duration = Duration::from_secs(3);
+/// Only a proxy tests its link, so the verdict must outlast the role.
+const REPORTED_FOR: Duration = Duration::from_secs(15);
+
+/// Each piece that has met no queue lets one more be on its way, and each other one fewer.
+pub async fn send_pieces<'a, R: Call + 'a, E: Display>(
+    runtime: &Runtime,
+    to: &Peer,
+    mut pieces: impl Iterator<Item = &'a R>,
+    check: impl Fn(R::Reply) -> Result<(), E>,
+) -> Result<(), String> {
+    let (mut allowed, mut quickest) = (PIECES_IN_FLIGHT_FIRST, Duration::MAX);
+    let mut in_flight = VecDeque::new();
+    loop {
+        let more = pieces.by_ref().take(allowed.saturating_sub(in_flight.len()));
+        in_flight.extend(more.map(|piece| (runtime.now(), to.call(piece))));
+        let Some((sent, reply)) = in_flight.pop_front() else { return Ok(()) };
+        check(reply.await.map_err(|it| it.to_string())?).map_err(|it| it.to_string())?;
+        let took = runtime.now() - sent;
+        quickest = quickest.min(took);
+        let has_queued = took > quickest + quickest / 4 + QUEUEING_MAX;
+        allowed = if has_queued { (allowed - 1).max(1) } else { allowed + 1 };
+    }
+}
+
+pub async fn on_time_sample(host: &Host, TimeSample { logs }: TimeSample) -> Option<Duration> {
+    host.runtime.timeout(SAMPLE_TIME_MAX, time_sample(host, &logs)).await.ok()?
+}
+
+/// How long it takes until three of `logs` have a sample. `None` if too many fail.
+async fn time_sample(host: &Host, logs: &[Address]) -> Option<Duration> {
+    let (began, piece) = (host.runtime.now(), Padding(vec![0; PIECE_BYTES].into()));
+    let send = async |log| {
+        let pieces = repeat_n(&piece, SAMPLE_BYTES / PIECE_BYTES);
+        send_pieces(&host.runtime, &host.rpc.peer(log), pieces, Ok::<_, String>).await.ok()
+    };
+    let sent = pin!(FuturesUnordered::from_iter(logs.iter().map(send)).filter_map(async |it| it));
+    (sent.take(COPIES).count().await == COPIES).then(|| host.runtime.now() - began)
+}
+
+/// A proxy's test of its own link.
+#[derive(Default)]
+pub struct LinkTest {
+    /// Of commits, to the proxy and from it.
+    carried_bytes: Cell<usize>,
+    is_running: Cell<bool>,
+    rests_until: Cell<Instant>,
+}
+
+impl LinkTest {
+    pub fn on_carried(&self, bytes: usize) {
+        self.carried_bytes.update(|carried| carried.wrapping_add(bytes));
+    }
+
+    /// Does nothing during another test, or just after one.
+    pub async fn run(&self, host: &Host, logs: Vec<Address>) {
+        if host.runtime.now() >= self.rests_until.get() && !self.is_running.replace(true) {
+            if self.is_narrow(host, logs).await {
+                probe("proxy: found its own link narrow");
+                host.link_narrow_until.set(host.runtime.now() + REPORTED_FOR);
+            }
+            self.rests_until.set(host.runtime.now() + REST);
+            self.is_running.set(false);
+        }
+    }
+
+    async fn is_narrow(&self, host: &Host, logs: Vec<Address>) -> bool {
+        let Some(others_time) = time_from_another(host, &logs).await else { return false };
+        let limit = (others_time * NARROW_FACTOR).max(host.timeouts(NARROW_TIMEOUTS));
+        let (began, carried_before) = (host.runtime.now(), self.carried_bytes.get());
+        if host.runtime.timeout(limit, time_sample(host, &logs)).await.is_ok() {
+            return false;
+        }
+        // Any other node would be as busy with these commits.
+        let carried = self.carried_bytes.get().wrapping_sub(carried_before);
+        let busy = others_time.mul_f64(carried as f64 / (COPIES * SAMPLE_BYTES) as f64);
+        busy < limit / NARROW_FACTOR && host.stalled_until.get() < began
+    }
+}
+
+async fn time_from_another(host: &Host, logs: &[Address]) -> Option<Duration> {
+    let mut others = Vec::from_iter(logs.iter().filter(|log| *log != host.address()));
+    let first = host.runtime.random_below(others.len());
+    others.rotate_left(first);
+    for other in others.into_iter().take(NODES_ASKED) {
+        let reply = host.bypass.call(other, &TimeSample { logs: logs.to_vec() });
+        if let Ok(Ok(Some(time))) = host.runtime.timeout(2 * SAMPLE_TIME_MAX, reply).await {
+            return Some(time);
+        }
+    }
+    None
+}
