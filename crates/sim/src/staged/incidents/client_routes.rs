@@ -341,9 +341,7 @@ fn small_commits_do_not_wait_for_a_large_one_on_nine_machines_with_a_narrow_netw
     }
 }
 
-/// Known issue: large-commit-slow-proxy.
 #[test]
-#[should_panic(expected = "did not serve a large commit")]
 fn a_large_commit_is_served_although_all_links_of_its_proxy_trickle() {
     stage(Scenario::calm(7), async |cluster, story| {
         // Otherwise its load may bring a second proxy, which serves the commit.
