@@ -33,6 +33,8 @@ pub trait Reader {
     async fn wants_more(&self);
     /// The owner's record of needless hedges, which outlives any one cursor.
     fn hedges(&self) -> &Hedges;
+    /// A large entry is on its way. If the cursor were dropped now, that would still fill the link.
+    fn on_large_entry(&self) {}
     /// The connections to read the logs over, if not those that the node's cursors share.
     fn rpc(&self) -> Option<&Rpc> {
         None

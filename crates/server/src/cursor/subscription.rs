@@ -268,7 +268,14 @@ impl Subscription {
             }
             None
         };
-        race(poll_fn(|cx| lane.poll_entries(cx, number).map(Some)), overdue).await
+        let entries = poll_fn(|cx| {
+            let entries = lane.poll_entries(cx, number);
+            if entries.is_pending() && announcer.get().is_some() {
+                reader.on_large_entry();
+            }
+            entries.map(Some)
+        });
+        race(entries, overdue).await
     }
 
     /// Asks a member that is not being asked already, if there is one: at random, so that the

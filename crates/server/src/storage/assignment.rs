@@ -142,6 +142,8 @@ impl Shards {
                 false => Ok(news.await),
             };
             let Ok(assignment) = assignment else { return Ending::Emptied };
+            // Other ranges need another subscription. On a narrow link, the entry would be begun again and again.
+            self.shared.after_large_entry().await;
             self.shared.between_entries().await;
             self.adopt(assignment);
         }

@@ -48,6 +48,12 @@ impl Reader for Follower<'_> {
     fn hedges(&self) -> &Hedges {
         &self.hedges
     }
+
+    fn on_large_entry(&self) {
+        if self.shared.large_entry_since.get().is_none() {
+            self.shared.large_entry_since.set(Some(self.shared.host.runtime.now()));
+        }
+    }
 }
 
 impl<'s> Follower<'s> {
@@ -178,6 +184,9 @@ impl<'s> Follower<'s> {
                     }
                 }
             };
+            if self.shared.large_entry_since.get().is_some() {
+                self.shared.large_entry_since.set(None);
+            }
             self.check_position().await?;
             let last = entries.last().expect("the cursor has no end");
             self.delay_for_drill(last.batch_id.version).await;

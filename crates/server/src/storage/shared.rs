@@ -11,6 +11,7 @@ use ledgerline_runtime::{Instant, Signal};
 
 use super::store::Store;
 use super::traffic::Traffic;
+use crate::health::verdicts::FAILURE_TIMEOUT_MAX;
 use crate::history;
 use crate::host::Host;
 use crate::inherited::Slot;
@@ -40,6 +41,8 @@ pub struct Shared {
     pub store: RefCell<Store>,
     /// Set when something other than plain progress of the stream happens to the store.
     pub changed: Signal<()>,
+    /// Since when a large entry has been arriving, if one is.
+    pub large_entry_since: Signal<Option<Instant>>,
     pub traffic: RefCell<Traffic>,
     /// The engine is corrupt, or is being reopened and may hold less than the store believes.
     pub is_suspect: Cell<bool>,
@@ -71,6 +74,7 @@ impl Shared {
         Self {
             store: RefCell::new(store),
             changed: Signal::default(),
+            large_entry_since: Signal::default(),
             traffic: RefCell::new(Traffic::new(host.runtime.clone())),
             is_suspect: Cell::new(false),
             doubted_key: RefCell::default(),
@@ -90,6 +94,15 @@ impl Shared {
     /// A copy must wait for this just before it begins, and before it takes in a chunk.
     pub async fn between_entries(&self) {
         self.wait_for(|store| (!store.is_mid_entry()).then_some(())).await;
+    }
+
+    /// Waits for the large entry that is arriving, if any, for as long as the cursor would.
+    pub async fn after_large_entry(&self) {
+        let (runtime, Some(since)) = (&self.host.runtime, self.large_entry_since.get()) else {
+            return;
+        };
+        let has_come = self.large_entry_since.wait_until(|now| *now != Some(since));
+        _ = runtime.timeout((since + FAILURE_TIMEOUT_MAX) - runtime.now(), has_come).await;
     }
 
     /// Fails if the engine cannot be trusted. Call it before using anything read from the engine.
