@@ -318,9 +318,8 @@ fn a_large_commit_causes_no_recovery_on_nine_machines_with_long_queues() {
     }
 }
 
-/// Known issue: small-commits-wait-for-large. Only some seeds fail, and any change draws them anew.
+/// Only some seeds failed, and any change draws them anew.
 #[test]
-#[should_panic(expected = "small commits waited for")]
 fn small_commits_do_not_wait_for_a_large_one_on_nine_machines_with_a_narrow_network() {
     let mut scenario = Scenario::calm(9);
     scenario.hardware.socket_buffer_bytes = 256 << 10;
