@@ -314,7 +314,11 @@ fn shard_moves_cause_no_recovery_on_a_narrow_network_with_long_queues() {
 #[should_panic(expected = "there were recoveries")]
 fn a_large_commit_causes_no_recovery_on_nine_machines_with_long_queues() {
     for seed in (0..600).map(|it| seed() * 600 + it) {
-        serve_a_large_commit_on(seed, Scenario::calm(9), 1, false);
+        let mut scenario = Scenario::calm(9);
+        serve_a_large_commit_on(seed, scenario.clone(), 1, false);
+        // With the usual buffers, 600 seeds may all pass by chance.
+        scenario.hardware.socket_buffer_bytes = 2 << 20;
+        serve_a_large_commit_on(seed, scenario, 1, false);
     }
 }
 
