@@ -7,9 +7,8 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 |---|---|---|
 | [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | A clear of older rows does not help storage that has no room for the rows before it | open |
 | [every-node-starved](every-node-starved.md) | Nothing commits while every node gets a processor only once in a second or two | open |
+| [feeds-fill-narrow-link](feeds-fill-narrow-link.md) | On a very narrow network, a change feed that catches up fills the links | open |
 | [hidden-crowd](hidden-crowd.md) | Many nodes that cannot see that they share cores may keep losing their controller | open |
-| [large-commit-slow-proxy](large-commit-slow-proxy.md) | A proxy whose own links trickle keeps its role, and serves no commit of megabytes | open |
-| [log-copies-narrow-link](log-copies-narrow-link.md) | On a narrow network, copying a retired log causes recoveries, or never ends | open |
 | [long-queues-delay-heartbeats](long-queues-delay-heartbeats.md) | On a narrow network with long queues, a commit of megabytes can cause a needless recovery | open |
 | [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |
 | [moved-log-beside-blank-one](moved-log-beside-blank-one.md) | A log that has moved takes the place of an erased one, and its own is waited for | open |
@@ -19,7 +18,6 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [second-stores-not-repaired](second-stores-not-repaired.md) | Rebuilding nodes whose fresh stores all have bad blocks do not repair each other | open |
 | [slow-resolver-loop](slow-resolver-loop.md) | A resolver that was only behind was replaced again and again, and so were logs behind full links | partly fixed |
 | [small-commits-slow-hot-key](small-commits-slow-hot-key.md) | A flood of commits that are just too small to be paced slows those who share a hot key | open |
-| [small-commits-wait-for-large](small-commits-wait-for-large.md) | On a narrow network, a commit of megabytes can hold small commits up for over two seconds | open |
 | [unread-log-damage](unread-log-damage.md) | Status counted a log whose damage nobody had read | fixed, as far as it can be |
 | [wide-conflicts-starve-writers](wide-conflicts-starve-writers.md) | Blind writes of a conflict range over others' keys can keep nearly all their commits from succeeding | open |
 | [aborted-commits-memory](aborted-commits-memory.md) | Commits that lost a conflict took all four logs far past their memory | fixed |
@@ -81,6 +79,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [index-stale-after-two-saves](index-stale-after-two-saves.md) | Two saves of one record at once committed a stale index entry | fixed |
 | [key-given-up-by-both](key-given-up-by-both.md) | Two replicas whose reads came and went each gave a key up because the other had just read it | fixed |
 | [large-commit-narrow-network](large-commit-narrow-network.md) | On links of 100 Mbit/s, one commit of 9.5 MB causes recoveries for as long as it is retried | fixed |
+| [large-commit-slow-proxy](large-commit-slow-proxy.md) | A proxy whose own links trickled kept its role, and served no commit of megabytes | fixed |
 | [large-tail](large-tail.md) | A recovery with a large tail failed for ever, with every node up | fixed |
 | [last-copy-given-up](last-copy-given-up.md) | The last copy of a key was given up if its disk refused to read it for ten minutes while an atomic operation waited | fixed |
 | [last-copy-in-second-quarantine](last-copy-in-second-quarantine.md) | A fresh store with the last readable copy of some rows was quarantined, and not served | fixed |
@@ -89,6 +88,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [leftover-files](leftover-files.md) | A folder whose identity is damaged is adopted by any cluster | fixed |
 | [leftover-store](leftover-store.md) | A node took an earlier founding's store into a new one, which then never started | fixed |
 | [load-passes-reserve](load-passes-reserve.md) | Admitted commits filled the disk, and clearing everything then freed nothing | fixed |
+| [log-copies-narrow-link](log-copies-narrow-link.md) | On a narrow network, copying a retired log caused recoveries, or never ended | fixed |
 | [log-damage-forgotten](log-damage-forgotten.md) | A log that restarted counted as a copy of held commits that it had found damaged | fixed |
 | [logs-follow-free-space](logs-follow-free-space.md) | While free space hovered at the reserve, logs moved to and fro, in a recovery each time | fixed |
 | [long-bounds-swell-map](long-bounds-swell-map.md) | With long keys and terabytes of data, the shard map grew too large to read or keep | fixed |
@@ -132,6 +132,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [slow-names](slow-names.md) | A name that took over 2 s to resolve could never be dialled, and stuck look-ups hung the log | fixed |
 | [slow-pages-retried](slow-pages-retried.md) | A resumed restore or a snapshot retried for ever a page that it could not read in time | fixed |
 | [small-clear-frees-nothing](small-clear-frees-nothing.md) | On a full disk, clearing under a sixth of the data freed nothing | fixed |
+| [small-commits-wait-for-large](small-commits-wait-for-large.md) | On a narrow network, a commit of megabytes could hold small commits up for over two seconds | fixed |
 | [sockets-linger](sockets-linger.md) | A destroyed database kept its sockets for half a minute | fixed |
 | [sound-log-blamed](sound-log-blamed.md) | A sequencer that loses packets can have a sound log replaced first | fixed |
 | [status-at-version-9](status-at-version-9.md) | Until the upgrade from 3cd6cf4 is finalized, status can forget a dead node, and count too many copies | fixed |

@@ -84,6 +84,8 @@ requests! {
     10 Node     Call   control::ReportDistribution => control::Membership;
     11 Node     Call   control::Probe => Option<crate::status::Packets>;
     12 Operator Call   control::Seek => bool;
+    13 Node     Call   control::TimeSample => Option<std::time::Duration>;
+    14 Node     Call   control::Padding => ();
     17 Operator Call   control::Survey => control::DiskContents;
     18 Client   Call   control::GetFounding => Option<crate::FoundingId>;
     19 Client   Call   control::GetMetrics => crate::metrics::NodeMetrics;
@@ -118,7 +120,7 @@ requests! {
     64 Node     Call   log::FetchBatch => Option<log::Batch>;
     65 Node     Stream log::Subscribe => Result<Vec<log::Entry>, log::Unserved>;
     66 Node     Call   log::FindCommits => Option<log::FoundCommits>;
-    67 Node     Call   log::FetchRun => Vec<log::Batch>;
+    67 Node     Call   log::FetchRun => Option<log::RunPiece>;
     68 Node     Call   log::Fill => bool;
     69 Node     Call   log::Inherit => Result<(), log::LogError>;
 

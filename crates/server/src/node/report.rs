@@ -52,6 +52,7 @@ impl Node {
             whole_logs: self.log.whole_generations(),
             is_opening_store: self.storage.is_opening(),
             payload_room_bytes: self.host.settings.staged_bytes_max(),
+            has_narrow_link: self.host.runtime.now() < self.host.link_narrow_until.get(),
         }
     }
 }

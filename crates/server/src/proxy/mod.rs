@@ -34,7 +34,9 @@ use self::{
     transaction::Transaction,
 };
 pub use self::{admission::permitted, resolve::ClientLines, transaction::validate};
-use crate::{health::Complainer, host::Host, payload_room::PARTS_OF_A_PROXY_MAX};
+use crate::{
+    health::Complainer, host::Host, link_speed::LinkTest, payload_room::PARTS_OF_A_PROXY_MAX,
+};
 
 /// A proxy's rounds are this far apart, and further for every proxy that there is, since each round
 /// costs the one sequencer some messages.
@@ -59,6 +61,7 @@ pub struct Proxy {
     own_room_used: Signal<usize>,
     /// The parts that it may yet ask the sequencer for.
     borrowable: Arc<Semaphore>,
+    link_test: LinkTest,
     rounds: Cell<usize>,
     failed: Signal<bool>,
     /// The highest that the sequencer has told this proxy of.
@@ -96,6 +99,7 @@ impl Proxy {
             log_teams: teams.map(|team| team.iter().map(peer).collect()).collect(),
             own_room_used: Signal::default(),
             borrowable: Semaphore::new(PARTS_OF_A_PROXY_MAX as usize).into(),
+            link_test: LinkTest::default(),
             rounds: Cell::default(),
             failed: Signal::new(false),
             watermark: generation.logs.opening.into(),

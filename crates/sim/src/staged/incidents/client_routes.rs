@@ -314,13 +314,16 @@ fn shard_moves_cause_no_recovery_on_a_narrow_network_with_long_queues() {
 #[should_panic(expected = "there were recoveries")]
 fn a_large_commit_causes_no_recovery_on_nine_machines_with_long_queues() {
     for seed in (0..600).map(|it| seed() * 600 + it) {
-        serve_a_large_commit_on(seed, Scenario::calm(9), 1, false);
+        let mut scenario = Scenario::calm(9);
+        serve_a_large_commit_on(seed, scenario.clone(), 1, false);
+        // With the usual buffers, 600 seeds may all pass by chance.
+        scenario.hardware.socket_buffer_bytes = 2 << 20;
+        serve_a_large_commit_on(seed, scenario, 1, false);
     }
 }
 
-/// Known issue: small-commits-wait-for-large. Only some seeds fail, and any change draws them anew.
+/// Only some seeds failed, and any change draws them anew.
 #[test]
-#[should_panic(expected = "small commits waited for")]
 fn small_commits_do_not_wait_for_a_large_one_on_nine_machines_with_a_narrow_network() {
     let mut scenario = Scenario::calm(9);
     scenario.hardware.socket_buffer_bytes = 256 << 10;
@@ -341,9 +344,7 @@ fn small_commits_do_not_wait_for_a_large_one_on_nine_machines_with_a_narrow_netw
     }
 }
 
-/// Known issue: large-commit-slow-proxy.
 #[test]
-#[should_panic(expected = "did not serve a large commit")]
 fn a_large_commit_is_served_although_all_links_of_its_proxy_trickle() {
     stage(Scenario::calm(7), async |cluster, story| {
         // Otherwise its load may bring a second proxy, which serves the commit.
@@ -354,4 +355,46 @@ fn a_large_commit_is_served_although_all_links_of_its_proxy_trickle() {
         let commit = count_during(cluster, &database, (1, 9_500_000), cluster.sleep(SECOND));
         story.within(10 * SECOND, "serve a large commit", commit).await.unwrap();
     });
+}
+
+/// The commit is too old before it has even arrived.
+#[test]
+fn a_proxy_whose_links_trickle_both_ways_is_named_and_replaced() {
+    stage(Scenario::calm(7), async |cluster, story| {
+        assert!(story.operator.configure(Configure::Proxies(Some(1))).await);
+        let (database, [Link { to: from, .. }, _]) = client(cluster, story);
+        let links = cluster.network.machines().into_iter().map(|to| Link { from, to });
+        cluster.network.trickle(&Vec::from_iter(links.flat_map(Link::both_ways)), 1_500_000);
+        let commit = count_during(cluster, &database, (1, 9_500_000), cluster.sleep(SECOND));
+        story.within(20 * SECOND, "serve a large commit", commit).await.unwrap();
+        let narrow = status(story).await.nodes.into_iter().filter(|it| it.report.has_narrow_link);
+        let narrow = narrow.map(|it| machine_at(cluster, &it.info.process.address).id);
+        assert_eq!(Vec::from_iter(narrow), [from]);
+    });
+}
+
+#[test]
+fn no_proxy_blames_its_own_link_while_all_are_as_narrow() {
+    for (bytes_per_second, clients) in [(6_000_000, 1), (8_000_000, 2), (12_500_000, 4)] {
+        let mut scenario = Scenario::calm(7);
+        scenario.hardware.socket_buffer_bytes = 256 << 10;
+        stage(scenario, async move |cluster, story| {
+            cluster.network.limit_bandwidth(bytes_per_second);
+            let keep_trying = async |_| {
+                let database = application(cluster);
+                loop {
+                    let transaction = database.begin();
+                    (0..190).for_each(|part| transaction.set(part.to_string(), [0; 50_000]));
+                    _ = transaction.commit().await;
+                }
+            };
+            let watch = async {
+                for _ in 0..10 {
+                    cluster.sleep(3 * SECOND).await;
+                    assert!(status(story).await.nodes.iter().all(|it| !it.report.has_narrow_link));
+                }
+            };
+            race(async { _ = join_all((0..clients).map(keep_trying)).await }, watch).await;
+        });
+    }
 }

@@ -336,9 +336,9 @@ fn a_power_cut_under_a_hold_keeps_no_unused_machine_from_being_safe_to_remove() 
     });
 }
 
-/// Known issue: log-copies-narrow-link.
+/// Known issue: feeds-fill-narrow-link. The copy is made, but the feed that follows it is not served.
 #[test]
-#[should_panic(expected = "did not copy a large commit")]
+#[should_panic(expected = "did not feed the held rows")]
 fn large_held_commits_are_copied_on_a_narrow_network() {
     stage_held_rows(async |cluster, story, old| {
         let fill = async |transaction: Transaction| {
@@ -353,6 +353,33 @@ fn large_held_commits_are_copied_on_a_narrow_network() {
         let healed = await_margin(cluster, story, |margin| margin == 2);
         story.within(150 * SECOND, "copy a large commit", healed).await.unwrap();
     });
+}
+
+#[test]
+fn copying_large_held_commits_causes_no_recovery_on_a_narrow_network() {
+    for bytes_per_second in [1_500_000, 12_500_000] {
+        stage_held_rows(async move |cluster, story, old| {
+            let fill = async |transaction: Transaction| {
+                (0..95).for_each(|row| transaction.set([1, row], vec![1; VALUE_BYTES_MAX]));
+                Ok(())
+            };
+            let database = application(cluster);
+            for _ in 0..4 {
+                database.run(fill).await.unwrap();
+            }
+            cluster.sleep(20 * SECOND).await;
+            destroy(cluster, &old[..2]);
+            cluster.sleep(12 * SECOND).await;
+            let before = story.operator.generation();
+            cluster.network.limit_bandwidth(bytes_per_second);
+            let healed = await_margin(cluster, story, |margin| margin == 2);
+            story.within(150 * SECOND, "copy large commits", healed).await.unwrap();
+            assert_eq!(story.operator.generation(), before, "{:?}", status(story).await.recoveries);
+            // Otherwise the feed runs into feeds-fill-narrow-link. Only the copy can serve it.
+            cluster.network.limit_bandwidth(1_250_000_000);
+            destroy(cluster, &old[2..]);
+        });
+    }
 }
 
 #[test]
