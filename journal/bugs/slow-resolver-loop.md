@@ -1,6 +1,6 @@
 # slow-resolver-loop
 
-**As it stands:** partly fixed. A peer that keeps answering is taken for busy. But where proxies share the resolvers' saturated nodes, there can still be a few recoveries.
+**As it stands:** partly fixed. A peer that keeps answering is taken for busy. But where proxies share the resolvers' saturated nodes, there can still be a recovery every second or two.
 
 **How it showed.** With two seconds of batches queued at a resolver, there were 8 recoveries in 10 s. Links of 100 Mbit/s that the load had filled caused recoveries too.
 
@@ -27,6 +27,10 @@ and that time begins again whenever work gets done.
 
 **What is left.** With that, the story passed 40 seeds of 40 on one build, and failed 3 of 44 on a later one. None of the reasons that were left in status was that complaint: one was a broken link, and one followed an election.
 We think that a node's loop then takes so long for one turn that even a ping on a connection of its own is late. `a_resolver_that_is_behind_causes_no_recovery_on_five_machines` is expected to fail.
+
+**It is worse than we first said.** With eight clients, later builds failed only one seed in 400. But the same load from 64 clients failed 16 seeds of 16, with 2 to 10 recoveries in 10 s, most because a node was taken for dead.
+So did a resolver that is twice as slow, on 11 of 16. That fits the guess above, since each connection gets its read in one turn of the loop. The story's resolvers take in 10 MB a second, far less than real ones.
+A fix would have to let heartbeats overtake the other tasks of a node, and has not been tried.
 
 **Another wrong guess.** That the complaint came from the proxy's watch on its orders. The one on read versions has the same words.
 
