@@ -1,15 +1,28 @@
 # wide-conflicts-starve-writers
 
-**As it stands:** open. A client that keeps writing a conflict range over other clients' keys, and reads nothing, can keep nearly all their commits from succeeding. No answer is wrong, and there is no recovery.
+**As it stands:** fixed. For a part of the time, a write to the range of an exclusive turn is refused even if its transaction has not read there.
 
-**How it showed.** In `sudo scripts/check-promises hostile connections=200` at 2b590f4, the others kept 7 to 17% of their commits, and at 47d7ca3 8 to 22%. A quarter is demanded. With one connection they kept all.
-In the simulator, five such writers leave them a third with 0.2 ms between machines, and about 1% with 1 ms.
+**How it showed.** In `sudo scripts/check-promises hostile connections=200` at 2b590f4, a client kept writing a conflict range over the users' keys, and read nothing. They kept 7 to 17% of their commits, and at 47d7ca3 8 to 22%. A quarter is demanded.
+With one connection they kept all. In the simulator, five such writers left them a third with 0.2 ms between machines, and about 1% with 1 ms.
 
-**Cause.** Each such write must abort whoever has read those keys (P3). Turns would help, but a transaction that reads nothing never loses a conflict, and so never stands in line.
+**Cause.** Each such *blind* write must abort whoever has read those keys (P3). An exclusive turn kept out only those who read and write its range.
+And a write across several lines ended the turn in only the last. The other holders lost too, and were charged as if they had wasted their turns.
 
-**Wrong guess.** At 39c3c95 the scenario left them about half, so we suspected the fix of [turn-idles-hot-key](turn-idles-hot-key.md). With that undone, one run left 17 to 26%, which fails too.
-The runs shared their machine with other work, and the simulator shows how much the share depends on latency. So we do not know whether any change has made it worse.
+**Fix.** `resolver/reservations.rs` refuses a blind write that meets an exclusive turn as overloaded, so it still never conflicts. The range stays closed to blind writes for 50 ms.
+Anybody can take turns without end, so that happens only in the first half of each 1.2 s, or the first sixth if the write covers just a part of the turn's range.
+Those periods go by version, so all resolvers are open together. A turn whose range was written is no longer charged as wasted. No message has changed, and a refusal can make no answer wrong.
 
-**What a fix needs.** Blind writes would have to wait for a turn too, once others starve. That has not been tried.
+In the same scenario and seed, at a load average of 40 on 32 cores, the users kept 82% and 81% beside `wide-conflicts`, and 73% and 72% beside `many-wide-conflicts`. With one connection they kept all. That is one run each.
 
-**Test.** `blind_writes_of_a_wide_conflict_range_leave_others_a_quarter_of_their_commits` is expected to fail.
+**Tests.** `blind_writes_of_a_wide_conflict_range_leave_others_a_quarter_of_their_commits` failed before, and now keeps about 40%.
+`blind_writers_that_never_pause_leave_others_a_quarter_of_their_commits` keeps about a third, beside conflict ranges, range clears or plain sets. Without the 50 ms that was 25 to 28%.
+`endless_turns_leave_blind_writers_most_of_their_commits_or_at_their_own_key_a_quarter` turns the rule against honest writers.
+
+**Cost.** A set, a clear or an atomic operation can be refused, and retried after 50 ms or more, where another transaction has lost twice over its key.
+A hostile client can use that. With endless turns over all keys it left blind writers about 80% of their commits, and with turns at their very key 36%. They used to keep all.
+
+**Not covered,** by reading. A transaction whose attempt takes over 0.6 s can still starve beside constant blind writes, or over 0.2 s if those cover only a part of its range.
+And a resolver believes a commit that says it holds a turn, so one that also *reads* the reserved range passes, as before.
+
+**Wrong guess.** At 39c3c95 the scenario left the users about half, so we suspected the fix of [turn-idles-hot-key](turn-idles-hot-key.md). With that undone, one run left 17 to 26%, which fails too.
+The share depended much on latency, and so on what else the machine was doing.

@@ -49,6 +49,7 @@ pub struct AwaitTurn {
     pub seniority: Version,
     /// The transaction has lost a conflict even with a turn. So during this turn, transactions that
     /// have none and would read and write any of the ranges conflict, and must join the line.
+    /// For a part of the time, those that would write them without reading are refused too.
     pub is_exclusive: bool,
     /// The read version of the transaction's last failed attempt. Its age tells how long an attempt
     /// takes.

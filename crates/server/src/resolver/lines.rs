@@ -34,8 +34,8 @@ struct State {
     claims: BTreeMap<Rank, Claim>,
     bytes: usize,
     arrivals: u64,
-    /// How many of the turns under way are exclusive.
-    exclusive_turns: usize,
+    /// The beginnings of the lines in which an exclusive turn is under way.
+    reserved: BTreeSet<Key>,
 }
 
 struct Line {
@@ -51,7 +51,6 @@ struct Claim {
     bytes: usize,
     /// If its turn is exclusive, its own ranges, in order. Its lines may be far wider.
     reserves: Option<Vec<KeyRange>>,
-    is_called: bool,
     is_in_the_way: Signal<bool>,
     /// Tells the transaction that its turn has come. Taken when it is called, or sent away.
     call: Option<oneshot::Sender<()>>,
@@ -100,7 +99,6 @@ impl Lines {
             lines,
             bytes,
             reserves,
-            is_called: false,
             is_in_the_way: is_in_the_way.clone(),
             call: Some(call),
             watcher: None,
@@ -130,18 +128,46 @@ impl Lines {
     }
 
     pub fn any_reserved(&self) -> bool {
-        self.0.borrow().exclusive_turns > 0
+        !self.0.borrow().reserved.is_empty()
+    }
+
+    /// Whether any line has a key that begins with `prefix`.
+    pub fn any_under(&self, prefix: &[u8]) -> bool {
+        any_line_under(&self.0.borrow().lines, prefix)
+    }
+
+    /// Reserved ranges that `range` meets: one each for the last `lines_max` lines that are reserved.
+    pub fn reserved_in(&self, range: ConflictRange<'_>, lines_max: usize) -> Vec<KeyRange> {
+        let State { lines, claims, reserved, .. } = &*self.0.borrow();
+        let earlier = reserved.range::<[u8], _>((Bound::Unbounded, end_of(range))).rev();
+        let met = earlier.map(|it| &lines[it]).take_while(|line| *line.end > *range.begin());
+        met.take(lines_max)
+            .filter_map(|it| claims[&it.holder?].reserved_in(range))
+            .cloned()
+            .collect()
     }
 
     /// Whether an exclusive turn under way covers `range`.
     pub fn is_reserved(&self, range: ConflictRange<'_>) -> bool {
         let state = self.0.borrow();
         let holder = holder_at(&state.lines, range);
-        let Some(own) = holder.and_then(|holder| state.claims[&holder].reserves.as_ref()) else {
-            return false;
-        };
+        holder.is_some_and(|holder| state.claims[&holder].reserved_in(range).is_some())
+    }
+}
+
+impl Claim {
+    /// The first of the ranges which it reserves that `range` meets.
+    fn reserved_in(&self, range: ConflictRange<'_>) -> Option<&KeyRange> {
+        let own = self.reserves.as_ref()?;
         let nearest = own.get(own.partition_point(|own| *own.end <= *range.begin()));
-        nearest.is_some_and(|own| range.reaches(&own.begin))
+        nearest.filter(|own| range.reaches(&own.begin))
+    }
+}
+
+fn end_of(range: ConflictRange<'_>) -> Bound<&[u8]> {
+    match range {
+        ConflictRange::Key(key) => Bound::Included(key),
+        ConflictRange::Span { end, .. } => Bound::Excluded(end),
     }
 }
 
@@ -168,11 +194,7 @@ fn any_line_under(lines: &BTreeMap<Key, Line>, prefix: &[u8]) -> bool {
 
 /// Whose turn it is in the last line that `range` meets.
 fn holder_at(lines: &BTreeMap<Key, Line>, range: ConflictRange<'_>) -> Option<Rank> {
-    let upto = match range {
-        ConflictRange::Key(key) => Bound::Included(key),
-        ConflictRange::Span { end, .. } => Bound::Excluded(end),
-    };
-    let (_, nearest) = lines.range::<[u8], _>((Bound::Unbounded, upto)).next_back()?;
+    let (_, nearest) = lines.range::<[u8], _>((Bound::Unbounded, end_of(range))).next_back()?;
     nearest.holder.filter(|_| *nearest.end > *range.begin())
 }
 
@@ -204,8 +226,9 @@ impl State {
             line.holder = line.waiting.pop_first();
             line.bystanders.remove(&rank);
         }
-        claim.is_called = true;
-        self.exclusive_turns += usize::from(claim.reserves.is_some());
+        if claim.reserves.is_some() {
+            self.reserved.extend(claim.lines.iter().cloned());
+        }
         _ = claim.call.take().map(|call| call.send(()));
     }
 
@@ -221,16 +244,15 @@ impl State {
     }
 
     fn leave(&mut self, rank: Rank) {
-        let Claim { lines, bytes, reserves, is_called, .. } =
-            self.claims.remove(&rank).expect("one claim a place");
+        let Claim { lines, bytes, .. } = self.claims.remove(&rank).expect("one claim a place");
         self.bytes -= bytes;
-        self.exclusive_turns -= usize::from(reserves.is_some() && is_called);
         let mut next = Vec::new();
         for begin in lines {
             let line = self.lines.get_mut(&begin).expect("a line outlives its places");
             line.waiting.remove(&rank);
             line.bystanders.remove(&rank);
             if line.holder.take_if(|holder| *holder == rank).is_some() {
+                self.reserved.remove(&begin);
                 for bystander in &line.bystanders {
                     self.claims.get_mut(bystander).expect("whoever waits has a claim").call = None;
                 }

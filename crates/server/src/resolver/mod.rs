@@ -15,6 +15,7 @@ mod history;
 mod lines;
 mod lists;
 mod meter;
+mod reservations;
 #[cfg(test)]
 mod tests;
 mod turns;
@@ -42,6 +43,7 @@ use ledgerline_rpc::{Peer, Responder};
 use ledgerline_runtime::{Signal, Tasks, probe};
 use lines::Lines;
 use meter::Meter;
+use reservations::Reservations;
 use turns::Horizon;
 
 use crate::host::Host;
@@ -57,6 +59,7 @@ pub struct Resolver {
     state: RefCell<State>,
     horizon: Signal<Horizon>,
     lines: Lines,
+    reservations: Reservations,
     penalties: Penalties,
     /// For the time that claims in several lines have kept one of those idle.
     idling: Penalties,
@@ -100,6 +103,7 @@ impl Resolver {
             state: state.into(),
             horizon: Signal::default(),
             lines: Lines::default(),
+            reservations: Reservations::default(),
             penalties: Penalties::new(turns::TURN_BOUNDS.1),
             idling: Penalties::new(turns::TURN_BOUNDS.1),
             commit_time: Cell::default(),
@@ -124,8 +128,9 @@ impl Resolver {
         while let Some((batch, responder)) = state.early.remove(&state.checked.number.next()) {
             let Some((indexes, transactions)) = unpack(&batch) else { return };
             let version = batch.batch_id.version;
-            let verdicts =
-                state.checker.check_unless(version, &transactions, |t| self.reserved_range(t));
+            let range_taken =
+                |it: &Footprint| self.reservations.range_taken(&self.lines, it, version);
+            let verdicts = state.checker.check_unless(version, &transactions, range_taken);
             let judged = transactions.iter().zip(&verdicts);
             let aborts = indexes.into_iter().zip(judged.clone());
             let aborts = aborts.filter_map(|(index, (transaction, verdict))| {
@@ -169,7 +174,7 @@ fn abort(batch: BatchId, transaction: &Footprint, verdict: &Verdict) -> Option<A
     match verdict {
         Verdict::TooOld => Some(Abort::TooOld),
         _ if transaction.read_version >= Some(batch.version) => Some(Abort::FutureVersion),
-        Verdict::Conflict(range) => Some(Abort::Conflict(range.clone())),
+        Verdict::Conflict(range) => Some(reservations::abort_over(range, transaction)),
         Verdict::Pass => None,
     }
 }

@@ -6,8 +6,8 @@
 //! sync earlier, so the next in line is ready by then.
 //!
 //! A wide or slow transaction can lose even with a turn, to newcomers that have never had to wait.
-//! Its next turn is *exclusive*, and those newcomers are refused instead. [`super::fairness`] bounds
-//! what that may cost them.
+//! Its next turn is *exclusive*, and those newcomers are refused instead: see
+//! [`super::reservations`]. [`super::fairness`] bounds what that may cost them.
 //!
 //! A claim in several lines can keep one idle: while it waits in another, or with a turn that writes
 //! only another. That is often nobody's fault, so it costs no turns. But a client that has kept a
@@ -25,10 +25,7 @@ use futures::{FutureExt, channel::oneshot};
 use ledgerline_protocol::{
     ConflictRange, KEYSPACE_END, KeyRange, SYSTEM_BEGIN, Trust, Version,
     limits::SYSTEM_KEY_BYTES_MAX,
-    messages::{
-        resolver::{AwaitTurn, Footprint},
-        sequencer::FollowWatermark,
-    },
+    messages::{resolver::AwaitTurn, sequencer::FollowWatermark},
 };
 use ledgerline_rpc::Feed;
 use ledgerline_runtime::{Instant, Signal, probe, race};
@@ -148,9 +145,12 @@ impl Resolver {
         feed.send(&version).await.ok()?;
         probe("resolver: gave a turn");
 
+        let quick = || QUICK_TURN + self.commit_time.get() * QUICK_TURN_COMMITS;
         let free = match feed.while_open(runtime.timeout(length, written)).await {
             _ if place.holds_up_bystanders() => Duration::ZERO,
-            Ok(Ok(())) => QUICK_TURN + self.commit_time.get() * QUICK_TURN_COMMITS,
+            Ok(Ok(())) => quick(),
+            // A write across several lines ends the turn in only one, but spoils them all.
+            _ if self.checked_if_written_after(ranges, version).is_some() => quick(),
             Ok(Err(_)) | Err(_) => {
                 probe("resolver: a turn ended without a write");
                 Duration::ZERO
@@ -203,18 +203,6 @@ impl Resolver {
             }
             self.horizon.set(Horizon::default());
         }
-    }
-
-    /// A range that `transaction` would take from an exclusive turn.
-    pub(super) fn reserved_range(&self, transaction: &Footprint) -> Option<KeyRange> {
-        if transaction.holds_turn || !self.lines.any_reserved() {
-            return None;
-        }
-        let reserved = transaction.reads.iter().filter(|&read| self.lines.is_reserved(read));
-        let mut reserved = reserved.take(AwaitTurn::RANGES_MAX);
-        let read = reserved.find(|&read| transaction.writes.borrowed().intersects(read))?;
-        probe("resolver: refused a transaction that jumped a line");
-        Some(read.to_key_range())
     }
 }
 
