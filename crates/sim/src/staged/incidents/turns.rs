@@ -216,9 +216,7 @@ fn turns_that_write_only_elsewhere_do_not_keep_a_hot_key_from_others() {
     });
 }
 
-/// Known issue: wide-conflicts-starve-writers.
 #[test]
-#[should_panic(expected = "commits a second, and")]
 fn blind_writes_of_a_wide_conflict_range_leave_others_a_quarter_of_their_commits() {
     let mut scenario = Scenario::calm(3);
     scenario.hardware.network = Latency::steady(SECOND / 1000);
