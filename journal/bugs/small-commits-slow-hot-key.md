@@ -10,7 +10,22 @@ Commits of 40 sets (`small-sets`) left 100% and 94%. On cores that were three ti
 
 **Tried.** Counting lookups moved the threshold from about forty additions to six, which mended `small-adds`. But an attacker can stay below any threshold.
 
-**To try.** Pace all of a heavy hitter's commits while the pipeline is saturated. That would also slow an honest application that saturates its cluster, so it needs the benchmarks.
+**Tried, and not kept:** fewer commits under way for the heavy hitter, while another client has held a turn in the last second. Each figure is from one run.
+
+First the rest waited at the proxy. In the test below, where the hot key alone gets 530 commits a second, and the flood about 14,000:
+
+| under way | 8 | 16 | 32 | 64 | 128 | 1,000 |
+|---|---|---|---|---|---|---|
+| the hot key keeps | 86% | 74% | 48% | 28% | 16% | 3% |
+| the flood keeps | 31% | 51% | 66% | 84% | 93% | 100% |
+
+No limit leaves both 70%. A proxy cannot tell which of the two is hostile, so one that passes the test would let any client halve a busy application's commits, by contending for a key of its own.
+With a limit of 4, the hot key stopped altogether after two seconds, and we did not find out why.
+
+Then the rest were refused, from 256 under way, and only while the cluster was saturated. On real processes, at a load average of 40 on 32 cores, the hot key kept 94% and 88% beside `few-adds`, against 57% and 38%.
+But in the simulator, with users like those, it changed next to nothing in six settings of seven, two of which stayed below 70%. In the seventh the hot key went from 40% to 60%, and the flood lost over a quarter.
+
+**To try.** Batches are checked and written in order, so a turn waits for all that is ahead of it. A cure that is fair to both would have to let it overtake at every role.
 
 **Test.** `a_flood_of_small_commits_leaves_a_hot_key_most_of_its_commits` is expected to fail. Its nodes are far slower than real ones, so that a flood is quick to play: the hot key falls from 530 commits a second to 20 or fewer.
 With the processors of the simulator's speed runs, which charge little for a mutation, it kept its 70%.
