@@ -93,8 +93,8 @@ struct Disk {
     write_error: Option<EngineError>,
     /// Counts crashes and openings, so that work begun before one has no effect after it.
     epoch: u64,
-    /// The first store that was quarantined. Later ones are only of use to people.
-    quarantine: Option<ModelDisk>,
+    /// The stores that were quarantined, oldest first.
+    quarantine: Vec<ModelDisk>,
 }
 
 #[derive(Clone)]
@@ -126,16 +126,21 @@ impl ModelDisk {
     pub fn snapshot(&self) -> Self {
         let mut copy = self.0.borrow().clone();
         copy.close(0);
-        copy.quarantine = copy.quarantine.as_ref().map(Self::snapshot);
+        copy.quarantine = copy.quarantine.iter().map(Self::snapshot).collect();
         Self(Rc::new(RefCell::new(copy)))
     }
 
     pub fn inject(&self, fault: Fault) {
         let mut disk = self.0.borrow_mut();
-        if let Some(quarantine) = disk.quarantine.as_ref().filter(|_| !fault.is_damage()) {
+        for quarantine in disk.quarantine.iter().filter(|_| !fault.is_damage()) {
             quarantine.inject(fault.clone());
         }
         disk.faults.push(fault);
+    }
+
+    /// The stores in quarantine, oldest first. Damage reaches one only if it is injected there.
+    pub fn quarantined(&self) -> Vec<Self> {
+        self.0.borrow().quarantine.clone()
     }
 
     /// Ends the faults that leave no damage behind.
@@ -326,7 +331,7 @@ impl Engine for ModelEngine {
     fn put_in_quarantine(&self) -> Pending<()> {
         self.run(Operation::Open, |disk| {
             let store = disk.take_store()?;
-            disk.quarantine.get_or_insert_with(|| ModelDisk(Rc::new(RefCell::new(store))));
+            disk.quarantine.push(ModelDisk(Rc::new(RefCell::new(store))));
             Ok(())
         })
     }
@@ -335,12 +340,12 @@ impl Engine for ModelEngine {
         let timing = self.timing.clone();
         self.run(Operation::Open, |disk| {
             disk.check_device()
-                .map(|()| disk.quarantine.as_ref().map(|quarantine| quarantine.engine(timing)))
+                .map(|()| disk.quarantine.first().map(|quarantine| quarantine.engine(timing)))
         })
     }
 
     fn discard_quarantined(&self) -> Pending<()> {
-        self.run(Operation::Open, |disk| disk.check_device().map(|()| disk.quarantine = None))
+        self.run(Operation::Open, |disk| disk.check_device().map(|()| disk.quarantine.clear()))
     }
 
     fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>> {

@@ -253,6 +253,11 @@ impl Drive {
         self.engine.inject(fault);
     }
 
+    #[cfg(test)]
+    pub fn quarantined_stores(&self) -> Vec<ModelDisk> {
+        self.engine.quarantined()
+    }
+
     /// Whether corruption is still on the drive, noticed or not.
     pub fn is_corrupt(&self) -> bool {
         let State { files, flips, bad_sectors, .. } = &mut *self.folder.0.lock();

@@ -7,6 +7,7 @@ use ledgerline_client::Transaction;
 use ledgerline_engine::Fault;
 use ledgerline_protocol::messages::storage::{Digest, Get};
 use ledgerline_protocol::{KeyRange, MutationKind, status::NodeClass};
+use ledgerline_runtime::race;
 
 use super::{SECOND, TIME_LIMIT, margins::stage_at_length};
 use crate::{
@@ -144,5 +145,50 @@ fn fresh_stores_are_replaced_if_the_first_stores_have_different_bad_blocks() {
         let others = &cluster.nodes()[1..3];
         others.iter().for_each(|node| node.drive.borrow().corrupt_engine(corrupt("row/20")));
         expect_third_store(cluster, story).await;
+    });
+}
+
+/// Damages `key` in the fresh store of node 0, and ends as soon as that is in quarantine.
+async fn quarantine_fresh_store(cluster: &Cluster, story: &Story, key: &'static str) {
+    let node = &cluster.nodes()[0];
+    let count = || node.drive.borrow().quarantined_stores().len();
+    let before = count();
+    node.drive.borrow().corrupt_engine(corrupt(key));
+    let asking = async {
+        loop {
+            ask(story, node, key).await;
+            cluster.sleep(SECOND).await;
+        }
+    };
+    let watching = async {
+        while count() == before {
+            cluster.sleep(SECOND / 5000).await;
+        }
+    };
+    story.within(TIME_LIMIT, "quarantine the fresh store", race(watching, asking)).await.unwrap();
+}
+
+/// Known issue: second-stores-not-repaired
+#[test]
+#[should_panic(expected = "serve the last copy")]
+fn a_second_store_in_quarantine_serves_a_row_that_the_first_loses_afterwards() {
+    while_all_rebuild(&[], async |cluster, story| {
+        destroy_the_other_replicas(cluster);
+        quarantine_fresh_store(cluster, story, "row/20").await;
+        cluster.nodes()[0].drive.borrow().quarantined_stores()[0].inject(corrupt("row/10"));
+        expect_row(story, "row/10").await;
+        expect_row(story, "row/20").await;
+    });
+}
+
+/// Known issue: second-stores-not-repaired
+#[test]
+#[should_panic(expected = "serve the last copy")]
+fn a_second_store_in_quarantine_serves_a_row_whose_other_replicas_are_lost_afterwards() {
+    while_all_rebuild(&["row/10"], async |cluster, story| {
+        quarantine_fresh_store(cluster, story, "row/20").await;
+        destroy_the_other_replicas(cluster);
+        expect_row(story, "row/10").await;
+        expect_row(story, "row/20").await;
     });
 }
