@@ -37,7 +37,6 @@ removes an owner only when three others hold the shard durably.
 ## What is left
 
 - Rows that are bad on every replica leave their servers rebuilding for ever. No command gives them up.
-- Only the first store that was set aside answers. If the fresh one is damaged before it is complete, it
-  is kept too, but only for salvage by hand.
+- If the fresh store is damaged before it is complete, the copying begins again. [Both then answer](bugs/second-stores-not-repaired.md).
 - An outdated store cannot be put back in service by a command.
 - Nothing scrubs by itself.

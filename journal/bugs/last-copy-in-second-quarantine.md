@@ -1,6 +1,7 @@
 # last-copy-in-second-quarantine
 
 **As it stands:** fixed. It was what the fix of [second-quarantine-not-served](second-quarantine-not-served.md) left, and took faults on all three replicas.
+The check that is described here has since been removed, with its mutant: [every quarantined store is served](second-stores-not-repaired.md), which also closes what it did not cover.
 
 **How it showed.** In the simulator. A node's first store had a bad block, and its fresh store had copied those rows, but the rebuild had not ended. The other two replicas were lost. Then one read of the fresh store failed.
 The rows stayed unavailable after that error had passed. `status` said that the shard had no copy up, and pointed to `force-recover`. On a real disk the rows would have been in `storage/quarantine-2`, which is never served.
@@ -22,7 +23,7 @@ The mutant `disk-first-quarantine-unread` fails the first three on each of 40 se
 **Cost.** Before a second quarantine, the node reads as much as its fresh store holds. Meanwhile only the first store answers, and the trim point waits. No format or message changes.
 A fresh store with lasting damage is now kept in more cases, which widens [second-stores-not-repaired](second-stores-not-repaired.md). That deletes nothing and hides nothing for good, so it is the lesser bug.
 
-**What it does not cover.** A copy that has been read can still fail before the third store has copied it, whether it is the first store's or another server's. If it was the last that is served, only a person can get the rows out of `quarantine-2`, and without the later commits.
-That takes one more fault on top of those on all three replicas. It is by reading only: the simulator cannot damage a store that is in quarantine already.
+**What it did not cover.** A copy that had been read could still fail before the third store had copied it, whether it was the first store's or another server's. If it was the last that was served, only a person could get the rows out of `quarantine-2`, and without the later commits.
+That took one more fault on top of those on all three replicas. The two stories `a_second_store_in_quarantine_serves_...` showed it.
 
 **Second reader,** by reading only. Nothing was found. The check only adds a condition, gives up after ten failures in a row, and asks for a version that is a lower bound, so a long read does not outlive it.

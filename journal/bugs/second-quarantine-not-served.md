@@ -1,6 +1,7 @@
 # second-quarantine-not-served
 
 **As it stands:** fixed. It was found by reading, during the fix of [last-copy-given-up](last-copy-given-up.md), and then shown in the simulator.
+The check that is described here has since been removed, with its mutant and its cost: [every quarantined store is served](second-stores-not-repaired.md).
 
 **How it showed.** Nodes were rebuilding, and were given new shards meanwhile. Then their disks failed to read those shards for a moment. The shards stayed unavailable when the disks had healed. Their rows were in the folders `quarantine-2`.
 
@@ -14,6 +15,6 @@
 
 **Cost.** The second store answers nothing while the others read, which for much data takes long. If every replica of such a shard has lasting damage in its second store, they do not repair each other: the nodes stay `REBUILDING`, the logs grow, and the rows stay.
 
-**Second reader.** The mutant fails that story. The last part of the cost is real, and is now the open bug [second-stores-not-repaired](second-stores-not-repaired.md).
+**Second reader.** The mutant fails that story. The last part of the cost is real, and became the bug [second-stores-not-repaired](second-stores-not-repaired.md).
 By reading, two nodes cannot rely on each other here, since a store answers nothing while it asks. But a range counted as served if the first store held it, even where that could not read it.
 So if both other replicas were gone as well, the only readable copy could still end in `quarantine-2`. That has since been shown, and fixed: [last-copy-in-second-quarantine](last-copy-in-second-quarantine.md).

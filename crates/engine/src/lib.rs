@@ -29,6 +29,12 @@ pub use rows::{Rows, SimpleBatch};
 /// All keys given to an engine are below this one, and all ranges end at or before it.
 pub const KEY_END: &[u8] = b"\xff\xff\xff";
 
+/// What a quarantined store gets of the memory that the first, with `index` 0, has. Each has half as much
+/// as the one before, down to a thirty-second.
+pub fn quarantine_share(bytes: usize, index: usize) -> usize {
+    bytes >> index.min(5)
+}
+
 /// Sorted by what the owner should do next.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum EngineError {
@@ -114,8 +120,8 @@ pub trait Engine {
     /// Like [`Self::wipe`], but the contents are kept, beside any that were quarantined before.
     fn put_in_quarantine(&self) -> Pending<()>;
 
-    /// A closed engine over the first store that was quarantined. It takes writes despite bad blocks.
-    fn quarantine(&self) -> Pending<Option<Rc<dyn Engine>>>;
+    /// An engine over each store that was quarantined, oldest first. They take writes despite bad blocks.
+    fn quarantined(&self) -> Pending<Vec<Rc<dyn Engine>>>;
 
     /// Ends once an opening has found files that it could not tell from a crash's leftovers, and has
     /// kept them. They may have writes that the store has lost, which only a person can get back.

@@ -143,6 +143,12 @@ impl ModelDisk {
         self.0.borrow().quarantine.clone()
     }
 
+    /// Adds what is durable in the live store of `other` to the quarantine, as an earlier run might have.
+    pub fn add_to_quarantine(&self, other: &Self) {
+        let store = other.snapshot().0.borrow_mut().take_store().expect("its device works");
+        self.0.borrow_mut().quarantine.push(Self(Rc::new(RefCell::new(store))));
+    }
+
     /// Ends the faults that leave no damage behind.
     pub fn heal(&self) {
         let mut disk = self.0.borrow_mut();
@@ -336,11 +342,11 @@ impl Engine for ModelEngine {
         })
     }
 
-    fn quarantine(&self) -> Pending<Option<Rc<dyn Engine>>> {
+    fn quarantined(&self) -> Pending<Vec<Rc<dyn Engine>>> {
         let timing = self.timing.clone();
-        self.run(Operation::Open, |disk| {
-            disk.check_device()
-                .map(|()| disk.quarantine.first().map(|quarantine| quarantine.engine(timing)))
+        self.run(Operation::Open, move |disk| {
+            disk.check_device()?;
+            Ok(disk.quarantine.iter().map(|store| store.engine(timing.clone())).collect())
         })
     }
 

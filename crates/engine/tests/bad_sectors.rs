@@ -135,7 +135,7 @@ fn a_bad_sector_that_the_collector_meets_is_damage() {
 fn a_bad_sector_in_quarantine_is_no_damage_since_it_may_pass() {
     let (folder, engine, table) = filled(100, "sst");
     block_on(engine.put_in_quarantine()).unwrap();
-    let old = block_on(engine.quarantine()).unwrap().unwrap();
+    let old = block_on(engine.quarantined()).unwrap().remove(0);
     let table = folder.path().join("quarantine").join(table.file_name().unwrap());
     let heal = || FAULTS.lock().unwrap().retain(|it| it.path != table.canonicalize().unwrap());
 

@@ -43,7 +43,7 @@ async fn check_that_opening_deletes_nothing(folder: &Path) {
     let opened = engine.open().await;
     if let Err(EngineError::Corrupt(_)) = opened {
         engine.put_in_quarantine().await.unwrap();
-        _ = engine.quarantine().await.unwrap().unwrap().open().await;
+        _ = engine.quarantined().await.unwrap()[0].open().await;
     }
     drop(engine);
     assert_eq!(stored_bytes(folder), before, "bytes of tables and of values, after {opened:?}");
@@ -90,7 +90,7 @@ fn open_without_change(folder: &Path) -> [EngineError; 2] {
     let (before, engine) = (contents(&folder.join("live")), RocksEngine::new(folder, MEMORY_BYTES));
     let sound = block_on(engine.open()).unwrap_err();
     block_on(engine.put_in_quarantine()).unwrap();
-    let damaged = block_on(block_on(engine.quarantine()).unwrap().unwrap().open()).unwrap_err();
+    let damaged = block_on(block_on(engine.quarantined()).unwrap()[0].open()).unwrap_err();
     assert!(contents(&folder.join("quarantine")) == before, "a file has changed");
     [sound, damaged]
 }

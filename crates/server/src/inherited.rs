@@ -17,6 +17,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy)]
 pub enum Slot {
     Current,
+    /// The first store in quarantine.
     Quarantined,
 }
 

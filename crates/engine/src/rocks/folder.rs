@@ -1,18 +1,22 @@
-//! The engine's folder, which has the store in `live`, and those quarantined in `quarantine`, `quarantine-2` and
+//! The engine's folder, which has the store in `live`, and those quarantined in `quarantine`, `quarantine.2` and
 //! so on. Files that were [set aside](set_aside) have folders of their own.
+//!
+//! The last release left later stores in `quarantine-2` and so on. Those are kept as long as the others, but never
+//! opened. It could write their shards off and leave no clear in the logs, so they would bring old rows back.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::task::{Context, Poll};
 
 use futures::task::AtomicWaker;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use super::budget::Budget;
 use super::store::{Condition, Store};
 use super::{sectors, set_aside};
-use crate::Result;
+use crate::{Result, quarantine_share};
 
 const LIVE: &str = "live";
 const QUARANTINE: &str = "quarantine";
@@ -20,12 +24,15 @@ const QUARANTINE: &str = "quarantine";
 /// The place of one store, which may be open.
 pub(super) struct Slot {
     folder: PathBuf,
+    name: String,
     condition: Condition,
     budget: Budget,
     tidy: fn(),
     /// Locked for writing only to open and close.
     pub store: RwLock<Option<Store>>,
     pub set_aside: Arc<SetAside>,
+    /// The live slot keeps the others, by their folders' numbers, so that no store is open twice.
+    quarantined: Mutex<BTreeMap<usize, Arc<Slot>>>,
 }
 
 /// Whether an opening has found files set aside. An engine's slots share it.
@@ -43,14 +50,32 @@ impl SetAside {
 }
 
 impl Slot {
-    pub fn new(
-        folder: PathBuf,
-        condition: Condition,
-        budget: Budget,
-        tidy: fn(),
-        set_aside: Arc<SetAside>,
-    ) -> Self {
-        Self { folder, condition, budget, tidy, store: RwLock::default(), set_aside }
+    pub fn live(folder: PathBuf, budget: Budget, tidy: fn()) -> Self {
+        let (name, condition) = (LIVE.into(), Condition::Sound);
+        let (store, set_aside, quarantined) = Default::default();
+        Self { folder, name, condition, budget, tidy, store, set_aside, quarantined }
+    }
+
+    /// The slots of the quarantined stores, oldest first.
+    pub fn quarantined(&self) -> Result<Vec<Arc<Self>>> {
+        let paths = self.folders_named(QUARANTINE)?;
+        // The first keeps its place even if it is gone, as after a crash in the midst of discarding.
+        let numbers =
+            BTreeSet::from_iter(paths.iter().flat_map(|it| [1, number_of(it).unwrap_or(1)]));
+        let mut slots = self.quarantined.lock();
+        let slot =
+            |number| slots.entry(number).or_insert_with(|| self.in_quarantine(number)).clone();
+        Ok(numbers.into_iter().map(slot).collect())
+    }
+
+    fn in_quarantine(&self, number: usize) -> Arc<Self> {
+        let memory_bytes = quarantine_share(self.budget.memory_bytes / 4, number - 1);
+        Arc::new(Self {
+            name: quarantine_name(number),
+            condition: Condition::Damaged,
+            set_aside: self.set_aside.clone(),
+            ..Self::live(self.folder.clone(), Budget { memory_bytes, ..self.budget }, self.tidy)
+        })
     }
 
     pub fn open(&self) -> Result<Option<Vec<u8>>> {
@@ -77,34 +102,33 @@ impl Slot {
         Ok(metadata)
     }
 
-    pub fn discard_all_quarantined(&self) -> Result<()> {
+    fn close(&self) {
         *self.store.write() = None;
-        let all = [self.all_quarantined()?, self.folders_named(set_aside::PREFIX)?].concat();
+    }
+
+    pub fn discard_all_quarantined(&self) -> Result<()> {
+        self.quarantined.lock().values().for_each(|slot| slot.close());
+        let all =
+            [self.folders_named(QUARANTINE)?, self.folders_named(set_aside::PREFIX)?].concat();
         all.iter().try_for_each(|path| self.destroy(path))?;
         self.set_aside.exists.store(false, SeqCst);
         Ok(())
     }
 
     pub fn wipe(&self) -> Result<()> {
-        *self.store.write() = None;
+        self.close();
         self.destroy(&self.path())
     }
 
     pub fn put_in_quarantine(&self) -> Result<()> {
-        *self.store.write() = None;
+        self.close();
         if self.path().try_exists()? {
-            let taken = self.all_quarantined()?;
-            let later = (2..).map(|number| format!("{QUARANTINE}-{number}"));
-            let mut paths =
-                [QUARANTINE.into()].into_iter().chain(later).map(|n| self.folder.join(n));
+            let taken = self.folders_named(QUARANTINE)?;
+            let mut paths = (1..).map(|number| self.folder.join(quarantine_name(number)));
             let free = paths.find(|path| !taken.contains(path)).expect("the names never end");
             std::fs::rename(self.path(), free)?;
         }
         Ok(sync_folder(&self.folder)?)
-    }
-
-    pub fn all_quarantined(&self) -> Result<Vec<PathBuf>> {
-        self.folders_named(QUARANTINE)
     }
 
     fn folders_named(&self, prefix: &str) -> Result<Vec<PathBuf>> {
@@ -131,12 +155,23 @@ impl Slot {
     }
 
     fn path(&self) -> PathBuf {
-        self.folder.join(if self.condition == Condition::Sound { LIVE } else { QUARANTINE })
+        self.folder.join(&self.name)
     }
 
     fn trash(&self) -> PathBuf {
         self.folder.join("trash")
     }
+}
+
+fn quarantine_name(number: usize) -> String {
+    if number == 1 { QUARANTINE.into() } else { format!("{QUARANTINE}.{number}") }
+}
+
+/// The number of a quarantined store after the first.
+fn number_of(path: &Path) -> Option<usize> {
+    let name = path.file_name()?.to_str()?;
+    let number = name.rsplit_once('.')?.1.parse().ok()?;
+    (number > 1 && name == quarantine_name(number)).then_some(number)
 }
 
 fn sync_folder(folder: &Path) -> std::io::Result<()> {

@@ -48,12 +48,11 @@ use self::folder::Slot;
 pub use self::footprint::Footprint;
 use self::hit_rate::HitRate;
 use self::pool::Pool;
-use self::store::{Condition, Store};
+use self::store::Store;
 use crate::{Batch, Cached, Direction, Engine, EngineError, Limit, Pending, Result, Rows, Visitor};
 
 pub struct RocksEngine {
     own: Arc<Slot>,
-    quarantine: Arc<Slot>,
     readers: Arc<Pool>,
     urgent_readers: Arc<Pool>,
     /// One thread, so that opening waits for a write that its caller has given up on.
@@ -79,17 +78,9 @@ impl RocksEngine {
         disk_reserve_bytes: u64,
         tidy: fn(),
     ) -> Self {
-        let (folder, budget) = (folder.into(), Budget { memory_bytes, disk_reserve_bytes });
-        let set_aside = Arc::default();
-        let slot = |condition, budget| {
-            Arc::new(Slot::new(folder.clone(), condition, budget, tidy, Arc::clone(&set_aside)))
-        };
+        let budget = Budget { memory_bytes, disk_reserve_bytes };
         Self {
-            own: slot(Condition::Sound, budget),
-            quarantine: slot(
-                Condition::Damaged,
-                Budget { memory_bytes: memory_bytes / 4, ..budget },
-            ),
+            own: Arc::new(Slot::live(folder.into(), budget, tidy)),
             readers: Arc::new(Pool::new("engine-read", budget.reader_threads())),
             urgent_readers: Arc::new(Pool::new("engine-urgent", budget.reader_threads())),
             writer: Arc::new(Pool::new("engine-write", 1)),
@@ -137,19 +128,21 @@ impl Engine for RocksEngine {
         self.writer.run(move || slot.put_in_quarantine())
     }
 
-    fn quarantine(&self) -> Pending<Option<Rc<dyn Engine>>> {
-        let engine: Rc<dyn Engine> = Rc::new(Self {
-            own: self.quarantine.clone(),
-            quarantine: self.quarantine.clone(),
-            readers: self.readers.clone(),
-            urgent_readers: self.urgent_readers.clone(),
-            writer: self.writer.clone(),
-            cache_only: index::read_options(ReadTier::BlockCache),
-            hit_rate: HitRate::default(),
-        });
-        let quarantine = self.quarantine.clone();
-        let exists = self.writer.run(move || Ok(!quarantine.all_quarantined()?.is_empty()));
-        exists.map_ok(|exists| exists.then_some(engine)).boxed_local()
+    fn quarantined(&self) -> Pending<Vec<Rc<dyn Engine>>> {
+        let (readers, urgent_readers) = (self.readers.clone(), self.urgent_readers.clone());
+        let (slot, writer) = (self.own.clone(), self.writer.clone());
+        let engine = move |own| -> Rc<dyn Engine> {
+            Rc::new(Self {
+                own,
+                readers: readers.clone(),
+                urgent_readers: urgent_readers.clone(),
+                writer: writer.clone(),
+                cache_only: index::read_options(ReadTier::BlockCache),
+                hit_rate: HitRate::default(),
+            })
+        };
+        let slots = self.writer.run(move || slot.quarantined());
+        slots.map_ok(|slots| slots.into_iter().map(engine).collect()).boxed_local()
     }
 
     fn has_set_aside(&self) -> LocalBoxFuture<'static, ()> {
@@ -158,8 +151,8 @@ impl Engine for RocksEngine {
     }
 
     fn discard_quarantined(&self) -> Pending<()> {
-        let quarantine = self.quarantine.clone();
-        self.writer.run(move || quarantine.discard_all_quarantined())
+        let slot = self.own.clone();
+        self.writer.run(move || slot.discard_all_quarantined())
     }
 
     fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>> {

@@ -32,8 +32,6 @@ pub struct Follower<'s> {
     hedges: Hedges,
     /// The last version that was applied without a drill's delay, and when.
     last_on_time: Cell<(Version, Instant)>,
-    /// Whether the store's position has been compared with the logs.
-    is_position_checked: Cell<bool>,
 }
 
 impl Reader for Follower<'_> {
@@ -52,8 +50,8 @@ impl Reader for Follower<'_> {
 
 impl<'s> Follower<'s> {
     pub fn new(shared: &'s Shared, reads: &'s Rc<Reads>, shards: &'s Shards) -> Self {
-        let (hedges, last_on_time, is_position_checked) = Default::default();
-        Self { shared, reads, shards, hedges, last_on_time, is_position_checked }
+        let (hedges, last_on_time) = Default::default();
+        Self { shared, reads, shards, hedges, last_on_time }
     }
 
     pub async fn run(&self, database: &Database) -> Ending {
@@ -86,16 +84,16 @@ impl<'s> Follower<'s> {
     async fn check_position(&self) -> Result<(), NoEntry> {
         let (host, applied) = (&self.shared.host, self.shared.store.borrow().applied());
         let was_forced = || host.cluster_state().is_some_and(|it| history::was_forced(&it));
-        if !self.is_position_checked.get()
+        if !self.shared.is_position_checked.get()
             && was_forced()
             && Box::pin(is_other_batch(host, applied)).await
         {
             tracing::warn!("storage has commits that a forced recovery has dropped");
             return Err(NoEntry::Trimmed);
         }
-        self.is_position_checked.set(true);
-        if self.shared.is_inherited() {
-            Box::pin(host.inherited.unmark(self.shared.slot())).await;
+        self.shared.is_position_checked.set(true);
+        if let Some(slot) = self.shared.slot.filter(|_| self.shared.is_inherited()) {
+            Box::pin(host.inherited.unmark(slot)).await;
         }
         Ok(())
     }

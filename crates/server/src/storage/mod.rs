@@ -236,7 +236,7 @@ impl Storage {
                 this.host.runtime.sleep(wait).await;
             }
             // The newest version stays readable for longest, and leaves the least to fold in.
-            let servers = this.server().into_iter().chain(this.quarantine.server());
+            let servers = this.server().into_iter().chain(this.quarantine.trusted_servers());
             let applied = servers.map(|server| server.shared.store.borrow().applied().version);
             fetch.version = applied.fold(fetch.version, Ord::max);
             this.on_read(Read::Fetch(fetch, reply));
@@ -271,16 +271,17 @@ impl Storage {
     async fn run(self: Rc<Self>) {
         let mut may_found = true;
         loop {
-            let quarantine = self.retry_forever(|| self.engine.quarantine()).await;
+            let quarantined = self.retry_forever(|| self.engine.quarantined()).await;
             let new = || self.server().ok();
             let ending = race(
-                self.quarantine.keep(quarantine, &new),
+                self.quarantine.keep(&quarantined, &new),
                 self.serve_until_unusable(&mut may_found),
             )
             .await;
             tracing::warn!(reason = %ending, "storage quarantines its store, and starts afresh");
+            let is_first = self.quarantine.is_empty();
             self.quarantine.expect_store();
-            if !self.host.inherited.is_marked(Slot::Current) {
+            if is_first && !self.host.inherited.is_marked(Slot::Current) {
                 self.host.inherited.unmark(Slot::Quarantined).await;
             }
             self.retry_forever(|| self.engine.put_in_quarantine()).await;
@@ -289,6 +290,7 @@ impl Storage {
 
     /// Starts one server after another, until the engine holds something that none can go on from.
     async fn serve_until_unusable(&self, may_found: &mut bool) -> Ending {
+        let began = self.host.runtime.now();
         loop {
             let (Ok(ending) | Err(ending)) = self.live(*may_found).await;
             let error = match &ending {
@@ -313,10 +315,10 @@ impl Storage {
                 }
                 Ending::Engine(EngineError::Corrupt(_)) => {
                     probe("storage: found corruption");
-                    if self.quarantine.may_take_new_store().await {
+                    if self.host.runtime.now() - began >= self.quarantine.interval() {
                         return ending;
                     }
-                    probe("storage: kept a damaged store that nothing else would serve");
+                    probe("storage: kept a damaged store, since many are in quarantine");
                     self.host.runtime.sleep(DISK_RETRY_AFTER).await;
                 }
                 Ending::RolledBack => probe("storage: lost unsynced writes"),
@@ -351,7 +353,7 @@ impl Storage {
         let sizes = self.load_sizes().await?;
         Ok(Tasks::run(&self.host.runtime, async |tasks| {
             let (host, engine) = (self.host.clone(), self.engine.clone());
-            let server = Server::new(host, tasks.clone(), engine, manifest, sizes, false);
+            let server = Server::new(host, tasks.clone(), engine, manifest, sizes, None);
             self.state.replace(State::Serving(server.clone()));
             let is_copying_halted = self.quarantine.is_copying_halted.clone();
             server.run(&self.database, metadata, &self.assignment, is_copying_halted).await

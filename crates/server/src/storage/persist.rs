@@ -49,10 +49,12 @@ pub async fn has_usable_store(engine: &dyn Engine) -> io::Result<bool> {
         Some(false) => {}
         None => engine.put_in_quarantine().await.map_err(io::Error::other)?,
     }
-    match engine.quarantine().await.map_err(io::Error::other)? {
-        Some(quarantined) => Ok(has_data(&*quarantined).await? == Some(true)),
-        None => Ok(false),
+    for quarantined in engine.quarantined().await.map_err(io::Error::other)? {
+        if has_data(&*quarantined).await? == Some(true) {
+            return Ok(true);
+        }
     }
+    Ok(false)
 }
 
 fn understood<T>(opened: Result<T, EngineError>) -> Result<Result<T, EngineError>, FormatError> {

@@ -13,10 +13,12 @@
 //!   servers** have read without fault all that is assigned. They never answer that from a store
 //!   that is quarantined, and only such a store is discarded, so two damaged servers cannot rely on each
 //!   other.
-//! - Only the first store is served. So a second is quarantined for damage only once another server has
-//!   read what the first lacks, and the first or another server has read the rest of what the second
-//!   holds. Until then it is opened again and again, since the trouble may pass.
-//! - It never counts as a copy: the inventory tells only of the new store.
+//! - The new store may be damaged too before it is complete. It then joins the old one, with a server of
+//!   its own, and so on. They are discarded together.
+//! - Each server takes memory and reads the logs, so with [`CROWD`] stores the word of two other servers
+//!   is sought whatever the room. Failing that, each further store waits twice as long for its turn.
+//!   A fixed limit would leave a damaged store live for ever, where it stops at its first bad block.
+//! - An old store never counts as a copy: the inventory tells only of the new store.
 //! - It holds back the trim point while it follows the stream, or it could not go on answering. So it
 //!   does while a disk error keeps it from opening, since that may pass.
 //!
@@ -29,20 +31,20 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, future::join_all};
+use futures::{FutureExt, StreamExt, future::join_all};
 use ledgerline_client::Database;
 use ledgerline_engine::{Engine, EngineError};
 use ledgerline_protocol::limits::COPIES;
 use ledgerline_protocol::messages::storage::{Digest, Fetch, ReadError, Scan};
 use ledgerline_protocol::status::StorageReport;
-use ledgerline_protocol::{BatchId, Key, KeyRange, Version};
+use ledgerline_protocol::{BatchId, Key, KeyRange};
 use ledgerline_runtime::{Disk, Signal, Tasks, probe, race};
 
 use super::assignment::Assignment;
 use super::cache::Cache;
 use super::copy;
 use super::persist::{DISK_RETRY_AFTER, load_manifest, open};
-use super::range_map::{RangeMap, RangeSet};
+use super::range_map::RangeSet;
 use super::reads::Read;
 use super::server::Server;
 use super::shared::Ending;
@@ -56,10 +58,10 @@ const DIGEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// After this many failures in a row, what the others have read so far is too old to go by.
 const ATTEMPTS: u32 = 10;
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
-/// After a failure the old store is asked for one row, and then for this many times more each time.
-const CHUNK_GROWTH: u32 = 32;
+/// So many stores are more than bad luck.
+const CROWD: usize = 4;
 
-/// The store that was quarantined, if there is one.
+/// The stores that were quarantined, if there are any.
 pub struct Quarantine {
     host: Rc<Host>,
     database: Database,
@@ -68,13 +70,14 @@ pub struct Quarantine {
     /// The node's disk, which is only asked how full it is.
     disk: Arc<dyn Disk>,
     assignment: Signal<Option<Assignment>>,
-    /// Set while the disk has no room for more beside the old store.
+    /// Set while the disk has no room for more beside the old stores.
     pub is_copying_halted: Signal<bool>,
-    state: RefCell<State>,
+    /// Of each store, oldest first.
+    states: RefCell<Vec<State>>,
 }
 
+#[derive(Clone)]
 enum State {
-    None,
     Opening,
     Serving(Rc<Server>),
     /// The old store cannot be opened, or the logs no longer reach back to it. A person might still
@@ -93,53 +96,77 @@ impl Quarantine {
         disk: Arc<dyn Disk>,
         assignment: Signal<Option<Assignment>>,
     ) -> Self {
-        let (is_copying_halted, state) = (Signal::default(), RefCell::new(State::None));
-        Self { host, database, engine, disk, assignment, is_copying_halted, state }
+        let (is_copying_halted, states) = Default::default();
+        Self { host, database, engine, disk, assignment, is_copying_halted, states }
     }
 
-    pub fn server(&self) -> Option<Rc<Server>> {
-        if let State::Serving(server) = &*self.state.borrow() { Some(server.clone()) } else { None }
+    pub fn is_empty(&self) -> bool {
+        self.states.borrow().is_empty()
     }
 
-    /// Whether it is still unknown what the old store holds.
+    fn servers(&self) -> Vec<Rc<Server>> {
+        let server = |state: &State| match state {
+            State::Serving(server) => Some(server.clone()),
+            _ => None,
+        };
+        self.states.borrow().iter().filter_map(server).collect()
+    }
+
+    /// Leaves out the stores whose versions may mean something else in the present history.
+    pub fn trusted_servers(&self) -> impl Iterator<Item = Rc<Server>> {
+        self.servers().into_iter().filter(|old| !old.shared.may_be_of_dropped_history())
+    }
+
+    /// Whether it is still unknown what some old store holds.
     pub fn is_opening(&self) -> bool {
-        matches!(*self.state.borrow(), State::Opening)
+        self.states.borrow().iter().any(|state| matches!(state, State::Opening))
+    }
+
+    /// For how long the new store must have been in use before it is quarantined for damage. Until
+    /// then it is opened again and again. So twenty stores take more than a week.
+    pub fn interval(&self) -> Duration {
+        let count = self.states.borrow().len();
+        Duration::from_secs(if count < CROWD { 0 } else { 2u64.saturating_pow(count as u32) })
     }
 
     /// Call this just before a store is put in quarantine.
     pub fn expect_store(&self) {
-        self.state.replace(State::Opening);
+        self.states.replace(vec![State::Opening]);
     }
 
     pub fn hold_back(&self, durable: BatchId) -> BatchId {
-        self.server().map_or(durable, |old| durable.min(old.persister.durable_position()))
+        self.servers().iter().map(|old| old.persister.durable_position()).fold(durable, Ord::min)
     }
 
     /// Completes the report of the new store, if there is one.
     pub fn add_to(&self, new: Option<StorageReport>) -> StorageReport {
-        let old = self.server().map(|server| server.report(&self.engine));
+        let old = Vec::from_iter(self.servers().iter().map(|server| server.report(&self.engine)));
         let holds_map = new.iter().chain(&old).any(|report| report.holds_map);
-        let is_rebuilding = !matches!(*self.state.borrow(), State::None);
-        StorageReport { holds_map, is_rebuilding, ..new.or(old).unwrap_or_default() }
+        let report = new.or(old.into_iter().max_by_key(|report| report.applied));
+        StorageReport { holds_map, is_rebuilding: !self.is_empty(), ..report.unwrap_or_default() }
     }
 
-    /// Serves from `engine` until it is no longer needed, and then discards it. Never ends.
-    pub async fn keep<T>(&self, engine: Option<Rc<dyn Engine>>, new: NewServer<'_>) -> T {
-        if let Some(engine) = engine {
-            self.state.replace(State::Opening);
+    /// Serves from `engines` until they are no longer needed, and then discards them. Never ends.
+    pub async fn keep<T>(&self, engines: &[Rc<dyn Engine>], new: NewServer<'_>) -> T {
+        if !engines.is_empty() {
+            self.states.replace(vec![State::Opening; engines.len()]);
             // A store that is not understood must stop the node before it can be discarded.
-            if let Ok(Some(metadata)) = open(&self.host.halt, &*engine).await {
-                _ = load_manifest(&self.host.halt, &metadata).await;
+            for engine in engines {
+                if let Ok(Some(metadata)) = open(&self.host.halt, &**engine).await {
+                    _ = load_manifest(&self.host.halt, &metadata).await;
+                }
             }
-            let needless = race(self.rebuilt(new), self.confirmed_by_others());
-            race(needless, race(self.watch_free_space(), self.serve(&engine))).await;
-            self.state.replace(State::Unreadable);
+            let needless = race(self.rebuilt(new), self.confirmed_by_others(engines.len()));
+            let serving = engines.iter().enumerate().map(|(index, it)| self.serve(index, it));
+            let serving = join_all(serving).map(drop);
+            race(needless, race(self.watch_free_space(), serving)).await;
+            self.states.replace(vec![State::Unreadable]);
             self.discard().await;
             self.is_copying_halted.set(false);
             probe("storage: discarded what it had quarantined");
             tracing::info!("storage no longer needs the store that it had quarantined");
         }
-        self.state.replace(State::None);
+        self.states.take();
         loop {
             self.engine.has_set_aside().await;
             tracing::info!(
@@ -193,83 +220,23 @@ impl Quarantine {
         }
     }
 
-    async fn confirmed_by_others(&self) {
+    async fn confirmed_by_others(&self, stores: usize) {
         loop {
-            self.is_copying_halted.wait_until(|is_halted| *is_halted).await;
+            self.is_copying_halted.wait_until(|is_halted| *is_halted || stores >= CROWD).await;
             // Check the whole assignment, since the new store may itself be quarantined meanwhile.
             let assignment = self.assignment.wait_for(Clone::clone).await;
             let ranges = futures::stream::iter(assignment.ranges.ranges());
-            if ranges.all(|range| self.others_can_read(range.clone(), COPIES - 1)).await {
+            if ranges.all(|range| self.others_can_read(range.clone())).await {
                 return probe("storage: had no room to rebuild, and relied on others");
             }
             self.host.runtime.sleep(ASK_AGAIN_AFTER).await;
         }
     }
 
-    /// Whether the new store may be quarantined without taking a last copy out of service.
-    pub async fn may_take_new_store(&self) -> bool {
-        if matches!(*self.state.borrow(), State::None) {
-            return true;
-        }
-        let Some(assignment) = self.assignment.get() else { return false };
-        let held = self.server().map(|old| old.shared.store.borrow().held().clone());
-        let unserved = assignment.ranges.without(held.unwrap_or_default().ranges());
-        let served = assignment.ranges.without(unserved.ranges());
-        let ranges = futures::stream::iter(unserved.ranges());
-        ranges.all(|range| self.others_can_read(range.clone(), 1)).await
-            && self.is_readable_without_new_store(served).await
-    }
-
-    /// The old store holds `served`, but is in quarantine because it cannot read all that it holds.
-    async fn is_readable_without_new_store(&self, mut served: RangeSet) -> bool {
-        if served.is_empty() {
-            return true;
-        }
-        // A row that nobody can read must not stand in the way, if the new store lacks it too.
-        if let Ok(held) = self.held_by_new_store().await {
-            served = served.without(served.without(held.ranges()).ranges());
-        }
-        let present = self.host.runtime.timeout(DIGEST_TIMEOUT, cursor::watermark(&self.host));
-        let Ok(present) = present.await else { return false };
-        let ranges = futures::stream::iter(served.ranges());
-        ranges.all(|range| self.old_store_or_other_can_read(range.clone(), present.version)).await
-    }
-
-    /// Only for when the new store has no server.
-    async fn held_by_new_store(&self) -> Result<RangeMap<Version>, EngineError> {
-        match open(&self.host.halt, &*self.engine).await? {
-            Some(metadata) => Ok(load_manifest(&self.host.halt, &metadata).await?.held),
-            None => Ok(RangeMap::default()),
-        }
-    }
-
-    /// Asks this node as a copier would. The new store has no server, so only the old one can answer.
-    async fn old_store_or_other_can_read(&self, mut range: KeyRange, version: Version) -> bool {
-        let Host { runtime, rpc, .. } = &*self.host;
-        let (mut failures, mut bytes_max) = (0, u32::MAX);
-        while !range.is_empty() && failures < ATTEMPTS {
-            let fetch = Fetch { version, range: range.clone(), reverse: false, bytes_max };
-            let reply = runtime.timeout(DIGEST_TIMEOUT, rpc.call(self.host.address(), &fetch));
-            if let Ok(Ok(Ok(chunk))) = reply.await {
-                (range.begin, failures) = (chunk.range.end, 0);
-                bytes_max = bytes_max.saturating_mul(CHUNK_GROWTH);
-            } else if bytes_max > 1 {
-                bytes_max = 1;
-            } else if let Some(end) = self.others_read_start_of(&range, 1).await {
-                probe("storage: relied on another for what it could not read in quarantine");
-                (range.begin, failures) = (end, 0);
-            } else {
-                failures += 1;
-                runtime.sleep(LOOK_EVERY).await;
-            }
-        }
-        range.is_empty()
-    }
-
-    async fn others_can_read(&self, mut range: KeyRange, readers: usize) -> bool {
+    async fn others_can_read(&self, mut range: KeyRange) -> bool {
         let mut failures = 0;
         while !range.is_empty() && failures < ATTEMPTS {
-            match self.others_read_start_of(&range, readers).await {
+            match self.others_read_start_of(&range).await {
                 Some(end) => (range.begin, failures) = (end, 0),
                 None => {
                     failures += 1;
@@ -280,8 +247,8 @@ impl Quarantine {
         range.is_empty()
     }
 
-    /// The key up to which so many other servers have read `range`.
-    async fn others_read_start_of(&self, range: &KeyRange, readers: usize) -> Option<Key> {
+    /// The key up to which two other servers have read `range`.
+    async fn others_read_start_of(&self, range: &KeyRange) -> Option<Key> {
         // The map itself may be in stores that wait like this.
         let job = self.database.run(|tx| copy::look_up(tx, range.clone()));
         let job = self.host.runtime.timeout(DIGEST_TIMEOUT, job).await.ok()?.ok()??;
@@ -294,80 +261,113 @@ impl Quarantine {
         let answers = join_all(asking).await.into_iter();
         let ends: Vec<_> =
             answers.filter_map(|answer| Some(answer.ok()?.ok()?.ok()?.end)).collect();
-        (ends.len() >= readers).then(|| ends.into_iter().min())?
+        (ends.len() >= COPIES - 1).then(|| ends.into_iter().min())?
     }
 
-    async fn serve(&self, engine: &Rc<dyn Engine>) {
+    fn set_state(&self, index: usize, state: State) -> State {
+        std::mem::replace(&mut self.states.borrow_mut()[index], state)
+    }
+
+    async fn serve(&self, index: usize, engine: &Rc<dyn Engine>) {
         let mut last = None;
         loop {
-            let (Ok(ending) | Err(ending)) = self.live(engine).await;
-            let has_served = matches!(self.state.replace(State::Unreadable), State::Serving(_));
+            let (Ok(ending) | Err(ending)) = self.live(index, engine).await;
+            let has_served = matches!(self.set_state(index, State::Unreadable), State::Serving(_));
             if last.replace(ending.to_string()) != last {
-                tracing::warn!(reason = %ending, "storage cannot serve what it has quarantined");
+                let store = index + 1;
+                tracing::warn!(store, reason = %ending, "storage cannot serve what it has quarantined");
             }
             match ending {
                 Ending::Engine(EngineError::Corrupt(_)) if !has_served => return pending().await,
                 Ending::Trimmed | Ending::Emptied => return pending().await,
-                _ => self.state.replace(State::Opening),
+                _ => self.set_state(index, State::Opening),
             };
             self.host.runtime.sleep(DISK_RETRY_AFTER).await;
         }
     }
 
-    async fn live(&self, engine: &Rc<dyn Engine>) -> Result<Ending, Ending> {
+    async fn live(&self, index: usize, engine: &Rc<dyn Engine>) -> Result<Ending, Ending> {
         let metadata = open(&self.host.halt, &**engine).await?.ok_or(Ending::Emptied)?;
         let manifest = load_manifest(&self.host.halt, &metadata).await?;
         Ok(Tasks::run(&self.host.runtime, async |tasks| {
-            let (host, sizes) = (self.host.clone(), SizeSample::new());
-            let server = Server::new(host, tasks.clone(), engine.clone(), manifest, sizes, true);
-            self.state.replace(State::Serving(server.clone()));
+            let (host, engine, sizes) = (self.host.clone(), engine.clone(), SizeSample::new());
+            let server = Server::new(host, tasks.clone(), engine, manifest, sizes, Some(index));
+            self.set_state(index, State::Serving(server.clone()));
             server.keep_up(&self.database, Some(metadata)).await
         })
         .await)
     }
 
-    /// Hands the read back, unless only the old store can answer it.
+    /// Hands the read back, unless only an old store can answer it.
     pub fn offer(&self, read: Read, new: Option<&Server>) -> Option<Read> {
-        let is_unknown = |new: &Server| new.reads.admit(&read) == Err(ReadError::NotHere);
-        if self.is_opening() && new.is_none_or(is_unknown) {
-            // Whoever hears that the keys are not here may write them off.
+        if self.is_empty() {
+            return Some(read);
+        }
+        let in_new = new.map(|new| new.reads.admit(&read));
+        if in_new == Some(Ok(())) {
+            return Some(read);
+        }
+        let mut holders = self.holders(&read);
+        // Nobody knows which of them has a bad block there, or is stuck. Readers try again, and
+        // chance, unlike turns, cannot fall into step with them.
+        let chosen = match holders.len() {
+            0 if self.is_opening() && in_new.is_none_or(|it| it == Err(ReadError::NotHere)) => {
+                // Whoever hears that the keys are not here may write them off.
+                read.refuse(ReadError::Overloaded);
+                return None;
+            }
+            0 => return Some(read),
+            1 => 0,
+            count => self.host.runtime.random_below(count),
+        };
+        let (old, part) = holders.swap_remove(chosen);
+        let read = cut_short(read, part);
+        // A read that waits is answered only after the store has followed the present history.
+        if old.shared.may_be_of_dropped_history() && old.reads.admit(&read).is_ok() {
             read.refuse(ReadError::Overloaded);
-            return None;
+        } else {
+            probe("storage: gave a read to what it had quarantined");
+            old.reads.on_read(read);
         }
-        let Some(old) = self.server() else { return Some(read) };
-        // A digest is to tell whether this is a whole replica.
-        if matches!(read, Read::Digest(..)) || new.is_some_and(|new| new.reads.admit(&read).is_ok())
-        {
-            return Some(read);
-        }
-        let read = stop_short_of_holes(&old.shared.store.borrow(), read);
-        if !matches!(old.reads.admit(&read), Ok(()) | Err(ReadError::Behind(_))) {
-            return Some(read);
-        }
-        probe("storage: gave a read to what it had quarantined");
-        old.reads.on_read(read);
         None
     }
-}
 
-fn stop_short_of_holes(store: &Store, read: Read) -> Read {
-    match read {
-        Read::Scan(scan @ Scan { reverse: false, .. }, responder) => {
-            match before_first_hole(store, &scan.range) {
-                Some(range) => Read::Part(Scan { range, ..scan }, responder),
-                None => Read::Scan(scan, responder),
-            }
+    /// The old stores that can answer `read`, each with the part that it holds if that is not all.
+    fn holders(&self, read: &Read) -> Vec<(Rc<Server>, Option<KeyRange>)> {
+        let holder = |old: Rc<Server>| {
+            let part = before_first_hole(&old.shared.store.borrow(), read);
+            let admitted = match &part {
+                Some(part) => old.shared.store.borrow().check_range(part, read.version()),
+                None => old.reads.admit(read),
+            };
+            let can_answer = matches!(admitted, Ok(()) | Err(ReadError::Behind(_)));
+            (can_answer && old.shared.check_engine().is_ok()).then_some((old, part))
+        };
+        match read {
+            // A digest is to tell whether this is a whole replica.
+            Read::Digest(..) => Vec::new(),
+            _ => self.servers().into_iter().filter_map(holder).collect(),
         }
-        Read::Fetch(fetch @ Fetch { reverse: false, .. }, responder) => {
-            let range = before_first_hole(store, &fetch.range).unwrap_or(fetch.range);
-            Read::Fetch(Fetch { range, ..fetch }, responder)
-        }
-        read => read,
     }
 }
 
-/// `None` if `range` has no hole, or begins with one.
-fn before_first_hole(store: &Store, range: &KeyRange) -> Option<KeyRange> {
+fn cut_short(read: Read, part: Option<KeyRange>) -> Read {
+    match (read, part) {
+        (Read::Scan(scan, responder), Some(range)) => Read::Part(Scan { range, ..scan }, responder),
+        (Read::Fetch(fetch, responder), Some(range)) => {
+            Read::Fetch(Fetch { range, ..fetch }, responder)
+        }
+        (read, _) => read,
+    }
+}
+
+/// `None` unless `read` goes forward over a range that has a hole, and does not begin with one.
+fn before_first_hole(store: &Store, read: &Read) -> Option<KeyRange> {
+    let (Read::Scan(Scan { range, reverse: false, .. }, _)
+    | Read::Fetch(Fetch { range, reverse: false, .. }, _)) = read
+    else {
+        return None;
+    };
     let mut end = &range.begin;
     for (held, _) in store.held().overlapping(&range.begin, &range.end) {
         end = if held.begin <= *end { &held.end } else { break };

@@ -14,7 +14,7 @@
 use std::rc::Rc;
 
 use ledgerline_client::Database;
-use ledgerline_engine::Engine;
+use ledgerline_engine::{Engine, quarantine_share};
 use ledgerline_protocol::messages::storage::{Measure, Measurement};
 use ledgerline_protocol::status::StorageReport;
 use ledgerline_protocol::{BatchId, KeyRange};
@@ -49,12 +49,13 @@ impl Server {
         engine: Rc<dyn Engine>,
         manifest: Manifest,
         sizes: SizeSample,
-        is_quarantined: bool,
+        quarantine_index: Option<usize>,
     ) -> Rc<Self> {
-        let budget_bytes = host.settings.memory(Share::Window);
+        let budget_bytes =
+            quarantine_share(host.settings.memory(Share::Window), quarantine_index.unwrap_or(0));
         let store =
             Store::new(manifest.clone(), sizes, host.settings.window_versions, budget_bytes);
-        let shared = Rc::new(Shared::new(host, engine, store, is_quarantined));
+        let shared = Rc::new(Shared::new(host, engine, store, quarantine_index));
         Rc::new(Self {
             reads: Rc::new(Reads::new(shared.clone(), tasks.clone())),
             shards: Rc::new(Shards::new(shared.clone())),

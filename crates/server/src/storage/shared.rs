@@ -37,6 +37,10 @@ pub struct Shared {
     pub engine: Rc<dyn Engine>,
     /// Whether the engine is one that was quarantined, and is expected to have bad blocks.
     pub is_quarantined: bool,
+    /// Where the store's mark of a forced recovery is. Quarantined stores after the first have none.
+    pub slot: Option<Slot>,
+    /// Whether the store's position has been compared with the logs.
+    pub is_position_checked: Cell<bool>,
     pub store: RefCell<Store>,
     /// Set when something other than plain progress of the stream happens to the store.
     pub changed: Signal<()>,
@@ -57,18 +61,33 @@ struct FailingReads {
 }
 
 impl Shared {
-    pub fn slot(&self) -> Slot {
-        if self.is_quarantined { Slot::Quarantined } else { Slot::Current }
-    }
-
-    /// Whether the store has followed nothing since a forced recovery that is over.
+    /// Whether the store has followed nothing since a forced recovery that is over. One that has no
+    /// mark must show that again in each life.
     pub fn is_inherited(&self) -> bool {
-        self.host.inherited.is_marked(self.slot())
+        let Some(slot) = self.slot else { return self.may_be_of_dropped_history() };
+        self.host.inherited.is_marked(slot)
             && self.host.cluster_state().is_some_and(|it| history::forced_to_end(&it).is_some())
     }
 
-    pub fn new(host: Rc<Host>, engine: Rc<dyn Engine>, store: Store, is_quarantined: bool) -> Self {
+    pub fn may_be_of_dropped_history(&self) -> bool {
+        !self.is_position_checked.get()
+            && self.host.cluster_state().is_none_or(|it| history::was_forced(&it))
+    }
+
+    pub fn new(
+        host: Rc<Host>,
+        engine: Rc<dyn Engine>,
+        store: Store,
+        quarantine_index: Option<usize>,
+    ) -> Self {
         Self {
+            is_quarantined: quarantine_index.is_some(),
+            slot: match quarantine_index {
+                None => Some(Slot::Current),
+                Some(0) => Some(Slot::Quarantined),
+                Some(_) => None,
+            },
+            is_position_checked: Cell::new(false),
             store: RefCell::new(store),
             changed: Signal::default(),
             traffic: RefCell::new(Traffic::new(host.runtime.clone())),
@@ -78,7 +97,6 @@ impl Shared {
             ending: Signal::default(),
             host,
             engine,
-            is_quarantined,
         }
     }
 

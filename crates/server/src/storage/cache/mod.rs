@@ -176,8 +176,8 @@ impl Engine for Cache {
         self.0.engine.put_in_quarantine()
     }
 
-    fn quarantine(&self) -> Pending<Option<Rc<dyn Engine>>> {
-        self.0.engine.quarantine()
+    fn quarantined(&self) -> Pending<Vec<Rc<dyn Engine>>> {
+        self.0.engine.quarantined()
     }
 
     fn has_set_aside(&self) -> LocalBoxFuture<'static, ()> {
