@@ -357,9 +357,7 @@ fn shards_that_came_to_a_rebuilding_node_survive_read_errors_that_pass() {
     });
 }
 
-/// Known issue: second-stores-not-repaired
 #[test]
-#[should_panic(expected = "serve the young rows")]
 fn rebuilding_nodes_with_different_bad_blocks_in_their_fresh_stores_repair_each_other() {
     counters_survive(8, async |cluster, story| {
         let (database, nodes) = (&story.operator.database, cluster.nodes());

@@ -137,9 +137,7 @@ fn a_fresh_store_is_replaced_if_others_can_read_what_the_first_cannot() {
     });
 }
 
-/// Known issue: second-stores-not-repaired
 #[test]
-#[should_panic(expected = "replace the fresh store")]
 fn fresh_stores_are_replaced_if_the_first_stores_have_different_bad_blocks() {
     while_all_rebuild(&["row/10", "row/40", "row/60"], async |cluster, story| {
         let others = &cluster.nodes()[1..3];
@@ -168,9 +166,7 @@ async fn quarantine_fresh_store(cluster: &Cluster, story: &Story, key: &'static 
     story.within(TIME_LIMIT, "quarantine the fresh store", race(watching, asking)).await.unwrap();
 }
 
-/// Known issue: second-stores-not-repaired
 #[test]
-#[should_panic(expected = "serve the last copy")]
 fn a_second_store_in_quarantine_serves_a_row_that_the_first_loses_afterwards() {
     while_all_rebuild(&[], async |cluster, story| {
         destroy_the_other_replicas(cluster);
@@ -181,9 +177,7 @@ fn a_second_store_in_quarantine_serves_a_row_that_the_first_loses_afterwards() {
     });
 }
 
-/// Known issue: second-stores-not-repaired
 #[test]
-#[should_panic(expected = "serve the last copy")]
 fn a_second_store_in_quarantine_serves_a_row_whose_other_replicas_are_lost_afterwards() {
     while_all_rebuild(&["row/10"], async |cluster, story| {
         quarantine_fresh_store(cluster, story, "row/20").await;
