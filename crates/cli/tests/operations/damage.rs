@@ -1,6 +1,6 @@
 //! Flipped bits in real files.
 
-use std::{fs, path::Path, time::Duration};
+use std::{fs, path::Path, process::Command, time::Duration};
 
 use ledgerline_client::Scan;
 use ledgerline_protocol::status::Status;
@@ -72,5 +72,57 @@ async fn a_different_bad_block_on_each_replica_loses_nothing() {
     for (folder, old) in folders.iter().zip(old_files) {
         assert_ne!(fs::read(folder.join("live/IDENTITY")).unwrap(), old, "it kept a bad store");
         assert!(!folder.join("quarantine").exists());
+    }
+}
+
+fn copy_store(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-r").args([from, to]).status().unwrap().success());
+}
+
+async fn write_and_await_trimming(fixture: &Fixture, values: &[Vec<u8>]) {
+    let load = fixture.cluster.database().run(|transaction| async move {
+        values.iter().enumerate().for_each(|(row, v)| transaction.set(format!("{row:03}"), v));
+        Ok(())
+    });
+    eventually(load).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let status = eventually(fixture.cluster.wait_for_full_strength()).await;
+    let newest = status.nodes.iter().map(|node| node.report.watermark.number).max().unwrap();
+    let is_trimmed =
+        |status: &Status| status.distribution.as_ref().is_some_and(|d| d.trim > newest);
+    eventually(fixture.cluster.wait_for(is_trimmed)).await;
+}
+
+#[tokio::test]
+async fn every_store_in_quarantine_serves_what_is_intact_unless_it_is_outdated() {
+    let mut fixture = Fixture::start(|_| {}).await;
+    let (database, outdated, values) = (fixture.cluster.database().clone(), values(), &values());
+    let folders = [0, 1, 2].map(|node| fixture.cluster.plan().data_dir(node).join("storage"));
+    write_and_await_trimming(&fixture, &outdated).await;
+    (0..3).for_each(|node| fixture.cluster.node(node).kill());
+    for (node, folder) in folders.iter().enumerate() {
+        copy_store(&folder.join("live"), &folder.join("outdated"));
+        fixture.cluster.restart(node).await.unwrap();
+    }
+    write_and_await_trimming(&fixture, values).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+
+    (0..3).for_each(|node| fixture.cluster.node(node).kill());
+    for (node, folder) in folders.iter().enumerate() {
+        copy_store(&folder.join("live"), &folder.join("quarantine"));
+        fs::rename(folder.join("outdated"), folder.join("quarantine.2")).unwrap();
+        fs::rename(folder.join("live"), folder.join("quarantine.3")).unwrap();
+        flip_a_bit_of(&values[100], &folder.join("quarantine"));
+        flip_a_bit_of(&values[500], &folder.join("quarantine.3"));
+        fixture.cluster.restart(node).await.unwrap();
+    }
+
+    eventually(async { while !fixture.run(&["check"]).await.success {} }).await;
+    let rows =
+        eventually(database.run(|transaction| transaction.get_range(Scan::new("0", "9")))).await;
+    assert!(rows.unwrap().rows.iter().map(|(_, value)| &value[..]).eq(values), "rows differ");
+    fixture.run(&["status", "--wait"]).await.output();
+    for name in ["quarantine", "quarantine.2", "quarantine.3"] {
+        assert!(folders.iter().all(|folder| !folder.join(name).exists()));
     }
 }

@@ -11,11 +11,12 @@ use ledgerline_client::{
     ChangeFeedError, Database, Position, Transaction,
     admin::{Refounding, configure, declare_lost, status},
 };
+use ledgerline_engine::Fault;
 use ledgerline_protocol::{
-    KeyRange, ProtocolRange, Version,
+    KeyRange, ProtocolRange, Trust, Version,
     messages::{
         control::{Configure, Identify},
-        storage::Get,
+        storage::{Fetch, Get},
     },
     status::NodeClass,
 };
@@ -881,6 +882,34 @@ fn a_store_does_not_serve_a_dropped_history_if_both_have_leapt() {
         let ahead = leave_a_store_ahead(cluster, story, Some(Version(1 << 55))).await;
         let database = force_recovery_without(cluster, story, &ahead).await;
         database.advance_version_past(Version(1 << 56)).await.unwrap();
+        assert_store_comes_round(cluster, &database, &ahead).await;
+    });
+}
+
+#[test]
+fn later_stores_in_quarantine_give_no_copy_of_a_dropped_history_and_hold_up_no_recovery() {
+    play(ten_machines(), async |cluster, story| {
+        let ahead = leave_a_store_ahead(cluster, story, Some(Version(1 << 55))).await;
+        let (node, dropped) = (&ahead.nodes[0], image(&ahead));
+        for store in [&DiskImage::default(), &dropped, &dropped] {
+            node.drive.borrow().add_to_quarantine(store);
+        }
+        let database = force_recovery_without(cluster, story, &ahead).await;
+        // The live store cannot be opened, so that nothing but those in quarantine has a position.
+        node.drive.borrow().corrupt_engine(Fault::CorruptMetadata);
+        let range = KeyRange::single(b"k");
+        let version = present(&database).await;
+        let fetch = Fetch { version, range, reverse: false, bytes_max: 1000 };
+        let copier = cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Node);
+        cluster.restore_power(&ahead);
+        let chunk = loop {
+            if let Ok(Ok(chunk)) = copier.rpc().call(&node.address, &fetch).await {
+                break chunk;
+            }
+            cluster.sleep(SECOND / 5000).await;
+        };
+        assert_eq!(chunk.rows.rows, [("k".into(), "kept".into())]);
+        assert_recovers_from_power_cut(cluster, &database).await;
         assert_store_comes_round(cluster, &database, &ahead).await;
     });
 }

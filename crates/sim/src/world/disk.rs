@@ -258,6 +258,12 @@ impl Drive {
         self.engine.quarantined()
     }
 
+    /// Only while no process has the drive mounted.
+    #[cfg(test)]
+    pub fn add_to_quarantine(&self, image: &DiskImage) {
+        self.engine.add_to_quarantine(&image.engine);
+    }
+
     /// Whether corruption is still on the drive, noticed or not.
     pub fn is_corrupt(&self) -> bool {
         let State { files, flips, bad_sectors, .. } = &mut *self.folder.0.lock();

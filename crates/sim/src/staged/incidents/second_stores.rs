@@ -3,10 +3,10 @@
 use std::rc::Rc;
 
 use futures::future::join_all;
-use ledgerline_client::Transaction;
+use ledgerline_client::{ChangeFeedError, Transaction};
 use ledgerline_engine::Fault;
-use ledgerline_protocol::messages::storage::{Digest, Get};
-use ledgerline_protocol::{KeyRange, MutationKind, status::NodeClass};
+use ledgerline_protocol::messages::storage::{Digest, Fetch, Get};
+use ledgerline_protocol::{KeyRange, MutationKind, Trust, status::NodeClass};
 use ledgerline_runtime::race;
 
 use super::{SECOND, TIME_LIMIT, margins::stage_at_length};
@@ -184,5 +184,107 @@ fn a_second_store_in_quarantine_serves_a_row_whose_other_replicas_are_lost_after
         destroy_the_other_replicas(cluster);
         expect_row(story, "row/10").await;
         expect_row(story, "row/20").await;
+    });
+}
+
+#[test]
+fn every_one_of_many_stores_in_quarantine_is_served() {
+    while_all_rebuild(&["row/10"], async |cluster, story| {
+        destroy_the_other_replicas(cluster);
+        let drive = &cluster.nodes()[0].drive;
+        for _ in 0..5 {
+            quarantine_fresh_store(cluster, story, "row/20").await;
+            cluster.sleep(15 * SECOND).await;
+        }
+        // Only the fifth of six is left with this row.
+        let mut stores = drive.borrow().quarantined_stores();
+        stores.remove(4);
+        stores.iter().for_each(|store| store.inject(corrupt("row/10")));
+        drive.borrow().corrupt_engine(corrupt("row/10"));
+        expect_row(story, "row/10").await;
+        expect_row(story, "row/20").await;
+    });
+}
+
+/// Damages each store of node 0 before it is opened, for a while. Returns the most that were in
+/// quarantine at once, and whether they were discarded.
+async fn damage_every_store(cluster: &Rc<Cluster>) -> (usize, bool) {
+    let node = &cluster.nodes()[0];
+    let (mut most, mut last, mut were_discarded) = (0, 0, false);
+    cluster.take_down(node);
+    node.drive.borrow().corrupt_engine(Fault::CorruptMetadata);
+    cluster.bring_up(node);
+    let damage = async {
+        loop {
+            let count = node.drive.borrow().quarantined_stores().len();
+            if count > last {
+                node.drive.borrow().corrupt_engine(Fault::CorruptMetadata);
+            }
+            (most, were_discarded, last) = (most.max(count), were_discarded || count < last, count);
+            cluster.sleep(SECOND / 20_000).await;
+        }
+    };
+    race(cluster.sleep(20 * SECOND), damage).await;
+    (most, were_discarded)
+}
+
+#[test]
+fn a_disk_that_damages_every_store_keeps_few_and_goes_on_serving_the_first() {
+    while_all_rebuild(&[], async |cluster, story| {
+        destroy_the_other_replicas(cluster);
+        let (most, were_discarded) = damage_every_store(cluster).await;
+        assert!(most <= 6 && !were_discarded, "{most} stores, discarded: {were_discarded}");
+        expect_row(story, "row/10").await;
+    });
+}
+
+#[test]
+fn many_stores_in_quarantine_are_discarded_on_the_word_of_two_other_replicas() {
+    stage_at_length(Scenario::calm(3), async |cluster, _| {
+        let node = &cluster.nodes()[0];
+        cluster.sleep(TIME_LIMIT).await;
+        cluster.take_down(node);
+        let image = node.drive.borrow().image();
+        (0..8).for_each(|_| node.drive.borrow().add_to_quarantine(&image));
+        // No rebuild can end.
+        node.drive.borrow().corrupt_engine(Fault::Full);
+        cluster.bring_up(node);
+        cluster.sleep(TIME_LIMIT / 2).await;
+        assert!(node.drive.borrow().quarantined_stores().is_empty());
+    });
+}
+
+/// As after a return to the last release, which serves only the first.
+#[test]
+fn an_outdated_second_store_in_quarantine_answers_nothing_and_holds_back_no_logs() {
+    while_all_rebuild(&[], async |cluster, story| {
+        let (database, node) = (&story.operator.database, &cluster.nodes()[0]);
+        let outdated = node.drive.borrow().image();
+        let clear = async |transaction: Transaction| {
+            transaction.clear("row/10");
+            Ok(())
+        };
+        database.run(clear).await.unwrap();
+        cluster.sleep(TIME_LIMIT).await;
+        cluster.take_down(node);
+        node.drive.borrow().add_to_quarantine(&outdated);
+        node.drive.borrow().corrupt_engine(Fault::CorruptMetadata);
+        let version = database.run(|tx| tx.read_version()).await.unwrap();
+        let range = KeyRange::single(b"row/10");
+        let fetch = Fetch { version, range, reverse: false, bytes_max: 1 };
+        cluster.bring_up(node);
+        let copier = cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Node);
+        let mut answers = 0;
+        for _ in 0..1000 {
+            if let Ok(Ok(chunk)) = copier.rpc().call(&node.address, &fetch).await {
+                assert_eq!(chunk.rows.rows, []);
+                answers += 1;
+            }
+            cluster.sleep(SECOND / 500).await;
+        }
+        assert!(answers > 0);
+        cluster.sleep(TIME_LIMIT).await;
+        let told = database.changes(KeyRange::USER, version).next().await;
+        assert_eq!(told, Err(ChangeFeedError::TooFarBehind(version)));
     });
 }
