@@ -886,6 +886,35 @@ fn a_store_does_not_serve_a_dropped_history_if_both_have_leapt() {
     });
 }
 
+/// Starts the machine, and asks it as a copier would from the first moment on.
+async fn assert_first_copy_is_of_what_was_kept(
+    cluster: &Rc<Cluster>,
+    database: &Database,
+    ahead: &Machine,
+) {
+    let range = KeyRange::single(b"k");
+    let version = present(database).await;
+    let fetch = Fetch { version, range, reverse: false, bytes_max: 1000 };
+    let copier = cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Node);
+    cluster.restore_power(ahead);
+    let chunk = loop {
+        if let Ok(Ok(chunk)) = copier.rpc().call(&ahead.nodes[0].address, &fetch).await {
+            break chunk;
+        }
+        cluster.sleep(SECOND / 5000).await;
+    };
+    assert_eq!(chunk.rows.rows, [("k".into(), "kept".into())]);
+}
+
+#[test]
+fn a_store_whose_dropped_history_had_leapt_gives_no_copy_of_it() {
+    play(ten_machines(), async |cluster, story| {
+        let ahead = leave_a_store_ahead(cluster, story, Some(Version(1 << 55))).await;
+        let database = force_recovery_without(cluster, story, &ahead).await;
+        assert_first_copy_is_of_what_was_kept(cluster, &database, &ahead).await;
+    });
+}
+
 #[test]
 fn later_stores_in_quarantine_give_no_copy_of_a_dropped_history_and_hold_up_no_recovery() {
     play(ten_machines(), async |cluster, story| {
@@ -897,18 +926,7 @@ fn later_stores_in_quarantine_give_no_copy_of_a_dropped_history_and_hold_up_no_r
         let database = force_recovery_without(cluster, story, &ahead).await;
         // The live store cannot be opened, so that nothing but those in quarantine has a position.
         node.drive.borrow().corrupt_engine(Fault::CorruptMetadata);
-        let range = KeyRange::single(b"k");
-        let version = present(&database).await;
-        let fetch = Fetch { version, range, reverse: false, bytes_max: 1000 };
-        let copier = cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Node);
-        cluster.restore_power(&ahead);
-        let chunk = loop {
-            if let Ok(Ok(chunk)) = copier.rpc().call(&node.address, &fetch).await {
-                break chunk;
-            }
-            cluster.sleep(SECOND / 5000).await;
-        };
-        assert_eq!(chunk.rows.rows, [("k".into(), "kept".into())]);
+        assert_first_copy_is_of_what_was_kept(cluster, &database, &ahead).await;
         assert_recovers_from_power_cut(cluster, &database).await;
         assert_store_comes_round(cluster, &database, &ahead).await;
     });
