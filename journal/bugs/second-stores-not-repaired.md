@@ -15,7 +15,7 @@ But a live store stops at its first bad block, so none of the others could. And 
 - Each store has half the window and engine memory of the one before, down to a thirty-second of the first's.
 - With four stores or more, they are discarded on the word of two other replicas, as when room is short. Until then a fifth is quarantined only after 16 s of use, a sixth after 32 s, and so on.
 - Only the first has a [mark of a forced recovery](dropped-leap-blocks-recovery.md). If a recovery was ever forced, the others report no position until they have compared theirs with the logs.
-  No quarantined store answers before that, not even the first. A copy is served at the newest version that a node has, and that could have been one of the dropped history.
+  No quarantined store answers before that, not even the first. A copy is served at the newest version that a node has, and that could have been [one of the dropped history](copy-of-dropped-history.md).
 - The first store's mark is no longer removed when a later one is quarantined.
 
 **Options that lost.**

@@ -236,7 +236,9 @@ impl Storage {
                 this.host.runtime.sleep(wait).await;
             }
             // The newest version stays readable for longest, and leaves the least to fold in.
-            let servers = this.server().into_iter().chain(this.quarantine.trusted_servers());
+            let servers = this.server().into_iter().chain(this.quarantine.servers());
+            // A store of a dropped history may be far ahead, and would answer at its own version.
+            let servers = servers.filter(|server| !server.shared.may_be_of_dropped_history());
             let applied = servers.map(|server| server.shared.store.borrow().applied().version);
             fetch.version = applied.fold(fetch.version, Ord::max);
             this.on_read(Read::Fetch(fetch, reply));

@@ -104,17 +104,12 @@ impl Quarantine {
         self.states.borrow().is_empty()
     }
 
-    fn servers(&self) -> Vec<Rc<Server>> {
+    pub fn servers(&self) -> Vec<Rc<Server>> {
         let server = |state: &State| match state {
             State::Serving(server) => Some(server.clone()),
             _ => None,
         };
         self.states.borrow().iter().filter_map(server).collect()
-    }
-
-    /// Leaves out the stores whose versions may mean something else in the present history.
-    pub fn trusted_servers(&self) -> impl Iterator<Item = Rc<Server>> {
-        self.servers().into_iter().filter(|old| !old.shared.may_be_of_dropped_history())
     }
 
     /// Whether it is still unknown what some old store holds.
