@@ -15,7 +15,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [old-nodes-counted](old-nodes-counted.md) | Status counts damaged logs and bad disks while the controller still runs 3cd6cf4 | open |
 | [other-teams-are-no-spares](other-teams-are-no-spares.md) | Held commits are not copied again if every other node is a log of another team | open |
 | [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | partly fixed |
-| [second-stores-not-repaired](second-stores-not-repaired.md) | Rebuilding nodes whose fresh stores all have bad blocks do not repair each other | open |
+| [second-stores-not-repaired](second-stores-not-repaired.md) | Rebuilding nodes whose fresh stores all have bad blocks did not repair each other | fixed |
 | [slow-resolver-loop](slow-resolver-loop.md) | A resolver that was only behind was replaced again and again, and so were logs behind full links | partly fixed |
 | [small-commits-slow-hot-key](small-commits-slow-hot-key.md) | A flood of commits that are just too small to be paced slows those who share a hot key | open |
 | [unread-log-damage](unread-log-damage.md) | Status counted a log whose damage nobody had read | fixed, as far as it can be |
@@ -44,6 +44,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [commit-in-doubt-hangs](commit-in-doubt-hangs.md) | A commit in doubt never ended once the cluster refused its client | fixed |
 | [containers-take-no-turns](containers-take-no-turns.md) | Stores in containers that share a disk below its reserve, but no folder of it, can, rarely, free nothing after a clear | fixed |
 | [copies-fill-narrow-link](copies-fill-narrow-link.md) | On a narrow network with long queues, shard moves made heartbeats late | fixed |
+| [copy-of-dropped-history](copy-of-dropped-history.md) | A store that came back after a forced recovery gave a copier dropped rows, for a moment | fixed |
 | [crowded-machine](crowded-machine.md) | Hundreds of nodes on few cores stay down after the load has gone, and status advised `force-recover` | fixed |
 | [damaged-store-deleted](damaged-store-deleted.md) | Opening a store with a damaged MANIFEST, or without CURRENT, deleted its data | fixed |
 | [dead-machine-counted](dead-machine-counted.md) | While the failure timeout has grown, `failures_survivable` counts a dead machine for several seconds | fixed |
