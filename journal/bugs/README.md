@@ -13,7 +13,6 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [log-copies-narrow-link](log-copies-narrow-link.md) | On a narrow network, copying a retired log causes recoveries, or never ends | open |
 | [long-queues-delay-heartbeats](long-queues-delay-heartbeats.md) | On a narrow network with long queues, a commit of megabytes can cause a needless recovery | open |
 | [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |
-| [moved-log-beside-blank-one](moved-log-beside-blank-one.md) | A log that has moved takes the place of an erased one, and its own is waited for | open |
 | [old-nodes-counted](old-nodes-counted.md) | Status counts a node that still runs 3cd6cf4, which cannot say that its log is damaged or its disk bad | open |
 | [other-teams-are-no-spares](other-teams-are-no-spares.md) | Held commits are not copied again if every other node is a log of another team | open |
 | [payloads-pass-budget](payloads-pass-budget.md) | Logs and the sequencer hold what all proxies have in flight, beyond their memory budget | open |
@@ -102,6 +101,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [missed-declaration](missed-declaration.md) | If one coordinator missed a `declare-lost`, a small cluster never elected a controller again. And each restart forgot one | fixed |
 | [missing-certificate](missing-certificate.md) | A node whose certificate was missing served in plain text, and said nothing | fixed |
 | [moved-coordinator-waits](moved-coordinator-waits.md) | A coordinator that comes back from a power cut at another address needed an operator | fixed |
+| [moved-log-beside-blank-one](moved-log-beside-blank-one.md) | A log that had moved took the place of an erased one, and its own was waited for | fixed |
 | [node-without-zone](node-without-zone.md) | A node without `--zone` counted as outside its own machine's zone | fixed |
 | [old-client-hangs](old-client-hangs.md) | A client that was too old waited in silence during a rolling upgrade | fixed |
 | [old-log-believed](old-log-believed.md) | A forced recovery dropped commits that a log of 3cd6cf4 only could not read for a while | fixed |
@@ -149,6 +149,8 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [turn-over-any-range](turn-over-any-range.md) | Three requests a second kept any range from everybody | fixed |
 | [undialled-controller](undialled-controller.md) | A controller that took no new connections kept leading, and beside a hung disk nothing committed | fixed |
 | [unknown-engine-layout](unknown-engine-layout.md) | A store of an unknown layout did not stop the node | fixed |
+| [unread-identity-erases-store](unread-identity-erases-store.md) | A node that could not read its identity at its start erased its store, even the last copy | fixed |
+| [unread-segment-reused](unread-segment-reused.md) | A log wrote over blocks that it could not read at its start, and that held the last copy of commits | fixed |
 | [unread-tail-dropped](unread-tail-dropped.md) | A recovery dropped the last commits if three logs were blank or could not read them at their start | fixed |
 | [unreadable-key-stops-replicas](unreadable-key-stops-replicas.md) | If no replica could ever read a key that was added to, they stopped serving their other keys too | fixed |
 | [until-leaves-hold](until-leaves-hold.md) | `changes --until --hold` did not move the hold, so a periodic reader lost changes | fixed |

@@ -7,7 +7,7 @@ So did a folder that had a log or a register, but no identity and no store. The 
 
 **Cause.** Only the contents of the identity files said whose the data was.
 
-**Fix.** [`identity.rs`](../../crates/server/src/node/identity.rs). Before it takes any data, a node makes the *label* `founding-FOUNDING-of-CLUSTER`, which has no contents to be damaged. Without an identity it goes on
+**Fix.** [`identity.rs`](../../crates/server/src/node/identity.rs). Before it takes any data, a node makes the *label* `founding-FOUNDING-of-CLUSTER` (now [with its id](unread-identity-erases-store.md)), which has no contents to be damaged. Without an identity it goes on
 as a new node of that founding, so it still heals by itself in its own, and any other refuses it. With no label either, a log segment, an intact register or a store that opens makes the node refuse the folder.
 
 **Wrong guesses.** To refuse every folder whose identity is damaged: within one founding such a node must heal. And that the founding would have to go into the formats of the store and the log.

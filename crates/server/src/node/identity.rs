@@ -1,8 +1,9 @@
 //! Whose data a folder holds.
 //!
 //! The identity's twin files say so, and both can be damaged. So the *name* of an empty file, the
-//! label, repeats the cluster and the founding. With it, a node that has lost its identity goes on as
-//! a new node of the same founding. A folder with neither is used only if it holds no data.
+//! label, repeats the cluster, the founding and the node id. A node whose identity is damaged goes on
+//! under that id, since under a new one it would own no shard, and erase its store. One whose identity
+//! has been removed is a new node of the same founding. A folder with neither is used only if it holds no data.
 
 use std::{io, sync::Arc};
 
@@ -17,6 +18,7 @@ use crate::{
 };
 
 const LABEL_PREFIX: &str = "founding-";
+const NODE_INFIX: &str = "-node-";
 
 /// What a node remembers of itself.
 pub(crate) struct Identity {
@@ -42,7 +44,9 @@ impl Identity {
         let (mut file, saved) = TwinFile::<Self>::open(disk, "identity").await?;
         let is_saved = saved.is_some();
         let mut identity = saved.unwrap_or_else(|| {
-            let node = NodeId(runtime.random());
+            let is_damaged = names.iter().any(|name| name.starts_with("identity."));
+            let labelled = names.iter().find_map(|name| labelled_node(name)).filter(|_| is_damaged);
+            let node = labelled.unwrap_or(NodeId(runtime.random()));
             Self { cluster: expected, founding: None, node, cluster_state: None }
         });
         let labels = Vec::from_iter(names.iter().filter_map(|name| parse_label(name)));
@@ -74,7 +78,8 @@ impl Identity {
 
     async fn replace_labels(&self, disk: &dyn Disk, names: &[String]) -> io::Result<()> {
         let Some(founding) = self.founding else { return Ok(()) };
-        let label = format!("{LABEL_PREFIX}{founding}-of-{}", self.cluster);
+        let label =
+            format!("{LABEL_PREFIX}{founding}-of-{}{NODE_INFIX}{}", self.cluster, self.node);
         let old = Vec::from_iter(names.iter().filter(|name| parse_label(name).is_some()));
         if old.is_empty() {
             disk.create(&label).await?;
@@ -87,9 +92,15 @@ impl Identity {
 }
 
 fn parse_label(name: &str) -> Option<(ClusterId, FoundingId)> {
+    let name = name.split(NODE_INFIX).next()?;
     let (founding, cluster) = name.strip_prefix(LABEL_PREFIX)?.split_once("-of-")?;
     let number = |text| u64::from_str_radix(text, 16).ok();
     Some((ClusterId(number(cluster)?), FoundingId(number(founding)?)))
+}
+
+fn labelled_node(name: &str) -> Option<NodeId> {
+    let (_, node) = name.strip_prefix(LABEL_PREFIX)?.split_once(NODE_INFIX)?;
+    u64::from_str_radix(node, 16).ok().map(NodeId)
 }
 
 /// Whether any role would find something in the folder. Another release's data is an error.

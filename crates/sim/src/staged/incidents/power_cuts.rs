@@ -112,6 +112,26 @@ fn an_unreadable_twin_keeps_no_cluster_down() {
     }
 }
 
+/// No store is damaged, and each can be read throughout.
+#[test]
+fn stores_outlive_identities_that_cannot_be_read_at_a_start() {
+    for count in [3, 5] {
+        stage(Scenario::calm(count), async |cluster, story| {
+            write(&application(cluster)).await;
+            cluster.sleep(10 * SECOND).await;
+            let (nodes, machines) = (cluster.nodes(), cluster.machines());
+            machines.iter().for_each(|machine| cluster.cut_power(machine));
+            nodes.iter().for_each(|node| node.drive.borrow().spoil_sector("identity.", 0));
+            machines.iter().for_each(|machine| cluster.restore_power(machine));
+            cluster.sleep(20 * SECOND).await;
+            machines.iter().for_each(|machine| cluster.cut_power(machine));
+            nodes.iter().for_each(|node| node.drive.borrow().mend_sectors());
+            machines.iter().for_each(|machine| cluster.restore_power(machine));
+            read_back_and_write(cluster, story).await;
+        });
+    }
+}
+
 /// An error that passes, on every machine at once, must not be taken for damage.
 #[test]
 fn disks_that_all_fail_for_a_while_after_a_power_cut_lose_nothing() {
