@@ -17,3 +17,9 @@ see `a_log_that_has_moved_never_takes_the_place_of_one_that_is_loading`.
 **Tests.** `a_log_that_moves_beside_one_that_is_erased_is_found` failed before. In `a_log_that_moves_beside_one_that_is_erased_loses_nothing_if_status_is_followed` the disk now loses its node id too, so that there is advice to follow.
 
 **Cost.** A boot id has 48 random bits, not 64. The old rule, and its `declare-lost`, remain for a generation whose log ran 3cd6cf4, and for a disk that has lost its identity as well.
+
+**Second reader.** By running: the hint let an *old copy* of a log's folder answer for the log, which was late, beside two erased ones, and a commit was lost. That is three faults, but by reading the old rule waited.
+So a disk now has no claim to a silent member's place while two other addresses are taken, and there `declare-lost` is still needed: `an_old_copy_of_a_log_does_not_answer_for_it_beside_two_that_are_erased`.
+Beside one erased log and one old disk, such a copy still goes unnoticed, as a third old disk would. The machine's name also outranked the disk: [moved-log-displaces-teammate](moved-log-displaces-teammate.md).
+Only by reading: `readdress` and `force-recover` use the same rule, and count one node for each id. A log that loses its place in a retired team keeps its batches. Ballots and the tests for a restart need only that boot ids differ.
+The changed story has every assertion that it had, and its old scenario must now recover with no command.

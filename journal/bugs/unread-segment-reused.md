@@ -14,3 +14,7 @@ So the recovery went on, and storage waited for them. But when the disk could re
 **Test.** `a_log_that_is_recruited_again_keeps_the_blocks_that_it_could_not_read` failed before, on six of six seeds. The mutant is `log-reuses-unread-segment`. The random runs damage two machines at most.
 
 **Cost.** A segment of 32 MB is kept for longer, and for as long as its node is no log. Meanwhile that log calls every batch that it lacks unreadable, so a forced recovery may wait for it.
+
+**Second reader.** Nothing found, by reading: the story was run, and no new one written. The trim point is the one that holds and chunked commits keep back. A failed attempt is never the current generation, and a relocated log keeps its old boot id,
+so neither frees the segment. It gets no index, so each start scans it again. Only a scan marks a segment, so a start keeps one more as a rule. An ordinary recovery still waits only if three logs are blank or have bad blocks.
+The search for more of the kind found [unread-identity-erases-store](unread-identity-erases-store.md).

@@ -333,8 +333,11 @@ impl LogSet {
     }
 
     /// Names each of a team's `holders` that has moved, in the place of a member that is not where it
-    /// was. That is the member of its machine, or of its disk, or else one whose address another node
+    /// was. That is the member of its disk, or of its machine, or else one whose address another node
     /// has taken: a member that is only silent may still hold batches, and must be waited for.
+    ///
+    /// A disk may be an old copy, which is one fault too many beside two members whose addresses are
+    /// taken. It then has no claim to a silent member's place.
     pub fn relocate(
         &mut self,
         team: usize,
@@ -344,15 +347,18 @@ impl LogSet {
         let team = &mut self.teams[team];
         let mut moved = holders.to_vec();
         moved.retain(|holder| team.iter().all(|member| member.address != holder.address));
-        let distance = |member: &Process, holder: &Process| {
-            (member.machine != holder.machine, !member.boot.seems_to_share_disk_with(holder.boot))
+        let is_vacant = |member: &Process| holders.iter().all(|it| it.address != member.address);
+        let rank = |member: &Process, holder: &Process, may_be_copy: bool| {
+            let is_silent = !is_taken(&member.address);
+            let is_own =
+                member.boot.seems_to_share_disk_with(holder.boot) && (may_be_copy || !is_silent);
+            (!is_own, member.machine != holder.machine, is_silent)
         };
-        moved.sort_by_key(|holder| team.iter().map(|member| distance(member, holder)).min());
+        moved.sort_by_key(|holder| team.iter().map(|member| rank(member, holder, true)).min());
         for holder in moved {
-            let vacant =
-                team.iter_mut().filter(|it| holders.iter().all(|h| h.address != it.address));
-            let rank = |it: &&mut Process| (distance(it, holder), !is_taken(&it.address));
-            if let Some(member) = vacant.min_by_key(rank) {
+            let taken = team.iter().filter(|it| is_vacant(it) && is_taken(&it.address)).count();
+            let vacant = team.iter_mut().filter(|it| is_vacant(it));
+            if let Some(member) = vacant.min_by_key(|it| rank(it, holder, taken < COPIES - 1)) {
                 *member = Process { boot: member.boot, ..holder.clone() };
             }
         }

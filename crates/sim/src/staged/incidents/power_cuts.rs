@@ -337,6 +337,69 @@ fn a_log_that_has_moved_never_takes_the_place_of_one_that_is_loading() {
     });
 }
 
+/// Likewise, but the log with the last copy is only late, and the fourth log's disk has gone to another
+/// node of its machine.
+#[test]
+fn a_log_that_has_moved_to_a_teammates_machine_does_not_take_its_place() {
+    let mut scenario = Scenario::calm(5);
+    scenario.machines.fill(vec![NodeClass::Storage]);
+    stage(scenario, async |cluster, story| {
+        (0..5).for_each(|_| _ = cluster.add_machine(&[NodeClass::Pipeline; 2]));
+        cluster.sleep(10 * SECOND).await;
+        story.heal().await.unwrap();
+        let (database, all) = (application(cluster), cluster.nodes());
+        write(&database).await;
+        let team = view(story).cluster_state.generation.clone().unwrap().logs.teams.remove(0);
+        let node = |at: usize| all.iter().find(|it| it.address == team[at].address).unwrap();
+        let (moved, late, old) = (node(0), node(1), [node(2), node(3)]);
+        let host = machine_at(cluster, &late.address);
+        let neighbour = host.nodes.iter().find(|it| it.address != late.address).unwrap();
+        let before = [old[0], old[1], moved].map(|it| it.drive.borrow().image());
+        let transaction = database.begin();
+        transaction.set("last", "yes");
+        transaction.commit().await.unwrap();
+        all.iter().for_each(|node| cluster.take_down(node));
+
+        // The disk that moves stands for a log that was behind.
+        for (node, image) in [old[0], old[1], neighbour].iter().zip(&before) {
+            node.drive.borrow_mut().restore(image);
+        }
+        moved.drive.borrow_mut().restore(&DiskImage::default());
+        all.iter().filter(|it| it.address != late.address).for_each(|it| cluster.bring_up(it));
+        cluster.sleep(10 * SECOND).await;
+        cluster.bring_up(late);
+        read_back_and_write(cluster, story).await;
+        assert_eq!(database.run(|tx: Transaction| tx.get("last")).await, Ok(Some("yes".into())));
+    });
+}
+
+/// That is one fault too many, so the cluster must wait for the log that has the last commit.
+#[test]
+fn an_old_copy_of_a_log_does_not_answer_for_it_beside_two_that_are_erased() {
+    with_pipeline_machines(async |cluster, story| {
+        let [late, behind, blank @ ..] = &logs(cluster, story)[..] else { unreachable!() };
+        let database = application(cluster);
+        let images = [late, behind].map(|it| it.nodes[0].drive.borrow().image());
+        let transaction = database.begin();
+        transaction.set("last", "yes");
+        transaction.commit().await.unwrap();
+        let mut machines = cluster.machines();
+        machines.iter().for_each(|machine| cluster.cut_power(machine));
+        let copy = move_disk(cluster, late);
+        copy.nodes[0].drive.borrow_mut().restore(&images[0]);
+        // This stands for a log that was behind.
+        behind.nodes[0].drive.borrow_mut().restore(&images[1]);
+        blank.iter().for_each(|it| it.nodes[0].drive.borrow_mut().restore(&DiskImage::default()));
+        machines.retain(|it| it.id != late.id);
+        machines.push(copy);
+        machines.iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(10 * SECOND).await;
+        cluster.restore_power(late);
+        read_back_and_write(cluster, story).await;
+        assert_eq!(database.run(|tx: Transaction| tx.get("last")).await, Ok(Some("yes".into())));
+    });
+}
+
 async fn readdress(cluster: &Rc<Cluster>, others: &[Address]) {
     cluster.sleep(3 * SECOND).await;
     let (operator, file) = (Operator::new(cluster), cluster.file());
