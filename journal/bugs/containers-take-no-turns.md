@@ -1,6 +1,6 @@
 # containers-take-no-turns
 
-**As it stands:** fixed, on file systems that have `fallocate` and `O_TMPFILE`. It was what was left of [collectors-stop-each-other](collectors-stop-each-other.md). No data was lost.
+**As it stands:** fixed on file systems that have `fallocate` and `O_TMPFILE`, and open on the others. It was what was left of [collectors-stop-each-other](collectors-stop-each-other.md). No data was lost.
 
 **How it showed.** Stores share a disk that is below its reserve, but see no folder of it in common, as in containers that each mount a subfolder. After a clear, two could begin to empty a file at once,
 and each take the room that the other needed to finish. Commits then stayed refused until a little space was freed, or more was cleared. Before there were turns, one run in 234 ended so.
@@ -13,6 +13,7 @@ A store that sees the root makes no claim, and works as before.
 
 **Tests.** `of_two_stores_that_share_only_a_disk_one_frees_a_file` failed before. It has the real turns, limits and claims, but counts the bytes itself, and has the two stores step together, so that chance has no part.
 `a_small_clear_frees_a_full_disk_of_which_stores_share_no_folder` has three real stores on bind mounts of one ext4 disk. Without the fix it would fail only rarely. No other file system has been tried on a full disk.
+`of_two_stores_that_can_make_no_claims_one_frees_a_file` is expected to fail.
 
 **Cost.** No format changes. In a container, a full disk is as low from the start of a file's collection as it used to be at the end, which leaves compactions less room for longer.
 A frozen store keeps its claim until it runs again or dies, and so may keep others from emptying a large file. One that froze at its last step always did.

@@ -1,6 +1,6 @@
 # payloads-pass-budget
 
-**As it stands:** fixed from cluster version 10, so only after `upgrade finalize`. With commits of megabytes through many proxies at once, a log or the sequencer could pass its memory budget. No answer was wrong.
+**As it stands:** fixed from cluster version 10, and open before `upgrade finalize`, since version 9 has no loans. With commits of megabytes through many proxies at once, a log or the sequencer could pass its memory budget. No answer was wrong.
 
 **How it showed.** By reading, and then in the simulator: with commits of 9.5 MB through sixteen proxies, a log of 256 MiB held 143 MB of payloads. Under a container's limit the logs could have been killed together.
 
@@ -18,12 +18,14 @@ A payload that has waited for 1.25 s is refused as overloaded. When one that had
 | One large payload at a time | Built first. It served 54 commits where there had been 188, and one slow proxy would hold up all large commits |
 
 **Tests.** `the_payloads_of_many_proxies_fit_in_a_small_node`: a log now holds 28 MB on nodes of 256 MiB, and 9.5 MB on those of 128. The two stories after it have slow proxies, and a line for room that never ends.
-The first test fed one log by hand, so it could not see this fix. **Nothing has been measured on real processes,** and the sequencer's memory not at all: it is bounded by the same count of bytes.
+The first test fed one log by hand, so it could not see this fix. No test measures the sequencer's memory: it is bounded by the same count of bytes.
+`the_payloads_of_many_proxies_fit_in_a_small_node_before_the_upgrade_is_finalized` is expected to fail.
 
 **Cost.** Two requests and two fields in protocol 10. A lone proxy takes no room. With several:
 
 - A payload that does not fit its proxy's own part takes one more round trip. That part is 26 MB divided by the proxies on nodes of 2 GiB, and 8 MB so divided on small ones.
 - Up to 2 GiB, only three commits of 10 MB are in flight in the whole cluster, however many teams of logs it has. In the simulator, eight proxies at 1 Gbit/s served 154 commits of 5 MB in 8 s, and 188 before.
-- If a node of the pipeline has under 200 MiB or so, only one is. There a payload that needs a loan does wait for another client's proxy, and a slow one can have it refused.
+- If a node of the pipeline has under 200 MiB or so, only one is.
+- A payload that needs a loan can wait for other clients' proxies, and slow ones can have it refused. That is a new bug, [large-commits-wait-for-room](large-commits-wait-for-room.md).
 
 **What it does not cover.** A log that is behind its team can hold payloads for a moment after their room has been lent again. A loan ends after 10 s, or with its connection, even if its payload is still held.

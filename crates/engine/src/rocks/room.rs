@@ -137,6 +137,15 @@ mod tests {
         check_that_a_file_is_freed([tops[0].path(), tops[1].path()], true);
     }
 
+    /// Known issue: containers-take-no-turns. A claim fails in a folder that is missing, as it does on
+    /// a file system without `fallocate`.
+    #[test]
+    #[should_panic(expected = "the stores have stopped each other")]
+    fn of_two_stores_that_can_make_no_claims_one_frees_a_file() {
+        let top = tempfile::tempdir().unwrap();
+        check_that_a_file_is_freed([&top.path().join("a"), &top.path().join("b")], true);
+    }
+
     /// The rival's claim grows exactly as this one does.
     #[test]
     fn claims_that_are_made_at_once_do_not_fill_the_disk() {

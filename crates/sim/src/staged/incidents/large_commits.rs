@@ -270,7 +270,7 @@ fn commits_of_half_a_megabyte_that_fill_the_links_of_the_logs_cause_no_recovery(
 }
 
 /// Runs `work`, and returns the most that any log has had staged meanwhile.
-async fn most_staged_during(cluster: &Cluster, work: impl Future<Output = ()>) -> u64 {
+pub(super) async fn most_staged_during(cluster: &Cluster, work: impl Future<Output = ()>) -> u64 {
     let most = Cell::new(0);
     let watch = async {
         loop {
@@ -344,6 +344,23 @@ fn check_that_a_commit_passes_slow_proxies(scenario: Scenario, slow: usize) {
 #[test]
 fn a_large_commit_does_not_wait_for_the_room_that_two_slow_proxies_have() {
     check_that_a_commit_passes_slow_proxies(small_machines(14), 2);
+}
+
+/// Known issue: large-commits-wait-for-room.
+#[test]
+#[should_panic(expected = "did not commit within 1s")]
+fn a_large_commit_does_not_wait_for_the_room_that_three_slow_proxies_have() {
+    check_that_a_commit_passes_slow_proxies(small_machines(14), 3);
+}
+
+/// Known issue: large-commits-wait-for-room.
+#[test]
+#[should_panic(expected = "did not commit within 1s")]
+fn on_the_smallest_nodes_a_large_commit_does_not_wait_for_one_slow_proxy() {
+    let mut scenario = small_machines(14);
+    // What the roles share of 128 MiB.
+    scenario.settings.memory_bytes = 42 << 20;
+    check_that_a_commit_passes_slow_proxies(scenario, 1);
 }
 
 /// More is asked for than the logs' links carry, so the line for room never ends.

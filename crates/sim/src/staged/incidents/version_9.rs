@@ -9,10 +9,11 @@ use ledgerline_protocol::{
     messages::control::{Configure, GetStatus},
     status::{NodeClass, health::is_healthy},
 };
+use ledgerline_runtime::race;
 
 use super::{
     SECOND, application,
-    large_commits::{commit_through_many_proxies, small_machines},
+    large_commits::{commit_through_many_proxies, most_staged_during, small_machines},
     seed,
 };
 use crate::{
@@ -21,7 +22,7 @@ use crate::{
     scenario::Scenario,
     staged::inspect::{controller, machine_at, status, view},
     story::Story,
-    world::DiskTrouble,
+    world::{DiskTrouble, Link},
 };
 
 const OLD: ProtocolRange = ProtocolRange { oldest: 9, newest: 9 };
@@ -280,5 +281,29 @@ fn the_largest_commits_through_many_proxies_cause_no_recovery_before_the_upgrade
     stage(small_machines(16), async |cluster, story| {
         let commit = (95, 0, 100_000);
         commit_through_many_proxies(cluster, story, (8, 16, 1_250_000_000), commit).await;
+    });
+}
+
+/// Known issue: payloads-pass-budget. Version 9 has no loans. Two slow logs keep the payloads
+/// from being ordered, so the other two hold them all at once.
+#[test]
+#[should_panic(expected = "more than its room")]
+fn the_payloads_of_many_proxies_fit_in_a_small_node_before_the_upgrade_is_finalized() {
+    let mut scenario = small_machines(20);
+    // What the roles share of 256 MiB.
+    scenario.settings.memory_bytes = 155 << 20;
+    stage(scenario, async |cluster, story| {
+        assert!(story.operator.configure(Configure::Proxies(Some(16))).await);
+        cluster.sleep(6 * SECOND).await;
+        for log in &logs(story)[..2] {
+            let to = machine_at(cluster, &log.address).id;
+            let links = cluster.machines().into_iter().map(|from| Link { from: from.id, to });
+            cluster.network.trickle(&Vec::from_iter(links), 1_000_000);
+        }
+        let (load, commit) = ((16, 16, 1_250_000_000), (95, 0, 100_000));
+        let commits = commit_through_many_proxies(cluster, story, load, commit);
+        // The commits begin after six seconds.
+        let most = most_staged_during(cluster, race(commits, cluster.sleep(7 * SECOND))).await;
+        assert!(most < 40_000_000, "a log held {most} bytes, which is more than its room");
     });
 }
