@@ -50,6 +50,11 @@ These have no name and no test, since later changes have drawn their seeds anew.
 - Wide seed 1574 once failed to found its cluster, and the lossy machine's story once failed on seed 49.
 - Of 1,600 seeds of `--progress --wide`, six failed. Not all were traced to a known issue.
 
+Two more are from real processes, in the runs of [payloads-pass-budget](bugs/payloads-pass-budget.md). Neither has been traced, and neither gave a wrong answer.
+
+- Beside ten writers of 9.9 MB, a client had no read for over 10 s, which breaks G14: for 16.6 s in one run of 14 with that fix, and for 11.0 s in one of 14 without. Storage was behind, and the machine overbooked.
+- After a proxy had frozen, some writer ended 15 or 33 s late, in 2 runs of 11 with that fix and in none of 10 without. In the worse, three commits in doubt ended as error 1021. Small commits went on. A slow search of the logs is a guess.
+
 ## Not run
 
 - Real S3, a real FoundationDB as the source of an import since the fixes, the container, and the dashboard. We had none of those to try.

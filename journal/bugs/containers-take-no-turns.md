@@ -17,3 +17,7 @@ A store that sees the root makes no claim, and works as before.
 
 **Cost.** No format changes. In a container, a full disk is as low from the start of a file's collection as it used to be at the end, which leaves compactions less room for longer.
 A frozen store keeps its claim until it runs again or dies, and so may keep others from emptying a large file. One that froze at its last step always did.
+
+**Second reader,** by reading. No claim outlives its use: an error or a stop drops the writer, and the collector is idle only after a step that has released it. `Room::allows` accepts all that the sweep keeps, so no victim is refused for ever.
+A claim does not protect its holder from a store that has drawn a lower limit. The first then gives up its victim, and the second can finish. Near the last quarter of the reserve, clears can now be refused for all of a file's collection, and not only at its end.
+The changed test is as strict as it was. But no test would surely fail if the writer stopped making claims. File systems that cannot make one are now a known issue.
