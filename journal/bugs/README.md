@@ -6,13 +6,16 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | bug | what happened | now |
 |---|---|---|
 | [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | A clear of older rows does not help storage that has no room for the rows before it | open |
+| [containers-take-no-turns](containers-take-no-turns.md) | Stores in containers that share a disk below its reserve, but no folder of it, could free nothing after a clear. Without `fallocate` they still can | partly fixed |
 | [every-node-starved](every-node-starved.md) | Nothing commits while every node gets a processor only once in a second or two | open |
 | [feeds-fill-narrow-link](feeds-fill-narrow-link.md) | On a very narrow network, a change feed that catches up fills the links | open |
 | [hidden-crowd](hidden-crowd.md) | Many nodes that cannot see that they share cores may keep losing their controller | open |
+| [large-commits-wait-for-room](large-commits-wait-for-room.md) | A large commit waits for the room that other clients' proxies have, and slow ones can have it refused | open |
 | [long-queues-delay-heartbeats](long-queues-delay-heartbeats.md) | On a narrow network with long queues, a commit of megabytes can cause a needless recovery | open |
 | [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |
 | [old-nodes-counted](old-nodes-counted.md) | Status counts damaged logs and bad disks while the controller still runs 3cd6cf4 | open |
 | [other-teams-are-no-spares](other-teams-are-no-spares.md) | Held commits are not copied again if every other node is a log of another team | open |
+| [payloads-pass-budget](payloads-pass-budget.md) | Logs and the sequencer held what all proxies had in flight, beyond their memory budget. Before `finalize` they still do | partly fixed |
 | [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | partly fixed |
 | [second-stores-not-repaired](second-stores-not-repaired.md) | Rebuilding nodes whose fresh stores all have bad blocks did not repair each other | fixed |
 | [slow-resolver-loop](slow-resolver-loop.md) | A resolver that was only behind was replaced again and again, and so were logs behind full links | partly fixed |
@@ -41,7 +44,6 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [collector-fills-disk](collector-fills-disk.md) | One range clear made the collector fill the disk, and then it could free nothing | fixed |
 | [collectors-stop-each-other](collectors-stop-each-other.md) | Stores that share a disk below its reserve can, rarely, free nothing after a small clear | fixed |
 | [commit-in-doubt-hangs](commit-in-doubt-hangs.md) | A commit in doubt never ended once the cluster refused its client | fixed |
-| [containers-take-no-turns](containers-take-no-turns.md) | Stores in containers that share a disk below its reserve, but no folder of it, can, rarely, free nothing after a clear | fixed |
 | [copies-fill-narrow-link](copies-fill-narrow-link.md) | On a narrow network with long queues, shard moves made heartbeats late | fixed |
 | [copy-of-dropped-history](copy-of-dropped-history.md) | A store that came back after a forced recovery gave a copier dropped rows, for a moment | fixed |
 | [crowded-machine](crowded-machine.md) | Hundreds of nodes on few cores stay down after the load has gone, and status advised `force-recover` | fixed |
@@ -109,7 +111,6 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [order-too-large](order-too-large.md) | With seven resolvers, one legal transaction caused a recovery at every attempt | fixed |
 | [passing-read-error-loses-keys](passing-read-error-loses-keys.md) | Seconds of read errors on all three replicas lost a key for good | fixed |
 | [payloads-overflow-logs](payloads-overflow-logs.md) | Large commits through many proxies at once caused recoveries | fixed |
-| [payloads-pass-budget](payloads-pass-budget.md) | Logs and the sequencer hold what all proxies have in flight, beyond their memory budget | fixed |
 | [push-then-pop](push-then-pop.md) | A transaction that had pushed could not pop the older items | fixed |
 | [queue-pops-one-item](queue-pops-one-item.md) | Pops at once in one transaction all took the same item | fixed |
 | [range-tombstones](range-tombstones.md) | Small range clears took every replica far past its memory budget, and held its thread | fixed |

@@ -1,6 +1,6 @@
 # payloads-pass-budget
 
-**As it stands:** fixed from cluster version 10, so only after `upgrade finalize`. With commits of megabytes through many proxies at once, a log or the sequencer could pass its memory budget. No answer was wrong.
+**As it stands:** fixed from cluster version 10, and open before `upgrade finalize`, since version 9 has no loans. With commits of megabytes through many proxies at once, a log or the sequencer could pass its memory budget. No answer was wrong.
 
 **How it showed.** By reading, and then in the simulator: with commits of 9.5 MB through sixteen proxies, a log of 256 MiB held 143 MB of payloads. Under a container's limit the logs could have been killed together.
 
@@ -18,12 +18,24 @@ A payload that has waited for 1.25 s is refused as overloaded. When one that had
 | One large payload at a time | Built first. It served 54 commits where there had been 188, and one slow proxy would hold up all large commits |
 
 **Tests.** `the_payloads_of_many_proxies_fit_in_a_small_node`: a log now holds 28 MB on nodes of 256 MiB, and 9.5 MB on those of 128. The two stories after it have slow proxies, and a line for room that never ends.
-The first test fed one log by hand, so it could not see this fix. **Nothing has been measured on real processes,** and the sequencer's memory not at all: it is bounded by the same count of bytes.
+The first test fed one log by hand, so it could not see this fix. No test measures the sequencer's memory: it is bounded by the same count of bytes.
+`the_payloads_of_many_proxies_fit_in_a_small_node_before_the_upgrade_is_finalized` is expected to fail.
 
 **Cost.** Two requests and two fields in protocol 10. A lone proxy takes no room. With several:
 
 - A payload that does not fit its proxy's own part takes one more round trip. That part is 26 MB divided by the proxies on nodes of 2 GiB, and 8 MB so divided on small ones.
 - Up to 2 GiB, only three commits of 10 MB are in flight in the whole cluster, however many teams of logs it has. In the simulator, eight proxies at 1 Gbit/s served 154 commits of 5 MB in 8 s, and 188 before.
-- If a node of the pipeline has under 200 MiB or so, only one is. There a payload that needs a loan does wait for another client's proxy, and a slow one can have it refused.
+- If a node of the pipeline has under 200 MiB or so, only one is.
+- A payload that needs a loan can wait for other clients' proxies, and slow ones can have it refused. That is a new bug, [large-commits-wait-for-room](large-commits-wait-for-room.md).
 
 **What it does not cover.** A log that is behind its team can hold payloads for a moment after their room has been lent again. A loan ends after 10 s, or with its connection, even if its payload is still held.
+
+**Second reader.** By reading, no wrong outcome, leak of room, deadlock or panic was found. A payload is refused only before any of it is sent, and `settled_below` does not pass one that waits.
+`Settled` may take a payload from a log that is behind, which then skips that batch, as it may anyway. A new controller gives the room as unknown until it has heard the whole pipeline, so for that moment only one of the largest is lent room.
+The wait for other proxies is wider than was first written, and is now a known issue. So is the time before `finalize`, which the guide had listed as an exception. The new tests allow less than the one they replace, but rest on the log's own count.
+
+On real processes, ten clients sent commits of 9.9 MB through six proxies on nine nodes of 256 MiB, on an overbooked machine: 14 runs with the fix and 14 without. In most, a proxy was frozen for 8 s.
+No answer was wrong, no recovery came without a fault, and about as many commits were served. **These runs do not show that the fix saves memory:** the largest node peaked at 226 to 271 MiB with it, and at 214 to 260 without.
+So a node can still pass its budget by some percent. They also gave two [leads](../leads.md). Mixed releases were not run.
+
+With logs that had no other role, the fix does show. On 26 nodes of 256 MiB, 32 clients sent such commits through 16 proxies, in two runs each. The logs peaked at 235 to 294 MiB before it, and at 119 to 144 MiB with it.
