@@ -266,59 +266,62 @@ fn blind_writers_that_never_pause_leave_others_a_quarter_of_their_commits() {
 }
 
 /// Each turn is exclusive, and free, since it is quick and ends in a write.
+fn assert_blind_writers_keep(percent: u32, range: KeyRange) {
+    stage(Scenario::calm(3), async move |cluster, story| {
+        let state = story.operator.database.view().get().unwrap().cluster_state.clone();
+        let generation = state.generation.as_ref().unwrap();
+        let resolver = &generation.resolvers[0].process.address;
+        let claim = AwaitTurn {
+            ordinal: state.ordinal(),
+            ranges: vec![range.clone(), KeyRange::single(b"x")],
+            seniority: Version(0),
+            is_exclusive: true,
+            lost_with: Version(0),
+        };
+        let (squatter, writer) = (application(cluster), application(cluster));
+        let (attempts, own) = (Cell::new(0), [ConflictRange::Key(b"x")]);
+        let squat = async |_| loop {
+            let mut turn = squatter.rpc().stream(resolver, &claim);
+            let Ok(read_version) = turn.next().await else {
+                cluster.sleep(SECOND / 100).await;
+                continue;
+            };
+            let commit = Commit {
+                ordinal: state.ordinal(),
+                priority: Priority::Normal,
+                holds_turn: true,
+                id: CommitId { client: 1, attempt: attempts.replace(attempts.get() + 1) },
+                read_version,
+                reads: own.into_iter().collect(),
+                writes: own.into_iter().collect(),
+                mutations: Mutations::default(),
+            };
+            _ = squatter.rpc().call(&generation.proxies[0].address, &commit).await;
+        };
+        let commits = Cell::new(0);
+        let add = async |transaction: Transaction| {
+            transaction.add("count", 1);
+            Ok(())
+        };
+        let work = async |_| loop {
+            writer.run(add).await.unwrap();
+            commits.update(|count| count + 1);
+            cluster.sleep(SECOND / 50).await;
+        };
+        let measure = async {
+            cluster.sleep(3 * SECOND).await;
+            let alone = commits.take() / 3;
+            let squatters = async { _ = join_all((0..4).map(squat)).await };
+            race(cluster.sleep(12 * SECOND), squatters).await;
+            let beside = commits.take() / 12;
+            assert!(beside * 100 >= alone * percent, "{beside} a second, and {alone} alone");
+        };
+        race(measure, async { _ = join_all((0..5).map(work)).await }).await;
+    });
+}
+
 #[test]
 fn endless_turns_leave_blind_writers_most_of_their_commits_or_at_their_own_key_a_quarter() {
-    for (range, percent) in [(KeyRange::USER, 70), (KeyRange::single(b"count"), 25)] {
-        stage(Scenario::calm(3), async move |cluster, story| {
-            let state = story.operator.database.view().get().unwrap().cluster_state.clone();
-            let generation = state.generation.as_ref().unwrap();
-            let resolver = &generation.resolvers[0].process.address;
-            let claim = AwaitTurn {
-                ordinal: state.ordinal(),
-                ranges: vec![range.clone(), KeyRange::single(b"x")],
-                seniority: Version(0),
-                is_exclusive: true,
-                lost_with: Version(0),
-            };
-            let (squatter, writer) = (application(cluster), application(cluster));
-            let (attempts, own) = (Cell::new(0), [ConflictRange::Key(b"x")]);
-            let squat = async |_| loop {
-                let mut turn = squatter.rpc().stream(resolver, &claim);
-                let Ok(read_version) = turn.next().await else {
-                    cluster.sleep(SECOND / 100).await;
-                    continue;
-                };
-                let commit = Commit {
-                    ordinal: state.ordinal(),
-                    priority: Priority::Normal,
-                    holds_turn: true,
-                    id: CommitId { client: 1, attempt: attempts.replace(attempts.get() + 1) },
-                    read_version,
-                    reads: own.into_iter().collect(),
-                    writes: own.into_iter().collect(),
-                    mutations: Mutations::default(),
-                };
-                _ = squatter.rpc().call(&generation.proxies[0].address, &commit).await;
-            };
-            let commits = Cell::new(0);
-            let add = async |transaction: Transaction| {
-                transaction.add("count", 1);
-                Ok(())
-            };
-            let work = async |_| loop {
-                writer.run(add).await.unwrap();
-                commits.update(|count| count + 1);
-                cluster.sleep(SECOND / 50).await;
-            };
-            let measure = async {
-                cluster.sleep(3 * SECOND).await;
-                let alone = commits.take() / 3;
-                let squatters = async { _ = join_all((0..4).map(squat)).await };
-                race(cluster.sleep(12 * SECOND), squatters).await;
-                let beside = commits.take() / 12;
-                assert!(beside * 100 >= alone * percent, "{beside} a second, and {alone} alone");
-            };
-            race(measure, async { _ = join_all((0..5).map(work)).await }).await;
-        });
-    }
+    assert_blind_writers_keep(70, KeyRange::USER);
+    assert_blind_writers_keep(25, KeyRange::single(b"count"));
 }
