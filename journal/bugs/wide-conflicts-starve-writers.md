@@ -1,6 +1,6 @@
 # wide-conflicts-starve-writers
 
-**As it stands:** fixed. For a part of the time, a write to the range of an exclusive turn is refused even if its transaction has not read there.
+**As it stands:** partly fixed. For a part of the time, a write to the range of an exclusive turn is refused even if its transaction has not read there. Slow transactions can still starve, and so can any beside a client that pretends to hold a turn.
 
 **How it showed.** In `sudo scripts/check-promises hostile connections=200` at 2b590f4, a client kept writing a conflict range over the users' keys, and read nothing. They kept 7 to 17% of their commits, and at 47d7ca3 8 to 22%. A quarter is demanded.
 With one connection they kept all. In the simulator, five such writers left them a third with 0.2 ms between machines, and about 1% with 1 ms.
@@ -19,10 +19,18 @@ In the same scenario and seed, at a load average of 40 on 32 cores, the users ke
 `endless_turns_leave_blind_writers_most_of_their_commits_or_at_their_own_key_a_quarter` turns the rule against honest writers.
 
 **Cost.** A set, a clear or an atomic operation can be refused, and retried after 50 ms or more, where another transaction has lost twice over its key.
-A hostile client can use that. With endless turns over all keys it left blind writers about 80% of their commits, and with turns at their very key 36%. They used to keep all.
+A hostile client can use that. With endless turns over all keys it left blind writers about 80% of their commits, and with turns at their very key 36%. They used to keep all. That is [turns-slow-blind-writes](turns-slow-blind-writes.md).
 
-**Not covered,** by reading. A transaction whose attempt takes over 0.6 s can still starve beside constant blind writes, or over 0.2 s if those cover only a part of its range.
-And a resolver believes a commit that says it holds a turn, so one that also *reads* the reserved range passes, as before.
+**What is left.** A transaction whose attempt takes over 0.6 s can still starve beside constant blind writes, or over 0.2 s if those cover only a part of its range.
+And a resolver believes a commit that says it holds a turn, so one that also *reads* the reserved range passes, as before. With a read version from the future it conflicts with nothing, and its writes are recorded although it is aborted. Eight such connections left the users no commits at all.
+`a_slow_job_commits_beside_blind_writes_of_its_key` and `a_writer_that_pretends_to_hold_a_turn_leaves_others_a_quarter_of_their_commits` are expected to fail. The 0.2 s is by reading.
+A fix of the second needs a commit to prove whose turn it holds, which no message can say yet. It has not been tried.
 
 **Wrong guess.** At 39c3c95 the scenario left the users about half, so we suspected the fix of [turn-idles-hot-key](turn-idles-hot-key.md). With that undone, one run left 17 to 26%, which fails too.
 The share depended much on latency, and so on what else the machine was doing.
+
+**Second reader.** Found no wrong outcome, by reading and in the simulator. Nothing was run on real processes. Any resolver's refusal aborts the whole transaction, as a conflict does, and fences are never refused.
+`a_blind_write_that_one_resolver_refuses_leaves_nothing_behind` counts adds at two resolvers, some in large commits. Commits in doubt, backups and restores were not run beside turns.
+The C API gives 1037, which `on_error` retries. The guides promise that adds and pushes do not conflict, which still holds, and not that they are never refused.
+Beside honest clients that read and clear their counter, ten adders kept 80 to 100% of their commits, with up to seven retries. Beside a queue's consumers, producers kept 97% or more, and were never refused. That is one seed each.
+The reader showed what is left by the two tests above, and counts the hostile use of turns as a new bug. It is the lesser one, since writers keep a third, so the fix stays.

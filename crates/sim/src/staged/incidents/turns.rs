@@ -7,6 +7,7 @@ use ledgerline_client::{Error, Scan, Transaction};
 use ledgerline_protocol::{
     CommitId, ConflictRange, KEYSPACE_END, KeyRange, Mutations, SYSTEM_BEGIN, Trust, Version,
     messages::{
+        control::Configure,
         proxy::{Commit, Priority},
         resolver::AwaitTurn,
     },
@@ -324,4 +325,125 @@ fn assert_blind_writers_keep(percent: u32, range: KeyRange) {
 fn endless_turns_leave_blind_writers_most_of_their_commits_or_at_their_own_key_a_quarter() {
     assert_blind_writers_keep(70, KeyRange::USER);
     assert_blind_writers_keep(25, KeyRange::single(b"count"));
+}
+
+/// Known issue: turns-slow-blind-writes. The squatter neither reads nor writes the key.
+#[test]
+#[should_panic(expected = " a second, and ")]
+fn endless_turns_at_a_key_leave_its_blind_writers_most_of_their_commits() {
+    assert_blind_writers_keep(70, KeyRange::single(b"count"));
+}
+
+/// Known issue: wide-conflicts-starve-writers. Its read version is one that nothing conflicts with.
+#[test]
+#[should_panic(expected = "commits a second, and")]
+fn a_writer_that_pretends_to_hold_a_turn_leaves_others_a_quarter_of_their_commits() {
+    let mut scenario = Scenario::calm(3);
+    scenario.hardware.network = Latency::steady(SECOND / 1000);
+    stage(scenario, async |cluster, story| {
+        let state = story.operator.database.view().get().unwrap().cluster_state.clone();
+        let proxy = &state.generation.as_ref().unwrap().proxies[0].address;
+        let notes = [ConflictRange::Span { begin: b"notes/", end: b"notes0" }];
+        let attack = async |connection: u32| {
+            let database = application(cluster);
+            cluster.sleep(connection * SECOND / 1000).await;
+            loop {
+                let commit = Commit {
+                    ordinal: state.ordinal(),
+                    priority: Priority::Normal,
+                    holds_turn: true,
+                    id: CommitId { client: connection.into(), attempt: 0 },
+                    read_version: Version(u64::MAX / 2),
+                    reads: notes.into_iter().collect(),
+                    writes: notes.into_iter().collect(),
+                    mutations: Mutations::default(),
+                };
+                _ = database.rpc().call(proxy, &commit).await;
+            }
+        };
+        let attacks = async { join_all((0..8).map(attack)).await.remove(0) };
+        assert_others_keep(25, cluster, attacks).await;
+    });
+}
+
+/// Known issue: wide-conflicts-starve-writers.
+#[test]
+#[should_panic(expected = "the job starved")]
+fn a_slow_job_commits_beside_blind_writes_of_its_key() {
+    stage(Scenario::calm(3), async |cluster, _| {
+        let (job, writer) = (application(cluster), application(cluster));
+        let reset = async |transaction: Transaction| {
+            transaction.get("count").await?;
+            cluster.sleep(SECOND * 3 / 4).await;
+            transaction.clear("count");
+            Ok(())
+        };
+        let add = async |transaction: Transaction| {
+            transaction.add("count", 1);
+            Ok(())
+        };
+        let work = async |_| loop {
+            writer.run(add).await.unwrap();
+            cluster.sleep(SECOND / 50).await;
+        };
+        let writers = async { _ = join_all((0..50).map(work)).await };
+        let starved = async {
+            race(cluster.sleep(30 * SECOND), writers).await;
+            panic!("the job starved");
+        };
+        race(async { job.run(reset).await.unwrap() }, starved).await;
+    });
+}
+
+/// Each add changes two counters, at different resolvers. Only one of those refuses it.
+#[test]
+fn a_blind_write_that_one_resolver_refuses_leaves_nothing_behind() {
+    const FAR: &[u8] = b"\xfdcount";
+    stage(Scenario::calm(7), async |cluster, story| {
+        assert!(story.operator.configure(Configure::Resolvers(Some(2))).await);
+        cluster.sleep(3 * SECOND).await;
+        let state = story.operator.database.view().get().unwrap().cluster_state.clone();
+        let edge = &state.generation.as_ref().unwrap().resolvers[1].begin;
+        assert!(**edge > b"count"[..] && **edge <= *FAR, "{edge:?}");
+        let (job, writer) = (application(cluster), application(cluster));
+        let (added, refused, running) = (Cell::new(0), Cell::new(0), Cell::new(true));
+        let count = async |transaction: &Transaction, key: &[u8]| {
+            let value = transaction.get(key).await?;
+            Ok::<_, Error>(value.map_or(0, |it| u64::from_le_bytes(it[..].try_into().unwrap())))
+        };
+        let rewrite = async |transaction: Transaction| {
+            let value = count(&transaction, b"count").await?;
+            cluster.sleep(SECOND / 20).await;
+            transaction.set("count", value.to_le_bytes());
+            Ok(())
+        };
+        // The first writer's commits go in chunks.
+        let work = async |worker: usize| {
+            while running.get() {
+                let transaction = writer.begin();
+                transaction.add("count", 1);
+                transaction.add(FAR, 1);
+                for part in 0..if worker == 0 { 30 } else { 0 } {
+                    transaction.set(format!("large/{part}"), vec![0; 90_000]);
+                }
+                match transaction.commit().await {
+                    Ok(_) => added.update(|it| it + 1),
+                    Err(Error::Overloaded) => refused.update(|it| it + 1),
+                    Err(error) => assert_eq!(error, Error::Interrupted),
+                }
+                cluster.sleep(SECOND / if worker == 0 { 5 } else { 50 }).await;
+            }
+        };
+        let jobs = async {
+            for _ in 0..30 {
+                job.run(rewrite).await.unwrap();
+            }
+            running.set(false);
+        };
+        futures::join!(jobs, join_all((0..5).map(work)));
+        assert!(refused.get() > 0, "nothing was refused");
+        for key in [b"count", FAR] {
+            assert_eq!(job.run(async |it| count(&it, key).await).await, Ok(added.get()));
+        }
+    });
 }
