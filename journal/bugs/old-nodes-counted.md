@@ -1,6 +1,6 @@
 # old-nodes-counted
 
-**As it stands:** fixed while the controller runs this release. Open while it runs 3cd6cf4, which no release can close. It is what is left of [status-at-version-9](status-at-version-9.md).
+**As it stands:** fixed while the controller runs this release, but for damage that it has not yet read. Open while it runs 3cd6cf4, which no release can close. It is what is left of [status-at-version-9](status-at-version-9.md).
 
 **How it showed.** A node of 3cd6cf4 counted towards `failures_survivable` although its log was damaged, or its disk crawled while it was no log. For commits that only a hold needs, it also counted if it came back with an old or empty disk.
 
@@ -19,6 +19,13 @@ The mutant is `status-counts-old-logs`. The simulator's old nodes are this code 
 **Cost,** until the last node is upgraded. Each old node syncs 4 kB every three seconds, into at most three segments. If that hangs or fails, the node loses its roles, as a log would.
 Each log of such a team reads up to 16 MB a second, and 64 MB after a restart, a recovery or an election. Under a hold, each step of a rollback now waits for that, as each step of an upgrade does, and so may a step after an election.
 Damage to a log that has not restarted is unknown until a pass comes to it, and a new controller must find it again. 3cd6cf4 reads through the kernel's cache, which can hide damage for as long as it has the batch.
+
+**Second reader.** One hang was found, and is fixed. If all coordinators restarted under a hold and the logs did not, the logs could remember a later trim point than the controller learned. They answered "trimmed" for ever,
+no pass ended, and no restarted old log counted again. Such an answer is now a gap like any other (`old_logs_that_have_trimmed_more_*`, which failed before; nobody else has read that fix). Logs of this release had a like flaw, [trim-point-set-back](trim-point-set-back.md).
+By reading 3cd6cf4, generation 0 makes no segment spent that was wanted, is dropped at the next trim, and is used by no reader of surveys. It also writes below the reserve, and on a full disk it fails as a log's write does.
+Also by reading, a gap just before all that is needed could hold chunks of a commit that is needed, and costs no copy all the same. Many nodes and large logs were not tried.
+The real pair, built before these two fixes, kept every promise in the scenario `upgrade`, and in `ledgerline-faults --held-feed` with upgrades, kills, power cuts, old logs, flipped bits and full disks: seed 229737881 on five machines, and 202709131 on seven.
+The mutants `status-counts-old-logs` and `status-counts-damaged-logs` were built together. `old_logs_that_come_back_*` catches the first, and `logs_without_room_to_mend_*` the second.
 
 ## What is left
 

@@ -216,7 +216,8 @@ impl Controller {
         let ask = async |log: &Log| match log.in_this_pass.get() {
             Finding::Lacks(_) => Ok(Some(0)),
             _ => match self.read(team, log, next..=last.min(next.plus(step * stride))).await {
-                Some(Err(Unserved::Trimmed)) => Err(Unserved::Trimmed),
+                // A log may remember a later trim point than the controller will learn under a hold.
+                Some(Err(Unserved::Trimmed)) if next <= self.trim.get() => Err(Unserved::Trimmed),
                 reply => Ok(reply.map(|entries| entries.map_or(0, |it| it.len() as u64))),
             },
         };

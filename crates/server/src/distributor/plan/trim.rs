@@ -33,6 +33,9 @@ const IDLE_STEPS: u64 = 5;
 const SAMPLES_MAX: usize = 1024;
 /// So many samples are stored at most. Those that are closest to their neighbours are left out.
 const SAMPLES_STORED_MAX: usize = 64;
+/// So many of the oldest samples are never left out. They tell what logs may have forgotten, which
+/// nothing else does after a power cut.
+const OLDEST_KEPT: usize = 8;
 
 /// What a [`Retention`] leaves for the next distributor.
 pub struct Samples {
@@ -90,7 +93,8 @@ impl Retention {
             self.batch_ids.push_back(batch_id);
         }
         if self.batch_ids.len() > SAMPLES_MAX {
-            self.batch_ids = self.batch_ids.iter().copied().step_by(2).collect();
+            let later = self.batch_ids.split_off(OLDEST_KEPT);
+            self.batch_ids.extend(later.into_iter().step_by(2));
         }
     }
 
@@ -99,7 +103,8 @@ impl Retention {
         let mut batches = Vec::from_iter(expired.chain(self.samples.iter().copied()));
         while batches.len() > SAMPLES_STORED_MAX {
             let gap = |&at: &usize| batches[at + 1].0.version.since(batches[at - 1].0.version);
-            batches.remove((1..batches.len() - 1).min_by_key(gap).expect("there are many"));
+            let closest = (OLDEST_KEPT..batches.len() - 1).min_by_key(gap);
+            batches.remove(closest.expect("there are many"));
         }
         Samples { watermark: self.watermark, batches }
     }
@@ -218,6 +223,19 @@ mod tests {
             let age = second - planner.retention.expired.0;
             assert!((second.min(30)..45).contains(&age), "{age} s at {second}");
         }
+    }
+
+    #[test]
+    fn the_next_distributor_knows_what_logs_have_forgotten_however_old_the_hold() {
+        let mut retention = Retention::new(300);
+        let batch_id =
+            |number| BatchId { number: BatchNumber(number), version: Version(11 * number) };
+        retention.held_above = batch_id(2).version;
+        (1..5000).for_each(|newest| retention.on_watermark(batch_id(newest)));
+        let mut next = Retention { held_above: retention.held_above, ..Retention::new(300) };
+        next.samples = retention.to_store().batches.into();
+        next.on_watermark(batch_id(5000));
+        assert_eq!(next.well_before(BatchNumber(4000), 10), BatchNumber(1));
     }
 
     #[test]

@@ -292,6 +292,68 @@ fn batches_that_old_logs_trimmed_before_a_power_cut_do_not_hold_up_an_upgrade() 
     });
 }
 
+/// The logs remember a trim point that the new controller never hears of.
+#[test]
+fn old_logs_that_have_trimmed_more_than_the_controller_knows_do_not_hold_up_an_upgrade() {
+    stage_old_logs(async |cluster, story, logs| {
+        cluster.sleep(60 * SECOND).await;
+        hold_a_commit(cluster, story).await;
+        cluster.sleep(60 * SECOND).await;
+        forget_trim_samples(cluster).await;
+        let coordinators = &cluster.machines()[..5];
+        coordinators.iter().for_each(|machine| cluster.cut_power(machine));
+        coordinators.iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(15 * SECOND).await;
+        assert_eq!(status(story).await.distribution.unwrap().trim.0, 0);
+        for log in &logs[..2] {
+            restart_with(cluster, log, None).await;
+            check_soon_healthy(cluster, story).await;
+        }
+    });
+}
+
+/// As if the distributor had run the release before.
+async fn forget_trim_samples(cluster: &Cluster) {
+    let node = cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Node);
+    let forget = async |tx: Transaction| {
+        tx.clear(b"\xff/trim-samples");
+        Ok(())
+    };
+    node.with_options(Options::system()).run(forget).await.unwrap();
+}
+
+/// Every node has been upgraded. `before_cut` runs when a hold has stood for three minutes.
+fn cut_power_under_a_hold(before_cut: impl AsyncFnOnce(&Cluster) + 'static) {
+    let mut scenario = Scenario::calm(5);
+    scenario.settings.log_segment_bytes = 32 << 10;
+    stage(scenario, async |cluster, story| {
+        upgrade(cluster, story, None).await;
+        cluster.sleep(90 * SECOND).await;
+        hold_a_commit(cluster, story).await;
+        cluster.sleep(180 * SECOND).await;
+        assert!(is_healthy(&status(story).await));
+        before_cut(cluster).await;
+        cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
+        cluster.machines().iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(60 * SECOND).await;
+        let status = status(story).await;
+        assert!(status.available);
+        assert_eq!(status.failures_survivable, 2, "trimmed batches count as lost");
+    });
+}
+
+#[test]
+fn a_power_cut_under_an_old_hold_does_not_set_the_trim_point_back() {
+    cut_power_under_a_hold(async |_| {});
+}
+
+/// Known issue: trim-point-set-back.
+#[test]
+#[should_panic(expected = "trimmed batches count as lost")]
+fn a_power_cut_under_a_hold_from_before_the_upgrade_leaves_the_logs_whole() {
+    cut_power_under_a_hold(forget_trim_samples);
+}
+
 /// Two logs lack different batches, so only two are whole.
 #[test]
 fn batches_that_old_logs_have_skipped_do_not_hold_up_an_upgrade() {
