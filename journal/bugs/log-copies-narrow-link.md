@@ -15,5 +15,10 @@ The source keeps the encoded run meanwhile. A checksum of the whole keeps pieces
 **Tests.** `copying_large_held_commits_causes_no_recovery_on_a_narrow_network` plays both speeds, and then reads from the copy alone. `large_held_commits_are_copied_on_a_narrow_network` now makes its copy,
 but the feed with which it ends runs into [feeds-fill-narrow-link](feeds-fill-narrow-link.md).
 
-**Cost.** `FetchRun` has another form in protocol version 10. A copy takes only two fifths of a narrow link. A turn of copying takes five more round trips to reach full speed. A source keeps up to 16 MB and one more run, outside the memory shares, and beyond that sends askers to its teammates.
+**Cost.** `FetchRun` has another form in protocol version 10. A copy takes only two fifths of a narrow link. A turn of copying takes five more round trips to reach full speed. A source keeps runs in up to half of its cache of batches, and one more, and beyond that sends askers to its teammates.
 A run whose connection breaks is begun again.
+
+**Second reader.** By reading, pieces of different runs cannot be joined, whether the source restarts, trims or serves two copiers, and no offset or size panics.
+But a source kept up to 16 MB and a run outside the memory shares, and read as many runs at once as it was asked for. Now it makes one at a time, and the cache of batches gives up the room.
+The run that passes that room counts among the node's few large transactions, so a small node serves one large run at a time (`a_small_node_keeps_one_large_run_at_a_time_for_those_who_copy` failed before).
+Before that change, real nodes of 128 MiB copied six held commits of 9.9 MB in 12 s at 400 Mbit/s, and peaked at 89 MiB.

@@ -36,7 +36,9 @@ impl BatchCache {
 impl Log {
     /// Lets go of the batches that are trimmed or do not fit, unless their replica must keep them.
     pub(super) fn shrink_cache(&self) {
-        let bytes_max = BYTES_MAX.min(self.host.settings.memory(Share::LogCache));
+        let share = self.host.settings.memory(Share::LogCache);
+        // Only the last run that was begun can pass half of the share. It counts among the node's few large transactions.
+        let bytes_max = BYTES_MAX.min(share - self.kept_runs.bytes().min(share / 2));
         let mut cache = self.cache.borrow_mut();
         for _ in 0..cache.batches.len() {
             let oldest @ (generation, number, bytes) = cache.batches[0];

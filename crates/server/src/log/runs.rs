@@ -14,9 +14,10 @@ use ledgerline_protocol::{
 };
 use ledgerline_rpc::{Peer, Responder};
 use ledgerline_runtime::{Instant, Runtime, provoke};
+use tokio::sync::Mutex;
 
 use super::Log;
-use crate::pause_if_large;
+use crate::{memory::Share, pause_if_large};
 
 /// A run ends with the batch that passes this size.
 pub const RUN_BYTES: usize = 512 << 10;
@@ -24,7 +25,8 @@ pub const RUN_BYTES: usize = 512 << 10;
 const BATCH_OVERHEAD_BYTES: usize = 1024;
 /// As much as a frame may have.
 const ENCODED_BYTES_MAX: usize = 64 << 20;
-/// With this much kept, a source begins no further run. Its teammates are asked, or it is again later.
+/// With this much kept, or half of the log's share, a source begins no further run. Its teammates are asked, or it is
+/// again later. What is kept is taken from the cache of batches.
 const KEPT_BYTES_MAX: usize = 16 << 20;
 const PIECE_BYTES_MIN: usize = 16 << 10;
 const PIECE_BYTES_MAX: usize = 1 << 20;
@@ -40,9 +42,13 @@ pub fn weight(batch: &Batch) -> usize {
     batch.bytes() + size_of_val(&batch.commits[..]) + BATCH_OVERHEAD_BYTES
 }
 
-/// The runs of which a source has sent some pieces, each with when it was last asked for.
 #[derive(Default)]
-pub struct KeptRuns(RefCell<Vec<(Run, Encoded, Instant)>>);
+pub struct KeptRuns {
+    /// Those of which a source has sent some pieces, each with when it was last asked for.
+    runs: RefCell<Vec<(Run, Encoded, Instant)>>,
+    /// One run is made at a time, since its size is not known before.
+    encoding: Mutex<()>,
+}
 
 #[derive(Clone)]
 struct Encoded {
@@ -52,17 +58,17 @@ struct Encoded {
 
 impl KeptRuns {
     pub fn forget_abandoned(&self, now: Instant) {
-        self.0.borrow_mut().retain(|(_, _, asked)| now - *asked < PIECE_TIMEOUT);
+        self.runs.borrow_mut().retain(|(_, _, asked)| now - *asked < PIECE_TIMEOUT);
     }
 
     fn take(&self, run: Run) -> Option<Encoded> {
-        let mut kept = self.0.borrow_mut();
+        let mut kept = self.runs.borrow_mut();
         let place = kept.iter().position(|(other, ..)| *other == run)?;
         Some(kept.swap_remove(place).1)
     }
 
-    fn has_room(&self) -> bool {
-        self.0.borrow().iter().map(|(_, it, _)| it.bytes.len()).sum::<usize>() < KEPT_BYTES_MAX
+    pub fn bytes(&self) -> usize {
+        self.runs.borrow().iter().map(|(_, it, _)| it.bytes.len()).sum()
     }
 }
 
@@ -76,18 +82,22 @@ impl Log {
         kept.forget_abandoned(runtime.now());
         let encoded = match kept.take(run) {
             Some(encoded) => encoded,
-            None if kept.has_room() => {
-                let encoded = self.encode_run(run).await?;
-                // Others may have been made meanwhile.
-                kept.take(run).or_else(|| kept.has_room().then_some(encoded))?
+            None => {
+                let _turn = kept.encoding.lock().await;
+                let room = KEPT_BYTES_MAX.min(self.host.settings.memory(Share::LogCache) / 2);
+                match kept.take(run) {
+                    Some(encoded) => encoded,
+                    None if kept.bytes() < room => self.encode_run(run).await?,
+                    None => return None,
+                }
             }
-            None => return None,
         };
         let (len, checksum) = (encoded.bytes.len(), encoded.checksum);
-        let end = len.min(offset.saturating_add(bytes_max));
+        let end = len.min(offset.saturating_add(bytes_max.min(PIECE_BYTES_MAX)));
         let bytes = (offset < end).then(|| encoded.bytes.slice(offset..end))?;
         if end < len && !provoke("log: forgot a run between its pieces") {
-            kept.0.borrow_mut().push((run, encoded, runtime.now()));
+            kept.runs.borrow_mut().push((run, encoded, runtime.now()));
+            self.shrink_cache();
         }
         Some(RunPiece { checksum, is_last: end == len, bytes })
     }

@@ -2,9 +2,15 @@
 
 use std::{rc::Rc, time::Duration};
 
+use futures::future::join_all;
 use ledgerline_client::{Database, Transaction};
 use ledgerline_protocol::{
-    KeyRange, Process, Version, limits::VALUE_BYTES_MAX, messages::control::Configure,
+    KeyRange, Process, Trust, Version,
+    limits::VALUE_BYTES_MAX,
+    messages::{
+        control::Configure,
+        log::{FetchRun, Run},
+    },
     status::NodeClass,
 };
 use ledgerline_server::memory::roles_bytes;
@@ -429,4 +435,29 @@ fn held_logs_of_one_team_are_copied_to_the_machines_that_are_left() {
 #[should_panic(expected = "the copies were not made up")]
 fn held_logs_of_two_teams_are_copied_to_the_machines_that_are_left() {
     lose_two_held_logs_of_six(2);
+}
+
+#[test]
+fn a_small_node_keeps_one_large_run_at_a_time_for_those_who_copy() {
+    stage_held_rows(async |cluster, story, old| {
+        let fill = async |transaction: Transaction| {
+            (0..95).for_each(|row| transaction.set([1, row], vec![1; VALUE_BYTES_MAX]));
+            Ok(())
+        };
+        let nodes = status(story).await.nodes;
+        let first = nodes.iter().map(|it| it.report.watermark.number).max().unwrap();
+        application(cluster).run(fill).await.unwrap();
+        cluster.sleep(SECOND).await;
+        let generation = view(story).cluster_state.generation.as_ref().unwrap().logs.generation;
+        let node = cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Node);
+        let begins = async |beyond: u64| {
+            let run = Run { generation, team: 0, first, last: first.plus(10_000 + beyond) };
+            let ask = FetchRun { run, offset: 0, bytes_max: 1 };
+            node.rpc().call(&old[0].address, &ask).await.unwrap().is_some()
+        };
+        let begun = join_all((0..4).map(begins)).await;
+        assert_eq!(begun.into_iter().filter(|it| *it).count(), 1, "runs that are kept");
+        cluster.sleep(6 * SECOND).await;
+        assert!(begins(4).await, "an abandoned run is still kept");
+    });
 }
