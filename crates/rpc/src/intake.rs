@@ -51,6 +51,7 @@ pub struct Intake {
     /// What each connection counts toward the bound on clients' connections.
     connection_bytes: usize,
     grown_bytes: Arc<AtomicUsize>,
+    carried_bytes: Arc<AtomicUsize>,
     state: Arc<Mutex<State>>,
     /// The requests that clients have open, whichever role holds them.
     open_requests: Arc<Mutex<Quota>>,
@@ -85,13 +86,14 @@ pub(crate) struct Holding {
 impl Intake {
     /// One connection alone may exceed `bytes_max`.
     pub fn new(bytes_max: usize) -> Self {
-        let (grown_bytes, state, open_requests) = Default::default();
+        let (grown_bytes, carried_bytes, state, open_requests) = Default::default();
         let streaming = Arc::new(Semaphore::new(streaming_bytes_max(bytes_max)));
         Self {
             vital_tags: &[],
             bytes_max,
             connection_bytes: CONNECTION_BYTES,
             grown_bytes,
+            carried_bytes,
             state,
             open_requests,
             streaming,
@@ -106,6 +108,11 @@ impl Intake {
     /// Names the vital requests.
     pub fn favouring(self, vital_tags: &'static [u8]) -> Self {
         Self { vital_tags, ..self }
+    }
+
+    /// About how much all callers have sent, and been sent. It wraps around.
+    pub fn carried_bytes(&self) -> usize {
+        self.carried_bytes.load(Relaxed)
     }
 
     pub(crate) fn is_vital(&self, tag: u8) -> bool {
@@ -160,6 +167,7 @@ impl Intake {
 
     /// Call it with no connection's lock held.
     pub(crate) fn on_growth(&self, bytes: usize, now: impl FnOnce() -> Instant) {
+        self.carried_bytes.fetch_add(bytes, Relaxed);
         if self.grown_bytes.fetch_add(bytes, Relaxed) + bytes > self.bytes_max / AUDITS_IN_THE_BOUND
         {
             self.grown_bytes.store(0, Relaxed);

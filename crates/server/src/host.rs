@@ -13,7 +13,7 @@ use ledgerline_protocol::{
     },
     status::{Links, NodeInfo, Stalls},
 };
-use ledgerline_rpc::Rpc;
+use ledgerline_rpc::{Intake, Rpc};
 use ledgerline_runtime::{Instant, Runtime, Signal};
 
 use crate::{
@@ -35,6 +35,7 @@ pub struct Host {
     pub cursor_rpc: Rpc,
     /// For failure detection: connections that no role fills.
     pub bypass: Rpc,
+    pub intake: Intake,
     pub info: NodeInfo,
     pub settings: Settings,
     pub metrics: Metrics,

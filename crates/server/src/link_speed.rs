@@ -11,7 +11,7 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use ledgerline_protocol::{
     Address,
-    limits::COPIES,
+    limits::{COPIES, LOG_TEAM_SIZE},
     messages::{
         Call,
         control::{Padding, TimeSample},
@@ -63,6 +63,7 @@ pub async fn send_pieces<'a, R: Call + 'a, E: Display>(
 }
 
 pub async fn on_time_sample(host: &Host, TimeSample { logs }: TimeSample) -> Option<Duration> {
+    (logs.len() <= LOG_TEAM_SIZE).then_some(())?;
     host.runtime.timeout(SAMPLE_TIME_MAX, time_sample(host, &logs)).await.ok()?
 }
 
@@ -80,15 +81,20 @@ async fn time_sample(host: &Host, logs: &[Address]) -> Option<Duration> {
 /// A proxy's test of its own link.
 #[derive(Default)]
 pub struct LinkTest {
-    /// Of commits, to the proxy and from it.
-    carried_bytes: Cell<usize>,
+    /// Of payloads, to the logs.
+    sent_bytes: Cell<usize>,
     is_running: Cell<bool>,
     rests_until: Cell<Instant>,
 }
 
 impl LinkTest {
-    pub fn on_carried(&self, bytes: usize) {
-        self.carried_bytes.update(|carried| carried.wrapping_add(bytes));
+    pub fn on_sent(&self, bytes: usize) {
+        self.sent_bytes.update(|sent| sent.wrapping_add(bytes));
+    }
+
+    /// Reads count too. Otherwise a client could fill the link with them, and so have the proxy replaced.
+    fn carried_bytes(&self, host: &Host) -> usize {
+        self.sent_bytes.get().wrapping_add(host.intake.carried_bytes())
     }
 
     /// Does nothing during another test, or just after one.
@@ -106,12 +112,12 @@ impl LinkTest {
     async fn is_narrow(&self, host: &Host, logs: Vec<Address>) -> bool {
         let Some(others_time) = time_from_another(host, &logs).await else { return false };
         let limit = (others_time * NARROW_FACTOR).max(host.timeouts(NARROW_TIMEOUTS));
-        let (began, carried_before) = (host.runtime.now(), self.carried_bytes.get());
+        let (began, carried_before) = (host.runtime.now(), self.carried_bytes(host));
         if host.runtime.timeout(limit, time_sample(host, &logs)).await.is_ok() {
             return false;
         }
-        // Any other node would be as busy with these commits.
-        let carried = self.carried_bytes.get().wrapping_sub(carried_before);
+        // Any other node would be as busy with this work.
+        let carried = self.carried_bytes(host).wrapping_sub(carried_before);
         let busy = others_time.mul_f64(carried as f64 / (COPIES * SAMPLE_BYTES) as f64);
         busy < limit / NARROW_FACTOR && host.stalled_until.get() < began
     }

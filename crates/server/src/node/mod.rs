@@ -100,15 +100,6 @@ pub async fn run(
             backup: Backup::new(host.clone(), &database, object_stores),
             change_feeds: ChangeFeeds::new(host.clone(), tasks.clone(), &database),
             load: Load::new(&runtime).into(),
-            intake: Intake::new(host.settings.memory(Share::Intake).max(INTAKE_BYTES_MIN))
-                .limiting_clients(host.settings.client_connections_max)
-                .favouring(&[
-                    Stage::TAG,
-                    StagePiece::TAG,
-                    Order::TAG,
-                    CheckBatch::TAG,
-                    FetchBatch::TAG,
-                ]),
             leaving: handle.leaving,
             remembered: Signal::default(),
             any_founding: host.rpc.unaffiliated(),
@@ -174,6 +165,15 @@ fn new_host(
         resolver_rpc: rpc.separate(),
         cursor_rpc: rpc.separate(),
         bypass: rpc.separate(),
+        intake: Intake::new(settings.memory(Share::Intake).max(INTAKE_BYTES_MIN))
+            .limiting_clients(settings.client_connections_max)
+            .favouring(&[
+                Stage::TAG,
+                StagePiece::TAG,
+                Order::TAG,
+                CheckBatch::TAG,
+                FetchBatch::TAG,
+            ]),
         rpc,
         info,
         settings,
@@ -240,7 +240,7 @@ impl Node {
             ledgerline_rpc::serve(
                 &this.host.runtime,
                 this.host.rpc.cluster_identity(),
-                &this.intake,
+                &this.host.intake,
                 accepted,
                 route,
             )

@@ -8,7 +8,7 @@ use std::{
 
 use ledgerline_client::Database;
 use ledgerline_protocol::{ClusterFile, ClusterState, Version, messages::control::GetStatus};
-use ledgerline_rpc::{Intake, Responder, Rpc};
+use ledgerline_rpc::{Responder, Rpc};
 use ledgerline_runtime::{Disk, Instant, Signal, Tasks};
 
 use super::{disk_test::DiskTester, load::Load, pipeline::Pipelines};
@@ -22,7 +22,6 @@ pub(super) struct Node {
     pub(super) tasks: Tasks,
     pub(super) cluster: ClusterFile,
     pub(super) disk: Arc<dyn Disk>,
-    pub(super) intake: Intake,
     pub(super) leaving: Signal<bool>,
     /// The cluster state that is on disk.
     pub(super) remembered: Signal<Option<Arc<ClusterState>>>,

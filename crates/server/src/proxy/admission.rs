@@ -137,7 +137,6 @@ impl Proxy {
         let priority = permitted(commit.priority, reply.trust());
         let caller = reply.caller();
         let transaction = Transaction::of_client(commit, reply, self.host.runtime.now());
-        self.link_test.on_carried(transaction.bytes());
         if priority == Priority::System {
             return self.enqueue(transaction, priority, Weight::Even);
         }

@@ -80,7 +80,7 @@ impl Proxy {
                 let Some(_turn) = race(over, turn).await else { return };
                 let is_wanted = || !state.read(|state| state.is_over);
                 let pieces = pieces.iter().take_while(|_| is_wanted());
-                let pieces = pieces.inspect(|piece| this.link_test.on_carried(piece.bytes.len()));
+                let pieces = pieces.inspect(|piece| this.link_test.on_sent(piece.bytes.len()));
                 let log = &this.log_teams[team][member];
                 let outcome = send_pieces(&this.host.runtime, log, pieces, |reply| reply).await;
                 state.update(|state| match outcome {

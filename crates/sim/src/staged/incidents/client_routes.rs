@@ -4,7 +4,7 @@ use std::{cell::Cell, time::Duration};
 
 use futures::future::{join, join_all};
 use ledgerline_client::{Database, Error, Transaction};
-use ledgerline_protocol::messages::control::Configure;
+use ledgerline_protocol::messages::{control::Configure, storage::Get};
 use ledgerline_runtime::race;
 
 use super::{SECOND, application, seed, stage, stage_on};
@@ -395,6 +395,47 @@ fn no_proxy_blames_its_own_link_while_all_are_as_narrow() {
                 }
             };
             race(async { _ = join_all((0..clients).map(keep_trying)).await }, watch).await;
+        });
+    }
+}
+
+/// Each of the large commits makes the proxy test its link, which the reads fill. Only some seeds failed.
+#[test]
+fn clients_that_read_much_and_commit_too_late_get_no_proxy_replaced() {
+    let mut scenario = Scenario::calm(4);
+    scenario.hardware.socket_buffer_bytes = 256 << 10;
+    for seed in (0..16).map(|it| seed() * 16 + it) {
+        stage_on(seed, scenario.clone(), async |cluster, story| {
+            let (database, view) = (application(cluster), view(story));
+            let proxy = &view.cluster_state.generation.as_ref().unwrap().proxies[0].address;
+            count_during(cluster, &database, (1, 50_000), cluster.sleep(SECOND / 100)).await;
+            cluster.network.limit_bandwidth(50_000_000);
+            let read = async |_| {
+                let reader = application(cluster);
+                loop {
+                    let version = reader.run(|it: Transaction| it.read_version()).await.unwrap();
+                    let get = Get { version, key: "0".into() };
+                    let keep_reading = async |_| {
+                        for _ in 0..10 {
+                            _ = reader.rpc().call(proxy, &get).await;
+                        }
+                    };
+                    join_all((0..4).map(keep_reading)).await;
+                }
+            };
+            let commit_late = async {
+                for _ in 0..3 {
+                    let transaction = database.begin();
+                    transaction.get("counter").await.unwrap();
+                    cluster.sleep(6 * SECOND).await;
+                    (0..12).for_each(|part| transaction.set([1, part], [0; 50_000]));
+                    assert!(matches!(transaction.commit().await, Err(Error::TooOld)));
+                    cluster.sleep(2 * SECOND).await;
+                    let nodes = status(story).await.nodes;
+                    assert!(nodes.iter().all(|it| !it.report.has_narrow_link), "a link is blamed");
+                }
+            };
+            race(async { _ = join_all((0..10).map(read)).await }, commit_late).await;
         });
     }
 }
