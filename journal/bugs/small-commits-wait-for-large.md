@@ -17,3 +17,6 @@ so the new one's announcement was late, and the cursor asked all four logs. Befo
 **Test.** `small_commits_do_not_wait_for_a_large_one_on_nine_machines_with_a_narrow_network` failed before, and plays 600 seeds. In the story that showed the bug, 6 runs of 100 failed before, and none of 400 after.
 
 **Cost.** A shard move may wait for one entry of over 512 kB, for up to 3 s.
+
+**Second reader.** By reading, the change only delays when an assignment is taken up, as a slow reading of the map would. Assignments keep their order, and the stream is filtered by the ranges in force, as before.
+The wait ends 3 s after the announcement even if the cursor has been dropped, so no move can hang on it. An entry that takes longer than that can still be begun again.
