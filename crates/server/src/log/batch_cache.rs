@@ -37,8 +37,11 @@ impl Log {
     /// Lets go of the batches that are trimmed or do not fit, unless their replica must keep them.
     pub(super) fn shrink_cache(&self) {
         let settings = &self.host.settings;
+        let share = settings.memory(Share::LogCache);
         let staged = self.staged_bytes().min(settings.staged_bytes_max());
-        let bytes_max = BYTES_MAX.min(settings.memory(Share::LogCache) - staged);
+        // Only the last run that was begun can pass half of the share. It counts among the node's few large transactions.
+        let kept = self.kept_runs.bytes().min(share / 2);
+        let bytes_max = BYTES_MAX.min(share - staged - kept);
         let mut cache = self.cache.borrow_mut();
         for _ in 0..cache.batches.len() {
             let oldest @ (generation, number, bytes) = cache.batches[0];
