@@ -23,3 +23,5 @@ So a disk now has no claim to a silent member's place while two other addresses 
 Beside one erased log and one old disk, such a copy still goes unnoticed, as a third old disk would. The machine's name also outranked the disk: [moved-log-displaces-teammate](moved-log-displaces-teammate.md).
 Only by reading: `readdress` and `force-recover` use the same rule, and count one node for each id. A log that loses its place in a retired team keeps its batches. Ballots and the tests for a restart need only that boot ids differ.
 The changed story has every assertion that it had, and its old scenario must now recover with no command.
+
+**Second reader** of that change, by reading. The old copy that goes unnoticed is outside the promise. A commit is on three logs, and the copy hides only one, so two more must be bad. The guide also forbids starting two copies of a folder.

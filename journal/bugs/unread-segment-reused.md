@@ -18,3 +18,4 @@ So the recovery went on, and storage waited for them. But when the disk could re
 **Second reader.** Nothing found, by reading: the story was run, and no new one written. The trim point is the one that holds and chunked commits keep back. A failed attempt is never the current generation, and a relocated log keeps its old boot id,
 so neither frees the segment. It gets no index, so each start scans it again. Only a scan marks a segment, so a start keeps one more as a rule. An ordinary recovery still waits only if three logs are blank or have bad blocks.
 The search for more of the kind found [unread-identity-erases-store](unread-identity-erases-store.md).
+Another reader has compiled the mutant, and its story fails on three of three seeds.

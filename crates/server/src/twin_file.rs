@@ -47,6 +47,11 @@ impl<T: Stored> TwinFile<T> {
         Ok((Self { files, sequence: sequence.unwrap_or(0), value: PhantomData }, value))
     }
 
+    /// Whether no value was found, and none has been saved since.
+    pub fn is_empty(&self) -> bool {
+        self.sequence == 0
+    }
+
     pub async fn save(&mut self, value: &T) -> io::Result<()> {
         let sequence = self.sequence + 1;
         self.files[sequence as usize % 2].write(0, encode(sequence, value).into()).await?;

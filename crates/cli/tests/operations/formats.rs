@@ -147,6 +147,20 @@ async fn a_store_without_its_identity_is_refused() {
     }
 }
 
+/// Under a new id it would own no shard, and erase the store.
+#[tokio::test]
+async fn a_store_whose_label_names_no_node_is_refused() {
+    let (plan, _dir) = last_release();
+    let (folder, file) = (plan.data_dir(0), fs::read_to_string(plan.nodes_cluster_file()).unwrap());
+    files_named(&folder, "identity.").iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
+    let cluster = file.parse::<ledgerline_protocol::ClusterFile>().unwrap().id;
+    fs::write(folder.join(format!("founding-1-of-{cluster}")), "").unwrap();
+    for _ in 0..2 {
+        let outcome = run(&plan.argv(0)[1..]).await;
+        assert!(!outcome.success && outcome.stderr.contains("-node-ID"), "{outcome:#?}");
+    }
+}
+
 #[tokio::test]
 async fn a_log_or_a_register_without_its_identity_is_refused() {
     for prefix in ["log-", "register."] {

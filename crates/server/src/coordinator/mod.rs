@@ -48,6 +48,8 @@ pub struct Coordinator {
     saved: Mutex<(TwinFile<Register>, Option<Register>)>,
     /// Whether the saved register is blank, so that a restart would undo the catching up.
     is_saved_blank: Cell<bool>,
+    /// With no register either, the node remembers no more than an empty disk, though it has its old id.
+    has_lost_identity: bool,
     pub disk_health: DiskHealth,
     /// The machines that last stood for controller, the latest first. There are as many as may be
     /// faulty at once.
@@ -63,7 +65,12 @@ enum Asked {
 }
 
 impl Coordinator {
-    pub async fn start(host: Rc<Host>, tasks: Tasks, disk: &dyn Disk) -> io::Result<Rc<Self>> {
+    pub async fn start(
+        host: Rc<Host>,
+        tasks: Tasks,
+        disk: &dyn Disk,
+        has_lost_identity: bool,
+    ) -> io::Result<Rc<Self>> {
         let (file, register) = TwinFile::<Register>::open(disk, "register").await?;
         let acceptor = register.clone().map(|register| {
             host.learn(register.appointment.clone());
@@ -77,6 +84,7 @@ impl Coordinator {
             moved: RefCell::default(),
             acceptor: RefCell::new(acceptor),
             is_saved_blank: Cell::new(register.as_ref().is_none_or(|it| it.is_blank)),
+            has_lost_identity,
             saved: Mutex::new((file, register)),
         });
         tasks.spawn(this.clone().stay_caught_up());
@@ -196,8 +204,9 @@ impl Coordinator {
         };
         if acceptor.as_ref().is_none_or(is_outdated) {
             let info = &self.host.info;
-            *acceptor =
-                Some(Acceptor::appointed(cluster_state.clone(), info.process.boot, info.id));
+            let mut new = Acceptor::appointed(cluster_state.clone(), info.process.boot, info.id);
+            new.register.is_blank |= self.has_lost_identity && acceptor.is_none() && !new.caught_up;
+            *acceptor = Some(new);
         }
         acceptor.as_mut().filter(|acceptor| acceptor.coordinators().epoch == epoch).map(action)
     }

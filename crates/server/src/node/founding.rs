@@ -55,7 +55,7 @@ impl Node {
                 != Some(cluster_state.founding.id)
             {
                 let forced = |it: &ClusterState| it.founding.forced_generation;
-                if host.cluster_state().is_some_and(|old| forced(&old) != forced(&cluster_state)) {
+                if host.cluster_state().and_then(|old| forced(&old)) != forced(&cluster_state) {
                     host.inherited.mark_all().await;
                 }
                 self.save_both_copies(&mut file, &identity).await;

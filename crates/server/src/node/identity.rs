@@ -2,8 +2,9 @@
 //!
 //! The identity's twin files say so, and both can be damaged. So the *name* of an empty file, the
 //! label, repeats the cluster, the founding and the node id. A node whose identity is damaged goes on
-//! under that id, since under a new one it would own no shard, and erase its store. One whose identity
-//! has been removed is a new node of the same founding. A folder with neither is used only if it holds no data.
+//! under that id, since under a new one it would own no shard, and erase its store. So does one whose
+//! identity has been removed, if it has a store. A store never runs under a new id, and a folder with
+//! neither identity nor label is used only if it holds no data.
 
 use std::{io, sync::Arc};
 
@@ -44,9 +45,7 @@ impl Identity {
         let (mut file, saved) = TwinFile::<Self>::open(disk, "identity").await?;
         let is_saved = saved.is_some();
         let mut identity = saved.unwrap_or_else(|| {
-            let is_damaged = names.iter().any(|name| name.starts_with("identity."));
-            let labelled = names.iter().find_map(|name| labelled_node(name)).filter(|_| is_damaged);
-            let node = labelled.unwrap_or(NodeId(runtime.random()));
+            let node = NodeId(runtime.random());
             Self { cluster: expected, founding: None, node, cluster_state: None }
         });
         let labels = Vec::from_iter(names.iter().filter_map(|name| parse_label(name)));
@@ -65,7 +64,11 @@ impl Identity {
         // Before anything is written, and before any role opens its files.
         identity.cluster_state.iter().try_for_each(|it| release.check(it.cluster_version))?;
         if !is_saved {
-            file.save(&identity).await?;
+            match former_id(&names, engine).await? {
+                // Saved with the next cluster state. Until then each start finds the identity lost.
+                Some(node) => identity.node = node,
+                None => file.save(&identity).await?,
+            }
         }
         // An older release keeps no label. A full disk must not keep the node from starting.
         _ = identity.replace_labels(disk, &names).await;
@@ -101,6 +104,19 @@ fn parse_label(name: &str) -> Option<(ClusterId, FoundingId)> {
 fn labelled_node(name: &str) -> Option<NodeId> {
     let (_, node) = name.strip_prefix(LABEL_PREFIX)?.split_once(NODE_INFIX)?;
     u64::from_str_radix(node, 16).ok().map(NodeId)
+}
+
+/// The id under which a node with no intact identity goes on, unless it is to be a new one.
+async fn former_id(names: &[String], engine: &dyn Engine) -> Result<Option<NodeId>, NodeError> {
+    let labelled = names.iter().find_map(|name| labelled_node(name));
+    if labelled.is_some() && names.iter().any(|name| name.starts_with("identity.")) {
+        return Ok(labelled);
+    }
+    let is_labelled = names.iter().any(|name| parse_label(name).is_some());
+    if is_labelled && storage::has_usable_store(engine).await? {
+        return labelled.map(Some).ok_or(NodeError::StoreWithoutNodeId);
+    }
+    Ok(None)
 }
 
 /// Whether any role would find something in the folder. Another release's data is an error.

@@ -88,7 +88,9 @@ pub async fn run(
     identity.cluster_state.iter().for_each(|cluster_state| host.learn(cluster_state.clone()));
 
     Tasks::run(&host.runtime.clone(), async |tasks| {
-        let coordinator = Coordinator::start(host.clone(), tasks.clone(), &*disk).await?;
+        let has_lost_identity = file.is_empty();
+        let coordinator =
+            Coordinator::start(host.clone(), tasks.clone(), &*disk, has_lost_identity).await?;
         let database = Database::attach(host.rpc.clone(), host.view.clone());
         let storage =
             Storage::start(host.clone(), tasks.clone(), database.clone(), engine, disk.clone());

@@ -53,6 +53,12 @@ pub enum NodeError {
     )]
     DataWithoutIdentity,
     #[error(
+        "the data folder has a store, but no intact `identity.0` or `identity.1`, and its `founding-` \
+         file names no node: add `-node-ID` to that name, with the id that this node logged at its \
+         last start, or remove the folder `storage` if other nodes have its shards"
+    )]
+    StoreWithoutNodeId,
+    #[error(
         "another node, on machine {machine}, already answers at {address}: \
          give each node an --address of its own"
     )]

@@ -1002,6 +1002,27 @@ fn a_store_whose_dropped_history_had_leapt_holds_up_no_recovery_that_it_comes_ba
     });
 }
 
+/// Its node knows no cluster state, and so not whether the founding that it leaves was forced.
+#[test]
+fn a_store_that_had_leapt_holds_up_no_recovery_if_its_node_has_lost_its_identity() {
+    play(ten_machines(), async |cluster, story| {
+        let ahead = leave_a_store_ahead(cluster, story, Some(Version(1 << 55))).await;
+        let database = force_recovery_without(cluster, story, &ahead).await;
+        for twins in ["identity.", "register."] {
+            ahead.nodes[0].drive.borrow().spoil_sector(twins, 0);
+        }
+        let view = database.view().wait_for(Option::clone).await;
+        let log = &view.cluster_state.generation.as_ref().unwrap().logs.teams[0];
+        let logs = Vec::from_iter(log.iter().map(|it| cluster.machine_at(&it.address).unwrap()));
+        logs.iter().for_each(|log| cluster.cut_power(log));
+        cluster.restore_power(&ahead);
+        cluster.sleep(10 * SECOND).await;
+        logs.iter().for_each(|log| cluster.restore_power(log));
+        assert_recovers_from_power_cut(cluster, &database).await;
+        assert_store_comes_round(cluster, &database, &ahead).await;
+    });
+}
+
 #[test]
 fn a_log_whose_dropped_history_had_leapt_holds_up_no_later_recovery() {
     play(ten_machines(), async |cluster, story| {

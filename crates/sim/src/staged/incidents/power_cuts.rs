@@ -132,6 +132,20 @@ fn stores_outlive_identities_that_cannot_be_read_at_a_start() {
     }
 }
 
+#[test]
+fn stores_outlive_identities_that_are_removed() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        write(&application(cluster)).await;
+        cluster.sleep(10 * SECOND).await;
+        let machines = cluster.machines();
+        machines.iter().for_each(|machine| cluster.cut_power(machine));
+        cluster.nodes().iter().for_each(|node| node.drive.borrow().remove_files("identity."));
+        machines.iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(20 * SECOND).await;
+        read_back_and_write(cluster, story).await;
+    });
+}
+
 /// An error that passes, on every machine at once, must not be taken for damage.
 #[test]
 fn disks_that_all_fail_for_a_while_after_a_power_cut_lose_nothing() {
