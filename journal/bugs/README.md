@@ -142,6 +142,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [sound-log-blamed](sound-log-blamed.md) | A sequencer that loses packets can have a sound log replaced first | fixed |
 | [status-at-version-9](status-at-version-9.md) | Until the upgrade from 3cd6cf4 is finalized, status can forget a dead node, and count too many copies | fixed |
 | [status-forgets-nodes](status-forgets-nodes.md) | Status said healthy with a dead node, and allowed `finalize`. It also kept nodes that were gone | fixed |
+| [stopping-node-counted](stopping-node-counted.md) | Status counted on a node that had said that it was stopping | fixed |
 | [stranger-handshake](stranger-handshake.md) | With no certificate, one handshake took a thread for 20 s, and unfinished ones took 140 MiB | fixed |
 | [strangers-take-descriptors](strangers-take-descriptors.md) | Under a low limit on descriptors, strangers stopped all commits | fixed |
 | [survivable-counts-bad-disks](survivable-counts-bad-disks.md) | `failures_survivable` and `vital_zones` counted machines whose disks hang, crawl or are full | fixed |

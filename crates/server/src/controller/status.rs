@@ -79,8 +79,8 @@ impl Controller {
         status
     }
 
-    /// The nodes of which nothing recent is known. A failure timeout that has grown keeps a silent
-    /// node in its roles for longer, but is no reason to count on it.
+    /// The nodes of which nothing recent is known, or that are about to stop. A failure timeout that has
+    /// grown keeps a silent node in its roles for longer, but is no reason to count on it.
     fn unknown(&self) -> BTreeSet<Address> {
         let now = self.host.runtime.now();
         let silence_max = self.host.settings.failure_timeout.mul_f32(TIMEOUTS_NONCRITICAL);
@@ -88,7 +88,7 @@ impl Controller {
             let unknown = roster.up().filter(|member| {
                 // The first heartbeat on a connection may be in the version before.
                 let is_partial = self.hears_in_full(member) && member.report.disk_test.is_none();
-                member.lateness(now) > silence_max || is_partial
+                member.lateness(now) > silence_max || is_partial || member.leaving
             });
             let old = roster.up().filter(|member| self.is_old(member));
             let untested = old.filter(|it| !self.old_nodes.has_passed_disk_test(it.process(), now));

@@ -8,7 +8,7 @@ use ledgerline_protocol::{
     BatchNumber, CommitId, KeyRange, Process, Trust, Version, Zone,
     limits::VALUE_BYTES_MAX,
     messages::{
-        control::Configure,
+        control::{Configure, GetStatus},
         log::FetchBatch,
         proxy::{Resolution, ResolveCommits},
     },
@@ -22,7 +22,7 @@ use crate::{
     cluster::{Cluster, Machine, Node},
     run::run,
     scenario::Scenario,
-    staged::inspect::{controller, machine_at, status, view},
+    staged::inspect::{controller, has_pipeline_role, machine_at, status, view},
     story::Story,
     world::{BucketTrouble, DiskImage, DiskTrouble},
 };
@@ -477,6 +477,25 @@ fn a_feed_waits_for_logs_that_are_all_away_for_a_while() {
             old.iter().for_each(|node| cluster.bring_up(node));
         };
         futures::join!(outage, first_commit(&database, saved)).1.unwrap();
+    });
+}
+
+/// It is a coordinator with no role to hand over, so no recovery hides what status says.
+#[test]
+fn a_node_that_is_stopping_does_not_count() {
+    stage(Scenario::calm(12), async |cluster, story| {
+        cluster.sleep(10 * SECOND).await;
+        assert_eq!(status(story).await.failures_survivable, 2);
+        let leader = controller(cluster, story);
+        let coordinators = view(story).cluster_state.coordinators.members.clone();
+        let mut machines = coordinators.iter().map(|it| machine_at(cluster, &it.address));
+        let is_idle = |it: &Rc<Machine>| it.id != leader.id && !has_pipeline_role(story, it);
+        machines.find(is_idle).unwrap().nodes[0].leave();
+        cluster.sleep(SECOND / 20).await;
+        let (rpc, request) = (story.operator.database.rpc(), GetStatus { forwarded: false });
+        let seen = rpc.call(&leader.nodes[0].address, &request).await.unwrap();
+        assert!(seen.nodes.iter().all(|node| node.down_for.is_none()), "it has stopped already");
+        assert!(seen.failures_survivable < 2, "beside a node that is stopping");
     });
 }
 
