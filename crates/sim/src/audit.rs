@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_backup::page_size::PageSize;
 use ledgerline_client::{Database, Options, Scan};
 use ledgerline_protocol::{
     Address, Key, KeyRange, codec, key_after,
@@ -23,11 +24,12 @@ const SHARDS_AT_ONCE: usize = 32;
 
 /// Reads in many transactions, so it gives a snapshot only if nobody writes.
 pub async fn read_all(database: &Database, mut range: KeyRange) -> Result<Vec<Row>, String> {
-    let mut rows = Vec::new();
+    let (mut rows, mut size) = (Vec::new(), PageSize::new(PAGE_BYTES));
     loop {
-        let scan = || Scan::from(&range).limit(PAGE_ROWS).bytes_target(PAGE_BYTES);
+        let mut scan = || Scan::from(&range).limit(PAGE_ROWS).bytes_target(size.for_attempt());
         let page = database.run(|transaction| transaction.get_range(scan())).await;
         let page = page.map_err(|error| format!("the audit could not read {range}: {error}"))?;
+        size.on_success();
         let Some((last, _)) = page.rows.last() else { return Ok(rows) };
         range.begin = key_after(last);
         rows.extend(page.rows);
