@@ -55,6 +55,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [declaration-covers-another-owner](declaration-covers-another-owner.md) | After `declare-lost`, a full fallback server also drops copies of shards that the lost machine never had | fixed |
 | [declare-lost-frozen](declare-lost-frozen.md) | `declare-lost` took a frozen machine that held only shards | fixed |
 | [degraded-under-a-hold](degraded-under-a-hold.md) | Under a hold, one crash of a log left status DEGRADED until the hold moved | fixed |
+| [discard-on-word-of-memory](discard-on-word-of-memory.md) | Rebuilding nodes discarded their old stores on the word of replicas that had the rows only in memory | fixed |
 | [dropped-leap-blocks-recovery](dropped-leap-blocks-recovery.md) | A stopped store whose dropped history had leapt holds up the next recovery | fixed |
 | [example-stops-at-large-commit](example-stops-at-large-commit.md) | The example `search_index` ended at one large commit or one long key, and again at each restart | fixed |
 | [exclude-ignores-holds](exclude-ignores-holds.md) | "Safe to remove" was said of the only copies of held commits, and a feed whose logs were gone hung | fixed |
@@ -121,6 +122,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [recovery-outruns-stores](recovery-outruns-stores.md) | With all logs put back in time, a new controller recovered before the stores could object | fixed |
 | [refused-node-leaves-label](refused-node-leaves-label.md) | A node that was refused for its release first made an empty file in the folder | fixed |
 | [relay-cannot-dial](relay-cannot-dial.md) | No new client could commit through a proxy that took no new connections | fixed |
+| [reopened-quarantine-denied](reopened-quarantine-denied.md) | A node denied having the rows of a quarantined store that it was opening again | fixed |
 | [resolver-memory](resolver-memory.md) | Conflict ranges took a resolver to 3.1 GiB of 2 | fixed |
 | [restore-audit-rereads-log](restore-audit-rereads-log.md) | A restore that is interrupted after gigabytes of log begins again, or checks for very long | fixed |
 | [restore-resumes-stale](restore-resumes-stale.md) | A restore resumed over keys that had changed since, and succeeded with rows missing | fixed |

@@ -11,3 +11,5 @@
 **Test.** `a_store_whose_dropped_history_had_leapt_gives_no_copy_of_it` failed before. The mutant is `history-quarantine-trusted`.
 
 **Cost.** None known.
+
+**Second reader,** by reading, and by running the story. Nothing was found. At the copier's version, a store that is behind waits for a batch and so compares its position first, and one that has leapt ahead refuses.

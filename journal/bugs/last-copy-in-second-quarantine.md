@@ -27,3 +27,6 @@ A fresh store with lasting damage is now kept in more cases, which widens [secon
 That took one more fault on top of those on all three replicas. The two stories `a_second_store_in_quarantine_serves_...` showed it.
 
 **Second reader,** by reading only. Nothing was found. The check only adds a condition, gives up after ten failures in a row, and asks for a version that is a lower bound, so a long read does not outlive it.
+
+**Second reader of the later fix.** Ran the case on real processes: reads of the only copy failed, its store became `quarantine.2`, and served the row as soon as the errors had passed.
+Once the erased replicas were back, the rebuilds ended with every row right.

@@ -29,12 +29,6 @@ pub use rows::{Rows, SimpleBatch};
 /// All keys given to an engine are below this one, and all ranges end at or before it.
 pub const KEY_END: &[u8] = b"\xff\xff\xff";
 
-/// What a quarantined store gets of the memory that the first, with `index` 0, has. Each has half as much
-/// as the one before, down to a thirty-second.
-pub fn quarantine_share(bytes: usize, index: usize) -> usize {
-    bytes >> index.min(5)
-}
-
 /// Sorted by what the owner should do next.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum EngineError {

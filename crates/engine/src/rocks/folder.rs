@@ -2,12 +2,12 @@
 //! so on. Files that were [set aside](set_aside) have folders of their own.
 //!
 //! The last release left later stores in `quarantine-2` and so on. Those are kept as long as the others, but never
-//! opened. It could write their shards off and leave no clear in the logs, so they would bring old rows back.
+//! opened. It let the logs be trimmed past them at once.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::task::{Context, Poll};
 
 use futures::task::AtomicWaker;
@@ -16,7 +16,7 @@ use parking_lot::{Mutex, RwLock};
 use super::budget::Budget;
 use super::store::{Condition, Store};
 use super::{sectors, set_aside};
-use crate::{Result, quarantine_share};
+use crate::Result;
 
 const LIVE: &str = "live";
 const QUARANTINE: &str = "quarantine";
@@ -27,6 +27,8 @@ pub(super) struct Slot {
     name: String,
     condition: Condition,
     budget: Budget,
+    /// How many stores share the budget's memory. A change counts from the next opening.
+    sharers: AtomicUsize,
     tidy: fn(),
     /// Locked for writing only to open and close.
     pub store: RwLock<Option<Store>>,
@@ -51,9 +53,9 @@ impl SetAside {
 
 impl Slot {
     pub fn live(folder: PathBuf, budget: Budget, tidy: fn()) -> Self {
-        let (name, condition) = (LIVE.into(), Condition::Sound);
+        let (name, condition, sharers) = (LIVE.into(), Condition::Sound, 1.into());
         let (store, set_aside, quarantined) = Default::default();
-        Self { folder, name, condition, budget, tidy, store, set_aside, quarantined }
+        Self { folder, name, condition, budget, sharers, tidy, store, set_aside, quarantined }
     }
 
     /// The slots of the quarantined stores, oldest first.
@@ -65,17 +67,23 @@ impl Slot {
         let mut slots = self.quarantined.lock();
         let slot =
             |number| slots.entry(number).or_insert_with(|| self.in_quarantine(number)).clone();
-        Ok(numbers.into_iter().map(slot).collect())
+        let slots = Vec::from_iter(numbers.into_iter().map(slot));
+        slots.iter().for_each(|slot| slot.sharers.store(slots.len(), SeqCst));
+        Ok(slots)
     }
 
     fn in_quarantine(&self, number: usize) -> Arc<Self> {
-        let memory_bytes = quarantine_share(self.budget.memory_bytes / 4, number - 1);
+        let memory_bytes = self.budget.memory_bytes / 4;
         Arc::new(Self {
             name: quarantine_name(number),
             condition: Condition::Damaged,
             set_aside: self.set_aside.clone(),
             ..Self::live(self.folder.clone(), Budget { memory_bytes, ..self.budget }, self.tidy)
         })
+    }
+
+    fn own_budget(&self) -> Budget {
+        Budget { memory_bytes: self.budget.memory_bytes / self.sharers.load(SeqCst), ..self.budget }
     }
 
     pub fn open(&self) -> Result<Option<Vec<u8>>> {
@@ -89,7 +97,7 @@ impl Slot {
             .take(2)
             .filter(|folder| folder.is_dir())
             .try_for_each(sync_folder)?;
-        let attempt = || Store::open(&self.path(), self.budget, self.condition, self.tidy);
+        let attempt = || Store::open(&self.path(), self.own_budget(), self.condition, self.tidy);
         let (store, metadata) = match self.condition {
             Condition::Sound => sectors::read(&self.path(), attempt)?,
             Condition::Damaged => attempt()?,
@@ -180,4 +188,23 @@ fn sync_folder(folder: &Path) -> std::io::Result<()> {
 
 fn remove_folder(folder: &Path) -> std::io::Result<()> {
     if folder.try_exists()? { std::fs::remove_dir_all(folder) } else { Ok(()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn all_quarantined_stores_together_get_a_quarter_of_the_memory() {
+        let folder = tempfile::tempdir().unwrap();
+        let budget = Budget { memory_bytes: 240 << 20, disk_reserve_bytes: 0 };
+        let live = Slot::live(folder.path().into(), budget, || ());
+        for _ in 0..6 {
+            std::fs::create_dir(live.path()).unwrap();
+            live.put_in_quarantine().unwrap();
+            let slots = live.quarantined().unwrap();
+            let bytes: usize = slots.iter().map(|slot| slot.own_budget().memory_bytes).sum();
+            assert_eq!(bytes, 60 << 20);
+        }
+    }
 }

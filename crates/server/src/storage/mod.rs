@@ -355,7 +355,8 @@ impl Storage {
         let sizes = self.load_sizes().await?;
         Ok(Tasks::run(&self.host.runtime, async |tasks| {
             let (host, engine) = (self.host.clone(), self.engine.clone());
-            let server = Server::new(host, tasks.clone(), engine, manifest, sizes, None);
+            let bytes = host.settings.memory(Share::Window);
+            let server = Server::new(host, tasks.clone(), engine, manifest, sizes, bytes, None);
             self.state.replace(State::Serving(server.clone()));
             let is_copying_halted = self.quarantine.is_copying_halted.clone();
             server.run(&self.database, metadata, &self.assignment, is_copying_halted).await

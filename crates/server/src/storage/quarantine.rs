@@ -10,9 +10,9 @@
 //!   that has been assigned to it throughout. That relies on no other server. What is assigned later
 //!   does not count: the old store never had it, or was free to drop it, as any server would have.
 //! - If the disk has no room for both, copying halts, and it is discarded once **two other
-//!   servers** have read without fault all that is assigned. They never answer that from a store
-//!   that is quarantined, and only such a store is discarded, so two damaged servers cannot rely on each
-//!   other.
+//!   servers** have read without fault all that is assigned, and their disks have caught up. They never answer
+//!   that from a store that is quarantined, and only such a store is discarded, so two damaged servers
+//!   cannot rely on each other.
 //! - The new store may be damaged too before it is complete. It then joins the old one, with a server of
 //!   its own, and so on. They are discarded together.
 //! - Each server takes memory and reads the logs, so with [`CROWD`] stores the word of two other servers
@@ -35,7 +35,7 @@ use futures::{FutureExt, StreamExt, future::join_all};
 use ledgerline_client::Database;
 use ledgerline_engine::{Engine, EngineError};
 use ledgerline_protocol::limits::COPIES;
-use ledgerline_protocol::messages::storage::{Digest, Fetch, ReadError, Scan};
+use ledgerline_protocol::messages::storage::{Digest, Fetch, Inventory, ReadError, Scan};
 use ledgerline_protocol::status::StorageReport;
 use ledgerline_protocol::{BatchId, Key, KeyRange};
 use ledgerline_runtime::{Disk, Signal, Tasks, probe, race};
@@ -52,6 +52,7 @@ use super::size_sample::SizeSample;
 use super::store::Store;
 use crate::cursor;
 use crate::host::Host;
+use crate::memory::Share;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const DIGEST_TIMEOUT: Duration = Duration::from_secs(2);
@@ -115,6 +116,11 @@ impl Quarantine {
     /// Whether it is still unknown what some old store holds.
     pub fn is_opening(&self) -> bool {
         self.states.borrow().iter().any(|state| matches!(state, State::Opening))
+    }
+
+    /// Whether some old store cannot say what it has, but may again.
+    fn is_in_doubt(&self) -> bool {
+        self.is_opening() || self.servers().iter().any(|old| old.shared.check_engine().is_err())
     }
 
     /// For how long the new store must have been in use before it is quarantined for damage. Until
@@ -216,22 +222,23 @@ impl Quarantine {
     }
 
     async fn confirmed_by_others(&self, stores: usize) {
+        let present = cursor::watermark(&self.host).await;
         loop {
             self.is_copying_halted.wait_until(|is_halted| *is_halted || stores >= CROWD).await;
             // Check the whole assignment, since the new store may itself be quarantined meanwhile.
             let assignment = self.assignment.wait_for(Clone::clone).await;
             let ranges = futures::stream::iter(assignment.ranges.ranges());
-            if ranges.all(|range| self.others_can_read(range.clone())).await {
+            if ranges.all(|range| self.others_can_read(range.clone(), present)).await {
                 return probe("storage: had no room to rebuild, and relied on others");
             }
             self.host.runtime.sleep(ASK_AGAIN_AFTER).await;
         }
     }
 
-    async fn others_can_read(&self, mut range: KeyRange) -> bool {
+    async fn others_can_read(&self, mut range: KeyRange, since: BatchId) -> bool {
         let mut failures = 0;
         while !range.is_empty() && failures < ATTEMPTS {
-            match self.others_read_start_of(&range).await {
+            match self.others_read_start_of(&range, since).await {
                 Some(end) => (range.begin, failures) = (end, 0),
                 None => {
                     failures += 1;
@@ -242,8 +249,9 @@ impl Quarantine {
         range.is_empty()
     }
 
-    /// The key up to which two other servers have read `range`.
-    async fn others_read_start_of(&self, range: &KeyRange) -> Option<Key> {
+    /// The key up to which two other servers have read `range`. Their disks must have got as far as `since`:
+    /// a founder's fresh store can answer from memory, out of logs that are about to be trimmed.
+    async fn others_read_start_of(&self, range: &KeyRange, since: BatchId) -> Option<Key> {
         // The map itself may be in stores that wait like this.
         let job = self.database.run(|tx| copy::look_up(tx, range.clone()));
         let job = self.host.runtime.timeout(DIGEST_TIMEOUT, job).await.ok()?.ok()??;
@@ -251,11 +259,13 @@ impl Quarantine {
         let Host { runtime, rpc, .. } = &*self.host;
         let assignees = job.shard.assignees().map(|assignee| &assignee.address);
         let others: BTreeSet<_> = assignees.filter(|at| *at != self.host.address()).collect();
-        let asking =
-            others.iter().map(|at| runtime.timeout(DIGEST_TIMEOUT, rpc.call(at, &request)));
-        let answers = join_all(asking).await.into_iter();
-        let ends: Vec<_> =
-            answers.filter_map(|answer| Some(answer.ok()?.ok()?.ok()?.end)).collect();
+        let ask = async |at| {
+            let end = rpc.call(at, &request).await.ok()?.ok()?.end;
+            let durable = rpc.call(at, &Inventory).await.ok()?.durable;
+            (durable >= since).then_some(end)
+        };
+        let asking = others.into_iter().map(|at| runtime.timeout(DIGEST_TIMEOUT, ask(at)));
+        let ends = Vec::from_iter(join_all(asking).await.into_iter().flatten().flatten());
         (ends.len() >= COPIES - 1).then(|| ends.into_iter().min())?
     }
 
@@ -286,7 +296,10 @@ impl Quarantine {
         let manifest = load_manifest(&self.host.halt, &metadata).await?;
         Ok(Tasks::run(&self.host.runtime, async |tasks| {
             let (host, engine, sizes) = (self.host.clone(), engine.clone(), SizeSample::new());
-            let server = Server::new(host, tasks.clone(), engine, manifest, sizes, Some(index));
+            // They share one window, and all start again whenever one is added.
+            let bytes = host.settings.memory(Share::Window) / self.states.borrow().len();
+            let server =
+                Server::new(host, tasks.clone(), engine, manifest, sizes, bytes, Some(index));
             self.set_state(index, State::Serving(server.clone()));
             server.keep_up(&self.database, Some(metadata)).await
         })
@@ -306,7 +319,7 @@ impl Quarantine {
         // Nobody knows which of them has a bad block there, or is stuck. Readers try again, and
         // chance, unlike turns, cannot fall into step with them.
         let chosen = match holders.len() {
-            0 if self.is_opening() && in_new.is_none_or(|it| it == Err(ReadError::NotHere)) => {
+            0 if self.is_in_doubt() && in_new.is_none_or(|it| it == Err(ReadError::NotHere)) => {
                 // Whoever hears that the keys are not here may write them off.
                 read.refuse(ReadError::Overloaded);
                 return None;

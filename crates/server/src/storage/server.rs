@@ -14,7 +14,7 @@
 use std::rc::Rc;
 
 use ledgerline_client::Database;
-use ledgerline_engine::{Engine, quarantine_share};
+use ledgerline_engine::Engine;
 use ledgerline_protocol::messages::storage::{Measure, Measurement};
 use ledgerline_protocol::status::StorageReport;
 use ledgerline_protocol::{BatchId, KeyRange};
@@ -32,7 +32,6 @@ use super::size_sample::SizeSample;
 use super::store::{Manifest, Store};
 use super::unreadable;
 use crate::host::Host;
-use crate::memory::Share;
 
 pub struct Server {
     pub shared: Rc<Shared>,
@@ -49,10 +48,9 @@ impl Server {
         engine: Rc<dyn Engine>,
         manifest: Manifest,
         sizes: SizeSample,
+        budget_bytes: usize,
         quarantine_index: Option<usize>,
     ) -> Rc<Self> {
-        let budget_bytes =
-            quarantine_share(host.settings.memory(Share::Window), quarantine_index.unwrap_or(0));
         let store =
             Store::new(manifest.clone(), sizes, host.settings.window_versions, budget_bytes);
         let shared = Rc::new(Shared::new(host, engine, store, quarantine_index));

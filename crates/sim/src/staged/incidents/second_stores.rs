@@ -5,8 +5,8 @@ use std::rc::Rc;
 use futures::future::join_all;
 use ledgerline_client::{ChangeFeedError, Transaction};
 use ledgerline_engine::Fault;
-use ledgerline_protocol::messages::storage::{Digest, Fetch, Get};
-use ledgerline_protocol::{KeyRange, MutationKind, Trust, status::NodeClass};
+use ledgerline_protocol::messages::storage::{Digest, Fetch, Get, ReadError};
+use ledgerline_protocol::{KeyRange, MutationKind, Trust, Version, status::NodeClass};
 use ledgerline_runtime::race;
 
 use super::{SECOND, TIME_LIMIT, margins::stage_at_length};
@@ -286,5 +286,56 @@ fn an_outdated_second_store_in_quarantine_answers_nothing_and_holds_back_no_logs
         cluster.sleep(TIME_LIMIT).await;
         let told = database.changes(KeyRange::USER, version).next().await;
         assert_eq!(told, Err(ChangeFeedError::TooFarBehind(version)));
+    });
+}
+
+/// A write-off gives up the shards that every server denies having.
+#[test]
+fn a_node_does_not_deny_having_the_rows_of_a_quarantined_store_that_it_is_opening_again() {
+    while_all_rebuild(&[], async |cluster, story| {
+        let (rpc, node) = (story.operator.database.rpc(), &cluster.nodes()[0]);
+        let get = Get { version: Version(u64::MAX), key: "row/90".into() };
+        let store = node.drive.borrow().quarantined_stores().remove(0);
+        store.inject(Fault::Io);
+        cluster.sleep(TIME_LIMIT / 2).await;
+        assert_eq!(rpc.call(&node.address, &get).await.unwrap(), Err(ReadError::Overloaded));
+        store.heal();
+        cluster.sleep(TIME_LIMIT / 2).await;
+        assert!(matches!(rpc.call(&node.address, &get).await, Ok(Err(ReadError::Behind(_)))));
+    });
+}
+
+/// A founder's fresh store replays the logs, which after a restart serve what they are about to trim.
+#[test]
+fn no_store_is_discarded_on_the_word_of_replicas_that_have_its_rows_only_in_memory() {
+    let mut scenario = Scenario::calm(8);
+    scenario.machines[3..].fill(vec![NodeClass::Pipeline]);
+    scenario.settings.log_retention_versions = 1 << 40;
+    stage_at_length(scenario, async |cluster, story| {
+        let set = async |transaction: Transaction| {
+            transaction.set("row/10", vec![0; 1000]);
+            Ok(())
+        };
+        story.operator.database.run(set).await.unwrap();
+        cluster.sleep(TIME_LIMIT).await;
+        let nodes = &cluster.nodes()[..3];
+        for node in nodes {
+            cluster.take_down(node);
+            let drive = node.drive.borrow();
+            let image = drive.image();
+            (0..3).for_each(|_| drive.add_to_quarantine(&image));
+            drive.corrupt_engine(Fault::CorruptMetadata);
+            drive.corrupt_engine(Fault::Full);
+        }
+        nodes.iter().for_each(|node| cluster.bring_up(node));
+        let counts = || nodes.iter().map(|node| node.drive.borrow().quarantined_stores().len());
+        // Not for so long that the shards move to sound disks.
+        cluster.sleep(15 * SECOND).await;
+        assert_eq!(Vec::from_iter(counts()), [4; 3]);
+
+        nodes.iter().for_each(|node| node.drive.borrow().set_trouble(None));
+        cluster.sleep(TIME_LIMIT).await;
+        assert_eq!(Vec::from_iter(counts()), [0; 3]);
+        expect_row(story, "row/10").await;
     });
 }
