@@ -13,7 +13,7 @@
 
 **Fix.**
 
-1. Frames on connections that carry payloads, orders or batches do not count toward the bound for their first 10 s, up to 512 MiB (`rpc/src/intake.rs`). The proxies bound what they have in flight, and the receiver must hold it all anyway.
+1. Frames on connections that carry payloads, orders or batches do not count toward the bound for their first 10 s, up to 16 MiB [for each proxy](false-payloads-memory.md) (`rpc/src/intake.rs`). The proxies bound what they have in flight, and the receiver must hold it all anyway.
 2. The time until the next pong adds up over frames (`rpc/src/callee.rs`).
 
 **Tests.** The last three stories of `large_commits.rs`, and the last of `version_9.rs`. The first is the original, and passes by pieces alone. Each of the others fails without its half of the fix.

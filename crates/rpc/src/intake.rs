@@ -32,8 +32,10 @@ use crate::{CallerId, Quota, time_slice::TimeSlice};
 
 const FRAME_TIME_MAX: Duration = Duration::from_secs(2);
 const VITAL_FRAME_TIME_MAX: Duration = Duration::from_secs(10);
-/// Vital callers' frames that are not yet late count only beyond this: the largest commit from 32 proxies.
-const VITAL_BYTES_MAX: usize = 32 * (16 << 20);
+/// Vital callers' frames that are not yet late count only beyond this, for each such caller that is
+/// expected. It is the largest commit.
+const VITAL_BYTES_FOR_EACH: usize = 16 << 20;
+const VITAL_CALLERS_MAX: usize = 32;
 /// The bound may be passed by this part of it between audits.
 const AUDITS_IN_THE_BOUND: usize = 8;
 /// Large replies of streams wait while this part of the bound is being written.
@@ -47,6 +49,7 @@ const CONNECTION_BYTES: usize = 12 << 10;
 #[derive(Clone)]
 pub struct Intake {
     vital_tags: &'static [u8],
+    vital_callers: Arc<AtomicUsize>,
     bytes_max: usize,
     /// What each connection counts toward the bound on clients' connections.
     connection_bytes: usize,
@@ -90,6 +93,7 @@ impl Intake {
         let streaming = Arc::new(Semaphore::new(streaming_bytes_max(bytes_max)));
         Self {
             vital_tags: &[],
+            vital_callers: Arc::default(),
             bytes_max,
             connection_bytes: CONNECTION_BYTES,
             grown_bytes,
@@ -108,6 +112,12 @@ impl Intake {
     /// Names the vital requests.
     pub fn favouring(self, vital_tags: &'static [u8]) -> Self {
         Self { vital_tags, ..self }
+    }
+
+    /// Makes room for the frames of so many vital callers. Without TLS anybody can pass for one, so
+    /// there is no more than that. It never shrinks, since the callers of before may still be sending.
+    pub fn expect_vital_callers(&self, callers: usize) {
+        self.vital_callers.fetch_max(callers.min(VITAL_CALLERS_MAX), Relaxed);
     }
 
     /// About how much all callers have sent, and been sent. It wraps around.
@@ -186,7 +196,9 @@ impl Intake {
         let clients = holdings.iter().filter(|(_, holding)| holding.is_client);
         let idle = Holding { bytes: self.connection_bytes, ..Holding::default() };
         let clients = clients.map(|&(caller, _)| (caller, idle)).collect();
-        let victims = [holdings, clients].into_iter().flat_map(|it| excess(it, self.bytes_max));
+        let vital_bytes_max = self.vital_callers.load(Relaxed) * VITAL_BYTES_FOR_EACH;
+        let victims = [holdings, clients].into_iter();
+        let victims = victims.flat_map(|it| excess(it, self.bytes_max, vital_bytes_max));
         let victims = Vec::from_iter(victims.filter_map(|it| state.connections.remove(&it)));
         drop(state);
         if !victims.is_empty() {
@@ -205,11 +217,15 @@ fn streaming_bytes_max(bytes_max: usize) -> usize {
 }
 
 /// Those who must go for the rest to fit in `bytes_max`.
-fn excess(mut holdings: Vec<(CallerId, Holding)>, bytes_max: usize) -> Vec<CallerId> {
+fn excess(
+    mut holdings: Vec<(CallerId, Holding)>,
+    bytes_max: usize,
+    vital_bytes_max: usize,
+) -> Vec<CallerId> {
     let mut bytes: usize = holdings.iter().map(|(_, holding)| holding.bytes).sum();
     let vital =
         holdings.iter().filter(|(_, it)| it.is_vital && it.frame_age <= VITAL_FRAME_TIME_MAX);
-    let vital_bytes = vital.map(|(_, it)| it.arrived_bytes).sum::<usize>().min(VITAL_BYTES_MAX);
+    let vital_bytes = vital.map(|(_, it)| it.arrived_bytes).sum::<usize>().min(vital_bytes_max);
     let room = bytes_max.saturating_add(vital_bytes);
     if bytes <= room {
         return Vec::new();
@@ -249,7 +265,7 @@ mod tests {
             let holding = Holding { bytes, expected_bytes, frame_age, ..Holding::default() };
             (CallerId { client: ClientId(client), connection }, holding)
         });
-        excess(holdings.collect(), 100).iter().map(|caller| caller.connection).collect()
+        excess(holdings.collect(), 100, 0).iter().map(|caller| caller.connection).collect()
     }
 
     #[test]
@@ -265,7 +281,7 @@ mod tests {
             let holding = Holding { bytes, is_client: client > 0, ..Holding::default() };
             (CallerId { client: ClientId(client), connection: client }, holding)
         });
-        assert_eq!(excess(holdings.into(), 100), [holdings[2].0]);
+        assert_eq!(excess(holdings.into(), 100, 0), [holdings[2].0]);
     }
 
     #[test]
@@ -275,7 +291,7 @@ mod tests {
             let frame = Holding { bytes, arrived_bytes: bytes, frame_age, ..Holding::default() };
             let caller = |connection| CallerId { client: ClientId(0), connection };
             let frames = (0..count).map(|it| (caller(it), Holding { is_vital: true, ..frame }));
-            excess(frames.collect(), 2 * bytes).len()
+            excess(frames.collect(), 2 * bytes, VITAL_CALLERS_MAX * VITAL_BYTES_FOR_EACH).len()
         };
         assert_eq!([victims(24, 1), victims(24, 11), victims(40, 1)], [0, 22, 6]);
     }

@@ -133,6 +133,10 @@ impl Host {
             None => self.lost.set(Lost::default()),
         }
         self.rpc.cluster_identity().raise_cluster_version(new.cluster_state.cluster_version);
+        if let Some(generation) = &new.cluster_state.generation {
+            // The one more is the sequencer.
+            self.intake.expect_vital_callers(generation.proxies.len() + 1);
+        }
         self.view.set(Some(Arc::new(new)));
     }
 

@@ -11,6 +11,7 @@ use ledgerline_protocol::{
     messages::{
         Request,
         control::Identify,
+        log::Stage,
         storage::{Cut, Measure, Scan},
     },
 };
@@ -134,6 +135,23 @@ async fn many_huge_frames_that_never_end_take_bounded_memory() {
         Ok(())
     });
     eventually(largest).await.unwrap();
+    assert_alive_and_within_budget(&mut fixture.cluster);
+}
+
+/// Frames with this tag get room of their own, and without TLS every caller is taken for a node.
+#[tokio::test]
+async fn many_payloads_that_never_end_take_bounded_memory() {
+    let mut fixture = Fixture::start(|_| {}).await;
+    let cluster = &fixture.cluster;
+    let payload = frame(2, Stage::TAG, &noise(15 << 20));
+    let mut held = Vec::new();
+    for round in 1..=40 {
+        let mut socket =
+            greeted(cluster, &cluster.nodes()[0].address, codec::PROTOCOL_VERSION).await;
+        _ = eventually(socket.write_all(&payload[..payload.len() - 1])).await;
+        held.push(socket);
+        assert_eq!(increment(cluster.database()).await, round);
+    }
     assert_alive_and_within_budget(&mut fixture.cluster);
 }
 

@@ -483,8 +483,9 @@ fn a_feed_waits_for_logs_that_are_all_away_for_a_while() {
 /// It is a coordinator with no role to hand over, so no recovery hides what status says.
 #[test]
 fn a_node_that_is_stopping_does_not_count() {
-    stage(Scenario::calm(12), async |cluster, story| {
-        cluster.sleep(10 * SECOND).await;
+    stage(Scenario::calm(5), async |cluster, story| {
+        (0..5).for_each(|_| _ = cluster.add_machine(&[NodeClass::Pipeline]));
+        cluster.sleep(20 * SECOND).await;
         assert_eq!(status(story).await.failures_survivable, 2);
         let leader = controller(cluster, story);
         let coordinators = view(story).cluster_state.coordinators.members.clone();
