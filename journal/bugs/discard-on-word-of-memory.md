@@ -1,6 +1,6 @@
 # discard-on-word-of-memory
 
-**As it stands:** fixed. The second reader of [second-stores-not-repaired](second-stores-not-repaired.md) found it. The fix has had no second reader.
+**As it stands:** fixed. The second reader of [second-stores-not-repaired](second-stores-not-repaired.md) found it.
 
 **How it showed.** On real processes, all three nodes of a small cluster started with six stores in quarantine and a blank one. All three discarded theirs within a second, long before a rebuild would have ended. No rows were lost in that run.
 
@@ -12,3 +12,6 @@ Logs that have restarted serve what is below the trim point until they hear of i
 **Test.** `no_store_is_discarded_on_the_word_of_replicas_that_have_its_rows_only_in_memory` fails without it. It shows the discarding, not the trimming after it.
 
 **Cost.** One more request for each digest. Such a discarding can come some ten seconds later, and waits for replicas that cannot write.
+
+**Second reader,** by reading and by running the stories. An idle cluster still commits empty batches, so durable positions pass that watermark. A replica's word also waits while one of its own quarantined stores cannot open or write.
+A range that a replica has just copied counts once it is written, which may be some seconds before it is synced. That matters only if no replica of it is sound, and so with three bad machines.

@@ -11,3 +11,6 @@
 **Test.** `many_payloads_that_never_end_take_bounded_memory` always sends that tag, and failed before. The test that found it has not changed.
 
 **Cost.** None that we know of. A cluster with many proxies and no TLS still gives a stranger their room, as it lets anybody do all that a node may.
+
+**Second reader,** by reading and by running the stories of many proxies, also at version 9. A proxy has one connection to a node for payloads and orders, and so one frame arriving, which fits in its room.
+A log that has not yet heard of a generation with many more proxies has only the earlier room and 32 MiB. Whole payloads of the largest size from all of them in that moment could cost a recovery, but no data. That was not tried.

@@ -24,3 +24,5 @@ A proxy whose links to only two logs trickle still blames a log, after five seco
 Now all that callers send the node and get from it counts (`clients_that_read_much_and_commit_too_late_get_no_proxy_replaced` failed before). Traffic of another process on the machine still does not. `TimeSample` now refuses more addresses than a team has.
 On real nodes, a proxy that could send 24 Mbit/s of large packets was named and replaced after 6 s, and the commit then passed. Two runs of such clients, at 300 and 400 Mbit/s, caused no recovery even before the change. Lossy links were not tried.
 By reading, the new requests are for nodes only, and are not sent before the cluster version is 10.
+
+**Second reader** of that change, by reading only. Nothing was found. Counting more bytes can only make a proxy slower to blame its link.

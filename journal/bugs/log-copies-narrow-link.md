@@ -22,3 +22,5 @@ A run whose connection breaks is begun again.
 But a source kept up to 16 MB and a run outside the memory shares, and read as many runs at once as it was asked for. Now it makes one at a time, and the cache of batches gives up the room.
 The run that passes that room counts among the node's few large transactions, so a small node serves one large run at a time (`a_small_node_keeps_one_large_run_at_a_time_for_those_who_copy` failed before).
 Before that change, real nodes of 128 MiB copied six held commits of 9.9 MB in 12 s at 400 Mbit/s, and peaked at 89 MiB.
+
+**Second reader** of that change, by reading only. Nothing was found. Kept runs and staged payloads each take at most half of the share from the cache, so its size cannot go below zero.

@@ -20,3 +20,6 @@ The distributor reads the shard map in such pages too, and that has not changed.
 but most of those did so with shrinking pages too, and in the one that we traced, probes were calling links broken. So we could not show that the change helps, and left it out.
 
 **Second reader,** by reading only. The size never reaches zero, and decides nothing about which rows are compared or saved. A smaller page does not shorten a long run of shards without rows.
+
+**Second reader** of the change to `import`, by reading only. A page with no rows is always the last, so missing, extra and changed rows are all still found.
+The simulator's audit now has such pages too. On seed 52104328 the old one read for just over the 300 ms that a version lived, again and again, so the test was wrong. The new one reads every row in the same time limit, and that seed passes.

@@ -11,3 +11,5 @@
 **Test.** `a_node_that_is_stopping_does_not_count` failed before. The random runs meet it only if their last fault is such a stop.
 
 **Cost.** Status gives the lower margin that much sooner.
+
+**Second reader,** by reading and by running the story. Nothing was found. It can only lower the margins, and each heartbeat says anew whether the node is leaving.

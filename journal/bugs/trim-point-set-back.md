@@ -11,6 +11,8 @@ A log that has reused a segment then takes the batches that it trimmed for lost 
 **Fix.** The eight oldest samples are never thinned out (`distributor/plan/trim.rs`). Any choice of samples is safe, and their format is the same.
 
 **Tests.** `a_power_cut_under_an_old_hold_does_not_set_the_trim_point_back`, in `sim/src/staged/incidents/version_9.rs`, failed before. `the_next_distributor_knows_what_logs_have_forgotten_however_old_the_hold` covers the thinning in memory too.
-`a_power_cut_under_a_hold_from_before_the_upgrade_leaves_the_logs_whole` is expected to fail. It was not tried on real processes, and the fix has had no second reader.
+`a_power_cut_under_a_hold_from_before_the_upgrade_leaves_the_logs_whole` is expected to fail. It was not tried on real processes.
 
 **What is left** needs the distributor to store the trim point that the logs were told. That is a new stored value which lets logs drop data, and it was not built.
+
+**Second reader,** by reading only. Nothing was found. A log that has trimmed more than the controller knows counts as having none of those batches, which cannot raise the margin.

@@ -28,3 +28,6 @@ So does one whose identity files have been removed, if it has a store. If the la
 
 Only by reading: with two bad machines the old id is safe, since no restarted coordinator or log trusts its disk. 3cd6cf4 ignores the label, and a later start renames it to the id in the identity.
 A label with no id that cannot be renamed leads to the refusal at worst. The markers are names, so no bad block hides them. A coordinator that loses only its register counts as an old disk, as it always did, and starts from the cluster state in its identity.
+
+**Second reader** of those three changes, by reading and by running their stories. Nothing was found. A first start and an upgrade have a saved identity before any role runs, so neither counts as having lost it.
+A node with no cluster state marks its store on moving to any founding that was ever forced. That only hides the store's position until its next batch.
