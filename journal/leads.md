@@ -32,6 +32,8 @@ A sibling that was fixed with its bug is in that bug's file, and is not repeated
 | A replica beside the sequencer that is over 2 s behind falls further | Its teammates answer, and the distributor replaces a server that keeps losing ground: `a_server_that_is_behind_is_replaced_only_if_it_keeps_losing_ground`. That is the planner's model, not a real cluster |
 | Certificates are renewed under commits; `restore --prefix` beside writers; two real releases | [The outside check](../docs/verdicts.md): `--tls`, `restore-beside`, `upgrade` |
 
+The model check passed at full size at ce14c02. Since then only the suite's smaller models have run.
+
 ## Beyond what can be promised
 
 | lead | why |
@@ -57,6 +59,7 @@ Two more are from real processes, in the runs of [payloads-pass-budget](bugs/pay
 
 ## Not run
 
+- Every mutant in one go, 100,000 seeds of the last code, every story on a hundred seeds, and the suite on two cores.
 - Real S3, a real FoundationDB as the source of an import since the fixes, the container, and the dashboard. We had none of those to try.
 - Power cuts on XFS or btrfs, and devices with blocks over 4 kB.
 - Stores of over a few gigabytes, and a log's restart with hours of segments.
