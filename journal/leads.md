@@ -46,10 +46,12 @@ The model check passed at full size at ce14c02. Since then only the suite's smal
 
 ## Seen once, and not explained
 
-These have no name and no test, since later changes have drawn their seeds anew. None lost data or gave a wrong answer.
+These have no name and no test. Later changes have drawn most of their seeds anew. None lost data or gave a wrong answer.
 
 - A wide seed, 152, on a tree between 2b590f4 and 0fbfb19: nodes kept losing touch with the controller under a flood, and a client went unanswered for 60 s.
 - Wide seed 1574 once failed to found its cluster, and the lossy machine's story once failed on seed 49.
+- At dcbc1ea, 12,000 fresh seeds passed, and 598 of 600 wide ones. Those two can still be played. On wide seed 700206, a node whose disk had lost writes and rotted had neither identity nor label, and refused to start, as it should.
+  All coordinators had restarted, so the cluster waited for an operator. We did not trace how the label was lost. On 700132, one replica kept answering the audit with "too old", which was not traced either. Neither fails at ce14c02, which plays them differently.
 - Of 1,600 seeds of `--progress --wide`, six failed. Not all were traced to a known issue.
 
 Two more are from real processes, in the runs of [payloads-pass-budget](bugs/payloads-pass-budget.md). Neither has been traced, and neither gave a wrong answer.
