@@ -757,6 +757,10 @@ fn a_log_that_is_recruited_again_keeps_the_blocks_that_it_could_not_read() {
         }
         machines.iter().for_each(|machine| cluster.restore_power(machine));
         cluster.sleep(30 * SECOND).await;
+        let seen = status(Operator::new(cluster).database.rpc(), &cluster.file()).await.unwrap();
+        assert!(!seen.available, "available, although storage waits for those blocks");
+        let reason = seen.waiting_for.unwrap();
+        assert!(reason.contains(logs[2].nodes[0].address.as_str()), "{reason}");
         cluster.cut_power(&logs[2]);
         drive.borrow().mend_sectors();
         cluster.restore_power(&logs[2]);

@@ -492,7 +492,8 @@ fn a_node_that_is_stopping_does_not_count() {
         let mut machines = coordinators.iter().map(|it| machine_at(cluster, &it.address));
         let is_idle = |it: &Rc<Machine>| it.id != leader.id && !has_pipeline_role(story, it);
         machines.find(is_idle).unwrap().nodes[0].leave();
-        cluster.sleep(SECOND / 20).await;
+        // Far less than a heartbeat is held for.
+        cluster.sleep(SECOND / 200).await;
         let (rpc, request) = (story.operator.database.rpc(), GetStatus { forwarded: false });
         let seen = rpc.call(&leader.nodes[0].address, &request).await.unwrap();
         assert!(seen.nodes.iter().all(|node| node.down_for.is_none()), "it has stopped already");
