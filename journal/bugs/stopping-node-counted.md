@@ -10,6 +10,9 @@
 
 **Test.** `a_node_that_is_stopping_does_not_count` failed before. The random runs meet it only if their last fault is such a stop.
 
+**Found later,** on real processes by the outside check. An idle node said so only with its next heartbeat, up to 90 ms after the signal, and it exits after 110 ms.
+It now sends one at once, and the story allows 5 ms. What is left is the time that this heartbeat travels.
+
 **Cost.** Status gives the lower margin that much sooner.
 
 **Second reader,** by reading and by running the story. Nothing was found. It can only lower the margins, and each heartbeat says anew whether the node is leaving.

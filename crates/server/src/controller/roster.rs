@@ -26,6 +26,10 @@ const LOSS_VERDICT_TIME: Duration = Duration::from_secs(10);
 const NODES_PER_SLOW_MACHINE: usize = 50;
 /// See [`Roster::is_full`].
 const FULL_REMEMBERED: Duration = Duration::from_secs(30);
+/// A storage server that is this far behind serves no read of a new transaction.
+const LAG_UNREADABLE: Duration = Duration::from_secs(5);
+/// Versions leap at a recovery, so a lag proves nothing until it has lasted for this long.
+const LAG_PROVEN_AFTER: Duration = Duration::from_secs(2);
 const LOAD_PERIOD: Duration = Duration::from_secs(10);
 /// A node's recent load is averaged over about this long, so a pause in commits hardly shows in it.
 const LOAD_RECENT: Duration = Duration::from_secs(3);
@@ -87,6 +91,8 @@ pub struct Member {
     pub disabled_since: Option<Instant>,
     /// When it last reported less free space than the reserve.
     last_full: Option<Instant>,
+    /// Since when its storage has been behind by [`LAG_UNREADABLE`].
+    behind_since: Option<Instant>,
     pub load: LoadAverage,
     /// How busy it has been in the last few seconds, whatever the generation.
     pub recent_load: f32,
@@ -169,6 +175,11 @@ impl Member {
         self.leaving || configuration.excluded.contains(&self.process().machine)
     }
 
+    /// Whether its storage is too far behind to be read.
+    pub fn is_far_behind(&self) -> bool {
+        self.behind_since.is_some_and(|since| self.heard - since >= LAG_PROVEN_AFTER)
+    }
+
     pub fn holds_map(&self) -> bool {
         self.report.storage.as_ref().is_some_and(|storage| storage.holds_map)
     }
@@ -199,6 +210,10 @@ impl Roster {
             is_disabled.then(|| old.and_then(|old| old.disabled_since).unwrap_or(now));
         let is_full = report.disk_free_bytes < self.disk_reserve_bytes;
         let last_full = is_full.then_some(now).or(old.and_then(|old| old.last_full));
+        let lag =
+            report.storage.as_ref().map(|it| self.committed.version.time_since(it.applied.version));
+        let behind_since = (lag > Some(LAG_UNREADABLE))
+            .then(|| old.and_then(|old| old.behind_since).unwrap_or(now));
         let new = Member {
             info,
             named_zone,
@@ -214,6 +229,7 @@ impl Roster {
             unreachable_since: old.and_then(|old| old.unreachable_since),
             disabled_since,
             last_full,
+            behind_since,
             load,
             recent_load,
         };

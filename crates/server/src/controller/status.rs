@@ -1,6 +1,9 @@
 //! Builds the [`Status`] that `ledgerline status` and the console show.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use ledgerline_protocol::{
     Address, ClusterState, Process, View,
@@ -33,6 +36,7 @@ impl Controller {
         let mut status = self.roster.read(|roster| {
             let outage = self.stoppage(roster, cluster_state);
             let outage = outage.or_else(|| missing_storage(roster, &view, distribution.as_ref()));
+            let outage = outage.or_else(|| lagging_storage(roster, distribution.as_ref()));
             let available = outage.is_none();
             let waiting_for = self.waiting_for.borrow().clone().or(outage).or_else(|| {
                 is_list_due.then(|| "a new controller to read the list of nodes".into())
@@ -195,6 +199,35 @@ fn missing_storage(
          `ledgerline force-recover`",
         down.join(", ")
     ))
+}
+
+/// Commits that read nothing go on while every copy of a shard is far behind, but nobody can read it.
+fn lagging_storage(roster: &Roster, distribution: Option<&Distribution>) -> Option<String> {
+    let servers = roster.up().filter(|member| member.is_connected());
+    let servers = BTreeMap::from_iter(servers.map(|member| (member.info.id, member)));
+    // While the map cannot be read, there may be no distribution.
+    let map_holders = Vec::from_iter(servers.values().copied().filter(|it| it.holds_map()));
+    let teams = distribution.into_iter().flat_map(|it| &it.teams);
+    let teams = teams.map(|team| team.iter().filter_map(|id| servers.get(id).copied()).collect());
+    let mut teams = std::iter::once(map_holders).chain(teams);
+    let team = teams.find(|team| !team.is_empty() && team.iter().all(|it| it.is_far_behind()))?;
+
+    let names = |members: &[&Member]| {
+        Vec::from_iter(members.iter().map(|it| it.process().address.as_str())).join(", ")
+    };
+    let applied =
+        team.iter().filter_map(|it| Some(it.report.storage.as_ref()?.applied.number)).max();
+    let logs = Vec::from_iter(roster.up().filter(|it| it.report.log_lacks_through > applied));
+    let reason =
+        format!("storage to catch up on {}, since some shards have no other copy", names(&team));
+    Some(if logs.is_empty() {
+        reason
+    } else {
+        format!(
+            "{reason}. It may need commits that are lost or unreadable on the disks of {}",
+            names(&logs)
+        )
+    })
 }
 
 fn is_serving(roster: &Roster, server: &Replica) -> bool {

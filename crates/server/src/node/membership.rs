@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, ops::Range, rc::Rc, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use ledgerline_protocol::{
     Address, ClusterState, Process,
     messages::control::{
@@ -284,11 +284,15 @@ impl Node {
             // A node that has just started has yet to be told how slow the cluster is.
             let is_new = hold.is_zero() && self.is_bystander();
             let limit = if is_new { FAILURE_TIMEOUT_MAX } else { hold + timeout.max(hold) };
+            // The controller must stop counting on this node at once, and not when its hold has ended.
+            let leaves =
+                self.leaving.wait_until(|is_leaving| *is_leaving != leaving).map(|()| None);
             let HeartbeatReply { view, directives, committed } =
-                match host.runtime.patiently(limit, reply).await {
-                    Ok(Ok(reply)) => reply,
-                    Ok(Err(_)) => return,
-                    Err(_) => return self.on_late_controller(controller),
+                match race(host.runtime.patiently(limit, reply).map(Some), leaves).await {
+                    Some(Ok(Ok(reply))) => reply,
+                    Some(Ok(Err(_))) => return,
+                    Some(Err(_)) => return self.on_late_controller(controller),
+                    None => continue,
                 };
             if host.runtime.now() - sent > hold + short {
                 late = Some(sent..host.runtime.now());

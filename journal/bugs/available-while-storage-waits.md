@@ -1,0 +1,16 @@
+# available-while-storage-waits
+
+**As it stands:** fixed. `status` called the cluster available, and exited with 0, while no key could be read.
+
+**How it showed.** The outside check set up [unread-segment-reused](unread-segment-reused.md) on real processes. Storage waited for a batch whose only copy was in blocks that a log could not read.
+It was 54 s behind, and blind writes still committed. Status said "Available, but DEGRADED", and named no log. Its margin, zero, was true.
+
+**Cause.** Availability went by the watermark, and by whether each shard had an owner that was up. Nothing asked whether that owner could answer.
+The story of that bug never asked for status, and the random runs ask only whether the cluster has become available again.
+
+**Fix.** The cluster is unavailable while every member of a team that is up, or every holder of the map, has been over five seconds behind for two seconds (`lagging_storage`).
+Status names them, and the logs that have reported a gap which they may need.
+
+**Test.** `a_log_that_is_recruited_again_keeps_the_blocks_that_it_could_not_read` now asks, and failed before on six seeds of six.
+
+**Cost.** `status` fails, and `check` refuses to start, during such a lag. The controller does not know which teams are only the destinations of moves, so three of those that are all so far behind count too.
