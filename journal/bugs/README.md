@@ -108,6 +108,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [missing-certificate](missing-certificate.md) | A node whose certificate was missing served in plain text, and said nothing | fixed |
 | [moved-coordinator-waits](moved-coordinator-waits.md) | A coordinator that comes back from a power cut at another address needed an operator | fixed |
 | [moved-log-beside-blank-one](moved-log-beside-blank-one.md) | A log that had moved took the place of an erased one, and its own was waited for | fixed |
+| [moved-log-displaces-neighbour](moved-log-displaces-neighbour.md) | A moved log that could not have its own place took that of a late one on its machine, and the last commit was dropped | fixed |
 | [moved-log-displaces-teammate](moved-log-displaces-teammate.md) | A log that had moved to a teammate's machine took its place, and the last commit was dropped | fixed |
 | [node-without-zone](node-without-zone.md) | A node without `--zone` counted as outside its own machine's zone | fixed |
 | [old-client-hangs](old-client-hangs.md) | A client that was too old waited in silence during a rolling upgrade | fixed |

@@ -11,7 +11,7 @@ That teammate had the last copy of a commit, and started late. The recovery did 
 
 **Test.** `a_log_that_has_moved_to_a_teammates_machine_does_not_take_its_place` failed before, on six of six seeds. The mutant is `relocate-by-machine-first`.
 
-**What it does not reach.** A generation whose log ran 3cd6cf4, and a disk that has lost its node id, give no hint.
+**What it does not reach.** A generation whose log ran 3cd6cf4, and a disk that has lost its node id, give no hint. That, and a place that another disk has taken, was [moved-log-displaces-neighbour](moved-log-displaces-neighbour.md).
 
 **Second reader.** Nothing found. The mutant compiles, and its story fails on three of three seeds. By reading: the new order can put two members on one machine, but `declare-lost` is never refused,
 and a log that is declared lost is still heard if it answers within the failure timeout. Places are worked out afresh while a recovery waits, so a late member gets its own back.

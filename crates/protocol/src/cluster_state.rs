@@ -333,8 +333,9 @@ impl LogSet {
     }
 
     /// Names each of a team's `holders` that has moved, in the place of a member that is not where it
-    /// was. That is the member of its disk, or of its machine, or else one whose address another node
-    /// has taken: a member that is only silent may still hold batches, and must be waited for.
+    /// was. That is the member of its disk, or else one whose address another node has taken: a member
+    /// that is only silent may still hold batches, and must be waited for. A machine may have several
+    /// nodes, so its name only breaks a tie.
     ///
     /// A disk may be an old copy, which is one fault too many beside two members whose addresses are
     /// taken. It then has no claim to a silent member's place.
@@ -352,7 +353,7 @@ impl LogSet {
             let is_silent = !is_taken(&member.address);
             let is_own =
                 member.boot.seems_to_share_disk_with(holder.boot) && (may_be_copy || !is_silent);
-            (!is_own, member.machine != holder.machine, is_silent)
+            (!is_own, is_silent, member.machine != holder.machine)
         };
         moved.sort_by_key(|holder| team.iter().map(|member| rank(member, holder, true)).min());
         for holder in moved {

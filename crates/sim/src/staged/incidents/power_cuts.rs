@@ -387,6 +387,48 @@ fn a_log_that_has_moved_to_a_teammates_machine_does_not_take_its_place() {
     });
 }
 
+/// Likewise, but the disk cannot find its own place: it has lost its node id, or an old disk of the team has moved there.
+#[test]
+fn a_log_without_a_place_of_its_own_does_not_take_that_of_a_late_one_on_its_machine() {
+    for is_place_taken in [true, false] {
+        let mut scenario = Scenario::calm(5);
+        scenario.machines.fill(vec![NodeClass::Storage]);
+        stage(scenario, async move |cluster, story| {
+            (0..5).for_each(|_| _ = cluster.add_machine(&[NodeClass::Pipeline; 2]));
+            cluster.sleep(10 * SECOND).await;
+            story.heal().await.unwrap();
+            let (database, all) = (application(cluster), cluster.nodes());
+            write(&database).await;
+            let team = view(story).cluster_state.generation.clone().unwrap().logs.teams.remove(0);
+            let node = |at: usize| all.iter().find(|it| it.address == team[at].address).unwrap();
+            let (moved, late, old) = (node(0), node(1), [node(2), node(3)]);
+            let host = machine_at(cluster, &late.address);
+            let neighbour = host.nodes.iter().find(|it| it.address != late.address).unwrap();
+            let before = [old[0], old[1], moved].map(|it| it.drive.borrow().image());
+            let transaction = database.begin();
+            transaction.set("last", "yes");
+            transaction.commit().await.unwrap();
+            all.iter().for_each(|node| cluster.take_down(node));
+
+            // The disk that goes to the neighbour stands for a log that was behind.
+            let (filled, emptied) = if is_place_taken { (moved, old[0]) } else { (old[0], moved) };
+            for (node, image) in [filled, old[1], neighbour].iter().zip(&before) {
+                node.drive.borrow_mut().restore(image);
+            }
+            emptied.drive.borrow_mut().restore(&DiskImage::default());
+            if !is_place_taken {
+                neighbour.drive.borrow().remove_files("identity");
+            }
+            all.iter().filter(|it| it.address != late.address).for_each(|it| cluster.bring_up(it));
+            cluster.sleep(10 * SECOND).await;
+            cluster.bring_up(late);
+            read_back_and_write(cluster, story).await;
+            let last = database.run(|tx: Transaction| tx.get("last")).await;
+            assert_eq!(last, Ok(Some("yes".into())), "{is_place_taken}");
+        });
+    }
+}
+
 /// That is one fault too many, so the cluster must wait for the log that has the last commit.
 #[test]
 fn an_old_copy_of_a_log_does_not_answer_for_it_beside_two_that_are_erased() {
