@@ -12,7 +12,7 @@ use std::{cell::RefCell, time::Duration};
 use futures::future::join_all;
 use ledgerline_client::{Database, Options, Result, Transaction};
 use ledgerline_protocol::{
-    Address, Key, Version,
+    Address, BatchNumber, Key, Version,
     holds::{HOLDS, Hold},
     messages::control::Membership,
     status::NamedHold,
@@ -52,7 +52,9 @@ impl Holds {
         self.oldest.borrow().clone()
     }
 
-    pub fn on_membership(&self, host: &Host, membership: &Membership) {
+    /// The logs are known to keep the batches above `kept_above`. After a power cut, the controller's trim point
+    /// is zero for a while, so that alone would count every batch that the cluster ever made.
+    pub fn on_membership(&self, host: &Host, membership: &Membership, kept_above: BatchNumber) {
         let (settings, Some(cluster_state)) = (&host.settings, host.cluster_state()) else {
             return;
         };
@@ -65,7 +67,7 @@ impl Holds {
         let crowded = up.clone().filter(|node| node.report.disk_free_bytes < free_min);
         let crowded = crowded.map(|node| &node.info.process.address).find(|it| is_log(it));
         let newest = up.map(|node| node.report.watermark).max().unwrap_or_default().number;
-        let batches = newest.since(host.directives.read(|directives| directives.trim));
+        let batches = newest.since(host.directives.read(|it| it.trim).max(kept_above));
         self.shortage.replace(match crowded {
             Some(log) => Some(format!("the log on {log} was short of disk")),
             None => (batches > settings.memory_bytes / MEMORY_BYTES_PER_BATCH)

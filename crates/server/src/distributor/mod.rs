@@ -103,9 +103,10 @@ async fn report(host: &Host, active: &RefCell<Option<Rc<Distributor>>>) {
         if let (Ok(Ok(membership)), Some(cluster_state)) = (answer, host.cluster_state())
             && let Some(distributor) = &*active.borrow()
         {
-            distributor.holds.on_membership(host, &membership);
-            let excluded = &cluster_state.configuration.excluded;
-            distributor.planner.borrow_mut().on_membership(&membership, excluded, runtime.now());
+            let (excluded, mut planner) =
+                (&cluster_state.configuration.excluded, distributor.planner.borrow_mut());
+            planner.on_membership(&membership, excluded, runtime.now());
+            distributor.holds.on_membership(host, &membership, planner.oldest_sample());
         }
         interval.await;
     }

@@ -137,6 +137,12 @@ impl Planner {
         self.retention.held_above = floor;
     }
 
+    /// No sample is kept from before what logs may forget, so they keep about all that is above this.
+    pub fn oldest_sample(&self) -> BatchNumber {
+        let Retention { batch_ids, samples, watermark, .. } = &self.retention;
+        batch_ids.front().or(samples.front().map(|it| &it.0)).unwrap_or(watermark).number
+    }
+
     pub(super) fn advance_trim(&mut self) {
         let trim = self.durable_everywhere().min(self.retention.expired);
         let steps = if trim < self.map.trim().plus(STEP_BATCHES_MIN) { IDLE_STEPS } else { 1 };

@@ -5,7 +5,7 @@ use ledgerline_client::Database;
 use ledgerline_protocol::{KeyRange, Version, messages::changes::FollowChanges};
 use ledgerline_runtime::race;
 
-use super::{SECOND, application, stage};
+use super::{SECOND, application, margins::stage_at_length, stage};
 use crate::{scenario::Scenario, staged::inspect::status, world::Latency};
 
 async fn present(database: &Database) -> Version {
@@ -77,4 +77,28 @@ fn every_node_serves_its_64_feeds_although_they_have_holds() {
             story.within(20 * SECOND, "take their holds", join_all(holds)).await.unwrap();
         });
     }
+}
+
+/// The cluster has made more batches in its life than its logs may keep, but the hold covers few.
+#[test]
+fn a_power_cut_breaks_no_hold_in_a_cluster_that_has_made_many_batches() {
+    let mut scenario = Scenario::calm(5);
+    scenario.settings.memory_bytes = 4 << 20;
+    stage_at_length(scenario, async |cluster, story| {
+        for _ in 0..5000 {
+            story.commit().await;
+            cluster.sleep(SECOND / 100).await;
+        }
+        cluster.sleep(40 * SECOND).await;
+        let database = application(cluster);
+        let saved = present(&database).await;
+        database.hold_changes("reader", saved).await.unwrap();
+        cluster.sleep(40 * SECOND).await;
+        for _ in 0..5 {
+            cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
+            cluster.machines().iter().for_each(|machine| cluster.restore_power(machine));
+            cluster.sleep(10 * SECOND).await;
+            database.hold_changes("reader", saved).await.expect("the hold is not broken");
+        }
+    });
 }
