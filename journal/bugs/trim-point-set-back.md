@@ -1,6 +1,6 @@
 # trim-point-set-back
 
-**As it stands:** fixed for a hold that was placed while the distributor ran this release. Open for one from before, and, by reading, for one that had moved far in the last seconds before the power cut. No data is at risk.
+**As it stands:** fixed. No data was at risk, but [power-cut-breaks-holds](power-cut-breaks-holds.md) had the same root.
 
 **How it showed.** In a story, a hold had stood for three minutes when every machine lost power. Commits resumed, but `status` said that no failure was survivable, although every log had all that was needed.
 By reading, it stays so until the hold moves, is released, or is broken after an hour. `status --wait` holds up an upgrade for as long.
@@ -10,9 +10,22 @@ A log that has reused a segment then takes the batches that it trimmed for lost 
 
 **Fix.** The eight oldest samples are never thinned out (`distributor/plan/trim.rs`). Any choice of samples is safe, and their format is the same.
 
+That left holds from before the upgrade, and those that had just moved far. So if a log lacks a batch above the trim point, the distributor reads two samples from the logs, once (`find_samples`):
+the last batch that nobody needs, and the last that is a chunked commit's span before it. No distributor can have gone further. The rule for what logs may forget has not changed, and nothing new is stored or sent.
+`status` also judges logs by the controller's trim point, which can be ahead of what a new distributor knows.
+
+| other way | why not |
+|---|---|
+| The distributor stores the trim point that the logs were told | A new stored value that lets logs drop data, and 3cd6cf4 has not stored it |
+| Each log notes on its disk what it was told to trim | That mends only its own report. A node that copies the team would still begin with batches that nobody has |
+
 **Tests.** `a_power_cut_under_an_old_hold_does_not_set_the_trim_point_back`, in `sim/src/staged/incidents/version_9.rs`, failed before. `the_next_distributor_knows_what_logs_have_forgotten_however_old_the_hold` covers the thinning in memory too.
-`a_power_cut_under_a_hold_from_before_the_upgrade_leaves_the_logs_whole` is expected to fail. It was not tried on real processes.
+`a_power_cut_under_a_hold_from_before_the_upgrade_leaves_the_logs_whole` failed until the samples were read from the logs, and `batches_that_were_trimmed_before_a_hold_are_no_damage_after_an_upgrade` fails without the controller's trim point.
+It was not tried on real processes.
 
-**What is left** needs the distributor to store the trim point that the logs were told. That is a new stored value which lets logs drop data, and it was not built.
+**Cost.** A few dozen reads of one batch each, when a distributor first sees a log with a gap. Each that no log can answer takes a second. A search that fails is repeated every ten seconds.
 
-**Second reader,** by reading only. Nothing was found. A log that has trimmed more than the controller knows counts as having none of those batches, which cannot raise the margin.
+**What it does not reach,** by reading. The search fails if the hold was placed too late, on commits that were trimmed already. `status` is then right that they have no copy.
+It also fails if the earlier sample is the very last batch that was trimmed, and no log has that any more. That takes a hold within one batch of an old sample, and a segment that ends there on every log.
+
+**Second reader** of the first fix, by reading only. Nothing was found. A log that has trimmed more than the controller knows counts as having none of those batches, which cannot raise the margin.

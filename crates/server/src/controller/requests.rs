@@ -27,7 +27,9 @@ impl Controller {
         self.trim.set(self.trim.get().max(trim.unwrap_or_default()));
         if self.view.read(|view| view.distributor.as_ref().is_some_and(|it| it.boot == from)) {
             distribution.iter().for_each(|distribution| self.forget_replaced(distribution));
-            self.distribution.replace(distribution);
+            // A distributor may not know how far an earlier one has let the logs trim.
+            let trim = self.trim.get();
+            self.distribution.replace(distribution.map(|it| Distribution { trim, ..it }));
         }
         let lost = self.lost.borrow().iter().cloned().collect();
         Membership {

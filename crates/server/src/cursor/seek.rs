@@ -15,6 +15,8 @@ use crate::{history, host::Host};
 
 const WATERMARK_RETRY_AFTER: Duration = Duration::from_millis(100);
 const WATERMARK_TIMEOUT: Duration = Duration::from_secs(1);
+/// A cursor takes five seconds to give up on a batch that no log has, and a search may meet a dozen.
+const LOOKUP_TIMEOUTS: f32 = 4.0;
 
 /// A recently committed batch, from which a cursor can follow the present.
 pub async fn watermark(host: &Host) -> BatchId {
@@ -72,6 +74,25 @@ pub async fn position_at(
         return Err(NoEntry::Trimmed);
     }
     Ok(low)
+}
+
+/// The last batch at or below `version`, of those up to the committed batch `last`. `None` if the logs
+/// do not show it soon.
+pub async fn last_at(host: &Rc<Host>, version: Version, last: BatchNumber) -> Option<BatchId> {
+    // Invariant: batch `high` is beyond a bound. Batch `low` is `found`, or could not be read.
+    let (mut low, mut high) = (host.directives.read(|directives| directives.trim), last.next());
+    let (reader, mut found, mut step) = (Unhurried::default(), None, 1u64);
+    while low.next() < high {
+        let number = BatchNumber(high.0 - step.min(high.since(low) / 2));
+        step = step.saturating_mul(2);
+        let read = version_of(host, number, &reader);
+        let read = host.runtime.timeout(host.timeouts(LOOKUP_TIMEOUTS), read).await;
+        match read.ok().and_then(Result::ok) {
+            Some(read) if read > version => high = number,
+            read => (low, found) = (number, read.map(|version| BatchId { number, version })),
+        }
+    }
+    found
 }
 
 /// Whether the logs show that the committed batch with the number of `batch` is another.

@@ -42,7 +42,7 @@ use self::{
     plan::{CutRequest, Planner, Vacated},
     store::{Store, StoreError},
 };
-use crate::host::Host;
+use crate::{cursor::last_at, host::Host};
 
 /// The time between turns of the planner, and between inventories of a server that a move waits
 /// for.
@@ -64,6 +64,8 @@ const CUT_REQUESTS_AT_ONCE: usize = 16;
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Gives the view time to settle, when two nodes both believe that they are the distributor.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
+/// Between searches for samples that the logs have not shown.
+const SEARCH_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Runs until it is dropped.
 pub async fn run(host: Rc<Host>, database: Database) {
@@ -107,6 +109,10 @@ async fn report(host: &Host, active: &RefCell<Option<Rc<Distributor>>>) {
                 (&cluster_state.configuration.excluded, distributor.planner.borrow_mut());
             planner.on_membership(&membership, excluded, runtime.now());
             distributor.holds.on_membership(host, &membership, planner.oldest_sample());
+            let told = host.directives.read(|directives| directives.trim);
+            let trim = report.distribution.map(|distribution| told.max(distribution.trim));
+            let lacked = membership.nodes.iter().filter_map(|it| it.report.log_lacks_through).max();
+            distributor.is_any_log_lacking.set(trim.is_some() && lacked > trim);
         }
         interval.await;
     }
@@ -123,11 +129,20 @@ async fn serve(
     planner.on_holds(Version(0));
     let (planner, asked, has_news) = (RefCell::new(planner), RefCell::default(), Signal::default());
     let holds = Holds::new(database);
-    let distributor = Rc::new(Distributor { host: host.clone(), planner, holds, asked, has_news });
+    let is_any_log_lacking = Signal::default();
+    let distributor = Rc::new(Distributor {
+        host: host.clone(),
+        planner,
+        holds,
+        asked,
+        has_news,
+        is_any_log_lacking,
+    });
     active.replace(Some(distributor.clone()));
     tasks.spawn(distributor.clone().take_inventories(tasks.clone()));
     tasks.spawn(distributor.clone().survey());
     tasks.spawn(distributor.clone().enforce_holds());
+    tasks.spawn(distributor.clone().find_samples());
     let mut confirmed = host.runtime.now();
     loop {
         let (turn, turn_min) = (host.runtime.sleep(TURN), host.runtime.sleep(TURN_MIN));
@@ -183,11 +198,33 @@ struct Distributor {
     asked: RefCell<BTreeSet<NodeId>>,
     /// A move has got further or a cut has been found since the planner's last turn.
     has_news: Signal<bool>,
+    /// Some log lacks a batch that it is not known to have been told to forget.
+    is_any_log_lacking: Signal<bool>,
 }
 
 impl Distributor {
     async fn enforce_holds(self: Rc<Self>) {
         self.holds.enforce(&self.host, |floor| self.planner.borrow_mut().on_holds(floor)).await
+    }
+
+    /// An earlier distributor may have let the logs forget more than its samples tell, and after a power cut
+    /// those batches pass for lost. It never went beyond the two that this finds, so once is enough.
+    async fn find_samples(self: Rc<Self>) {
+        let host = &self.host;
+        let search = async || {
+            let (trim, held_above) = self.planner.borrow().needed_above();
+            let later = last_at(host, held_above, trim).await?;
+            let well_before = later.version.minus(host.settings.chunked_versions_max());
+            Some([last_at(host, well_before, later.number.previous()).await?, later])
+        };
+        loop {
+            self.is_any_log_lacking.wait_until(|is_lacking| *is_lacking).await;
+            if let Some(samples) = search().await {
+                tracing::info!(forgettable = %samples[0].number, "read samples from the logs");
+                return self.planner.borrow_mut().on_samples_found(samples);
+            }
+            host.runtime.sleep(SEARCH_INTERVAL).await;
+        }
     }
 
     async fn take_inventories(self: Rc<Self>, tasks: Tasks) {

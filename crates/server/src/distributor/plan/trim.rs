@@ -10,7 +10,7 @@
 //!
 //! Which batch is how old is known from samples of the watermark. They are stored now and then, or a
 //! distributor would have to last for the whole retention before it could trim anything. Stale ones
-//! are still true, and only make the logs keep more.
+//! are still true, and only make the logs keep more. Those that are missing can be read from the logs.
 
 use std::collections::VecDeque;
 
@@ -135,6 +135,23 @@ impl Planner {
 
     pub fn on_holds(&mut self, floor: Version) {
         self.retention.held_above = floor;
+    }
+
+    /// Logs must keep the batches above this number, and those above this version.
+    pub fn needed_above(&self) -> (BatchNumber, Version) {
+        (self.committed.trim, self.retention.held_above)
+    }
+
+    /// Takes two batches that were read from the logs in the place of all samples up to the later one,
+    /// which must not be above the trim point.
+    pub fn on_samples_found(&mut self, [earlier, later]: [BatchId; 2]) {
+        assert!(earlier < later, "samples must be in order");
+        assert!(later.number <= self.committed.trim, "a sample has not expired");
+        let Retention { batch_ids, samples, .. } = &mut self.retention;
+        samples.retain(|(batch_id, _)| *batch_id > later);
+        batch_ids.retain(|batch_id| *batch_id > later);
+        batch_ids.push_front(later);
+        batch_ids.push_front(earlier);
     }
 
     /// No sample is kept from before what logs may forget, so they keep about all that is above this.

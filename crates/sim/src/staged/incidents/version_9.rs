@@ -348,11 +348,29 @@ fn a_power_cut_under_an_old_hold_does_not_set_the_trim_point_back() {
     cut_power_under_a_hold(async |_| {});
 }
 
-/// Known issue: trim-point-set-back.
 #[test]
-#[should_panic(expected = "trimmed batches count as lost")]
 fn a_power_cut_under_a_hold_from_before_the_upgrade_leaves_the_logs_whole() {
     cut_power_under_a_hold(forget_trim_samples);
+}
+
+/// The controller remembers how far the logs were trimmed, but the next distributor has no samples.
+#[test]
+fn batches_that_were_trimmed_before_a_hold_are_no_damage_after_an_upgrade() {
+    let mut scenario = Scenario::calm(5);
+    scenario.settings.log_segment_bytes = 32 << 10;
+    stage(scenario, async |cluster, story| {
+        cluster.sleep(90 * SECOND).await;
+        hold_a_commit(cluster, story).await;
+        cluster.sleep(90 * SECOND).await;
+        for node in cluster.nodes() {
+            forget_trim_samples(cluster).await;
+            install(cluster, &node, ProtocolRange::OWN).await;
+            cluster.sleep(10 * SECOND).await;
+        }
+        let status = status(story).await;
+        assert!(is_healthy(&status));
+        assert!(!status.nodes.iter().any(|node| has_damaged_log(&status, node)));
+    });
 }
 
 /// Two logs lack different batches, so only two are whole.
