@@ -14,7 +14,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [long-queues-delay-heartbeats](long-queues-delay-heartbeats.md) | On a narrow network with long queues, a commit of megabytes can cause a needless recovery | open |
 | [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |
 | [old-nodes-counted](old-nodes-counted.md) | Status counts damaged logs and bad disks while the controller still runs 3cd6cf4 | open |
-| [other-teams-are-no-spares](other-teams-are-no-spares.md) | Held commits are not copied again if every other node is a log of another team | open |
+| [other-teams-are-no-spares](other-teams-are-no-spares.md) | Held commits were not copied again if every other node was a log of another team | fixed |
 | [payloads-pass-budget](payloads-pass-budget.md) | Logs and the sequencer held what all proxies had in flight, beyond their memory budget. Before `finalize` they still do | partly fixed |
 | [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | partly fixed |
 | [false-payloads-memory](false-payloads-memory.md) | Without TLS, frames that passed for payloads could take 512 MiB of a node | fixed |

@@ -308,7 +308,7 @@ pub struct ResolverPartition {
 /// short.
 pub type LogTeam = Vec<Process>;
 
-/// A generation's logs. No process is in two teams.
+/// A generation's logs. No process is in two teams, until they are retired.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LogSet {
     pub generation: GenerationId,

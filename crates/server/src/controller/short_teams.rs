@@ -14,7 +14,7 @@ use std::{
 
 use futures::future::join_all;
 use ledgerline_protocol::{
-    ClusterState, codec,
+    ClusterState, LogSet, Process, codec,
     limits::COPIES,
     messages::log::Fill,
     status::{
@@ -102,6 +102,7 @@ impl Controller {
                     !self.host.settings.has_room_for_copies(report.disk_free_bytes);
                 (
                     is_short_of_disk,
+                    places_of(others[at], team.logs).count(),
                     in_zone.count(),
                     problem.is_some(),
                     info.class == NodeClass::Storage,
@@ -126,7 +127,7 @@ impl Controller {
             let Some((place, node)) = swap(&redundancy, &team) else { continue };
             let ((generation, index), new) = (team.id(), &node.info.process);
             let logs = next.retired.iter_mut().find(|logs| logs.generation == generation)?;
-            if logs.teams.iter().flatten().all(|log| log.address != new.address) {
+            if logs.teams[index].iter().all(|log| log.address != new.address) {
                 let old = std::mem::replace(&mut logs.teams[index][place], new.clone());
                 tracing::info!(%generation, old = %old.address, new = %new.address, "replacing a retired log");
             }
@@ -135,17 +136,30 @@ impl Controller {
     }
 }
 
-/// The nodes that could join the team.
+/// The nodes that could join the team. One of another team must have that team's stripe, which comes first.
 fn outsiders<'a>(
     redundancy: &Redundancy<'a>,
     team: &ShortTeam<'_>,
 ) -> impl Iterator<Item = &'a NodeStatus> {
-    let named = BTreeSet::from_iter(team.logs.teams.iter().flatten().map(|log| &log.address));
     let is_free = move |node: &&NodeStatus| {
-        !named.contains(&node.info.process.address)
+        let can_be_spared = |(index, log): (usize, &Process)| {
+            let id = (team.logs.generation, index);
+            id != team.id() && (*log == node.info.process || node.report.whole_logs.contains(&id))
+        };
+        places_of(node, team.logs).all(can_be_spared)
             && team.place_for(&node.info.process.machine).is_some()
     };
     redundancy.sound_nodes().filter(is_free)
+}
+
+/// The members at the node's address, each with the index of its team.
+fn places_of<'a>(
+    node: &NodeStatus,
+    logs: &'a LogSet,
+) -> impl Iterator<Item = (usize, &'a Process)> {
+    let teams = logs.teams.iter().enumerate();
+    let members = teams.flat_map(|(index, team)| team.iter().map(move |log| (index, log)));
+    members.filter(|(_, log)| log.address == node.info.process.address)
 }
 
 /// A node that has all the team's batches, and the place that it should take. Even an excluded one

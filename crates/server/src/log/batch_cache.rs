@@ -49,7 +49,7 @@ impl Log {
                 return;
             }
             cache.batches.pop_front();
-            match self.replica(generation).is_none_or(|replica| replica.uncache(number)) {
+            match self.replica_with(generation, number).is_none_or(|it| it.uncache(number)) {
                 true => cache.bytes -= bytes,
                 false => cache.batches.push_back(oldest),
             }

@@ -28,7 +28,9 @@ const ASKS_AGAIN_SINCE: ProtocolVersion = 10;
 
 impl Log {
     pub(super) async fn hand_over(self: Rc<Self>, ask: FetchBatch, reply: Responder<FetchBatch>) {
-        let Some(replica) = self.replica(ask.generation) else { return reply.send(&None) };
+        let Some(replica) = self.replica_with(ask.generation, ask.number) else {
+            return reply.send(&None);
+        };
         let bytes = replica.bytes_of(ask.number);
         let under_way = self.sending_bytes.get().max(reply.unsent_bytes());
         let is_busy = under_way >= IDLE_BYTES && under_way + bytes > SENDING_BYTES_MAX;
@@ -62,7 +64,7 @@ impl Log {
     async fn own_copy(&self, Inherit { generation, batch: wanted, .. }: &Inherit) -> Option<Batch> {
         let may_have_it = |id: GenerationId| id == wanted.generation || generation.is_retry_of(id);
         let replicas = self.replicas.borrow().clone();
-        for (id, replica) in replicas.iter().filter(|(id, _)| may_have_it(**id)) {
+        for ((id, _), replica) in replicas.iter().filter(|((id, _), _)| may_have_it(*id)) {
             if let Some(batch) = replica.batch(wanted.number).await
                 && (*id == wanted.generation || batch.bytes() > 0)
             {
@@ -97,6 +99,6 @@ impl Log {
     /// Whether an attempt to recover may still be chosen, for all that this log knows.
     fn is_live(&self, attempt: GenerationId) -> bool {
         self.unsealed(attempt).is_ok()
-            && !self.replicas.borrow().keys().any(|other| other.is_retry_of(attempt))
+            && !self.replicas.borrow().keys().any(|(other, _)| other.is_retry_of(attempt))
     }
 }

@@ -1,6 +1,7 @@
 //! The log: makes batches durable, and delivers them to subscribers once they are committed.
 //!
-//! Every node has one, which holds a stripe of each generation that recruited it. Invariants:
+//! Every node has one, which holds a stripe of each generation that recruited it, and perhaps copies of
+//! other teams' stripes. Invariants:
 //!
 //! - A batch is acknowledged only once it is durable. Batches may arrive in any order.
 //! - A log that falls behind its team may skip batches, but none that it has acknowledged.
@@ -39,6 +40,7 @@ mod unnamed;
 use std::{
     cell::{Cell, RefCell},
     collections::BTreeMap,
+    ops::RangeInclusive,
     rc::Rc,
     sync::Arc,
     time::Duration,
@@ -52,7 +54,7 @@ use ledgerline_protocol::{
         log::{
             Advance, Append, Batch, ConfirmUnsealed, FetchBatch, FetchRun, Fill, FindCommits,
             FollowStaged, Inherit, LogError, Memory, Open, Seal, SealReply, Settled, Stage,
-            StagePiece, Subscribe,
+            StagePiece, Stripe, Subscribe,
         },
     },
 };
@@ -89,7 +91,8 @@ pub struct Log {
     disk: Arc<dyn Disk>,
     /// Whether the disk has been read. Until then the log cannot say what it lacks.
     loaded: Signal<bool>,
-    replicas: RefCell<BTreeMap<GenerationId, Rc<Replica>>>,
+    /// By generation and team.
+    replicas: RefCell<BTreeMap<(GenerationId, usize), Rc<Replica>>>,
     unnamed: Unnamed,
     /// Bounded by the batches in flight, and by [`Self::skip_backlog`].
     unwritten: Signal<Vec<(Frame, Waiter)>>,
@@ -166,15 +169,14 @@ impl Log {
     pub async fn memberships(&self) -> Vec<(GenerationId, usize)> {
         self.loaded.wait_until(|loaded| *loaded).await;
         let replicas = self.replicas.borrow();
-        let own = replicas.iter().filter(|(id, _)| !self.unnamed.contains(**id));
-        own.map(|(id, replica)| (*id, replica.stripe.team())).collect()
+        replicas.keys().copied().filter(|id| !self.unnamed.contains(*id)).collect()
     }
 
     /// Leaves out a generation that a forced recovery has ended, whose last commits may be dropped.
     pub fn watermark(&self) -> BatchId {
         let forced = self.host.cluster_state().and_then(|it| history::forced_to_end(&it));
         let replicas = self.replicas.borrow();
-        let kept = replicas.iter().filter(|(generation, _)| Some(generation.ordinal) != forced);
+        let kept = replicas.iter().filter(|((id, _), _)| Some(id.ordinal) != forced);
         kept.map(|(_, replica)| replica.watermark.get()).max().unwrap_or_default()
     }
 
@@ -210,13 +212,16 @@ impl Log {
             return Vec::new();
         };
         let retired = cluster_state.retired.iter().zip(cluster_state.log_sets().skip(1));
-        let whole = retired.filter_map(|(logs, next)| {
-            let replica = self.replica(logs.generation)?;
-            let is_whole =
-                replica.coverage.borrow().is_whole(self.trim.get(), next.first.previous());
-            is_whole.then_some((logs.generation, replica.stripe.team()))
+        let whole = retired.flat_map(|(logs, next)| {
+            let replicas = self.replicas_of(logs.generation).into_iter();
+            replicas.filter(|replica| self.is_whole(replica, next.first.previous()))
         });
-        Vec::from_iter(whole).into_iter().rev().take(WHOLE_GENERATIONS_MAX).collect()
+        let whole = Vec::from_iter(whole.map(|replica| id_of(replica.stripe)));
+        whole.into_iter().rev().take(WHOLE_GENERATIONS_MAX).collect()
+    }
+
+    fn is_whole(&self, replica: &Replica, end: BatchNumber) -> bool {
+        replica.coverage.borrow().is_whole(self.trim.get(), end)
     }
 
     pub fn handle(self: &Rc<Self>, incoming: Incoming) {
@@ -240,7 +245,7 @@ impl Log {
                 incoming.call().map(|(piece, reply)| reply.send(&self.on_piece(piece)))
             }
             Settled::TAG => incoming.notice().and_then(|Settled { generation, id }| {
-                self.replica(generation).map(|it| it.staging.update(|staging| staging.settle(id)))
+                self.unsealed(generation).ok().map(|it| it.staging.update(|it| it.settle(id)))
             }),
             FollowStaged::TAG => {
                 incoming.stream().and_then(|(FollowStaged { generation }, feed)| {
@@ -251,7 +256,7 @@ impl Log {
             }
             Append::TAG => incoming.call().map(|(append, reply)| self.on_append(append, reply)),
             Advance::TAG => incoming.notice().and_then(|Advance { generation, watermark }| {
-                self.replica(generation).map(|replica| replica.raise_watermark(watermark))
+                self.find(generation, |_| true).map(|replica| replica.raise_watermark(watermark))
             }),
             Inherit::TAG => {
                 incoming.call().map(|(ask, reply)| self.tasks.spawn(this.inherit(ask, reply)))
@@ -285,16 +290,31 @@ impl Log {
         }
     }
 
-    fn replica(&self, generation: GenerationId) -> Option<Rc<Replica>> {
-        self.replicas.borrow().get(&generation).cloned()
+    fn replicas_of(&self, generation: GenerationId) -> Vec<Rc<Replica>> {
+        let replicas = self.replicas.borrow();
+        replicas.range(teams_of(generation)).map(|(_, replica)| replica.clone()).collect()
+    }
+
+    fn find(
+        &self,
+        generation: GenerationId,
+        fits: impl Fn(&Replica) -> bool,
+    ) -> Option<Rc<Replica>> {
+        let replicas = self.replicas.borrow();
+        replicas.range(teams_of(generation)).map(|(_, it)| it).find(|it| fits(it)).cloned()
+    }
+
+    /// The replica whose stripe has batch `number`.
+    fn replica_with(&self, generation: GenerationId, number: BatchNumber) -> Option<Rc<Replica>> {
+        self.find(generation, |replica| replica.stripe.number_from(number) == number)
     }
 
     fn replica_for(&self, generation: GenerationId, team: usize) -> Option<Rc<Replica>> {
-        self.replica(generation).filter(|replica| replica.stripe.team() == team)
+        self.replicas.borrow().get(&(generation, team)).cloned()
     }
 
     fn unsealed(&self, generation: GenerationId) -> Result<Rc<Replica>, LogError> {
-        self.replica(generation).filter(|replica| !replica.sealed.get()).ok_or(LogError::Sealed)
+        self.find(generation, |replica| !replica.sealed.get()).ok_or(LogError::Sealed)
     }
 
     fn on_open(&self, Open { boot, stripe }: Open, reply: Responder<Open>) {
@@ -303,7 +323,7 @@ impl Log {
             return reply.send(&Err(LogError::Sealed));
         }
         let mut replicas = self.replicas.borrow_mut();
-        replicas.entry(stripe.generation).or_insert_with(|| Replica::new(stripe, Memory::Unbroken));
+        replicas.entry(id_of(stripe)).or_insert_with(|| Replica::new(stripe, Memory::Unbroken));
         let frame = Frame { stripe, watermark: BatchId::ORIGIN, batch: None };
         self.unwritten.update(|unwritten| unwritten.push((frame, Waiter::Open(reply))));
     }
@@ -379,7 +399,7 @@ impl Log {
             let mut replicas = BTreeMap::new();
             let visit = |segment: &Rc<Segment>, index: &Index| {
                 for &Listing { stripe, watermark, ref batches } in index.listings() {
-                    let replica = replicas.entry(stripe.generation);
+                    let replica = replicas.entry(id_of(stripe));
                     let replica = replica.or_insert_with(|| Replica::new(stripe, Memory::FromDisk));
                     replica.raise_watermark(watermark);
                     for &(batch_id, offset, len) in batches {
@@ -411,16 +431,15 @@ impl Log {
         let write = self.disk_health.watch(store.append(&frames));
         let written = self.host.timed(&self.host.metrics.stages.log_sync, write).await;
         let reply = written.as_ref().map(drop).map_err(|error| LogError::Disk(error.to_string()));
+        let replica_of =
+            |frame: &Frame| self.replica_for(frame.stripe.generation, frame.stripe.team());
         if written.is_err() {
             // A replica whose write has failed keeps its batches in memory, so it must take no
             // more.
-            let replicas = frames.iter().filter_map(|frame| self.replica(frame.stripe.generation));
-            replicas.for_each(|replica| replica.close());
+            frames.iter().filter_map(replica_of).for_each(|replica| replica.close());
         }
         for (frame, location) in frames.iter().zip(written.unwrap_or_default()) {
-            if let (Some(replica), Some(batch)) =
-                (self.replica(frame.stripe.generation), &frame.batch)
-            {
+            if let (Some(replica), Some(batch)) = (replica_of(frame), &frame.batch) {
                 replica.insert_location(batch.batch_id, location);
             }
         }
@@ -432,9 +451,10 @@ impl Log {
         let trim = self.trim.get().max(self.host.directives.read(|directives| directives.trim));
         self.trim.set(trim);
         let unchosen = |generation: &GenerationId| generation.ordinal > cluster_state.ordinal();
-        let attempts: Vec<_> = self.replicas.borrow().keys().copied().filter(unchosen).collect();
+        let attempts: Vec<_> =
+            self.replicas.borrow().keys().map(|it| it.0).filter(unchosen).collect();
         let wanted = |generation| wanted(&cluster_state, &attempts, generation, trim);
-        self.replicas.borrow_mut().retain(|&generation, replica| {
+        self.replicas.borrow_mut().retain(|&(generation, _), replica| {
             match wanted(generation) {
                 Wanted::None => return false,
                 Wanted::Above(trim) => replica.forget_through(trim),
@@ -451,11 +471,11 @@ impl Log {
                 && current.logs.opening.number <= trim
         });
         let mut surplus = store.trim(wanted, !are_old_batches_trimmed);
-        surplus.extend(self.unnamed.forget(|generation| {
+        surplus.extend(self.unnamed.forget(|generation, team| {
             let logs = cluster_state.retired.iter().filter(|logs| logs.generation == generation);
-            let mut members = logs.flat_map(|logs| logs.teams.iter().flatten());
+            let mut named = logs.flat_map(|logs| self.teams_named_in(logs));
             matches!(wanted(generation), Wanted::None)
-                || members.any(|log| log.address == own.address && log.machine == own.machine)
+                || named.any(|named| team.is_none_or(|team| team == named))
         }));
         self.kept_bytes.set(store.kept_bytes());
         self.has_bad_blocks.set(store.has_bad_blocks());
@@ -485,6 +505,14 @@ impl Log {
             replica.close();
         }
     }
+}
+
+fn id_of(stripe: Stripe) -> (GenerationId, usize) {
+    (stripe.generation, stripe.team())
+}
+
+fn teams_of(generation: GenerationId) -> RangeInclusive<(GenerationId, usize)> {
+    (generation, 0)..=(generation, usize::MAX)
 }
 
 /// Which of a generation's batches to keep. Each of the `attempts` to recover has a copy of the

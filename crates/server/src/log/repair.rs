@@ -14,13 +14,14 @@ use std::{cell::Cell, ops::RangeInclusive, rc::Rc, time::Duration};
 
 use futures::channel::oneshot;
 use ledgerline_protocol::{
-    BatchNumber, ProtocolVersion,
+    BatchNumber, LogSet, Process, ProtocolVersion,
     messages::log::{Batch, Fill, Memory, Run, Stripe},
 };
 
 use super::{
     Log, UPKEEP_INTERVAL, Waiter,
     frame::Frame,
+    id_of,
     replica::Replica,
     runs::{RUN_BYTES, RunFetcher, weight},
 };
@@ -38,13 +39,31 @@ impl Log {
         let cluster_state = self.host.cluster_state().filter(|_| self.has_room_for_copies())?;
         let logs = cluster_state.retired.iter().find(|logs| logs.generation == generation)?;
         let stripe = Stripe::all_of(logs).find(|stripe| stripe.team() == team)?;
-        let mut replicas = self.replicas.borrow_mut();
-        let replica = replicas.entry(generation).or_insert_with(|| {
-            self.unnamed.insert(generation);
-            Replica::new(stripe, Memory::FromDisk)
-        });
-        (replica.stripe == stripe)
-            .then(|| replica.fill_until.set(self.host.runtime.now() + FILL_FOR))
+        let until = self.host.runtime.now() + FILL_FOR;
+        if let Some(replica) = self.replica_for(generation, team) {
+            replica.fill_until.set(until);
+            return Some(());
+        }
+        // It takes one new stripe at a time, after those of its own teams.
+        let (others, named) =
+            (self.replicas_of(generation), Vec::from_iter(self.teams_named_in(logs)));
+        let teams = others.iter().map(|other| other.stripe.team());
+        (named.contains(&team) || teams.eq(named)).then_some(())?;
+        others.iter().for_each(|other| other.fill_until.set(until));
+        for other in &others {
+            self.is_whole(other, other.committed_end(&cluster_state)?).then_some(())?;
+        }
+        let replica = Replica::new(stripe, Memory::FromDisk);
+        replica.fill_until.set(until);
+        self.unnamed.insert(generation, Some(team).filter(|_| !others.is_empty()));
+        self.replicas.borrow_mut().insert((generation, team), replica);
+        Some(())
+    }
+
+    pub(super) fn teams_named_in(&self, logs: &LogSet) -> impl Iterator<Item = usize> {
+        let own = &self.host.info.process;
+        let is_own = |log: &Process| log.address == own.address && log.machine == own.machine;
+        (0..logs.teams.len()).filter(move |&team| logs.teams[team].iter().any(is_own))
     }
 
     fn has_room_for_copies(&self) -> bool {
@@ -146,7 +165,7 @@ impl Log {
 
     /// Ends once the batches are durable. Only then does the log count them as its own.
     async fn write_copies(&self, replica: &Replica, run: Vec<Batch>) -> Option<()> {
-        self.unnamed.save(&*self.disk, replica.stripe.generation).await.ok()?;
+        self.unnamed.save(&*self.disk, id_of(replica.stripe)).await.ok()?;
         let mut last_written = None;
         for batch in run {
             replica.agrees_with(batch.batch_id).then_some(())?;

@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, rc::Rc, time::Duration};
 use ledgerline_protocol::{BatchNumber, GenerationId};
 use ledgerline_runtime::yield_now;
 
-use super::{Log, replica::Replica};
+use super::{Log, id_of, replica::Replica};
 
 /// A log reads fast enough to get through all that it keeps in this time, within the two rates below.
 const ROUND_SECONDS: u64 = 300;
@@ -58,17 +58,17 @@ impl Log {
         self.loaded.wait_until(|loaded| *loaded).await;
         let runtime = &self.host.runtime;
         let mut passes = BTreeMap::new();
-        // The round has been through the generations up to this one.
+        // The round has been through the stripes up to this one.
         let mut done = None;
         loop {
-            passes.retain(|generation, _| self.replica(*generation).is_some());
+            passes.retain(|&(generation, team), _| self.replica_for(generation, team).is_some());
             let Some((replica, is_in_doubt)) = self.next_to_scrub(done) else {
                 runtime.tick(ROUND_INTERVAL).await;
                 done = None;
                 continue;
             };
-            let (generation, began) = (replica.stripe.generation, runtime.now());
-            let pass = passes.entry(generation).or_insert_with(|| Pass::begin(&replica));
+            let (id, began) = (id_of(replica.stripe), runtime.now());
+            let pass = passes.entry(id).or_insert_with(|| Pass::begin(&replica));
             match pass.step(&replica).await {
                 Some(0) => yield_now().await,
                 Some(bytes) => {
@@ -82,18 +82,18 @@ impl Log {
                     runtime.sleep(rest.max(took.min(ROUND_INTERVAL))).await;
                 }
                 None => {
-                    passes.remove(&generation);
-                    done = if is_in_doubt { done } else { Some(generation) };
+                    passes.remove(&id);
+                    done = if is_in_doubt { done } else { Some(id) };
                 }
             }
         }
     }
 
     /// The newest stripe that is in doubt, or else the next of the round.
-    fn next_to_scrub(&self, done: Option<GenerationId>) -> Option<(Rc<Replica>, bool)> {
+    fn next_to_scrub(&self, done: Option<(GenerationId, usize)>) -> Option<(Rc<Replica>, bool)> {
         let replicas = self.replicas.borrow();
         let in_doubt = replicas.values().rfind(|it| it.coverage.borrow().doubt().is_some());
-        let next = || replicas.values().find(|it| Some(it.stripe.generation) > done);
+        let next = || replicas.values().find(|it| Some(id_of(it.stripe)) > done);
         Some((in_doubt.or_else(next)?.clone(), in_doubt.is_some()))
     }
 }

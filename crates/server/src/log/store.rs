@@ -3,12 +3,7 @@
 //! Only one segment is written to, and never again after a failed write or a restart. A segment
 //! that holds nothing wanted becomes a *spare*, and is reused under a new name and salt.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    io,
-    rc::Rc,
-    sync::Arc,
-};
+use std::{collections::VecDeque, io, rc::Rc, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_protocol::{BatchNumber, GenerationId};
@@ -62,8 +57,8 @@ struct Active {
 
 struct Closed {
     segment: Rc<Segment>,
-    /// The segment's last batch of each generation.
-    lasts: BTreeMap<GenerationId, BatchNumber>,
+    /// The segment's last batch of each stripe.
+    lasts: Vec<(GenerationId, BatchNumber)>,
     /// Then it may hold more than is known, so it gets no index, and each start scans it anew.
     has_bad_blocks: bool,
 }
@@ -133,6 +128,15 @@ impl Store {
 
     /// Makes `frames` durable with one write. With none, it only tries whether the disk works.
     pub async fn append(&mut self, frames: &[Frame]) -> io::Result<Vec<Location>> {
+        // An earlier build keeps a segment only for the last of a generation's stripes in it.
+        let has_other_stripe = |active: &mut Active| {
+            frames.iter().any(|Frame { stripe, .. }| {
+                active.index.listing(stripe.generation).is_some_and(|it| it.stripe != *stripe)
+            })
+        };
+        if let Some(active) = self.active.take_if(has_other_stripe) {
+            self.close(active.segment, active.index, 0);
+        }
         let mut active = match self.active.take() {
             Some(active) => active,
             None => self.new_segment().await?,
@@ -221,14 +225,14 @@ impl Store {
         are_old_batches_wanted: bool,
     ) -> Vec<String> {
         let active = self.active.as_ref();
-        let is_spent =
-            |(&generation, &last): (&GenerationId, &BatchNumber)| match wanted(generation) {
-                Wanted::None => true,
-                Wanted::Above(trim) => last <= trim,
-                Wanted::AboveAndTail(trim) => active
-                    .and_then(|active| active.index.listing(generation))
-                    .is_some_and(|newest| last <= trim.min(newest.watermark.number)),
-            };
+        let is_spent = |&(generation, last): &(GenerationId, BatchNumber)| match wanted(generation)
+        {
+            Wanted::None => true,
+            Wanted::Above(trim) => last <= trim,
+            Wanted::AboveAndTail(trim) => active
+                .and_then(|active| active.index.listing(generation))
+                .is_some_and(|newest| last <= trim.min(newest.watermark.number)),
+        };
         let is_unknown = |it: &Closed| it.has_bad_blocks && are_old_batches_wanted;
         let spent =
             self.closed.extract_if(.., |it| !is_unknown(it) && it.lasts.iter().all(is_spent));

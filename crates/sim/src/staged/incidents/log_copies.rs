@@ -23,7 +23,7 @@ use super::{
     },
 };
 use crate::{
-    cluster::Cluster,
+    cluster::{Cluster, Node},
     scenario::Scenario,
     staged::inspect::{controller, status, view},
     story::Story,
@@ -430,11 +430,104 @@ fn held_logs_of_one_team_are_copied_to_the_machines_that_are_left() {
     lose_two_held_logs_of_six(1);
 }
 
-/// Known issue: other-teams-are-no-spares.
 #[test]
-#[should_panic(expected = "the copies were not made up")]
 fn held_logs_of_two_teams_are_copied_to_the_machines_that_are_left() {
     lose_two_held_logs_of_six(2);
+}
+
+/// Plays `incident` with two teams of logs that have held rows, and no node outside them that has room for a copy.
+/// After it, a feed must give every row.
+fn stage_two_held_teams(
+    incident: impl AsyncFnOnce(&Rc<Cluster>, &Story, Vec<Vec<Process>>) + 'static,
+) {
+    let mut scenario = storage_machines();
+    scenario.settings.memory_bytes = roles_bytes(128 << 20);
+    (scenario.settings.log_segment_bytes, scenario.settings.replace_after) = (4 << 20, 5 * SECOND);
+    stage_at_length(scenario, async |cluster, story| {
+        assert!(story.operator.configure(Configure::LogTeams(Some(2))).await);
+        add_pipeline_machines(cluster, story, 10).await;
+        let (database, teams) = (application(cluster), teams(story));
+        let is_log = |node: &Rc<Node>| teams.iter().flatten().any(|it| it.address == node.address);
+        let tight = Some(DiskTrouble::Full(cluster.scenario.settings.disk_reserve_bytes * 17 / 2));
+        let saved = hold_a_commit(&database, story).await;
+        write_rows(&database).await;
+        cluster.sleep(15 * SECOND).await;
+        for node in cluster.nodes().iter().filter(|node| !is_log(node)) {
+            node.drive.borrow().set_trouble(tight);
+        }
+        assert_eq!(Vec::from_iter(teams.iter().map(Vec::len)), [4, 4]);
+        incident(cluster, story, teams).await;
+        story.within(30 * SECOND, "feed the held rows", read_rows(&database, saved)).await.unwrap();
+    });
+}
+
+fn teams(story: &Story) -> Vec<Vec<Process>> {
+    view(story).cluster_state.generation.as_ref().unwrap().logs.teams.clone()
+}
+
+async fn lose_and_heal(cluster: &Rc<Cluster>, story: &Story, logs: &[Process]) {
+    destroy(cluster, logs);
+    await_margin(cluster, story, |margin| margin < 2).await;
+    await_healing(cluster, story).await;
+}
+
+/// The logs that have both stripes restart, or come back empty, and at last one is the only copy of both.
+#[test]
+fn held_commits_outlive_a_whole_team_on_the_logs_of_another() {
+    for is_erased in [false, true] {
+        stage_two_held_teams(async move |cluster, story, teams| {
+            for pair in teams[0].chunks(2) {
+                lose_and_heal(cluster, story, pair).await;
+            }
+            let is_in_first_team = |log: &Process| {
+                view(story).cluster_state.retired[0].teams[0].iter().any(|it| it == log)
+            };
+            let (both, rest): (Vec<_>, Vec<_>) =
+                teams[1].iter().cloned().partition(is_in_first_team);
+            assert_eq!(both.len(), 3);
+            for node in both[..if is_erased { 2 } else { 3 }].iter().map(|it| node_of(cluster, it))
+            {
+                cluster.take_down(&node);
+                if is_erased {
+                    node.drive.borrow_mut().restore(&DiskImage::default());
+                }
+                cluster.bring_up(&node);
+            }
+            await_margin(cluster, story, |margin| margin < 2).await;
+            await_healing(cluster, story).await;
+            destroy(cluster, &[&both[2..], &rest].concat());
+            cluster.sleep(SECOND).await;
+            if status(story).await.failures_survivable > 0 {
+                destroy(cluster, &both[..1]);
+            }
+        });
+    }
+}
+
+/// As with a partial copy on a node of no team.
+#[test]
+fn a_partial_copy_on_a_log_of_another_team_does_not_take_the_place_of_one_that_is_away() {
+    stage_two_held_teams(async |cluster, story, teams| {
+        let nodes = Vec::from_iter(teams[0].iter().map(|log| node_of(cluster, log)));
+        exclude(story, &teams[0]).await;
+        cluster.sleep(20 * SECOND).await;
+        nodes[3].drive.borrow().spoil_sector("log", 2 << 20);
+        nodes[..3].iter().for_each(|node| cluster.take_down(node));
+        cluster.sleep(30 * SECOND).await;
+        for node in teams[1].iter().map(|log| node_of(cluster, log)) {
+            cluster.take_down(&node);
+            cluster.bring_up(&node);
+            cluster.sleep(3 * SECOND).await;
+        }
+        cluster.sleep(20 * SECOND).await;
+        if status(story).await.failures_survivable > 0 {
+            // On a few seeds, the sector holds no batch that is only on disk.
+            return destroy(cluster, &teams[0]);
+        }
+        let retired = view(story).cluster_state.retired.clone();
+        assert!(retired.iter().any(|logs| logs.teams == teams), "{retired:?}");
+        nodes[..3].iter().for_each(|node| cluster.bring_up(node));
+    });
 }
 
 #[test]
