@@ -1,6 +1,15 @@
 //! The real object stores: a folder, and anything that speaks S3.
 
-use std::{error::Error, io, path::PathBuf, sync::Arc, sync::LazyLock, time::Duration};
+use std::{
+    error::Error,
+    fmt::Display,
+    fs::Metadata,
+    io,
+    os::unix::fs::MetadataExt,
+    path::PathBuf,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -87,11 +96,13 @@ impl Location {
 
     fn open(self) -> Result<Arc<dyn ObjectStore>> {
         Ok(Arc::new(match self {
-            Self::Folder(folder) => {
-                let name = || folder.display().to_string();
-                ensure!(std::fs::metadata(&folder).with_context(name)?.is_dir(), "not a folder");
-                let store = Arc::new(LocalFileSystem::new_with_prefix(&folder)?.with_fsync(true));
-                Store { retrying: store.clone(), once: store, folder: Some(folder) }
+            Self::Folder(path) => {
+                let opened =
+                    std::fs::metadata(&path).with_context(|| path.display().to_string())?;
+                ensure!(opened.is_dir(), "not a folder");
+                let store = Arc::new(LocalFileSystem::new_with_prefix(&path)?.with_fsync(true));
+                let folder = Some(Arc::new(Folder { path, opened }));
+                Store { retrying: store.clone(), once: store, folder }
             }
             Self::S3 { bucket, prefix } => {
                 #[allow(deprecated, reason = "as for the nodes' own TLS, which has no other")]
@@ -121,7 +132,24 @@ struct Store {
     retrying: Client,
     /// Sends each request just once.
     once: Client,
-    folder: Option<PathBuf>,
+    folder: Option<Arc<Folder>>,
+}
+
+struct Folder {
+    path: PathBuf,
+    opened: Metadata,
+}
+
+impl Folder {
+    /// A folder that has gone is a store that is down. So is the mount point that is left of a shared
+    /// one: it would read as empty, and keep writes on this machine.
+    async fn check_is_same(&self) -> io::Result<()> {
+        let named =
+            |error: &dyn Display| io::Error::other(format!("{}: {error}", self.path.display()));
+        let now = tokio::fs::metadata(&self.path).await.map_err(|error| named(&error))?;
+        let is_same = (now.dev(), now.ino()) == (self.opened.dev(), self.opened.ino());
+        if is_same { Ok(()) } else { Err(named(&"it has been unmounted or replaced")) }
+    }
 }
 
 impl Store {
@@ -133,13 +161,14 @@ impl Store {
     ) -> BoxFuture<'static, io::Result<T>> {
         let (folder, operation) = (self.folder.clone(), operation(client.clone(), name.into()));
         let task = IO.spawn(async move {
-            // A folder that has gone is a store that is down. It must not be made afresh, or read
-            // as empty.
-            if let Some(folder) = folder {
-                let named = |error| io::Error::other(format!("{}: {error}", folder.display()));
-                tokio::fs::metadata(&folder).await.map_err(named)?;
+            if let Some(folder) = &folder {
+                folder.check_is_same().await?;
             }
-            operation.await.map_err(|error| io::Error::other(without_secrets(&error)))
+            let outcome = operation.await;
+            if let Some(folder) = &folder {
+                folder.check_is_same().await?;
+            }
+            outcome.map_err(|error| io::Error::other(without_secrets(&error)))
         });
         async { task.await? }.boxed()
     }
@@ -282,6 +311,46 @@ mod tests {
         }
         let names: Vec<_> = store.list("").map_ok(|(name, _)| name).try_collect().await.unwrap();
         assert_eq!(names, ["backup", "logs/1"]);
+    }
+
+    /// Leaves an empty folder at `path`, as unmounting does, and returns where the old one is.
+    fn unmount(path: &std::path::Path) -> PathBuf {
+        let away = path.with_file_name("away");
+        std::fs::rename(path, &away).unwrap();
+        std::fs::create_dir(path).unwrap();
+        away
+    }
+
+    #[tokio::test]
+    async fn a_folder_that_is_unmounted_for_a_moment_takes_no_write_and_does_not_read_as_empty() {
+        let root = tempfile::tempdir().unwrap();
+        let path = root.path().join("shared");
+        std::fs::create_dir(&path).unwrap();
+        let store = Location::Folder(path.clone()).open().unwrap();
+        store.put("manifests/1", Bytes::new()).await.unwrap();
+
+        let away = unmount(&path);
+        assert!(store.put("logs/1", Bytes::new()).await.is_err(), "it took a write");
+        assert!(store.replace("manifests/1", Bytes::new()).await.is_err());
+        assert!(store.get("manifests/1").await.is_err());
+        assert!(store.list("manifests").try_collect::<Vec<_>>().await.is_err());
+        std::fs::rename(away, &path).expect("nothing was written to the mount point");
+        assert_eq!(store.get("manifests/1").await.unwrap(), Some(Bytes::new()));
+    }
+
+    #[tokio::test]
+    async fn a_request_fails_if_its_folder_is_unmounted_meanwhile() {
+        let root = tempfile::tempdir().unwrap();
+        let path = root.path().join("shared");
+        std::fs::create_dir(&path).unwrap();
+        let folder = Folder { opened: std::fs::metadata(&path).unwrap(), path: path.clone() };
+        let client: Client = Arc::new(LocalFileSystem::new_with_prefix(&path).unwrap());
+        let store = Store { retrying: client.clone(), once: client, folder: Some(folder.into()) };
+        let write = store.run(&store.once, "logs/1", async move |client, name| {
+            unmount(&path);
+            client.put(&name, Bytes::new().into()).await
+        });
+        assert!(write.await.is_err());
     }
 
     #[tokio::test]
