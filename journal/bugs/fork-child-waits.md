@@ -13,4 +13,4 @@ A callback on such a future still never runs.
 
 **Cost.** None.
 
-**Second reader.** Read the fix, and found nothing. No new attack was run.
+**Found by a second reader.** A fork before `fdb_run_network` was not safe either: [fork-shares-event-loop](fork-shares-event-loop.md).

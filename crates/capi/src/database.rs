@@ -66,7 +66,7 @@ impl FDBDatabase {
     }
 
     pub fn connect(cluster: &[u8], cluster_path: Option<PathBuf>) -> Result<Self> {
-        let _inside = Network::get()?.tokio.enter();
+        let _inside = Network::get()?.tokio()?.enter();
         let text = String::from_utf8_lossy(cluster);
         let cluster: ClusterFile = text.parse().map_err(|error| {
             let source = cluster_path.as_deref().unwrap_or(Path::new("the connection string"));

@@ -26,7 +26,7 @@ pub const API_VERSIONS: RangeInclusive<c_int> = 510..=800;
 
 static API_VERSION: OnceLock<c_int> = OnceLock::new();
 static NETWORK: OnceLock<Network> = OnceLock::new();
-/// This process was forked from one whose network thread had started, and so lacks that thread.
+/// This process was forked from one that had an [`EventLoop`].
 static IS_FORKED: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
@@ -55,8 +55,8 @@ pub fn is_current_thread() -> bool {
 /// Fails where nothing would ever answer. It takes no lock, since a thread that is gone may hold it.
 pub fn check_not_forked() -> Result<()> {
     static IS_EXPLAINED: AtomicBool = AtomicBool::new(false);
-    const WHY: &str = "libfdb_c: this process was forked after the network had started, and cannot \
-                       use the library. Fork before `fdb_run_network`.\n";
+    const WHY: &str = "libfdb_c: this process was forked too late, and cannot use the library. \
+                       Fork before `fdb_create_database` and `fdb_run_network`.\n";
     if !IS_FORKED.load(Relaxed) {
         return Ok(());
     }
@@ -72,12 +72,28 @@ extern "C" fn on_fork_in_child() {
 }
 
 pub struct Network {
-    pub tokio: Handle,
     pub tasks: Tasks,
-    /// The event loop, which waits here for the thread that will run it.
-    event_loop: Mutex<Option<Runtime>>,
+    event_loop: OnceLock<Result<EventLoop>>,
     stopped: SetOnce<()>,
     hooks: Mutex<Vec<Hook>>,
+}
+
+/// No child of `fork` can use it: the two would take each other's events, and their commits would
+/// have the same ids. So it is made only when it is first needed.
+struct EventLoop {
+    handle: Handle,
+    /// It waits here for the thread that will run it.
+    runtime: Mutex<Option<Runtime>>,
+}
+
+impl EventLoop {
+    fn new() -> Result<Self> {
+        // SAFETY: the handler only sets a flag.
+        unsafe { libc::pthread_atfork(None, None, Some(on_fork_in_child)) };
+        let runtime =
+            Builder::new_current_thread().enable_all().build().map_err(|_| Code::PLATFORM)?;
+        Ok(Self { handle: runtime.handle().clone(), runtime: Mutex::new(Some(runtime)) })
+    }
 }
 
 /// Runs on the network thread as that ends.
@@ -92,12 +108,9 @@ unsafe impl Send for Hook {}
 impl Network {
     pub fn set_up() -> Result<()> {
         API_VERSION.get().ok_or(Code::API_VERSION_UNSET)?;
-        let runtime =
-            Builder::new_current_thread().enable_all().build().map_err(|_| Code::PLATFORM)?;
         let network = Self {
-            tokio: runtime.handle().clone(),
             tasks: Tasks::default(),
-            event_loop: Mutex::new(Some(runtime)),
+            event_loop: OnceLock::new(),
             stopped: SetOnce::new(),
             hooks: Mutex::default(),
         };
@@ -109,10 +122,17 @@ impl Network {
         NETWORK.get().ok_or(Code::NETWORK_NOT_SET_UP)
     }
 
+    fn event_loop(&self) -> Result<&EventLoop> {
+        self.event_loop.get_or_init(EventLoop::new).as_ref().map_err(|code| *code)
+    }
+
+    pub fn tokio(&self) -> Result<&Handle> {
+        Ok(&self.event_loop()?.handle)
+    }
+
     pub fn run(&'static self) -> Result<()> {
-        let event_loop = self.event_loop.lock().take().ok_or(Code::NETWORK_ALREADY_RUN)?;
-        // SAFETY: the handler only sets a flag.
-        unsafe { libc::pthread_atfork(None, None, Some(on_fork_in_child)) };
+        let event_loop = self.event_loop()?.runtime.lock().take();
+        let event_loop = event_loop.ok_or(Code::NETWORK_ALREADY_RUN)?;
         block_sigpipe();
         IS_NETWORK_THREAD.set(true);
         event_loop.spawn(tokio::task::unconstrained(self.tasks.run()));

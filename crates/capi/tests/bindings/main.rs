@@ -121,6 +121,12 @@ fn the_oldest_and_the_newest_api_version_each_behave_as_in_foundationdb() {
     }
 }
 
+#[test]
+fn a_child_of_fork_shares_no_event_loop_and_no_database_with_its_parent() {
+    let cluster = Cluster::start();
+    run(cluster.client(compile("fork", &[])).arg(cluster.file()));
+}
+
 /// Builds one of the C programs against our header and library.
 fn compile(name: &str, flags: &[&str]) -> PathBuf {
     let (source, program) = (format!("{TESTS}/c/{name}.c"), scratch(name));

@@ -1,0 +1,89 @@
+// A server that forks its workers before it starts the network thread. They can use the library if
+// the fork comes before the first database is opened, and are refused if it comes after.
+#define FDB_USE_LATEST_API_VERSION
+#include <assert.h>
+#include <foundationdb/fdb_c.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#define OK(call) assert((call) == 0)
+
+enum { WORKERS = 3, COMMITS = 20, DESCRIPTORS_MAX = 1024, SECONDS_MAX = 100, INVALID_CALL = 2000 };
+
+static void *run_network(void *unused) {
+  OK(fdb_run_network());
+  return unused;
+}
+
+static fdb_error_t error_of(FDBFuture *future) {
+  OK(fdb_future_block_until_ready(future));
+  return fdb_future_get_error(future);
+}
+
+static void work(FDBDatabase *db) {
+  pthread_t network;
+  OK(pthread_create(&network, NULL, run_network, NULL));
+  for (int count = 0; count < COMMITS; count++) {
+    FDBTransaction *tr;
+    fdb_error_t error;
+    OK(fdb_database_create_transaction(db, &tr));
+    do {
+      fdb_transaction_set(tr, (const uint8_t *)"key", 3, NULL, 0);
+      error = error_of(fdb_transaction_commit(tr));
+    } while (error && error_of(fdb_transaction_on_error(tr, error)) == 0);
+    OK(error);
+  }
+}
+
+// Processes that share one take each other's events, which crashes them only now and then.
+static int event_loops(void) {
+  int count = 0;
+  for (int descriptor = 0; descriptor < DESCRIPTORS_MAX; descriptor++) {
+    char path[32], target[32] = "";
+    snprintf(path, sizeof path, "/proc/self/fd/%d", descriptor);
+    count += readlink(path, target, sizeof target - 1) > 0 && strstr(target, "[eventpoll]");
+  }
+  return count;
+}
+
+static void await_children(void) {
+  for (int status; wait(&status) > 0;) {
+    OK(status);
+  }
+}
+
+int main(int argc, char **argv) {
+  FDBDatabase *db;
+  const int inherited = event_loops();
+  assert(argc == 2);
+  OK(fdb_select_api_version(FDB_API_VERSION));
+  OK(fdb_setup_network());
+  assert(event_loops() == inherited);
+  for (int worker = 0; worker < WORKERS; worker++) {
+    if (fork() == 0) {
+      alarm(SECONDS_MAX);
+      OK(fdb_create_database(argv[1], &db));
+      work(db);
+      _exit(0);
+    }
+  }
+  await_children();
+
+  // This child's commits would have the same ids as its parent's.
+  OK(fdb_create_database(argv[1], &db));
+  assert(event_loops() > inherited);
+  if (fork() == 0) {
+    alarm(SECONDS_MAX);
+    FDBTransaction *tr;
+    assert(fdb_run_network() == INVALID_CALL);
+    OK(fdb_database_create_transaction(db, &tr));
+    assert(error_of(fdb_transaction_commit(tr)) == INVALID_CALL);
+    _exit(0);
+  }
+  await_children();
+  work(db);
+  _exit(0);
+}
