@@ -15,7 +15,8 @@ With the shipped five seconds it takes under 200 kB a second for a restore, and 
 
 **Cost.** After retries for other reasons, such as a recovery, a few pages are smaller.
 
-**Siblings.** `import` compared its target in fixed pages of some 250 kB. It now shares the audit's loop (`backup/src/compare.rs`), and has no slow test of its own.
+**Siblings.** `import` compared its target in fixed pages of some 250 kB. It now shares the audit's loop (`backup/src/compare.rs`). Its test, on real processes, is
+`an_import_is_verified_although_a_full_page_cannot_be_read_in_time`. That fails with pages that do not shrink.
 The distributor reads the shard map in such pages too, and that has not changed. We tried it with every link at 50 to 200 kB a second, and versions that lived for one second. Some seeds got no distributor's report in 30 s,
 but most of those did so with shrinking pages too, and in the one that we traced, probes were calling links broken. So we could not show that the change helps, and left it out.
 

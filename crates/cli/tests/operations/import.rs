@@ -1,8 +1,9 @@
 //! `ledgerline import`, with our own C library and a second cluster in FoundationDB's place.
 
 use ledgerline_client::Version;
+use tokio::process::Command;
 
-use crate::{Fixture, built, eventually, fill, snapshot};
+use crate::{Fixture, built, command, eventually, fill, finish, snapshot};
 
 #[tokio::test]
 async fn an_import_copies_every_row_and_raises_the_versions() {
@@ -36,4 +37,28 @@ async fn a_cluster_is_not_its_own_source_whatever_the_comments_in_its_file() {
     let import = ["import", "--from", copy, "--client-lib", library, "--overwrite"];
     fixture.run(&import).await.fails_with(&["same cluster"]);
     assert_eq!(snapshot(fixture.cluster.database()).await.1.len(), 1);
+}
+
+/// A megabyte takes the target longer to send than a version lives.
+#[tokio::test]
+async fn an_import_is_verified_although_a_full_page_cannot_be_read_in_time() {
+    let (source, target) = tokio::join!(Fixture::start(|_| {}), Fixture::start(|_| {}));
+    let write = source.cluster.database().run(async |tx| {
+        (0..16).for_each(|row| tx.set([row], [row; 100_000]));
+        Ok(())
+    });
+    eventually(write).await.unwrap();
+    let plan = target.cluster.plan();
+    let slow_link = plan.dir.join("slow_link.so");
+    let mut cc = Command::new("cc");
+    let code = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operations/slow_link.c");
+    cc.args(["-shared", "-fPIC", code, "-ldl", "-o"]).arg(&slow_link);
+    finish(cc).await.output();
+
+    let mut import = command(&["import"]);
+    import.arg("--cluster").arg(target.cluster.cluster_file());
+    import.arg("--from").arg(source.cluster.cluster_file());
+    import.arg("--client-lib").arg(built("libfdb_c.so"));
+    import.env("LD_PRELOAD", slow_link).env("SLOW_HOST", plan.host.to_string());
+    assert!(finish(import).await.output().contains("Imported and verified 16 rows"));
 }
