@@ -13,3 +13,6 @@
 **Cost.** `backup status` reads the manifest, and waits for a store that hangs: a second if the backup runs, and else 20. `start` with a new URL lists the whole backup.
 
 **Found by a second reader.** For a stopped backup, `status` gave the store one second for four requests in a row. A store that is merely slow, or a busy machine, would bring the bug back. It now has 20. That was found by reading, and has no test.
+
+**Found by another reader.** `backup stop` still printed the worker's word, which lags an expiry by up to ten seconds, and so listed deleted versions. It now asks the store too, for a second with `--now` and else for 20.
+Test: `stop_lists_nothing_that_has_just_expired`, which failed three times of three before.

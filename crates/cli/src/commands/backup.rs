@@ -167,10 +167,14 @@ async fn status(database: &Database) -> Result<Option<Status>> {
     let Some(mut status) = job::status(database).await? else { return Ok(None) };
     let patience =
         if status.job.is_running { STORE_TIMEOUT_IF_RUNNING } else { STORE_TIMEOUT_IF_STOPPED };
+    forget_expired(&mut status, patience).await;
+    Ok(Some(status))
+}
+
+async fn forget_expired(status: &mut Status, patience: Duration) {
     if let Ok(Ok(catalog)) = timeout(patience, load_catalog(&status.job.url)).await {
         status.apply_expiry(&catalog);
     }
-    Ok(Some(status))
 }
 
 async fn stop(database: &Database, at_once: bool) -> Result<()> {
@@ -195,7 +199,9 @@ async fn stop(database: &Database, at_once: bool) -> Result<()> {
             why_stuck(&status)
         );
     }
-    let status = job::stop(database).await?.context("the backup's job has gone")?;
+    let mut status = job::stop(database).await?.context("the backup's job has gone")?;
+    let patience = if at_once { STORE_TIMEOUT_IF_RUNNING } else { STORE_TIMEOUT_IF_STOPPED };
+    forget_expired(&mut status, patience).await;
     Ok(say!("{}", describe(&status))?)
 }
 

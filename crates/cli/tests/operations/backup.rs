@@ -324,6 +324,22 @@ async fn status_lists_nothing_that_has_expired_or_that_a_copy_lacks() {
 }
 
 #[tokio::test]
+async fn stop_lists_nothing_that_has_just_expired() {
+    let (fixture, destination) = (Fixture::start(|_| {}).await, BackupFolder::new());
+    let url = &destination.url();
+    // A worker learns of an expiry by itself only now and then.
+    for _ in 0..2 {
+        fixture.run(&["backup", "start", "--to", url, "--snapshot-every", "1s"]).await.output();
+        fixture.backed_up().await;
+        fixture.backed_up().await;
+        let left = run(&["backup", "expire", "--keep", "0s", "--from", url]).await.output();
+        let said = fixture.run(&["backup", "stop"]).await.output();
+        let oldest = said.split_once("restore versions ").unwrap().1.split(' ').next().unwrap();
+        assert!(left.contains(&format!("from version {oldest} ")), "{left}{said}");
+    }
+}
+
+#[tokio::test]
 async fn start_fails_for_an_older_copy_that_the_nodes_cannot_reach() {
     let (fixture, destination) = (Fixture::start(|_| {}).await, BackupFolder::new());
     let start = ["backup", "start", "--to", &destination.url()];
