@@ -7,10 +7,11 @@
 **Cause.** The option lifted the ban on reading, but the client's index of its writes had no effect for such a key. No test used the option with one.
 
 **Fix.** With the option, the key reads as set, exactly as it was given, its offset included, as a versionstamped value already did. The index is rebuilt if the option changes.
-The queue and the change log stop short of such keys. The bytes of the key were not compared with those that FoundationDB shows.
+The queue and the change log stop short of such keys.
 
 **Test.** `bypass_unreadable_shows_a_versionstamped_key_as_it_was_given`.
 
 **Cost.** None.
 
 **Second reader.** By reading only: the key shows in the index of writes alone, so it cannot be committed as a plain set, and the layers' scans end before it.
+By the source of FoundationDB 7.3.79, the key there has the read version in the stamp's place, or zeros until that has come. Ours keeps the given bytes, on which the layers rely. [The C API's page](../../docs/c-api.md#what-differs) says so.

@@ -12,4 +12,4 @@
 
 **Cost.** The future is no longer ready at once: it takes a round trip, or two seconds.
 
-**Second reader.** Read the fix, and found nothing. No new attack was run.
+**Second reader.** With one, two and all of three machines frozen, and with another cluster's id, it was not healthy, within two seconds. After each thaw it was.

@@ -13,4 +13,4 @@ before the version came, and now indexes them again. The range began at the read
 
 **Cost.** The first scan of a transaction is sent a moment later, by the layer and not with the arrival of the read version.
 
-**Second reader.** Read the fix, and found nothing. No new attack was run.
+**Second reader.** Thirty transactions that push, pop twice at once and conflict took each older item once: `consumers_that_push_first_and_conflict_take_each_older_item_once`.

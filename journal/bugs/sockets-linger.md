@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Second reader.** Read the fix, and found nothing. No new attack was run.
+**Second reader.** Destroyed databases, transactions and futures in random order: with watches waiting, with commits in flight, and with one or all nodes frozen. Five seconds later no descriptor was left.

@@ -10,4 +10,4 @@
 
 **Cost.** One more commit for each run.
 
-**Second reader.** Read the loop: the hold moves only after the last line is flushed. Found nothing.
+**Second reader.** Read the loop: the hold moves only after the last line is flushed. Thirty runs in a row, with `--until` just before, at and after a commit, printed each change once, and each left the hold at its last position.

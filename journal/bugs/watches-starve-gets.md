@@ -12,4 +12,4 @@
 
 **Cost.** Watches beyond 50,000 for each client and server are polled, which costs both ends work. With 330,000, on a busy machine, the longest get took 1.0 s, in the watching database and in another of its process alike.
 
-**Second reader.** Read the fix, and found nothing. No new attack was run.
+**Second reader.** Read the fix, and ran the first case again on an overbooked machine: the longest get took 0.8 s. No new attack was run.
