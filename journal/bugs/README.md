@@ -71,6 +71,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [flush-behind-failed-compaction](flush-behind-failed-compaction.md) | A store with no room for a compaction could flush only while that had filled the disk, so no clear reached it | fixed |
 | [force-recover-refuses](force-recover-refuses.md) | `force-recover` refused with three logs gone, or while one owner was up with a useless store | fixed |
 | [fork-child-waits](fork-child-waits.md) | A child of `fork()` that used the C API waited for ever | fixed |
+| [fork-shares-event-loop](fork-shares-event-loop.md) | Children that were forked before `fdb_run_network` took each other's events, and could crash | fixed |
 | [full-disk-keeps-garbage](full-disk-keeps-garbage.md) | A node whose disk was almost at its last block kept spare log segments, and collected no garbage | fixed |
 | [full-disks-keep-shards](full-disks-keep-shards.md) | Shards never left full disks: not for new nodes, from a full zone, or from fallback servers | fixed |
 | [grown-timeout](grown-timeout.md) | After machines had stalled in turn, one flapping machine stopped commits, and status said healthy | fixed |
@@ -162,6 +163,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [turn-over-any-range](turn-over-any-range.md) | Three requests a second kept any range from everybody | fixed |
 | [undialled-controller](undialled-controller.md) | A controller that took no new connections kept leading, and beside a hung disk nothing committed | fixed |
 | [unknown-engine-layout](unknown-engine-layout.md) | A store of an unknown layout did not stop the node | fixed |
+| [unmounted-folder-takes-files](unmounted-folder-takes-files.md) | A backup listed files that had gone under the mount point, while its folder was unmounted for a moment | fixed |
 | [unread-identity-erases-store](unread-identity-erases-store.md) | A node that could not read its identity at its start erased its store, even the last copy | fixed |
 | [unread-segment-reused](unread-segment-reused.md) | A log wrote over blocks that it could not read at its start, and that held the last copy of commits | fixed |
 | [unread-tail-dropped](unread-tail-dropped.md) | A recovery dropped the last commits if three logs were blank or could not read them at their start | fixed |
