@@ -21,7 +21,6 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [second-stores-not-repaired](second-stores-not-repaired.md) | Rebuilding nodes whose fresh stores all have bad blocks did not repair each other | fixed |
 | [slow-resolver-loop](slow-resolver-loop.md) | A resolver that was only behind was replaced again and again, and so were logs behind full links | partly fixed |
 | [small-commits-slow-hot-key](small-commits-slow-hot-key.md) | A flood of commits that are just too small to be paced slows those who share a hot key | open |
-| [turns-slow-blind-writes](turns-slow-blind-writes.md) | Endless turns at a key cost its blind writers nearly two thirds of their commits | open |
 | [trim-point-set-back](trim-point-set-back.md) | After a power cut under a hold, status took trimmed batches for lost ones | partly fixed |
 | [unread-log-damage](unread-log-damage.md) | Status counted a log whose damage nobody had read | fixed, as far as it can be |
 | [wide-conflicts-starve-writers](wide-conflicts-starve-writers.md) | Blind writes of a conflict range over others' keys kept nearly all their commits from succeeding | partly fixed |
@@ -157,6 +156,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [trim-starts-over](trim-starts-over.md) | The logs are never trimmed while the distributor is replaced more often than every 30 s | fixed |
 | [turn-idles-hot-key](turn-idles-hot-key.md) | A client's claims of two keys kept a hot key from everybody, at no charge | fixed |
 | [turn-over-any-range](turn-over-any-range.md) | Three requests a second kept any range from everybody | fixed |
+| [turns-slow-blind-writes](turns-slow-blind-writes.md) | Endless turns at a key cost its blind writers nearly two thirds of their commits | fixed |
 | [undialled-controller](undialled-controller.md) | A controller that took no new connections kept leading, and beside a hung disk nothing committed | fixed |
 | [unknown-engine-layout](unknown-engine-layout.md) | A store of an unknown layout did not stop the node | fixed |
 | [unread-identity-erases-store](unread-identity-erases-store.md) | A node that could not read its identity at its start erased its store, even the last copy | fixed |

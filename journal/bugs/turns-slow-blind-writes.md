@@ -1,15 +1,18 @@
 # turns-slow-blind-writes
 
-**As it stands:** open. A hostile client that keeps taking exclusive turns at a key can cost those who write it without reading nearly two thirds of their commits. No answer is wrong.
+**As it stands:** fixed. A turn that keeps blind writes out of a range, and does not write it, is charged for them.
 
 **How it showed.** In the simulator, five workers added to one counter. Beside a client that claimed it together with a key of its own, and wrote only its own, they went from 218 commits a second to 80.
 A client that uses other keys must leave them 70% (A7), and one that keeps a line idle may have a sixth of the time (A8). Turns over all keys left them about 80%.
 
-**Cause.** The fix of [wide-conflicts-starve-writers](wide-conflicts-starve-writers.md) refuses a blind write of a whole reserved range in half of the time, whether or not the turn's holder ever writes there. The writer's back-off adds the rest.
-Refused writers do not stand in line, so the holder is not charged for keeping it idle.
+**Cause.** The fix of [wide-conflicts-starve-writers](wide-conflicts-starve-writers.md) refused a blind write of a whole reserved range in half of the time, whether or not the turn's holder ever wrote there. The writer's back-off added the rest.
+Refused writers do not stand in line, so the holder was not charged for keeping it idle.
 
-**Why that fix stays.** Without it, ordinary blind writes left others as little as 1% of their commits. This takes a client that speaks the protocol itself and names the keys, and every writer passes in the other half of each 1.2 s.
+**Fix.** A range now stays closed for 50 ms only once it has been written during the turn. If it has not, the holder's client is charged for the turn, and for the 50 ms that a refused writer stays away (`serve_turn` in `resolver/turns.rs`).
+That is the account which wasted turns use, by client and range, so new connections do not help. No message has changed.
 
-**What a fix needs.** A turn would have to pay for the blind writes that it keeps out, and for the 50 ms after it, unless it writes that range. That has not been tried.
+**Test.** `endless_turns_at_a_key_leave_its_blind_writers_most_of_their_commits` failed before, and now keeps 90%. It has not been tried on real processes.
 
-**Test.** `endless_turns_at_a_key_leave_its_blind_writers_most_of_their_commits` is expected to fail.
+**Cost.** An honest turn that keeps a blind write out, and then loses elsewhere or writes nothing there, is charged too. After about twenty in quick succession its client backs off at that range, instead of taking turns.
+
+**What it does not reach.** A client that really reads and writes the key in each turn cannot be told from an honest one. It and the blind writers then each have half of the time, as [wide-conflicts-starve-writers](wide-conflicts-starve-writers.md) intends.

@@ -8,7 +8,7 @@ With one connection they kept all. In the simulator, five such writers left them
 **Cause.** Each such *blind* write must abort whoever has read those keys (P3). An exclusive turn kept out only those who read and write its range.
 And a write across several lines ended the turn in only the last. The other holders lost too, and were charged as if they had wasted their turns.
 
-**Fix.** `resolver/reservations.rs` refuses a blind write that meets an exclusive turn as overloaded, so it still never conflicts. The range stays closed to blind writes for 50 ms.
+**Fix.** `resolver/reservations.rs` refuses a blind write that meets an exclusive turn as overloaded, so it still never conflicts. Once the holder has written it, the range stays closed to blind writes for 50 ms.
 Anybody can take turns without end, so that happens only in the first half of each 1.2 s, or the first sixth if the write covers just a part of the turn's range.
 Those periods go by version, so all resolvers are open together. A turn whose range was written is no longer charged as wasted. No message has changed, and a refusal can make no answer wrong.
 
@@ -19,7 +19,7 @@ In the same scenario and seed, at a load average of 40 on 32 cores, the users ke
 `endless_turns_leave_blind_writers_most_of_their_commits_or_at_their_own_key_a_quarter` turns the rule against honest writers.
 
 **Cost.** A set, a clear or an atomic operation can be refused, and retried after 50 ms or more, where another transaction has lost twice over its key.
-A hostile client can use that. With endless turns over all keys it left blind writers about 80% of their commits, and with turns at their very key 36%. They used to keep all. That is [turns-slow-blind-writes](turns-slow-blind-writes.md).
+A hostile client can use that. With endless turns over all keys it leaves blind writers about 80% of their commits. They used to keep all. For turns at their very key, see [turns-slow-blind-writes](turns-slow-blind-writes.md).
 
 **What is left.** A transaction whose attempt takes over 0.6 s can still starve beside constant blind writes, or over 0.2 s if those cover only a part of its range.
 And a resolver believes a commit that says it holds a turn, so one that also *reads* the reserved range passes, as before. With a read version from the future it conflicts with nothing, and its writes are recorded although it is aborted. Eight such connections left the users no commits at all.

@@ -51,6 +51,8 @@ struct Claim {
     bytes: usize,
     /// If its turn is exclusive, its own ranges, in order. Its lines may be far wider.
     reserves: Option<Vec<KeyRange>>,
+    /// Those of them over which a write has been refused that does not stand in line.
+    defended: Vec<KeyRange>,
     is_in_the_way: Signal<bool>,
     /// Tells the transaction that its turn has come. Taken when it is called, or sent away.
     call: Option<oneshot::Sender<()>>,
@@ -60,6 +62,12 @@ struct Claim {
 
 /// The transaction's age, and then the order of arrival.
 type Rank = (Version, u64);
+
+/// One range of an exclusive turn under way.
+pub struct Reservation {
+    pub range: KeyRange,
+    turn: Rank,
+}
 
 /// Dropping it leaves the lines.
 pub struct Place {
@@ -99,6 +107,7 @@ impl Lines {
             lines,
             bytes,
             reserves,
+            defended: Vec::new(),
             is_in_the_way: is_in_the_way.clone(),
             call: Some(call),
             watcher: None,
@@ -137,14 +146,24 @@ impl Lines {
     }
 
     /// Reserved ranges that `range` meets: one each for the last `lines_max` lines that are reserved.
-    pub fn reserved_in(&self, range: ConflictRange<'_>, lines_max: usize) -> Vec<KeyRange> {
+    pub fn reserved_in(&self, range: ConflictRange<'_>, lines_max: usize) -> Vec<Reservation> {
         let State { lines, claims, reserved, .. } = &*self.0.borrow();
         let earlier = reserved.range::<[u8], _>((Bound::Unbounded, end_of(range))).rev();
         let met = earlier.map(|it| &lines[it]).take_while(|line| *line.end > *range.begin());
-        met.take(lines_max)
-            .filter_map(|it| claims[&it.holder?].reserved_in(range))
-            .cloned()
-            .collect()
+        let reservation = |line: &Line| {
+            let turn = line.holder?;
+            Some(Reservation { range: claims[&turn].reserved_in(range)?.clone(), turn })
+        };
+        met.take(lines_max).filter_map(reservation).collect()
+    }
+
+    /// Notes that a write which does not stand in line has been refused over `reservation`.
+    pub fn on_defended(&self, Reservation { range, turn }: &Reservation) {
+        let claims = &mut self.0.borrow_mut().claims;
+        let defended = &mut claims.get_mut(turn).expect("a holder has a claim").defended;
+        if !defended.contains(range) {
+            defended.push(range.clone());
+        }
     }
 
     /// Whether an exclusive turn under way covers `range`.
@@ -283,6 +302,11 @@ impl Place {
         let State { lines, claims, .. } = &*self.lines.0.borrow();
         let range_of = |begin: &Key| KeyRange::new(begin.clone(), lines[begin].end.clone());
         merged(claims[&self.rank].lines.iter().map(range_of).chain(own.iter().cloned()).collect())
+    }
+
+    /// Its ranges over which a write has been refused that does not stand in line.
+    pub fn defended(&self) -> Vec<KeyRange> {
+        self.lines.0.borrow().claims[&self.rank].defended.clone()
     }
 
     pub fn is_in_several_lines(&self) -> bool {

@@ -2,8 +2,9 @@
 //!
 //! A transaction that reads and writes a reserved range conflicts, and so joins the line. A *blind*
 //! write, to a range that its transaction has not read, never loses a conflict and never stands in
-//! line, but spoils a turn just as well. So it is refused too, as if for overload. The range then
-//! stays closed to blind writes for a moment, or every transaction there would need three attempts.
+//! line, but spoils a turn just as well. So it is refused too, as if for overload. Once the holder
+//! has written the range, it stays closed to blind writes for a moment, or every transaction there
+//! would need three attempts. A holder that does not write it is charged for those it has kept out.
 //!
 //! Anybody can take turns without end, so blind writes are refused only in the first part of each
 //! [`PERIOD`], and always pass in the rest. Periods go by version, which makes them the same at all
@@ -32,15 +33,22 @@ const PART_REFUSED: u64 = PERIOD / 6;
 /// is forgotten early. Each may cost a pass over the transaction's ranges.
 const RANGES_MAX: usize = 8;
 /// How long a refused writer is told to wait, and its range stays closed to blind writes.
-const RETRY_AFTER: Duration = Duration::from_millis(50);
+pub(super) const RETRY_AFTER: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Reservations {
-    /// The last few ranges over which a turn has had a blind write refused, and at which version.
+    /// The last few ranges that a turn has written after it had a blind write refused, and when.
     recent: RefCell<VecDeque<(KeyRange, Version)>>,
 }
 
 impl Reservations {
+    /// Keeps blind writes out of `range` for a moment after `version`, which never falls.
+    pub fn close(&self, range: KeyRange, version: Version) {
+        let recent = &mut *self.recent.borrow_mut();
+        recent.drain(..recent.len().saturating_sub(RANGES_MAX - 1));
+        recent.push_back((range, version));
+    }
+
     /// A range that `transaction`, in the batch of `version`, would take from an exclusive turn.
     pub fn range_taken(
         &self,
@@ -77,18 +85,17 @@ impl Reservations {
         }
 
         let met = writes.flat_map(|write| {
-            lines.reserved_in(write, RANGES_MAX).into_iter().map(move |range| (write, range))
+            lines.reserved_in(write, RANGES_MAX).into_iter().map(move |it| (write, it))
         });
-        for (_, range) in met.take(RANGES_MAX).filter(|(write, range)| gives_way(*write, range)) {
-            match read_in(transaction, &range) {
+        for (_, met) in met.take(RANGES_MAX).filter(|(write, it)| gives_way(*write, &it.range)) {
+            match read_in(transaction, &met.range) {
                 Some(_) if transaction.holds_turn => {}
                 Some(read) => return Some(read.to_key_range()),
                 // A turn elsewhere is no excuse.
                 None => {
                     probe("resolver: refused a blind write for a turn");
-                    recent.drain(..recent.len().saturating_sub(RANGES_MAX - 1));
-                    recent.push_back((range.clone(), version));
-                    return Some(range);
+                    lines.on_defended(&met);
+                    return Some(met.range);
                 }
             }
         }
@@ -165,8 +172,9 @@ mod tests {
             };
             reservations.range_taken(&lines, &transaction, Version(millis * 1000)).is_some()
         };
-        let turn = lines.join(&[KeyRange::single(b"c")], Version(1), true);
+        let turn = lines.join(&[KeyRange::single(b"c")], Version(1), true).unwrap();
         assert!(is_refused(&[], 1));
+        turn.defended().into_iter().for_each(|range| reservations.close(range, Version(1000)));
         drop(turn);
         assert!(is_refused(&[], 50) && !is_refused(&[Key(b"c")], 50));
         assert!(!is_refused(&[], 51));

@@ -30,7 +30,7 @@ use ledgerline_protocol::{
 use ledgerline_rpc::Feed;
 use ledgerline_runtime::{Instant, Signal, probe, race};
 
-use super::{Resolver, lines::Place};
+use super::{Resolver, lines::Place, reservations::RETRY_AFTER};
 
 /// A turn lasts at most this many times as long as its holder's last attempt, within the bounds. So
 /// a slow or frozen client does not hold up a line.
@@ -86,7 +86,23 @@ impl Resolver {
             idle.retain(|it| self.checked_if_written_after(from_ref(it), checked).is_none());
             self.charge_for_idling(feed, &idle, called);
         }
+        // Refused blind writers stand in no line, and stay away for longer than the turn.
+        let now = runtime.now();
+        for range in place.defended() {
+            match self.checked_if_written_after(from_ref(&range), checked) {
+                Some(version) => self.reservations.close(range, version),
+                None => {
+                    probe("resolver: a turn kept writers from a range that it did not write");
+                    let lost = (now - called).min(self.quick_turn()) + RETRY_AFTER;
+                    self.penalties.charge_client(caller.client, &[range], lost, now);
+                }
+            }
+        }
         outcome
+    }
+
+    fn quick_turn(&self) -> Duration {
+        QUICK_TURN + self.commit_time.get() * QUICK_TURN_COMMITS
     }
 
     /// Returns once its turn has come.
@@ -145,12 +161,11 @@ impl Resolver {
         feed.send(&version).await.ok()?;
         probe("resolver: gave a turn");
 
-        let quick = || QUICK_TURN + self.commit_time.get() * QUICK_TURN_COMMITS;
         let free = match feed.while_open(runtime.timeout(length, written)).await {
             _ if place.holds_up_bystanders() => Duration::ZERO,
-            Ok(Ok(())) => quick(),
+            Ok(Ok(())) => self.quick_turn(),
             // A write across several lines ends the turn in only one, but spoils them all.
-            _ if self.checked_if_written_after(ranges, version).is_some() => quick(),
+            _ if self.checked_if_written_after(ranges, version).is_some() => self.quick_turn(),
             Ok(Err(_)) | Err(_) => {
                 probe("resolver: a turn ended without a write");
                 Duration::ZERO

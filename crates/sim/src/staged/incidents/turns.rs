@@ -327,9 +327,8 @@ fn endless_turns_leave_blind_writers_most_of_their_commits_or_at_their_own_key_a
     assert_blind_writers_keep(25, KeyRange::single(b"count"));
 }
 
-/// Known issue: turns-slow-blind-writes. The squatter neither reads nor writes the key.
+/// The squatter neither reads nor writes the key.
 #[test]
-#[should_panic(expected = " a second, and ")]
 fn endless_turns_at_a_key_leave_its_blind_writers_most_of_their_commits() {
     assert_blind_writers_keep(70, KeyRange::single(b"count"));
 }
