@@ -1,6 +1,6 @@
 # wide-conflicts-starve-writers
 
-**As it stands:** partly fixed. For a part of the time, a write to the range of an exclusive turn is refused even if its transaction has not read there. Slow transactions can still starve, and so can any beside a client that pretends to hold a turn.
+**As it stands:** partly fixed. For a part of the time, a write to the range of an exclusive turn is refused even if its transaction has not read there. So is one that only pretends to hold the turn. Slow transactions can still starve.
 
 **How it showed.** In `sudo scripts/check-promises hostile connections=200` at 2b590f4, a client kept writing a conflict range over the users' keys, and read nothing. They kept 7 to 17% of their commits, and at 47d7ca3 8 to 22%. A quarter is demanded.
 With one connection they kept all. In the simulator, five such writers left them a third with 0.2 ms between machines, and about 1% with 1 ms.
@@ -21,10 +21,15 @@ In the same scenario and seed, at a load average of 40 on 32 cores, the users ke
 **Cost.** A set, a clear or an atomic operation can be refused, and retried after 50 ms or more, where another transaction has lost twice over its key.
 A hostile client can use that. With endless turns over all keys it leaves blind writers about 80% of their commits. They used to keep all. For turns at their very key, see [turns-slow-blind-writes](turns-slow-blind-writes.md).
 
+**A forged turn.** A resolver believed a commit that said it held a turn, so one that also *read* the reserved range passed. With a read version from the future it conflicted with nothing. Eight such connections left the users no commits at all.
+A proxy now tells the resolvers which client sent such a commit, and one that is not the holder's is refused whenever a blind write would be. Nor can turns of its own hide those of others any more.
+`a_writer_that_pretends_to_hold_a_turn_leaves_others_a_quarter_of_their_commits` failed before, and now keeps about 30%. It has not been tried on real processes.
+
+The sender is eight bytes after the last range of a share (`protocol/src/share.rs`). No layout has changed, and resolvers of 3cd6cf4 and 9d21692 do not read so far. Their proxies send none, and are believed as before.
+A client is a certificate on a host. So a true holder whose commits go through a relay, or leave from another address than its claims, is refused in up to half of its exclusive turns, and tries again.
+
 **What is left.** A transaction whose attempt takes over 0.6 s can still starve beside constant blind writes, or over 0.2 s if those cover only a part of its range.
-And a resolver believes a commit that says it holds a turn, so one that also *reads* the reserved range passes, as before. With a read version from the future it conflicts with nothing, and its writes are recorded although it is aborted. Eight such connections left the users no commits at all.
-`a_slow_job_commits_beside_blind_writes_of_its_key` and `a_writer_that_pretends_to_hold_a_turn_leaves_others_a_quarter_of_their_commits` are expected to fail. The 0.2 s is by reading.
-A fix of the second needs a commit to prove whose turn it holds, which no message can say yet. It has not been tried.
+`a_slow_job_commits_beside_blind_writes_of_its_key` is expected to fail. The 0.2 s is by reading.
 
 **Wrong guess.** At 39c3c95 the scenario left the users about half, so we suspected the fix of [turn-idles-hot-key](turn-idles-hot-key.md). With that undone, one run left 17 to 26%, which fails too.
 The share depended much on latency, and so on what else the machine was doing.

@@ -58,6 +58,7 @@ impl Resolution {
                     let attempt = Footprint {
                         read_version,
                         holds_turn: false,
+                        sender: None,
                         reads: key.clone(),
                         writes: none.into(),
                     };
@@ -67,6 +68,7 @@ impl Resolution {
                     let fence = Footprint {
                         read_version: None,
                         holds_turn: false,
+                        sender: None,
                         reads: none,
                         writes: key.clone().into(),
                     };

@@ -22,6 +22,7 @@ pub struct Check {
     pub place: u16,
     pub read_version: Option<Version>,
     pub holds_turn: bool,
+    pub sender: u64,
     pub reads: ConflictRanges,
     pub writes: ConflictRanges,
     /// The valid templates of the versionstamped keys that it writes.
@@ -35,7 +36,9 @@ struct Share {
     headers: Vec<Header>,
     /// For each versionstamp, the place of its transaction and its offset in `ranges`.
     stamps: Vec<(u16, usize)>,
-    /// For each transaction: its reads, the prefix of its writes, and their suffixes.
+    /// For each transaction: its reads, the prefix of its writes, and their suffixes. Then, in
+    /// eight bytes each, the senders of those that hold a turn. Older proxies leave those out, and
+    /// older resolvers stop before them.
     ranges: Bytes,
 }
 
@@ -84,6 +87,9 @@ pub fn encode(checks: &[Check]) -> Bytes {
         let lengths = [reads.packed().len(), prefix.len(), ranges.len() - suffixes_begin];
         headers.push(Header { place, read_version, holds_turn, lengths });
     }
+    for holder in checks.iter().filter(|check| check.holds_turn) {
+        ranges.0.extend_from_slice(&holder.sender.to_le_bytes());
+    }
     codec::encode(&Share { headers, stamps, ranges: ranges.0.into() }).into()
 }
 
@@ -103,12 +109,44 @@ pub fn decode(
         *room = Versionstamp { index: index_of(place)?, ..first }.to_bytes();
     }
     let mut rest = ranges.freeze();
+    let end = headers.iter().flat_map(|header| header.lengths).fold(0, usize::saturating_add);
+    let senders = rest.split_off(end.min(rest.len()));
+    let mut senders = senders.as_chunks().0.iter().map(|bytes| u64::from_le_bytes(*bytes));
     let mut cut = |length| (length <= rest.len()).then(|| rest.split_to(length)).ok_or(Malformed);
     for Header { place, read_version, holds_turn, lengths: [reads, prefix, suffixes] } in headers {
         let reads = cut(reads)?.try_into()?;
         let writes = PrefixedRanges::new(cut(prefix)?, cut(suffixes)?.try_into()?);
         let writes = writes.ok_or(Malformed)?;
-        take(index_of(place)?, Footprint { read_version, holds_turn, reads, writes });
+        let sender = if holds_turn { senders.next() } else { None };
+        take(index_of(place)?, Footprint { read_version, holds_turn, sender, reads, writes });
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_senders_of_those_that_hold_a_turn_follow_the_ranges_and_may_be_missing() {
+        let writes = ConflictRanges::from_iter([ConflictRange::Key(b"key")]);
+        let checks = [(0, true), (1, false), (2, true)].map(|(place, holds_turn)| {
+            let (sender, writes) = (7 + u64::from(place), writes.clone());
+            Check { place, holds_turn, sender, writes, ..Check::default() }
+        });
+        let senders_in = |share: &[u8]| {
+            let (first, mut senders) = (Versionstamp { version: Version(1), index: 0 }, Vec::new());
+            let take = |_, footprint: Footprint| {
+                assert!(footprint.writes.expand().iter().eq(writes.iter()));
+                senders.push(footprint.sender);
+            };
+            decode(share, first, take).unwrap();
+            senders
+        };
+        assert_eq!(senders_in(&encode(&checks)), [Some(7), None, Some(9)]);
+
+        let mut older: Share = codec::decode(&encode(&checks)).unwrap();
+        older.ranges.truncate(older.ranges.len() - 2 * size_of::<u64>());
+        assert_eq!(senders_in(&codec::encode(&older)), [None; 3]);
+    }
 }

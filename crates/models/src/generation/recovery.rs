@@ -153,6 +153,7 @@ impl Generations {
         let stale = (0..opening).map(|read| Footprint {
             read_version: Some(Version(read.into())),
             holds_turn: false,
+            sender: None,
             reads: [ConflictRange::Key(b"key")].into_iter().collect(),
             writes: ConflictRanges::default().into(),
         });

@@ -21,9 +21,11 @@ pub struct CheckBatch {
 pub struct Footprint {
     /// `None` only for a fence, which reads nothing and so always passes.
     pub read_version: Option<Version>,
-    /// The transaction has a turn, so it goes ahead even where a range is reserved; see
-    /// [`AwaitTurn::is_exclusive`].
+    /// The transaction says that it has a turn, and so may go ahead where its client has reserved a
+    /// range; see [`AwaitTurn::is_exclusive`].
     pub holds_turn: bool,
+    /// Which client says so, as the proxy knows it. Older proxies do not tell.
+    pub sender: Option<u64>,
     pub reads: ConflictRanges,
     pub writes: PrefixedRanges,
 }

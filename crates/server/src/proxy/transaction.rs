@@ -12,7 +12,7 @@ use ledgerline_protocol::{
     share::Check,
 };
 use ledgerline_rpc::Responder;
-use ledgerline_runtime::Instant;
+use ledgerline_runtime::{ClientId, Instant};
 
 use crate::host::Host;
 
@@ -188,10 +188,15 @@ impl Transaction {
         let unsent = self.mutations.iter_from(self.sent_bytes);
         let stamped = unsent.filter(|it| it.kind == MutationKind::SetVersionstampedKey);
         let stamped_keys = stamped.map(|it| self.mutations.packed().slice_ref(it.key)).collect();
+        let ClientId(sender) = match &self.asker {
+            Asker::Client(responder, _) => responder.caller().client,
+            Asker::Proxy(_) => ClientId::NODES,
+        };
         Check {
             place,
             read_version: self.attempt.map(|(_, read_version)| read_version),
             holds_turn: self.holds_turn,
+            sender,
             reads: reads.finish(),
             writes: self.writes.clone(),
             stamped_keys,

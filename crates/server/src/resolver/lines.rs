@@ -17,7 +17,7 @@ use std::{
 
 use futures::channel::oneshot;
 use ledgerline_protocol::{ConflictRange, Key, KeyRange, PrefixedRanges, Version, prefix_end};
-use ledgerline_runtime::Signal;
+use ledgerline_runtime::{ClientId, Signal};
 
 /// The memory of all lines together. A transaction that finds no place backs off instead.
 const BYTES_MAX: usize = 32 << 20;
@@ -46,7 +46,15 @@ struct Line {
     bystanders: BTreeSet<Rank>,
 }
 
+/// Who asks for a turn, and of which kind.
+#[derive(Clone, Copy, Default)]
+pub struct Claimant {
+    pub client: ClientId,
+    pub is_exclusive: bool,
+}
+
 struct Claim {
+    claimant: Claimant,
     lines: Vec<Key>,
     bytes: usize,
     /// If its turn is exclusive, its own ranges, in order. Its lines may be far wider.
@@ -66,6 +74,7 @@ type Rank = (Version, u64);
 /// One range of an exclusive turn under way.
 pub struct Reservation {
     pub range: KeyRange,
+    pub holder: Claimant,
     turn: Rank,
 }
 
@@ -83,7 +92,7 @@ impl Lines {
         &self,
         ranges: &[KeyRange],
         seniority: Version,
-        is_exclusive: bool,
+        claimant: Claimant,
     ) -> Option<Place> {
         let state = &mut *self.0.borrow_mut();
         let bytes = ranges
@@ -98,12 +107,13 @@ impl Lines {
         let lines: Vec<_> = ranges.iter().filter_map(|range| state.stand(range, rank)).collect();
         state.bytes += bytes;
         let (call, called) = oneshot::channel();
-        let reserves = is_exclusive.then(|| merged(ranges.to_vec()));
+        let reserves = claimant.is_exclusive.then(|| merged(ranges.to_vec()));
         // It may have displaced the first of a line, or be the first to stand behind that.
         let heads = lines.iter().flat_map(|begin| state.lines[begin].waiting.iter().take(2));
         let heads = BTreeSet::from_iter(heads.copied());
         let is_in_the_way = Signal::new(false);
         let claim = Claim {
+            claimant,
             lines,
             bytes,
             reserves,
@@ -145,20 +155,39 @@ impl Lines {
         any_line_under(&self.0.borrow().lines, prefix)
     }
 
-    /// Reserved ranges that `range` meets: one each for the last `lines_max` lines that are reserved.
-    pub fn reserved_in(&self, range: ConflictRange<'_>, lines_max: usize) -> Vec<Reservation> {
+    /// Shows `pick` one range that `range` meets in each reserved line, from the last line down, and
+    /// returns the first that it takes. Each line but the first takes one from `lines_left`.
+    pub fn find_reserved(
+        &self,
+        range: ConflictRange<'_>,
+        lines_left: &mut usize,
+        mut pick: impl FnMut(&Reservation) -> bool,
+    ) -> Option<Reservation> {
         let State { lines, claims, reserved, .. } = &*self.0.borrow();
         let earlier = reserved.range::<[u8], _>((Bound::Unbounded, end_of(range))).rev();
         let met = earlier.map(|it| &lines[it]).take_while(|line| *line.end > *range.begin());
         let reservation = |line: &Line| {
-            let turn = line.holder?;
-            Some(Reservation { range: claims[&turn].reserved_in(range)?.clone(), turn })
+            let (turn, claim) = line.holder.map(|turn| (turn, &claims[&turn]))?;
+            let range = claim.reserved_in(range)?.clone();
+            Some(Reservation { range, holder: claim.claimant, turn })
         };
-        met.take(lines_max).filter_map(reservation).collect()
+        for (index, line) in met.enumerate() {
+            *lines_left = lines_left.checked_sub(index.min(1))?;
+            if let Some(picked) = reservation(line).filter(&mut pick) {
+                return Some(picked);
+            }
+        }
+        None
+    }
+
+    /// Whether `client` has the turn in the last line that `range` meets.
+    pub fn is_held_by(&self, range: ConflictRange<'_>, client: ClientId) -> bool {
+        let State { lines, claims, .. } = &*self.0.borrow();
+        holder_at(lines, range).is_some_and(|holder| claims[&holder].claimant.client == client)
     }
 
     /// Notes that a write which does not stand in line has been refused over `reservation`.
-    pub fn on_defended(&self, Reservation { range, turn }: &Reservation) {
+    pub fn on_defended(&self, Reservation { range, turn, .. }: &Reservation) {
         let claims = &mut self.0.borrow_mut().claims;
         let defended = &mut claims.get_mut(turn).expect("a holder has a claim").defended;
         if !defended.contains(range) {
@@ -342,9 +371,13 @@ impl Drop for Place {
 mod tests {
     use super::*;
 
+    fn claimant(is_exclusive: bool) -> Claimant {
+        Claimant { is_exclusive, ..Claimant::default() }
+    }
+
     fn join(lines: &Lines, keys: &str, seniority: u64) -> Place {
         let ranges: Vec<_> = keys.bytes().map(|key| KeyRange::single(&[key])).collect();
-        lines.join(&ranges, Version(seniority), keys.len() > 1).unwrap()
+        lines.join(&ranges, Version(seniority), claimant(keys.len() > 1)).unwrap()
     }
 
     fn is_called(place: &mut Place) -> bool {
@@ -384,8 +417,8 @@ mod tests {
     fn a_turn_in_a_wide_line_reserves_its_own_keys_and_holds_the_whole_line() {
         let (lines, wide, own) =
             (Lines::default(), KeyRange::new("a", "w"), KeyRange::new("c", "e"));
-        let beginner = lines.join(std::slice::from_ref(&wide), Version(1), false);
-        let mut inner = lines.join(std::slice::from_ref(&own), Version(2), true).unwrap();
+        let beginner = lines.join(std::slice::from_ref(&wide), Version(1), claimant(false));
+        let mut inner = lines.join(std::slice::from_ref(&own), Version(2), claimant(true)).unwrap();
         let _other = join(&lines, "g", 3);
         drop(beginner);
         assert!(is_called(&mut inner));

@@ -6,6 +6,10 @@
 //! has written the range, it stays closed to blind writes for a moment, or every transaction there
 //! would need three attempts. A holder that does not write it is charged for those it has kept out.
 //!
+//! Any commit can say that it holds a turn. One that comes from another client than the holder is
+//! refused when a blind write would be, and no more: a true holder too may look like another
+//! client to its proxy, through a relay or from a second address.
+//!
 //! Anybody can take turns without end, so blind writes are refused only in the first part of each
 //! [`PERIOD`], and always pass in the rest. Periods go by version, which makes them the same at all
 //! resolvers: a write that must pass several finds them open together.
@@ -19,9 +23,9 @@ use ledgerline_protocol::{
         resolver::{AwaitTurn, Footprint},
     },
 };
-use ledgerline_runtime::probe;
+use ledgerline_runtime::{ClientId, probe};
 
-use super::lines::Lines;
+use super::lines::{Lines, Reservation};
 
 /// In versions, which are microseconds.
 const PERIOD: u64 = 1_200_000;
@@ -29,9 +33,11 @@ const PERIOD: u64 = 1_200_000;
 const WHOLE_REFUSED: u64 = PERIOD / 2;
 /// Writes of some part may have nothing to do with each other, and give way for only a sixth.
 const PART_REFUSED: u64 = PERIOD / 6;
-/// Of the reserved ranges that are examined for a transaction, and of the recent ones, whose oldest
-/// is forgotten early. Each may cost a pass over the transaction's ranges.
+/// Of a holder's own ranges that are examined for its transaction, and of the recent ones, whose
+/// oldest is forgotten early. Each may cost a pass over the transaction's ranges.
 const RANGES_MAX: usize = 8;
+/// A transaction whose writes span this many reserved lines is refused. No turn has so many.
+const LINES_MAX: usize = 2 * AwaitTurn::RANGES_MAX;
 /// How long a refused writer is told to wait, and its range stays closed to blind writes.
 pub(super) const RETRY_AFTER: Duration = Duration::from_millis(50);
 
@@ -77,26 +83,37 @@ impl Reservations {
         let gives_way = |write: ConflictRange, range: &KeyRange| {
             if phase < PART_REFUSED { write.intersects(span(range)) } else { covers(write, range) }
         };
+        let sender = transaction.sender.map(ClientId);
         let is_still_kept = |range: &&KeyRange| {
-            writes.clone().any(|it| gives_way(it, range)) && read_in(transaction, range).is_none()
+            let pretends = || sender.is_some_and(|it| !lines.is_held_by(span(range), it));
+            writes.clone().any(|it| gives_way(it, range))
+                && (pretends() || read_in(transaction, range).is_none())
         };
         if let Some(range) = recent.iter().map(|(range, _)| range).find(is_still_kept) {
-            return Some(range.clone());
+            return Some(named(range, transaction));
         }
 
-        let met = writes.flat_map(|write| {
-            lines.reserved_in(write, RANGES_MAX).into_iter().map(move |it| (write, it))
-        });
-        for (_, met) in met.take(RANGES_MAX).filter(|(write, it)| gives_way(*write, &it.range)) {
-            match read_in(transaction, &met.range) {
-                Some(_) if transaction.holds_turn => {}
-                Some(read) => return Some(read.to_key_range()),
-                // A turn elsewhere is no excuse.
-                None => {
+        let (mut lines_left, mut passes_left) = (LINES_MAX, RANGES_MAX);
+        for write in writes {
+            let is_taken = |met: &Reservation| {
+                let is_own =
+                    transaction.holds_turn && sender.is_none_or(|it| it == met.holder.client);
+                if !is_own || !gives_way(write, &met.range) {
+                    return gives_way(write, &met.range);
+                }
+                // A turn elsewhere is no excuse for a blind write.
+                passes_left = passes_left.saturating_sub(1);
+                passes_left > 0 && read_in(transaction, &met.range).is_none()
+            };
+            if let Some(met) = lines.find_reserved(write, &mut lines_left, is_taken) {
+                if transaction.holds_turn || read_in(transaction, &met.range).is_none() {
                     probe("resolver: refused a blind write for a turn");
                     lines.on_defended(&met);
-                    return Some(met.range);
                 }
+                return Some(named(&met.range, transaction));
+            } else if lines_left == 0 {
+                // Turns of its own must not hide those of others.
+                return Some(write.to_key_range());
             }
         }
         None
@@ -122,6 +139,11 @@ pub fn abort_over(range: &KeyRange, transaction: &Footprint) -> Abort {
     }
 }
 
+/// A conflict names what the loser has read, since that is what it will ask a turn for.
+fn named(range: &KeyRange, transaction: &Footprint) -> KeyRange {
+    read_in(transaction, range).map_or_else(|| range.clone(), ConflictRange::to_key_range)
+}
+
 fn read_in<'a>(transaction: &'a Footprint, range: &KeyRange) -> Option<ConflictRange<'a>> {
     transaction.reads.iter().find(|read| read.intersects(span(range)))
 }
@@ -141,23 +163,57 @@ fn covers(write: ConflictRange<'_>, range: &KeyRange) -> bool {
 mod tests {
     use ledgerline_protocol::{ConflictRange::Key, ConflictRanges};
 
-    use super::*;
+    use super::{super::lines::Claimant, *};
+
+    const HOLDER: u64 = 1;
+
+    fn claimant(client: u64, is_exclusive: bool) -> Claimant {
+        Claimant { client: ClientId(client), is_exclusive }
+    }
+
+    fn sixths_refused_in(lines: &Lines, transaction: &Footprint) -> usize {
+        let versions = (0..6).map(|sixth| Version(7 * PERIOD + sixth * PERIOD / 6));
+        let reservations = Reservations::default();
+        versions.filter_map(|it| reservations.range_taken(lines, transaction, it)).count()
+    }
 
     /// In how many sixths of a period a transaction is refused, beside a turn over `reserved`.
     fn sixths_refused(reserved: KeyRange, reads: &[ConflictRange], write: ConflictRange) -> usize {
         let lines = Lines::default();
-        let _turn = lines.join(&[reserved], Version(1), true);
+        let _turn = lines.join(&[reserved], Version(1), claimant(HOLDER, true));
         // A later line, whose turn is not exclusive, must not hide that one.
-        let _later = lines.join(&[KeyRange::single(b"x")], Version(1), false);
+        let _later = lines.join(&[KeyRange::single(b"x")], Version(1), claimant(HOLDER, false));
         let transaction = Footprint {
             read_version: Some(Version(1)),
             holds_turn: true,
+            sender: Some(HOLDER),
             reads: reads.iter().copied().collect(),
             writes: ConflictRanges::from_iter([write]).into(),
         };
-        let versions = (0..6).map(|sixth| Version(7 * PERIOD + sixth * PERIOD / 6));
-        let reservations = Reservations::default();
-        versions.filter_map(|it| reservations.range_taken(&lines, &transaction, it)).count()
+        sixths_refused_in(&lines, &transaction)
+    }
+
+    #[test]
+    fn one_that_pretends_to_hold_a_turn_gives_way_even_behind_turns_of_its_own() {
+        let all = [ConflictRange::Span { begin: b"a", end: b"z" }];
+        let sent_by = |sender| Footprint {
+            read_version: Some(Version(1)),
+            holds_turn: true,
+            sender,
+            reads: all.into_iter().collect(),
+            writes: ConflictRanges::from_iter(all).into(),
+        };
+        let lines = Lines::default();
+        let join = |key: &[u8], client| {
+            lines.join(&[KeyRange::single(key)], Version(1), claimant(client, true))
+        };
+        let _turn = join(b"c", HOLDER);
+        let senders = [Some(HOLDER), None, Some(2)];
+        assert_eq!(senders.map(|it| sixths_refused_in(&lines, &sent_by(it))), [0, 0, 3]);
+        for count in [1, 20, 200] {
+            let _own = Vec::from_iter((0..count).map(|number| join(&[b'x', number], 2)));
+            assert_eq!(sixths_refused_in(&lines, &sent_by(Some(2))), 3);
+        }
     }
 
     #[test]
@@ -167,12 +223,14 @@ mod tests {
             let transaction = Footprint {
                 read_version: Some(Version(1)),
                 holds_turn: false,
+                sender: None,
                 reads: reads.iter().copied().collect(),
                 writes: ConflictRanges::from_iter([Key(b"c")]).into(),
             };
             reservations.range_taken(&lines, &transaction, Version(millis * 1000)).is_some()
         };
-        let turn = lines.join(&[KeyRange::single(b"c")], Version(1), true).unwrap();
+        let turn =
+            lines.join(&[KeyRange::single(b"c")], Version(1), claimant(HOLDER, true)).unwrap();
         assert!(is_refused(&[], 1));
         turn.defended().into_iter().for_each(|range| reservations.close(range, Version(1000)));
         drop(turn);

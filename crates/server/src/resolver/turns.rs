@@ -30,7 +30,11 @@ use ledgerline_protocol::{
 use ledgerline_rpc::Feed;
 use ledgerline_runtime::{Instant, Signal, probe, race};
 
-use super::{Resolver, lines::Place, reservations::RETRY_AFTER};
+use super::{
+    Resolver,
+    lines::{Claimant, Place},
+    reservations::RETRY_AFTER,
+};
 
 /// A turn lasts at most this many times as long as its holder's last attempt, within the bounds. So
 /// a slow or frozen client does not hold up a line.
@@ -109,7 +113,8 @@ impl Resolver {
     async fn wait_in_lines(&self, request: &AwaitTurn, feed: &Feed<AwaitTurn>) -> Option<Place> {
         let AwaitTurn { ranges, seniority, is_exclusive, .. } = request;
         let (runtime, client) = (&self.host.runtime, feed.caller().client);
-        let mut place = self.lines.join(ranges, *seniority, *is_exclusive)?;
+        let claimant = Claimant { client, is_exclusive: *is_exclusive };
+        let mut place = self.lines.join(ranges, *seniority, claimant)?;
         loop {
             let in_the_way = place.is_in_the_way.wait_until(|it| *it).map(|()| None);
             let call = race((&mut place.called).map(Some), in_the_way);
@@ -133,7 +138,7 @@ impl Resolver {
         }
         probe("resolver: a claim lost its seniority");
         drop(place);
-        let mut place = self.lines.join(ranges, Version(u64::MAX), *is_exclusive)?;
+        let mut place = self.lines.join(ranges, Version(u64::MAX), claimant)?;
         feed.while_open(&mut place.called).await.ok()?.ok()?;
         Some(place)
     }

@@ -333,9 +333,8 @@ fn endless_turns_at_a_key_leave_its_blind_writers_most_of_their_commits() {
     assert_blind_writers_keep(70, KeyRange::single(b"count"));
 }
 
-/// Known issue: wide-conflicts-starve-writers. Its read version is one that nothing conflicts with.
+/// Its read version is one that nothing conflicts with.
 #[test]
-#[should_panic(expected = "commits a second, and")]
 fn a_writer_that_pretends_to_hold_a_turn_leaves_others_a_quarter_of_their_commits() {
     let mut scenario = Scenario::calm(3);
     scenario.hardware.network = Latency::steady(SECOND / 1000);
