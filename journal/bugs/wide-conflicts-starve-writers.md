@@ -1,6 +1,6 @@
 # wide-conflicts-starve-writers
 
-**As it stands:** partly fixed. For a part of the time, a write to the range of an exclusive turn is refused even if its transaction has not read there. So is one that only pretends to hold the turn. Slow transactions can still starve.
+**As it stands:** partly fixed. For a part of the time, a write to the range of an exclusive turn is refused even if its transaction has not read there. So is one that only pretends to hold the turn. A transaction that takes over a second can still starve.
 
 **How it showed.** In `sudo scripts/check-promises hostile connections=200` at 2b590f4, a client kept writing a conflict range over the users' keys, and read nothing. They kept 7 to 17% of their commits, and at 47d7ca3 8 to 22%. A quarter is demanded.
 With one connection they kept all. In the simulator, five such writers left them a third with 0.2 ms between machines, and about 1% with 1 ms.
@@ -28,8 +28,13 @@ A proxy now tells the resolvers which client sent such a commit, and one that is
 The sender is eight bytes after the last range of a share (`protocol/src/share.rs`). No layout has changed, and resolvers of 3cd6cf4 and 9d21692 do not read so far. Their proxies send none, and are believed as before.
 A client is a certificate on a host. So a true holder whose commits go through a relay, or leave from another address than its claims, is refused in up to half of its exclusive turns, and tries again.
 
-**What is left.** A transaction whose attempt takes over 0.6 s can still starve beside constant blind writes, or over 0.2 s if those cover only a part of its range.
-`a_slow_job_commits_beside_blind_writes_of_its_key` is expected to fail. The 0.2 s is by reading.
+**Slow transactions.** An attempt of over 0.6 s did not fit in the time for which blind writes give way, or of over 0.2 s if they covered only a part of its range.
+A turn whose last attempt took over 0.1 s may now be *extended*, and then refuses them until it ends. A client's extensions take at most a 32nd of the time at a resolver, and none reaches the last 0.6 s of each 4.8 s.
+`a_slow_job_commits_beside_blind_writes_of_its_key` and `a_slow_job_commits_beside_blind_writes_of_a_part_of_its_range` failed before. So a job of 0.9 s commits about twice a minute beside constant blind writes, which then wait for a second or so.
+A squatter that mixes quick turns over all keys with extended ones leaves blind writers about 73% (`slow_turns_among_quick_ones_leave_blind_writers_most_of_their_commits`). With a 16th of the time that was 70%, which left no margin.
+
+**What is left.** A turn lasts a second at most, so a longer attempt can starve beside constant writes of any kind. `a_job_of_two_seconds_commits_beside_constant_writes` is expected to fail.
+Longer turns were not tried: any client could then stop a range for as long. A slow holder whose commits are relayed is refused by its own extension, and so can starve as before.
 
 **Wrong guess.** At 39c3c95 the scenario left the users about half, so we suspected the fix of [turn-idles-hot-key](turn-idles-hot-key.md). With that undone, one run left 17 to 26%, which fails too.
 The share depended much on latency, and so on what else the machine was doing.

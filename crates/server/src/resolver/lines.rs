@@ -51,6 +51,8 @@ struct Line {
 pub struct Claimant {
     pub client: ClientId,
     pub is_exclusive: bool,
+    /// Its last attempt took too long to fit surely in the time for which blind writes give way.
+    pub is_slow: bool,
 }
 
 struct Claim {
@@ -69,13 +71,13 @@ struct Claim {
 }
 
 /// The transaction's age, and then the order of arrival.
-type Rank = (Version, u64);
+pub type Rank = (Version, u64);
 
 /// One range of an exclusive turn under way.
 pub struct Reservation {
     pub range: KeyRange,
     pub holder: Claimant,
-    turn: Rank,
+    pub turn: Rank,
 }
 
 /// Dropping it leaves the lines.

@@ -11,10 +11,18 @@
 //! client to its proxy, through a relay or from a second address.
 //!
 //! Anybody can take turns without end, so blind writes are refused only in the first part of each
-//! [`PERIOD`], and always pass in the rest. Periods go by version, which makes them the same at all
+//! [`PERIOD`], and pass in the rest. Periods go by version, which makes them the same at all
 //! resolvers: a write that must pass several finds them open together.
+//!
+//! A slow transaction does not fit in that part. So a client may now and then have one slow turn
+//! *extended*, which keeps blind writes out until it ends. No extension reaches the end of a
+//! [`CYCLE`], where they pass however many clients take turns.
 
-use std::{cell::RefCell, collections::VecDeque, time::Duration};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use ledgerline_protocol::{
     ConflictRange, KeyRange, SYSTEM_BEGIN, Version,
@@ -25,7 +33,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::{ClientId, probe};
 
-use super::lines::{Lines, Reservation};
+use super::lines::{Lines, Rank, Reservation};
 
 /// In versions, which are microseconds.
 const PERIOD: u64 = 1_200_000;
@@ -33,6 +41,13 @@ const PERIOD: u64 = 1_200_000;
 const WHOLE_REFUSED: u64 = PERIOD / 2;
 /// Writes of some part may have nothing to do with each other, and give way for only a sixth.
 const PART_REFUSED: u64 = PERIOD / 6;
+pub(super) const SLOW_ATTEMPT: Duration = Duration::from_micros(PART_REFUSED / 2);
+const CYCLE: u64 = 4 * PERIOD;
+/// A little more than the longest turn.
+const EXTENSION_MAX: u64 = PERIOD;
+const EXTENSIONS_BEGIN_BEFORE: u64 = CYCLE - (PERIOD - WHOLE_REFUSED) - EXTENSION_MAX;
+/// A client's extensions take at most one in so many parts of the time, at all keys together.
+const EXTENSION_DIVISOR: u64 = 32;
 /// Of a holder's own ranges that are examined for its transaction, and of the recent ones, whose
 /// oldest is forgotten early. Each may cost a pass over the transaction's ranges.
 const RANGES_MAX: usize = 8;
@@ -45,6 +60,22 @@ pub(super) const RETRY_AFTER: Duration = Duration::from_millis(50);
 pub struct Reservations {
     /// The last few ranges that a turn has written after it had a blind write refused, and when.
     recent: RefCell<VecDeque<(KeyRange, Version)>>,
+    /// Each client's last, until it may have another.
+    extensions: RefCell<BTreeMap<ClientId, Extension>>,
+}
+
+struct Extension {
+    turn: Rank,
+    /// The versions at which it first and last refused a write.
+    first: u64,
+    last: u64,
+}
+
+impl Extension {
+    fn is_paid_at(&self, now: u64) -> bool {
+        let cost = self.last - self.first + RETRY_AFTER.as_micros() as u64;
+        now >= self.first + EXTENSION_MAX.max(cost * EXTENSION_DIVISOR)
+    }
 }
 
 impl Reservations {
@@ -73,15 +104,17 @@ impl Reservations {
         let writes = transaction.writes.borrowed();
         let may_meet = lines.any_under(writes.prefix)
             || recent.iter().any(|(range, _)| writes.may_intersect(span(range)));
-        if phase >= WHOLE_REFUSED || !may_meet {
+        if !may_meet {
             return None;
         }
 
         // Fences, and other writes of system keys, are never refused.
         let writes = transaction.writes.expand();
         let writes = writes.iter().filter(|write| !write.reaches(SYSTEM_BEGIN));
-        let gives_way = |write: ConflictRange, range: &KeyRange| {
-            if phase < PART_REFUSED { write.intersects(span(range)) } else { covers(write, range) }
+        let gives_way = |write: ConflictRange, range: &KeyRange| match phase {
+            ..PART_REFUSED => write.intersects(span(range)),
+            PART_REFUSED..WHOLE_REFUSED => covers(write, range),
+            _ => false,
         };
         let sender = transaction.sender.map(ClientId);
         let is_still_kept = |range: &&KeyRange| {
@@ -96,14 +129,17 @@ impl Reservations {
         let (mut lines_left, mut passes_left) = (LINES_MAX, RANGES_MAX);
         for write in writes {
             let is_taken = |met: &Reservation| {
-                let is_own =
-                    transaction.holds_turn && sender.is_none_or(|it| it == met.holder.client);
-                if !is_own || !gives_way(write, &met.range) {
-                    return gives_way(write, &met.range);
+                let (holder, gives_way) = (met.holder, gives_way(write, &met.range));
+                if !gives_way && !holder.is_slow {
+                    return false;
+                } else if transaction.holds_turn && sender.is_none_or(|it| it == holder.client) {
+                    // A turn elsewhere is no excuse for a blind write.
+                    passes_left = passes_left.saturating_sub(1);
+                    if passes_left == 0 || read_in(transaction, &met.range).is_some() {
+                        return false;
+                    }
                 }
-                // A turn elsewhere is no excuse for a blind write.
-                passes_left = passes_left.saturating_sub(1);
-                passes_left > 0 && read_in(transaction, &met.range).is_none()
+                gives_way || self.extend(met, version)
             };
             if let Some(met) = lines.find_reserved(write, &mut lines_left, is_taken) {
                 if transaction.holds_turn || read_in(transaction, &met.range).is_none() {
@@ -111,12 +147,34 @@ impl Reservations {
                     lines.on_defended(&met);
                 }
                 return Some(named(&met.range, transaction));
-            } else if lines_left == 0 {
+            } else if lines_left == 0 && phase < WHOLE_REFUSED {
                 // Turns of its own must not hide those of others.
                 return Some(write.to_key_range());
             }
         }
         None
+    }
+
+    /// Whether a slow turn may refuse a write that would otherwise pass.
+    fn extend(
+        &self,
+        Reservation { holder, turn, .. }: &Reservation,
+        Version(now): Version,
+    ) -> bool {
+        let extensions = &mut *self.extensions.borrow_mut();
+        if let Some(latest) = extensions.get_mut(&holder.client).filter(|it| !it.is_paid_at(now)) {
+            let goes_on = latest.turn == *turn && now < latest.first + EXTENSION_MAX;
+            if goes_on {
+                latest.last = now;
+            }
+            return goes_on;
+        } else if now % CYCLE >= EXTENSIONS_BEGIN_BEFORE {
+            return false;
+        }
+        probe("resolver: extended a slow turn");
+        extensions.retain(|_, extension| !extension.is_paid_at(now));
+        extensions.insert(holder.client, Extension { turn: *turn, first: now, last: now });
+        true
     }
 }
 
@@ -168,7 +226,7 @@ mod tests {
     const HOLDER: u64 = 1;
 
     fn claimant(client: u64, is_exclusive: bool) -> Claimant {
-        Claimant { client: ClientId(client), is_exclusive }
+        Claimant { client: ClientId(client), is_exclusive, is_slow: false }
     }
 
     fn sixths_refused_in(lines: &Lines, transaction: &Footprint) -> usize {
@@ -236,6 +294,29 @@ mod tests {
         drop(turn);
         assert!(is_refused(&[], 50) && !is_refused(&[Key(b"c")], 50));
         assert!(!is_refused(&[], 51));
+    }
+
+    #[test]
+    fn slow_turns_of_any_number_of_clients_leave_blind_writes_the_end_of_each_cycle() {
+        let (lines, reservations) = (Lines::default(), Reservations::default());
+        let transaction = Footprint {
+            read_version: Some(Version(1)),
+            holds_turn: false,
+            sender: None,
+            reads: ConflictRanges::default(),
+            writes: ConflictRanges::from_iter([Key(b"c")]).into(),
+        };
+        let (mut turn, mut passed) = (None, Vec::new());
+        for tenth in 0..96 {
+            if tenth % 10 == 0 {
+                drop(turn.take());
+                let claimant = Claimant { is_slow: true, ..claimant(tenth, true) };
+                turn = lines.join(&[KeyRange::new("b", "e")], Version(1), claimant);
+            }
+            let taken = reservations.range_taken(&lines, &transaction, Version(tenth * 100_000));
+            passed.extend(taken.is_none().then_some(tenth));
+        }
+        assert_eq!(passed, Vec::from_iter((30..36).chain(38..48).chain(80..84).chain(86..96)));
     }
 
     #[test]

@@ -33,7 +33,7 @@ use ledgerline_runtime::{Instant, Signal, probe, race};
 use super::{
     Resolver,
     lines::{Claimant, Place},
-    reservations::RETRY_AFTER,
+    reservations::{RETRY_AFTER, SLOW_ATTEMPT},
 };
 
 /// A turn lasts at most this many times as long as its holder's last attempt, within the bounds. So
@@ -78,7 +78,7 @@ impl Resolver {
         }
         credit(ranges)?;
         let last_took = self.state.borrow().checked.version.time_since(*lost_with);
-        let place = self.wait_in_lines(&request, feed).await?;
+        let place = self.wait_in_lines(&request, last_took, feed).await?;
         let held = place.held_with(ranges);
         let credit = credit(&held)?;
         let length =
@@ -110,10 +110,16 @@ impl Resolver {
     }
 
     /// Returns once its turn has come.
-    async fn wait_in_lines(&self, request: &AwaitTurn, feed: &Feed<AwaitTurn>) -> Option<Place> {
+    async fn wait_in_lines(
+        &self,
+        request: &AwaitTurn,
+        last_took: Duration,
+        feed: &Feed<AwaitTurn>,
+    ) -> Option<Place> {
         let AwaitTurn { ranges, seniority, is_exclusive, .. } = request;
         let (runtime, client) = (&self.host.runtime, feed.caller().client);
-        let claimant = Claimant { client, is_exclusive: *is_exclusive };
+        let claimant =
+            Claimant { client, is_exclusive: *is_exclusive, is_slow: last_took > SLOW_ATTEMPT };
         let mut place = self.lines.join(ranges, *seniority, claimant)?;
         loop {
             let in_the_way = place.is_in_the_way.wait_until(|it| *it).map(|()| None);

@@ -364,9 +364,7 @@ fn a_writer_that_pretends_to_hold_a_turn_leaves_others_a_quarter_of_their_commit
     });
 }
 
-/// Known issue: wide-conflicts-starve-writers.
 #[test]
-#[should_panic(expected = "the job starved")]
 fn a_slow_job_commits_beside_blind_writes_of_its_key() {
     stage(Scenario::calm(3), async |cluster, _| {
         let (job, writer) = (application(cluster), application(cluster));
@@ -443,5 +441,115 @@ fn a_blind_write_that_one_resolver_refuses_leaves_nothing_behind() {
         for key in [b"count", FAR] {
             assert_eq!(job.run(async |it| count(&it, key).await).await, Ok(added.get()));
         }
+    });
+}
+
+/// The job reads all of a prefix, in which others keep adding to a counter.
+fn assert_job_commits_beside_adds(thinking: Duration, times: usize) {
+    stage(Scenario::calm(3), async move |cluster, _| {
+        let (job, writer) = (application(cluster), application(cluster));
+        let summarize = async |transaction: Transaction| {
+            let _: Vec<_> = transaction.scan(Scan::prefix("notes/")).try_collect().await?;
+            cluster.sleep(thinking).await;
+            transaction.set("notes/summary", "value");
+            Ok(())
+        };
+        let add = async |transaction: Transaction| {
+            transaction.add("notes/count", 1);
+            Ok(())
+        };
+        let work = async |_| loop {
+            writer.run(add).await.unwrap();
+            cluster.sleep(SECOND / 50).await;
+        };
+        let starved = async {
+            race(cluster.sleep(50 * SECOND), async { _ = join_all((0..5).map(work)).await }).await;
+            panic!("the job starved");
+        };
+        let jobs = async {
+            for _ in 0..times {
+                job.run(summarize).await.unwrap();
+            }
+        };
+        race(jobs, starved).await;
+    });
+}
+
+#[test]
+fn a_slow_job_commits_beside_blind_writes_of_a_part_of_its_range() {
+    assert_job_commits_beside_adds(SECOND * 3 / 10, 3);
+    assert_job_commits_beside_adds(SECOND * 9 / 10, 2);
+}
+
+/// Known issue: wide-conflicts-starve-writers. No turn lasts so long.
+#[test]
+#[should_panic(expected = "the job starved")]
+fn a_job_of_two_seconds_commits_beside_constant_writes() {
+    assert_job_commits_beside_adds(2 * SECOND, 1);
+}
+
+/// A squatter takes turns over all keys. Those of two connections are quick, end in a write, and so
+/// are free. The third says that it is slow, and keeps each turn to its end.
+#[test]
+fn slow_turns_among_quick_ones_leave_blind_writers_most_of_their_commits() {
+    stage(Scenario::calm(3), async move |cluster, story| {
+        let state = story.operator.database.view().get().unwrap().cluster_state.clone();
+        let generation = state.generation.as_ref().unwrap();
+        let (machine, writer) = (cluster.network.add_machine(), application(cluster));
+        let (attempts, own) = (Cell::new(0), [ConflictRange::Key(b"x")]);
+        let squat = async |is_slow: bool| {
+            let squatter = cluster.connect(&cluster.director, machine, Trust::Client);
+            let mut lost_with = Version(0);
+            loop {
+                let claim = AwaitTurn {
+                    ordinal: state.ordinal(),
+                    ranges: vec![KeyRange::USER],
+                    seniority: Version(0),
+                    is_exclusive: true,
+                    lost_with,
+                };
+                let mut turn =
+                    squatter.rpc().stream(&generation.resolvers[0].process.address, &claim);
+                let Ok(read_version) = turn.next().await else {
+                    cluster.sleep(SECOND / 100).await;
+                    continue;
+                };
+                if is_slow {
+                    _ = turn.next().await;
+                    continue;
+                }
+                lost_with = read_version;
+                let commit = Commit {
+                    ordinal: state.ordinal(),
+                    priority: Priority::Normal,
+                    holds_turn: true,
+                    id: CommitId { client: 1, attempt: attempts.replace(attempts.get() + 1) },
+                    read_version,
+                    reads: own.into_iter().collect(),
+                    writes: own.into_iter().collect(),
+                    mutations: Mutations::default(),
+                };
+                _ = squatter.rpc().call(&generation.proxies[0].address, &commit).await;
+            }
+        };
+        let commits = Cell::new(0);
+        let add = async |transaction: Transaction| {
+            transaction.add("count", 1);
+            Ok(())
+        };
+        let work = async |_| loop {
+            writer.run(add).await.unwrap();
+            commits.update(|count| count + 1);
+            cluster.sleep(SECOND / 50).await;
+        };
+        let measure = async {
+            cluster.sleep(3 * SECOND).await;
+            let alone = commits.take() / 3;
+            let squatters = async { _ = join_all([false, false, true].map(squat)).await };
+            race(cluster.sleep(36 * SECOND), squatters).await;
+            let beside = commits.take() / 36;
+            assert!(beside * 10 >= alone * 7, "{beside} a second, and {alone} alone");
+        };
+        race(measure, async { _ = join_all((0..5).map(work)).await }).await;
     });
 }
