@@ -6,18 +6,25 @@
 //!
 //! The ordinary one comes first. Under overload it can take a second, for which a transaction that
 //! already had its turn would hold up the whole line.
+//!
+//! A turn at one resolver is no help against those who write at another. So an exclusive turn is
+//! taken at each resolver that has any of its ranges, in the order of their keys, so that no two
+//! transactions wait for each other.
 
 use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use ledgerline_protocol::{Version, messages::resolver::AwaitTurn};
+use ledgerline_protocol::{KeyRange, Version, messages::resolver::AwaitTurn};
 use ledgerline_rpc::Replies;
 use ledgerline_runtime::race;
 
-use super::{pipeline::Pipeline, server::InFlight};
+use super::{
+    pipeline::{Pipeline, Proxies},
+    server::{InFlight, Server},
+};
 
-/// The resolver's stream, which keeps the turn for as long as the attempt has its read version.
-pub(crate) type Turn = Arc<Replies<Version>>;
+/// The resolvers' streams, which keep the turn for as long as the attempt has its read version.
+pub(crate) type Turn = Arc<[Replies<Version>]>;
 
 /// What a transaction that has lost a conflict should wait for.
 #[derive(Clone)]
@@ -28,28 +35,61 @@ pub(crate) struct TurnWait {
     pub wait_max: Duration,
 }
 
-/// `None`, after the back-off, if the resolver has no place in line.
+/// `None`, after the back-off, if a resolver has no place in line.
 pub(super) async fn await_turn(
     pipeline: &Pipeline,
     turn_wait: &TurnWait,
 ) -> Option<(Version, Turn)> {
     let proxies = pipeline.proxies().await.ok()?;
-    let resolver = proxies.resolver_for(&turn_wait.request.ranges[0].begin)?;
-    if resolver.is_cut_off() {
-        pipeline.runtime().sleep(turn_wait.backoff).await;
-        return None;
-    }
-    let request = AwaitTurn { ordinal: proxies.ordinal, ..turn_wait.request.clone() };
-    let mut stream = resolver.peer.stream(&request);
-    // A link is watched only while a request is out on it.
-    let _in_flight = InFlight::begin(resolver, pipeline.runtime().now());
-    let called = async {
-        let turn = stream.next().await.ok();
-        if turn.is_none() {
-            pipeline.runtime().sleep(turn_wait.backoff).await;
+    let (mut version, mut streams) = (Version(0), Vec::new());
+    for (resolver, ranges) in claims(&proxies, &turn_wait.request)? {
+        if resolver.is_cut_off() {
+            return back_off(pipeline, turn_wait, streams).await;
         }
-        turn
-    };
-    let lost = pipeline.server_lost(proxies.ordinal, resolver).map(|()| None);
-    Some((race(called, lost).await?, Arc::new(stream)))
+        let request = AwaitTurn { ordinal: proxies.ordinal, ranges, ..turn_wait.request };
+        let mut stream = resolver.peer.stream(&request);
+        // A link is watched only while a request is out on it.
+        let _in_flight = InFlight::begin(resolver, pipeline.runtime().now());
+        let called = async {
+            match stream.next().await {
+                Ok(version) => Some(version),
+                Err(_) => back_off(pipeline, turn_wait, std::mem::take(&mut streams)).await,
+            }
+        };
+        let lost = pipeline.server_lost(proxies.ordinal, resolver).map(|()| None);
+        version = version.max(race(called, lost).await?);
+        streams.push(stream);
+    }
+    Some((version, streams.into()))
+}
+
+/// Whom to ask for which ranges, in order.
+fn claims<'a>(
+    proxies: &'a Proxies,
+    request: &AwaitTurn,
+) -> Option<Vec<(&'a Arc<Server>, Vec<KeyRange>)>> {
+    let mut ranges = request.ranges.clone();
+    if !request.is_exclusive {
+        return Some(vec![(proxies.resolver_for(&ranges[0].begin)?, ranges)]);
+    }
+    ranges.sort_by(|a, b| a.begin.cmp(&b.begin));
+    let mut claims = Vec::<(&Arc<Server>, Vec<_>)>::new();
+    for range in ranges {
+        let resolver = proxies.resolver_for(&range.begin)?;
+        match claims.last_mut().filter(|(last, _)| Arc::ptr_eq(last, resolver)) {
+            Some((_, ranges)) => ranges.push(range),
+            None => claims.push((resolver, vec![range])),
+        }
+    }
+    Some(claims)
+}
+
+async fn back_off<T>(
+    pipeline: &Pipeline,
+    turn_wait: &TurnWait,
+    turns_given_up: Vec<Replies<Version>>,
+) -> Option<T> {
+    drop(turns_given_up);
+    pipeline.runtime().sleep(turn_wait.backoff).await;
+    None
 }

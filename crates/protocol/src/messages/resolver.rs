@@ -45,7 +45,8 @@ pub enum Verdict {
 pub struct AwaitTurn {
     /// The generation in which the client believes the node to be a resolver.
     pub ordinal: u64,
-    /// The range over which the transaction lost, and then others that it both read and wrote.
+    /// The range over which the transaction lost, and others that it both read and wrote. For an
+    /// exclusive turn, a client may divide them among their resolvers.
     pub ranges: Vec<KeyRange>,
     /// The read version with which the transaction first lost. The lowest goes first.
     pub seniority: Version,

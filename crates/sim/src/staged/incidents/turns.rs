@@ -1,9 +1,9 @@
 //! Clients whose turns at a range would hold up others who do not conflict with them.
 
-use std::{cell::Cell, convert::Infallible, time::Duration};
+use std::{cell::Cell, convert::Infallible, rc::Rc, time::Duration};
 
 use futures::{TryStreamExt, future::join_all};
-use ledgerline_client::{Error, Scan, Transaction};
+use ledgerline_client::{Database, Error, Scan, Transaction};
 use ledgerline_protocol::{
     CommitId, ConflictRange, KEYSPACE_END, KeyRange, Mutations, SYSTEM_BEGIN, Trust, Version,
     messages::{
@@ -552,4 +552,47 @@ fn slow_turns_among_quick_ones_leave_blind_writers_most_of_their_commits() {
         };
         race(measure, async { _ = join_all((0..5).map(work)).await }).await;
     });
+}
+
+/// Each of eight clients changes one hot key, another, and both together. Returns the commits of one
+/// key and those of both, in six seconds.
+fn commits_at_two_hot_keys(resolvers: u32, thinking: Duration) -> [u32; 2] {
+    const KEYS: [&[u8]; 2] = [b"count", b"\xfdcount"];
+    let commits = Rc::new([Cell::new(0), Cell::new(0)]);
+    let counts = commits.clone();
+    stage(Scenario::calm(7), async move |cluster, story| {
+        story.operator.configure(Configure::Resolvers(Some(resolvers as _))).await;
+        cluster.sleep(3 * SECOND).await;
+        let state = story.operator.database.view().get().unwrap().cluster_state.clone();
+        let edges = state.generation.as_ref().unwrap().resolvers.iter().map(|it| &*it.begin);
+        let between = edges.filter(|&edge| KEYS[0] < edge && edge <= KEYS[1]);
+        assert_eq!(between.count() as u32, resolvers - 1);
+        let work = async |database: &Database, keys: &[&[u8]]| loop {
+            let change = async |transaction: Transaction| {
+                for &key in keys {
+                    transaction.get(key).await?;
+                    transaction.set(key, "value");
+                }
+                cluster.sleep(thinking).await;
+                Ok(())
+            };
+            database.run(change).await.unwrap();
+            counts[keys.len() - 1].update(|count| count + 1);
+        };
+        let client = async |_| {
+            let database = application(cluster);
+            join_all([&KEYS[..1], &KEYS[1..], &KEYS].map(|keys| work(&database, keys))).await;
+        };
+        race(cluster.sleep(6 * SECOND), async { _ = join_all((0..8).map(client)).await }).await;
+    });
+    commits.each_ref().map(Cell::get)
+}
+
+#[test]
+fn hot_keys_at_two_resolvers_are_served_a_quarter_as_well_as_at_one() {
+    for thinking in [0, 5].map(Duration::from_millis) {
+        let [at_one, at_two] = [1, 2].map(|count| commits_at_two_hot_keys(count, thinking));
+        let is_served = (0..2).all(|kind| at_two[kind] * 4 >= at_one[kind].max(1));
+        assert!(is_served, "{at_two:?} commits at two resolvers, and {at_one:?} at one");
+    }
 }
