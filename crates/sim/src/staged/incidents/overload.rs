@@ -213,6 +213,55 @@ fn a_flood_of_small_commits_leaves_a_hot_key_most_of_its_commits() {
     });
 }
 
+/// Known issue: busy-queues-slow-hot-key. The hot key's workers share a slow process with 2,000
+/// others, who seldom meet.
+#[test]
+#[should_panic(expected = "the hot key slowed")]
+fn a_hot_key_keeps_half_of_its_commits_when_other_work_fills_a_slow_client() {
+    let costs = |slowness: u32| CpuCosts {
+        wake_up: Duration::from_micros(12) * slowness,
+        poll: Duration::from_micros(2) * slowness,
+        send: Duration::from_micros(10) * slowness,
+        receive: Duration::from_micros(3) * slowness,
+        sent_kilobyte: Duration::from_micros(20) * slowness,
+        received_kilobyte: Duration::from_micros(20) * slowness,
+    };
+    let mut scenario = Scenario::calm(3);
+    scenario.hardware.costs = Some(Costs { cpu: costs(1), bytes_per_second: 1_250_000_000 });
+    stage(scenario, async move |cluster, _| {
+        cluster.director.charge_for_cpu(costs(30));
+        let (database, rng, done) = (application(cluster), cluster.rng.fork(), Cell::new(0));
+        let update = async |key: String| {
+            let update = async |tx: Transaction| {
+                tx.get(key.clone()).await?;
+                tx.set(key.clone(), "value");
+                Ok(())
+            };
+            database.run(update).await.unwrap();
+        };
+        let work = async |_| loop {
+            update("hot".into()).await;
+            done.update(|count| count + 1);
+        };
+        let other_work = async |_| loop {
+            update(format!("other/{}", rng.below(100_000))).await;
+        };
+        let count = async || {
+            cluster.sleep(SECOND).await;
+            done.take();
+            cluster.sleep(2 * SECOND).await;
+            done.get() / 2
+        };
+        let measure = async {
+            let alone = count().await;
+            let others = async { join_all((0..2000).map(other_work)).await.len() };
+            let beside = race(count(), others).await;
+            assert!(beside * 2 >= alone, "the hot key slowed from {alone} to {beside} a second");
+        };
+        race(measure, async { _ = join_all((0..100).map(work)).await }).await;
+    });
+}
+
 /// Each has more operations than are let in during the life of a read version, so the next must wait too long.
 #[test]
 fn commits_of_very_many_paced_operations_get_through_one_after_another() {
