@@ -23,4 +23,4 @@ Attempts fell to a third, but that is no cure, and any client could then keep a 
 **What a fix needs.** The holder would have to overtake at every role, as for [small-commits-slow-hot-key](small-commits-slow-hot-key.md), and in an event loop that belongs to the application.
 Or a client would have to hold back new transactions while its own loop lags. Neither has been tried.
 
-**Test.** `a_hot_key_keeps_half_of_its_commits_when_other_work_fills_a_slow_client` is expected to fail.
+**Test.** `a_hot_key_keeps_half_of_its_commits_when_other_work_fills_a_slow_client` is expected to fail. On its first seed the hot key falls from 189 commits a second to 3.

@@ -25,7 +25,7 @@ With a limit of 4, the hot key stopped altogether after two seconds, and we did 
 Then the rest were refused, from 256 under way, and only while the cluster was saturated. On real processes, at a load average of 40 on 32 cores, the hot key kept 94% and 88% beside `few-adds`, against 57% and 38%.
 But in the simulator, with users like those, it changed next to nothing in six settings of seven, two of which stayed below 70%. In the seventh the hot key went from 40% to 60%, and the flood lost over a quarter.
 
-**To try.** Batches are checked and written in order, so a turn waits for all that is ahead of it. A cure that is fair to both would have to let it overtake at every role.
+**To try.** Batches are checked and written in order, so a turn waits for all that is ahead of it. A cure that is fair to both would have to let it overtake at every role. [busy-queues-slow-hot-key](busy-queues-slow-hot-key.md) needs the same.
 
 **Test.** `a_flood_of_small_commits_leaves_a_hot_key_most_of_its_commits` is expected to fail. Its nodes are far slower than real ones, so that a flood is quick to play: the hot key falls from 530 commits a second to 20 or fewer.
 With the processors of the simulator's speed runs, which charge little for a mutation, it kept its 70%.

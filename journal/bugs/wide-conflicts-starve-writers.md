@@ -27,11 +27,14 @@ A proxy now tells the resolvers which client sent such a commit, and one that is
 
 The sender is eight bytes after the last range of a share (`protocol/src/share.rs`). No layout has changed, and resolvers of 3cd6cf4 and 9d21692 do not read so far. Their proxies send none, and are believed as before.
 A client is a certificate on a host. So a true holder whose commits go through a relay, or leave from another address than its claims, is refused in up to half of its exclusive turns, and tries again.
+So is a client of an earlier build at its second resolver: in one seed of [hot-keys-at-two-resolvers](hot-keys-at-two-resolvers.md), such clients went from 41 commits a second to 19.
 
 **Slow transactions.** An attempt of over 0.6 s did not fit in the time for which blind writes give way, or of over 0.2 s if they covered only a part of its range.
 A turn whose last attempt took over 0.1 s may now be *extended*, and then refuses them until it ends. A client's extensions take at most a 32nd of the time at a resolver, and none reaches the last 0.6 s of each 4.8 s.
 `a_slow_job_commits_beside_blind_writes_of_its_key` and `a_slow_job_commits_beside_blind_writes_of_a_part_of_its_range` failed before. So a job of 0.9 s commits about twice a minute beside constant blind writes, which then wait for a second or so.
 A squatter that mixes quick turns over all keys with extended ones leaves blind writers about 73% (`slow_turns_among_quick_ones_leave_blind_writers_most_of_their_commits`). With a 16th of the time that was 70%, which left no margin.
+
+With both fixes, at a load average of about 50, the users kept 84% and 72% beside `wide-conflicts`, and 66% and 59% beside `many-wide-conflicts`, in one run with 200 connections.
 
 **What is left.** A turn lasts a second at most, so a longer attempt can starve beside constant writes of any kind. `a_job_of_two_seconds_commits_beside_constant_writes` is expected to fail.
 Longer turns were not tried: any client could then stop a range for as long. A slow holder whose commits are relayed is refused by its own extension, and so can starve as before.
