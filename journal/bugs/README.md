@@ -5,6 +5,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 
 | bug | what happened | now |
 |---|---|---|
+| [busy-queues-slow-hot-key](busy-queues-slow-hot-key.md) | A hot key is hardly served while thousands of transactions wait for a saturated client or cluster | open |
 | [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | A clear of older rows does not help storage that has no room for the rows before it | open |
 | [containers-take-no-turns](containers-take-no-turns.md) | Stores in containers that share a disk below its reserve, but no folder of it, could free nothing after a clear. Without `fallocate` they still can | partly fixed |
 | [every-node-starved](every-node-starved.md) | Nothing commits while every node gets a processor only once in a second or two | open |
@@ -21,7 +22,6 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [second-stores-not-repaired](second-stores-not-repaired.md) | Rebuilding nodes whose fresh stores all have bad blocks did not repair each other | fixed |
 | [slow-resolver-loop](slow-resolver-loop.md) | A resolver that was only behind was replaced again and again, and so were logs behind full links | partly fixed |
 | [small-commits-slow-hot-key](small-commits-slow-hot-key.md) | A flood of commits that are just too small to be paced slows those who share a hot key | open |
-| [turns-slow-blind-writes](turns-slow-blind-writes.md) | Endless turns at a key cost its blind writers nearly two thirds of their commits | open |
 | [trim-point-set-back](trim-point-set-back.md) | After a power cut under a hold, status took trimmed batches for lost ones | fixed |
 | [unread-log-damage](unread-log-damage.md) | Status counted a log whose damage nobody had read | fixed, as far as it can be |
 | [wide-conflicts-starve-writers](wide-conflicts-starve-writers.md) | Blind writes of a conflict range over others' keys kept nearly all their commits from succeeding | partly fixed |
@@ -81,6 +81,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [hidden-proxy](hidden-proxy.md) | A log with any problem hid an unreachable proxy, for up to 48 s | fixed |
 | [history-goes-back](history-goes-back.md) | After `force-recover`, versions were used again: the backup spliced two histories, feeds skipped, and nodes crashed in turn | fixed |
 | [holds-stop-trim](holds-stop-trim.md) | A client could stop the trim point, and its holds were never broken | fixed |
+| [hot-keys-at-two-resolvers](hot-keys-at-two-resolvers.md) | Transactions over hot keys at two resolvers hardly committed, and held up all others there | fixed |
 | [idle-versions-lag](idle-versions-lag.md) | With a short window, an idle cluster's versions fell behind the clock, and holds were broken late | fixed |
 | [import-erases-source](import-erases-source.md) | `import --overwrite` could erase its own source | fixed |
 | [index-stale-after-change](index-stale-after-change.md) | After an index was added or changed, later saves and deletes left it wrong | fixed |
@@ -161,6 +162,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [trim-starts-over](trim-starts-over.md) | The logs are never trimmed while the distributor is replaced more often than every 30 s | fixed |
 | [turn-idles-hot-key](turn-idles-hot-key.md) | A client's claims of two keys kept a hot key from everybody, at no charge | fixed |
 | [turn-over-any-range](turn-over-any-range.md) | Three requests a second kept any range from everybody | fixed |
+| [turns-slow-blind-writes](turns-slow-blind-writes.md) | Endless turns at a key cost its blind writers nearly two thirds of their commits | fixed |
 | [undialled-controller](undialled-controller.md) | A controller that took no new connections kept leading, and beside a hung disk nothing committed | fixed |
 | [unknown-engine-layout](unknown-engine-layout.md) | A store of an unknown layout did not stop the node | fixed |
 | [unmounted-folder-takes-files](unmounted-folder-takes-files.md) | A backup listed files that had gone under the mount point, while its folder was unmounted for a moment | fixed |

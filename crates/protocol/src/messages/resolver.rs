@@ -21,9 +21,11 @@ pub struct CheckBatch {
 pub struct Footprint {
     /// `None` only for a fence, which reads nothing and so always passes.
     pub read_version: Option<Version>,
-    /// The transaction has a turn, so it goes ahead even where a range is reserved; see
-    /// [`AwaitTurn::is_exclusive`].
+    /// The transaction says that it has a turn, and so may go ahead where its client has reserved a
+    /// range; see [`AwaitTurn::is_exclusive`].
     pub holds_turn: bool,
+    /// Which client says so, as the proxy knows it. Older proxies do not tell.
+    pub sender: Option<u64>,
     pub reads: ConflictRanges,
     pub writes: PrefixedRanges,
 }
@@ -43,7 +45,8 @@ pub enum Verdict {
 pub struct AwaitTurn {
     /// The generation in which the client believes the node to be a resolver.
     pub ordinal: u64,
-    /// The range over which the transaction lost, and then others that it both read and wrote.
+    /// The range over which the transaction lost, and others that it both read and wrote. For an
+    /// exclusive turn, a client may divide them among their resolvers.
     pub ranges: Vec<KeyRange>,
     /// The read version with which the transaction first lost. The lowest goes first.
     pub seniority: Version,

@@ -2,14 +2,27 @@
 //!
 //! A transaction that reads and writes a reserved range conflicts, and so joins the line. A *blind*
 //! write, to a range that its transaction has not read, never loses a conflict and never stands in
-//! line, but spoils a turn just as well. So it is refused too, as if for overload. The range then
-//! stays closed to blind writes for a moment, or every transaction there would need three attempts.
+//! line, but spoils a turn just as well. So it is refused too, as if for overload. Once the holder
+//! has written the range, it stays closed to blind writes for a moment, or every transaction there
+//! would need three attempts. A holder that does not write it is charged for those it has kept out.
+//!
+//! Any commit can say that it holds a turn. One that comes from another client than the holder is
+//! refused when a blind write would be, and no more: a true holder too may look like another
+//! client to its proxy, through a relay or from a second address.
 //!
 //! Anybody can take turns without end, so blind writes are refused only in the first part of each
-//! [`PERIOD`], and always pass in the rest. Periods go by version, which makes them the same at all
+//! [`PERIOD`], and pass in the rest. Periods go by version, which makes them the same at all
 //! resolvers: a write that must pass several finds them open together.
+//!
+//! A slow transaction does not fit in that part. So a client may now and then have one slow turn
+//! *extended*, which keeps blind writes out until it ends. No extension reaches the end of a
+//! [`CYCLE`], where they pass however many clients take turns.
 
-use std::{cell::RefCell, collections::VecDeque, time::Duration};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use ledgerline_protocol::{
     ConflictRange, KeyRange, SYSTEM_BEGIN, Version,
@@ -18,9 +31,9 @@ use ledgerline_protocol::{
         resolver::{AwaitTurn, Footprint},
     },
 };
-use ledgerline_runtime::probe;
+use ledgerline_runtime::{ClientId, probe};
 
-use super::lines::Lines;
+use super::lines::{Lines, Rank, Reservation};
 
 /// In versions, which are microseconds.
 const PERIOD: u64 = 1_200_000;
@@ -28,19 +41,51 @@ const PERIOD: u64 = 1_200_000;
 const WHOLE_REFUSED: u64 = PERIOD / 2;
 /// Writes of some part may have nothing to do with each other, and give way for only a sixth.
 const PART_REFUSED: u64 = PERIOD / 6;
-/// Of the reserved ranges that are examined for a transaction, and of the recent ones, whose oldest
-/// is forgotten early. Each may cost a pass over the transaction's ranges.
+pub(super) const SLOW_ATTEMPT: Duration = Duration::from_micros(PART_REFUSED / 2);
+const CYCLE: u64 = 4 * PERIOD;
+/// A little more than the longest turn.
+const EXTENSION_MAX: u64 = PERIOD;
+const EXTENSIONS_BEGIN_BEFORE: u64 = CYCLE - (PERIOD - WHOLE_REFUSED) - EXTENSION_MAX;
+/// A client's extensions take at most one in so many parts of the time, at all keys together.
+const EXTENSION_DIVISOR: u64 = 32;
+/// Of a holder's own ranges that are examined for its transaction, and of the recent ones, whose
+/// oldest is forgotten early. Each may cost a pass over the transaction's ranges.
 const RANGES_MAX: usize = 8;
+/// A transaction whose writes span this many reserved lines is refused. No turn has so many.
+const LINES_MAX: usize = 2 * AwaitTurn::RANGES_MAX;
 /// How long a refused writer is told to wait, and its range stays closed to blind writes.
-const RETRY_AFTER: Duration = Duration::from_millis(50);
+pub(super) const RETRY_AFTER: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Reservations {
-    /// The last few ranges over which a turn has had a blind write refused, and at which version.
+    /// The last few ranges that a turn has written after it had a blind write refused, and when.
     recent: RefCell<VecDeque<(KeyRange, Version)>>,
+    /// Each client's last, until it may have another.
+    extensions: RefCell<BTreeMap<ClientId, Extension>>,
+}
+
+struct Extension {
+    turn: Rank,
+    /// The versions at which it first and last refused a write.
+    first: u64,
+    last: u64,
+}
+
+impl Extension {
+    fn is_paid_at(&self, now: u64) -> bool {
+        let cost = self.last - self.first + RETRY_AFTER.as_micros() as u64;
+        now >= self.first + EXTENSION_MAX.max(cost * EXTENSION_DIVISOR)
+    }
 }
 
 impl Reservations {
+    /// Keeps blind writes out of `range` for a moment after `version`, which never falls.
+    pub fn close(&self, range: KeyRange, version: Version) {
+        let recent = &mut *self.recent.borrow_mut();
+        recent.drain(..recent.len().saturating_sub(RANGES_MAX - 1));
+        recent.push_back((range, version));
+    }
+
     /// A range that `transaction`, in the batch of `version`, would take from an exclusive turn.
     pub fn range_taken(
         &self,
@@ -59,40 +104,77 @@ impl Reservations {
         let writes = transaction.writes.borrowed();
         let may_meet = lines.any_under(writes.prefix)
             || recent.iter().any(|(range, _)| writes.may_intersect(span(range)));
-        if phase >= WHOLE_REFUSED || !may_meet {
+        if !may_meet {
             return None;
         }
 
         // Fences, and other writes of system keys, are never refused.
         let writes = transaction.writes.expand();
         let writes = writes.iter().filter(|write| !write.reaches(SYSTEM_BEGIN));
-        let gives_way = |write: ConflictRange, range: &KeyRange| {
-            if phase < PART_REFUSED { write.intersects(span(range)) } else { covers(write, range) }
+        let gives_way = |write: ConflictRange, range: &KeyRange| match phase {
+            ..PART_REFUSED => write.intersects(span(range)),
+            PART_REFUSED..WHOLE_REFUSED => covers(write, range),
+            _ => false,
         };
+        let sender = transaction.sender.map(ClientId);
         let is_still_kept = |range: &&KeyRange| {
-            writes.clone().any(|it| gives_way(it, range)) && read_in(transaction, range).is_none()
+            let pretends = || sender.is_some_and(|it| !lines.is_held_by(span(range), it));
+            writes.clone().any(|it| gives_way(it, range))
+                && (pretends() || read_in(transaction, range).is_none())
         };
         if let Some(range) = recent.iter().map(|(range, _)| range).find(is_still_kept) {
-            return Some(range.clone());
+            return Some(named(range, transaction));
         }
 
-        let met = writes.flat_map(|write| {
-            lines.reserved_in(write, RANGES_MAX).into_iter().map(move |range| (write, range))
-        });
-        for (_, range) in met.take(RANGES_MAX).filter(|(write, range)| gives_way(*write, range)) {
-            match read_in(transaction, &range) {
-                Some(_) if transaction.holds_turn => {}
-                Some(read) => return Some(read.to_key_range()),
-                // A turn elsewhere is no excuse.
-                None => {
-                    probe("resolver: refused a blind write for a turn");
-                    recent.drain(..recent.len().saturating_sub(RANGES_MAX - 1));
-                    recent.push_back((range.clone(), version));
-                    return Some(range);
+        let (mut lines_left, mut passes_left) = (LINES_MAX, RANGES_MAX);
+        for write in writes {
+            let is_taken = |met: &Reservation| {
+                let (holder, gives_way) = (met.holder, gives_way(write, &met.range));
+                if !gives_way && !holder.is_slow {
+                    return false;
+                } else if transaction.holds_turn && sender.is_none_or(|it| it == holder.client) {
+                    // A turn elsewhere is no excuse for a blind write.
+                    passes_left = passes_left.saturating_sub(1);
+                    if passes_left == 0 || read_in(transaction, &met.range).is_some() {
+                        return false;
+                    }
                 }
+                gives_way || self.extend(met, version)
+            };
+            if let Some(met) = lines.find_reserved(write, &mut lines_left, is_taken) {
+                if transaction.holds_turn || read_in(transaction, &met.range).is_none() {
+                    probe("resolver: refused a blind write for a turn");
+                    lines.on_defended(&met);
+                }
+                return Some(named(&met.range, transaction));
+            } else if lines_left == 0 && phase < WHOLE_REFUSED {
+                // Turns of its own must not hide those of others.
+                return Some(write.to_key_range());
             }
         }
         None
+    }
+
+    /// Whether a slow turn may refuse a write that would otherwise pass.
+    fn extend(
+        &self,
+        Reservation { holder, turn, .. }: &Reservation,
+        Version(now): Version,
+    ) -> bool {
+        let extensions = &mut *self.extensions.borrow_mut();
+        if let Some(latest) = extensions.get_mut(&holder.client).filter(|it| !it.is_paid_at(now)) {
+            let goes_on = latest.turn == *turn && now < latest.first + EXTENSION_MAX;
+            if goes_on {
+                latest.last = now;
+            }
+            return goes_on;
+        } else if now % CYCLE >= EXTENSIONS_BEGIN_BEFORE {
+            return false;
+        }
+        probe("resolver: extended a slow turn");
+        extensions.retain(|_, extension| !extension.is_paid_at(now));
+        extensions.insert(holder.client, Extension { turn: *turn, first: now, last: now });
+        true
     }
 }
 
@@ -115,6 +197,11 @@ pub fn abort_over(range: &KeyRange, transaction: &Footprint) -> Abort {
     }
 }
 
+/// A conflict names what the loser has read, since that is what it will ask a turn for.
+fn named(range: &KeyRange, transaction: &Footprint) -> KeyRange {
+    read_in(transaction, range).map_or_else(|| range.clone(), ConflictRange::to_key_range)
+}
+
 fn read_in<'a>(transaction: &'a Footprint, range: &KeyRange) -> Option<ConflictRange<'a>> {
     transaction.reads.iter().find(|read| read.intersects(span(range)))
 }
@@ -134,23 +221,57 @@ fn covers(write: ConflictRange<'_>, range: &KeyRange) -> bool {
 mod tests {
     use ledgerline_protocol::{ConflictRange::Key, ConflictRanges};
 
-    use super::*;
+    use super::{super::lines::Claimant, *};
+
+    const HOLDER: u64 = 1;
+
+    fn claimant(client: u64, is_exclusive: bool) -> Claimant {
+        Claimant { client: ClientId(client), is_exclusive, is_slow: false }
+    }
+
+    fn sixths_refused_in(lines: &Lines, transaction: &Footprint) -> usize {
+        let versions = (0..6).map(|sixth| Version(7 * PERIOD + sixth * PERIOD / 6));
+        let reservations = Reservations::default();
+        versions.filter_map(|it| reservations.range_taken(lines, transaction, it)).count()
+    }
 
     /// In how many sixths of a period a transaction is refused, beside a turn over `reserved`.
     fn sixths_refused(reserved: KeyRange, reads: &[ConflictRange], write: ConflictRange) -> usize {
         let lines = Lines::default();
-        let _turn = lines.join(&[reserved], Version(1), true);
+        let _turn = lines.join(&[reserved], Version(1), claimant(HOLDER, true));
         // A later line, whose turn is not exclusive, must not hide that one.
-        let _later = lines.join(&[KeyRange::single(b"x")], Version(1), false);
+        let _later = lines.join(&[KeyRange::single(b"x")], Version(1), claimant(HOLDER, false));
         let transaction = Footprint {
             read_version: Some(Version(1)),
             holds_turn: true,
+            sender: Some(HOLDER),
             reads: reads.iter().copied().collect(),
             writes: ConflictRanges::from_iter([write]).into(),
         };
-        let versions = (0..6).map(|sixth| Version(7 * PERIOD + sixth * PERIOD / 6));
-        let reservations = Reservations::default();
-        versions.filter_map(|it| reservations.range_taken(&lines, &transaction, it)).count()
+        sixths_refused_in(&lines, &transaction)
+    }
+
+    #[test]
+    fn one_that_pretends_to_hold_a_turn_gives_way_even_behind_turns_of_its_own() {
+        let all = [ConflictRange::Span { begin: b"a", end: b"z" }];
+        let sent_by = |sender| Footprint {
+            read_version: Some(Version(1)),
+            holds_turn: true,
+            sender,
+            reads: all.into_iter().collect(),
+            writes: ConflictRanges::from_iter(all).into(),
+        };
+        let lines = Lines::default();
+        let join = |key: &[u8], client| {
+            lines.join(&[KeyRange::single(key)], Version(1), claimant(client, true))
+        };
+        let _turn = join(b"c", HOLDER);
+        let senders = [Some(HOLDER), None, Some(2)];
+        assert_eq!(senders.map(|it| sixths_refused_in(&lines, &sent_by(it))), [0, 0, 3]);
+        for count in [1, 20, 200] {
+            let _own = Vec::from_iter((0..count).map(|number| join(&[b'x', number], 2)));
+            assert_eq!(sixths_refused_in(&lines, &sent_by(Some(2))), 3);
+        }
     }
 
     #[test]
@@ -160,16 +281,42 @@ mod tests {
             let transaction = Footprint {
                 read_version: Some(Version(1)),
                 holds_turn: false,
+                sender: None,
                 reads: reads.iter().copied().collect(),
                 writes: ConflictRanges::from_iter([Key(b"c")]).into(),
             };
             reservations.range_taken(&lines, &transaction, Version(millis * 1000)).is_some()
         };
-        let turn = lines.join(&[KeyRange::single(b"c")], Version(1), true);
+        let turn =
+            lines.join(&[KeyRange::single(b"c")], Version(1), claimant(HOLDER, true)).unwrap();
         assert!(is_refused(&[], 1));
+        turn.defended().into_iter().for_each(|range| reservations.close(range, Version(1000)));
         drop(turn);
         assert!(is_refused(&[], 50) && !is_refused(&[Key(b"c")], 50));
         assert!(!is_refused(&[], 51));
+    }
+
+    #[test]
+    fn slow_turns_of_any_number_of_clients_leave_blind_writes_the_end_of_each_cycle() {
+        let (lines, reservations) = (Lines::default(), Reservations::default());
+        let transaction = Footprint {
+            read_version: Some(Version(1)),
+            holds_turn: false,
+            sender: None,
+            reads: ConflictRanges::default(),
+            writes: ConflictRanges::from_iter([Key(b"c")]).into(),
+        };
+        let (mut turn, mut passed) = (None, Vec::new());
+        for tenth in 0..96 {
+            if tenth % 10 == 0 {
+                drop(turn.take());
+                let claimant = Claimant { is_slow: true, ..claimant(tenth, true) };
+                turn = lines.join(&[KeyRange::new("b", "e")], Version(1), claimant);
+            }
+            let taken = reservations.range_taken(&lines, &transaction, Version(tenth * 100_000));
+            passed.extend(taken.is_none().then_some(tenth));
+        }
+        assert_eq!(passed, Vec::from_iter((30..36).chain(38..48).chain(80..84).chain(86..96)));
     }
 
     #[test]

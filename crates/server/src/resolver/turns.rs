@@ -30,7 +30,11 @@ use ledgerline_protocol::{
 use ledgerline_rpc::Feed;
 use ledgerline_runtime::{Instant, Signal, probe, race};
 
-use super::{Resolver, lines::Place};
+use super::{
+    Resolver,
+    lines::{Claimant, Place},
+    reservations::{RETRY_AFTER, SLOW_ATTEMPT},
+};
 
 /// A turn lasts at most this many times as long as its holder's last attempt, within the bounds. So
 /// a slow or frozen client does not hold up a line.
@@ -74,7 +78,7 @@ impl Resolver {
         }
         credit(ranges)?;
         let last_took = self.state.borrow().checked.version.time_since(*lost_with);
-        let place = self.wait_in_lines(&request, feed).await?;
+        let place = self.wait_in_lines(&request, last_took, feed).await?;
         let held = place.held_with(ranges);
         let credit = credit(&held)?;
         let length =
@@ -86,14 +90,37 @@ impl Resolver {
             idle.retain(|it| self.checked_if_written_after(from_ref(it), checked).is_none());
             self.charge_for_idling(feed, &idle, called);
         }
+        // Refused blind writers stand in no line, and stay away for longer than the turn.
+        let now = runtime.now();
+        for range in place.defended() {
+            match self.checked_if_written_after(from_ref(&range), checked) {
+                Some(version) => self.reservations.close(range, version),
+                None => {
+                    probe("resolver: a turn kept writers from a range that it did not write");
+                    let lost = (now - called).min(self.quick_turn()) + RETRY_AFTER;
+                    self.penalties.charge_client(caller.client, &[range], lost, now);
+                }
+            }
+        }
         outcome
     }
 
+    fn quick_turn(&self) -> Duration {
+        QUICK_TURN + self.commit_time.get() * QUICK_TURN_COMMITS
+    }
+
     /// Returns once its turn has come.
-    async fn wait_in_lines(&self, request: &AwaitTurn, feed: &Feed<AwaitTurn>) -> Option<Place> {
+    async fn wait_in_lines(
+        &self,
+        request: &AwaitTurn,
+        last_took: Duration,
+        feed: &Feed<AwaitTurn>,
+    ) -> Option<Place> {
         let AwaitTurn { ranges, seniority, is_exclusive, .. } = request;
         let (runtime, client) = (&self.host.runtime, feed.caller().client);
-        let mut place = self.lines.join(ranges, *seniority, *is_exclusive)?;
+        let claimant =
+            Claimant { client, is_exclusive: *is_exclusive, is_slow: last_took > SLOW_ATTEMPT };
+        let mut place = self.lines.join(ranges, *seniority, claimant)?;
         loop {
             let in_the_way = place.is_in_the_way.wait_until(|it| *it).map(|()| None);
             let call = race((&mut place.called).map(Some), in_the_way);
@@ -117,7 +144,7 @@ impl Resolver {
         }
         probe("resolver: a claim lost its seniority");
         drop(place);
-        let mut place = self.lines.join(ranges, Version(u64::MAX), *is_exclusive)?;
+        let mut place = self.lines.join(ranges, Version(u64::MAX), claimant)?;
         feed.while_open(&mut place.called).await.ok()?.ok()?;
         Some(place)
     }
@@ -145,12 +172,11 @@ impl Resolver {
         feed.send(&version).await.ok()?;
         probe("resolver: gave a turn");
 
-        let quick = || QUICK_TURN + self.commit_time.get() * QUICK_TURN_COMMITS;
         let free = match feed.while_open(runtime.timeout(length, written)).await {
             _ if place.holds_up_bystanders() => Duration::ZERO,
-            Ok(Ok(())) => quick(),
+            Ok(Ok(())) => self.quick_turn(),
             // A write across several lines ends the turn in only one, but spoils them all.
-            _ if self.checked_if_written_after(ranges, version).is_some() => quick(),
+            _ if self.checked_if_written_after(ranges, version).is_some() => self.quick_turn(),
             Ok(Err(_)) | Err(_) => {
                 probe("resolver: a turn ended without a write");
                 Duration::ZERO

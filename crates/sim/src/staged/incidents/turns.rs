@@ -1,9 +1,9 @@
 //! Clients whose turns at a range would hold up others who do not conflict with them.
 
-use std::{cell::Cell, convert::Infallible, time::Duration};
+use std::{cell::Cell, convert::Infallible, rc::Rc, time::Duration};
 
 use futures::{TryStreamExt, future::join_all};
-use ledgerline_client::{Error, Scan, Transaction};
+use ledgerline_client::{Database, Error, Scan, Transaction};
 use ledgerline_protocol::{
     CommitId, ConflictRange, KEYSPACE_END, KeyRange, Mutations, SYSTEM_BEGIN, Trust, Version,
     messages::{
@@ -327,16 +327,14 @@ fn endless_turns_leave_blind_writers_most_of_their_commits_or_at_their_own_key_a
     assert_blind_writers_keep(25, KeyRange::single(b"count"));
 }
 
-/// Known issue: turns-slow-blind-writes. The squatter neither reads nor writes the key.
+/// The squatter neither reads nor writes the key.
 #[test]
-#[should_panic(expected = " a second, and ")]
 fn endless_turns_at_a_key_leave_its_blind_writers_most_of_their_commits() {
     assert_blind_writers_keep(70, KeyRange::single(b"count"));
 }
 
-/// Known issue: wide-conflicts-starve-writers. Its read version is one that nothing conflicts with.
+/// Its read version is one that nothing conflicts with.
 #[test]
-#[should_panic(expected = "commits a second, and")]
 fn a_writer_that_pretends_to_hold_a_turn_leaves_others_a_quarter_of_their_commits() {
     let mut scenario = Scenario::calm(3);
     scenario.hardware.network = Latency::steady(SECOND / 1000);
@@ -366,9 +364,7 @@ fn a_writer_that_pretends_to_hold_a_turn_leaves_others_a_quarter_of_their_commit
     });
 }
 
-/// Known issue: wide-conflicts-starve-writers.
 #[test]
-#[should_panic(expected = "the job starved")]
 fn a_slow_job_commits_beside_blind_writes_of_its_key() {
     stage(Scenario::calm(3), async |cluster, _| {
         let (job, writer) = (application(cluster), application(cluster));
@@ -446,4 +442,157 @@ fn a_blind_write_that_one_resolver_refuses_leaves_nothing_behind() {
             assert_eq!(job.run(async |it| count(&it, key).await).await, Ok(added.get()));
         }
     });
+}
+
+/// The job reads all of a prefix, in which others keep adding to a counter.
+fn assert_job_commits_beside_adds(thinking: Duration, times: usize) {
+    stage(Scenario::calm(3), async move |cluster, _| {
+        let (job, writer) = (application(cluster), application(cluster));
+        let summarize = async |transaction: Transaction| {
+            let _: Vec<_> = transaction.scan(Scan::prefix("notes/")).try_collect().await?;
+            cluster.sleep(thinking).await;
+            transaction.set("notes/summary", "value");
+            Ok(())
+        };
+        let add = async |transaction: Transaction| {
+            transaction.add("notes/count", 1);
+            Ok(())
+        };
+        let work = async |_| loop {
+            writer.run(add).await.unwrap();
+            cluster.sleep(SECOND / 50).await;
+        };
+        let starved = async {
+            race(cluster.sleep(50 * SECOND), async { _ = join_all((0..5).map(work)).await }).await;
+            panic!("the job starved");
+        };
+        let jobs = async {
+            for _ in 0..times {
+                job.run(summarize).await.unwrap();
+            }
+        };
+        race(jobs, starved).await;
+    });
+}
+
+#[test]
+fn a_slow_job_commits_beside_blind_writes_of_a_part_of_its_range() {
+    assert_job_commits_beside_adds(SECOND * 3 / 10, 3);
+    assert_job_commits_beside_adds(SECOND * 9 / 10, 2);
+}
+
+/// Known issue: wide-conflicts-starve-writers. No turn lasts so long.
+#[test]
+#[should_panic(expected = "the job starved")]
+fn a_job_of_two_seconds_commits_beside_constant_writes() {
+    assert_job_commits_beside_adds(2 * SECOND, 1);
+}
+
+/// A squatter takes turns over all keys. Those of two connections are quick, end in a write, and so
+/// are free. The third says that it is slow, and keeps each turn to its end.
+#[test]
+fn slow_turns_among_quick_ones_leave_blind_writers_most_of_their_commits() {
+    stage(Scenario::calm(3), async move |cluster, story| {
+        let state = story.operator.database.view().get().unwrap().cluster_state.clone();
+        let generation = state.generation.as_ref().unwrap();
+        let (machine, writer) = (cluster.network.add_machine(), application(cluster));
+        let (attempts, own) = (Cell::new(0), [ConflictRange::Key(b"x")]);
+        let squat = async |is_slow: bool| {
+            let squatter = cluster.connect(&cluster.director, machine, Trust::Client);
+            let mut lost_with = Version(0);
+            loop {
+                let claim = AwaitTurn {
+                    ordinal: state.ordinal(),
+                    ranges: vec![KeyRange::USER],
+                    seniority: Version(0),
+                    is_exclusive: true,
+                    lost_with,
+                };
+                let mut turn =
+                    squatter.rpc().stream(&generation.resolvers[0].process.address, &claim);
+                let Ok(read_version) = turn.next().await else {
+                    cluster.sleep(SECOND / 100).await;
+                    continue;
+                };
+                if is_slow {
+                    _ = turn.next().await;
+                    continue;
+                }
+                lost_with = read_version;
+                let commit = Commit {
+                    ordinal: state.ordinal(),
+                    priority: Priority::Normal,
+                    holds_turn: true,
+                    id: CommitId { client: 1, attempt: attempts.replace(attempts.get() + 1) },
+                    read_version,
+                    reads: own.into_iter().collect(),
+                    writes: own.into_iter().collect(),
+                    mutations: Mutations::default(),
+                };
+                _ = squatter.rpc().call(&generation.proxies[0].address, &commit).await;
+            }
+        };
+        let commits = Cell::new(0);
+        let add = async |transaction: Transaction| {
+            transaction.add("count", 1);
+            Ok(())
+        };
+        let work = async |_| loop {
+            writer.run(add).await.unwrap();
+            commits.update(|count| count + 1);
+            cluster.sleep(SECOND / 50).await;
+        };
+        let measure = async {
+            cluster.sleep(3 * SECOND).await;
+            let alone = commits.take() / 3;
+            let squatters = async { _ = join_all([false, false, true].map(squat)).await };
+            race(cluster.sleep(36 * SECOND), squatters).await;
+            let beside = commits.take() / 36;
+            assert!(beside * 10 >= alone * 7, "{beside} a second, and {alone} alone");
+        };
+        race(measure, async { _ = join_all((0..5).map(work)).await }).await;
+    });
+}
+
+/// Each of eight clients changes one hot key, another, and both together. Returns the commits of one
+/// key and those of both, in six seconds.
+fn commits_at_two_hot_keys(resolvers: u32, thinking: Duration) -> [u32; 2] {
+    const KEYS: [&[u8]; 2] = [b"count", b"\xfdcount"];
+    let commits = Rc::new([Cell::new(0), Cell::new(0)]);
+    let counts = commits.clone();
+    stage(Scenario::calm(7), async move |cluster, story| {
+        story.operator.configure(Configure::Resolvers(Some(resolvers as _))).await;
+        cluster.sleep(3 * SECOND).await;
+        let state = story.operator.database.view().get().unwrap().cluster_state.clone();
+        let edges = state.generation.as_ref().unwrap().resolvers.iter().map(|it| &*it.begin);
+        let between = edges.filter(|&edge| KEYS[0] < edge && edge <= KEYS[1]);
+        assert_eq!(between.count() as u32, resolvers - 1);
+        let work = async |database: &Database, keys: &[&[u8]]| loop {
+            let change = async |transaction: Transaction| {
+                for &key in keys {
+                    transaction.get(key).await?;
+                    transaction.set(key, "value");
+                }
+                cluster.sleep(thinking).await;
+                Ok(())
+            };
+            database.run(change).await.unwrap();
+            counts[keys.len() - 1].update(|count| count + 1);
+        };
+        let client = async |_| {
+            let database = application(cluster);
+            join_all([&KEYS[..1], &KEYS[1..], &KEYS].map(|keys| work(&database, keys))).await;
+        };
+        race(cluster.sleep(6 * SECOND), async { _ = join_all((0..8).map(client)).await }).await;
+    });
+    commits.each_ref().map(Cell::get)
+}
+
+#[test]
+fn hot_keys_at_two_resolvers_are_served_a_quarter_as_well_as_at_one() {
+    for thinking in [0, 5].map(Duration::from_millis) {
+        let [at_one, at_two] = [1, 2].map(|count| commits_at_two_hot_keys(count, thinking));
+        let is_served = (0..2).all(|kind| at_two[kind] * 4 >= at_one[kind].max(1));
+        assert!(is_served, "{at_two:?} commits at two resolvers, and {at_one:?} at one");
+    }
 }
