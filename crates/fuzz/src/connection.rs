@@ -32,7 +32,8 @@ pub fn callee(input: &[u8]) {
     for bytes in
         [input.to_vec(), framed(input), [frame(&hello), framed(input), input.into()].concat()]
     {
-        let runtime = Runtime::new(Scripted::default());
+        let world = Scripted::default();
+        let (tasks, runtime) = (world.tasks.clone(), Runtime::new(world));
         let accepted =
             Accepted { socket: socket(bytes), trust: Trust::Client, client: Default::default() };
         let (intake, mut feeds) = (Intake::new(0), Vec::new());
@@ -42,13 +43,13 @@ pub fn callee(input: &[u8]) {
             Learn::TAG => assert!(incoming.call::<Learn>().is_none(), "a client is no operator"),
             _ => {}
         };
-        run_to_end(ledgerline_rpc::serve(
-            &runtime,
-            &ClusterIdentity::new(CLUSTER),
-            &intake,
-            accepted,
-            handle,
-        ));
+        let identity = ClusterIdentity::new(CLUSTER);
+        let serve = ledgerline_rpc::serve(&runtime, &identity, &intake, accepted, handle);
+        let run_tasks = std::future::poll_fn(|_| {
+            std::mem::take(&mut *tasks.lock()).into_iter().for_each(run_to_end);
+            std::task::Poll::Pending
+        });
+        run_to_end(ledgerline_runtime::race(serve, run_tasks));
     }
 }
 

@@ -19,7 +19,7 @@ use ledgerline_protocol::{
     ClusterId, ProtocolRange, ProtocolVersion, Trust, codec,
     messages::{self, Request},
 };
-use ledgerline_runtime::{Accepted, Instant, Runtime, Signal, race, seldom, yield_now};
+use ledgerline_runtime::{Accepted, ClientId, Instant, Runtime, Signal, race, seldom, yield_now};
 use parking_lot::Mutex;
 use tokio::io::AsyncRead;
 
@@ -88,6 +88,7 @@ pub async fn serve(
         open_requests: AtomicUsize::new(0),
         input: Mutex::default(),
         silent_ticks: AtomicU32::new(0),
+        is_node: AtomicBool::new(accepted.trust == Trust::Node && caller.client == ClientId::NODES),
         is_vital: AtomicBool::new(false),
         evicted: Signal::new(false),
         closed: Signal::new(false),
@@ -101,12 +102,8 @@ pub async fn serve(
     });
     let write = session.outbox.drain_into(runtime, writer, Lease::for_caller(accepted.trust));
     let io = pin!(race(read, write));
-    let io = async {
-        match intake.time_slice(accepted.client, accepted.trust) {
-            Some(time_slice) => time_slice.run(runtime, io).await,
-            None => io.await,
-        }
-    };
+    let slices = intake.slices(accepted.client, accepted.trust);
+    let io = slices.run(runtime, || session.is_node.load(Relaxed), io);
     let evicted = async {
         session.evicted.wait_until(|evicted| *evicted).await;
         io::ErrorKind::OutOfMemory.into()
@@ -131,6 +128,8 @@ struct Session {
     open_requests: AtomicUsize,
     input: Mutex<Input>,
     silent_ticks: AtomicU32,
+    /// By its certificate, or without TLS, by a request that only nodes make.
+    is_node: AtomicBool,
     /// The caller is a node, and has sent a request that the [`Intake`] favours.
     is_vital: AtomicBool,
     /// The [`Intake`] wants this connection's memory back.
@@ -493,6 +492,9 @@ impl Incoming {
     fn decode<R: Request>(self) -> Option<(R, Ticket)> {
         assert_eq!(self.tag, R::TAG, "request opened as another");
         let Session { trust, protocols, .. } = *self.ticket.session;
+        if R::TRUST == Trust::Node && trust == Trust::Node {
+            self.ticket.session.is_node.store(true, Relaxed);
+        }
         let reason = if trust < R::TRUST {
             format!("this needs a certificate of kind {:?}, not {trust:?}", R::TRUST).to_lowercase()
         } else if trust == Trust::Client && self.body.len() > messages::client_bytes_max(R::TAG) {

@@ -28,7 +28,10 @@ use ledgerline_runtime::{ClientId, Instant, probe};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::{CallerId, Quota, time_slice::TimeSlice};
+use crate::{
+    CallerId, Quota,
+    time_slice::{CommonSlice, Slices, TimeSlice},
+};
 
 const FRAME_TIME_MAX: Duration = Duration::from_secs(2);
 const VITAL_FRAME_TIME_MAX: Duration = Duration::from_secs(10);
@@ -60,6 +63,7 @@ pub struct Intake {
     open_requests: Arc<Mutex<Quota>>,
     /// A permit for each byte of [`STREAMING_DIVISOR`]'s part.
     streaming: Arc<Semaphore>,
+    common_slice: Arc<CommonSlice>,
 }
 
 #[derive(Default)]
@@ -101,6 +105,7 @@ impl Intake {
             state,
             open_requests,
             streaming,
+            common_slice: Arc::default(),
         }
     }
 
@@ -149,15 +154,16 @@ impl Intake {
         self.state.lock().connections.remove(&caller);
     }
 
-    /// The one that all of a client's connections share. Nodes and operators need none.
-    pub(crate) fn time_slice(&self, client: ClientId, trust: Trust) -> Option<Arc<TimeSlice>> {
-        (trust == Trust::Client).then(|| {
+    /// All of a client's connections share a slice of its own. Nodes and operators need none.
+    pub(crate) fn slices(&self, client: ClientId, trust: Trust) -> Slices<'_> {
+        let own = (trust == Trust::Client).then(|| {
             let mut state = self.state.lock();
             let known = state.time_slices.entry(client).or_default();
             let time_slice = known.upgrade().unwrap_or_default();
             *known = Arc::downgrade(&time_slice);
             time_slice
-        })
+        });
+        Slices { own, common: &self.common_slice, carried_bytes: &self.carried_bytes }
     }
 
     /// Counts a client's request until [`Self::close_request`], if there is room for it.

@@ -1,45 +1,125 @@
-//! Sharing a node's thread among clients.
+//! Sharing a node's thread among clients, and between them and the node's own work.
 //!
 //! The event loop gives every ready connection a turn, so a client with a thousand busy connections
 //! would get a thousand turns to another's one. Instead all of a client's connections share one time
-//! slice. When it is used up they wait in line, while the node's other tasks run. Nothing waits for
-//! a clock, so a client that is alone still gets the whole thread.
+//! slice. When it is used up they wait in line, while the node's other tasks run.
+//!
+//! Likewise a heartbeat would wait for a thousand busy clients, at each of its steps. So all clients
+//! together share a longer slice. When that is used up, only a few are served in each round of the
+//! event loop. Nothing waits for a clock, so a client that is alone still gets the whole thread.
 
-use std::{pin::pin, task::Poll, time::Duration};
+use std::{
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    task::Poll,
+    time::Duration,
+};
 
-use futures::future::poll_immediate;
+use futures::{channel::oneshot, future::poll_immediate};
 use ledgerline_runtime::{Runtime, yield_now};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, MutexGuard, Semaphore, SemaphorePermit};
 
 /// Another client's request may wait this long at each of its hops.
 const LENGTH: Duration = Duration::from_micros(250);
+/// The slice that all clients share.
+const COMMON_LENGTH: Duration = Duration::from_millis(4);
+/// It also ends after so many bytes, since most of the work for a request is done later, by other tasks.
+const COMMON_BYTES_MAX: usize = 256 << 10;
+/// Beyond the common slice, a heartbeat waits for at most so many clients at each step.
+const CLIENTS_IN_A_ROUND_MAX: usize = 4;
 
-/// How much of it has been used. The lock is fair, and so is the line.
+/// How much of one client's slice has been used. The lock is fair, and so is the line.
 #[derive(Default)]
 pub(crate) struct TimeSlice(Mutex<Duration>);
 
 impl TimeSlice {
-    /// Runs all the work of one connection: reading, decrypting, answering and writing.
-    pub async fn run<T>(&self, runtime: &Runtime, work: impl Future<Output = T>) -> T {
+    async fn enter(&self) -> MutexGuard<'_, Duration> {
+        let mut used = match self.0.try_lock() {
+            Ok(used) => used,
+            Err(_) => self.0.lock().await,
+        };
+        if *used >= LENGTH {
+            yield_now().await;
+            *used = Duration::ZERO;
+        }
+        used
+    }
+}
+
+/// The slice that all clients share. Its line is fair too.
+pub(crate) struct CommonSlice {
+    places: Semaphore,
+    used: parking_lot::Mutex<(Duration, usize)>,
+}
+
+impl Default for CommonSlice {
+    fn default() -> Self {
+        Self { places: Semaphore::new(CLIENTS_IN_A_ROUND_MAX), used: Default::default() }
+    }
+}
+
+impl CommonSlice {
+    async fn enter(&self, runtime: &Runtime) -> SemaphorePermit<'_> {
+        let place = match self.places.try_acquire() {
+            Ok(place) => place,
+            Err(_) => self.places.acquire().await.expect("it is never closed"),
+        };
+        let (time, bytes) = *self.used.lock();
+        if time >= COMMON_LENGTH || bytes >= COMMON_BYTES_MAX {
+            // Unlike a yield, this lets in the tasks of other scopes, such as the node's own calls.
+            let (sender, has_run) = oneshot::channel();
+            runtime.spawn(async { _ = sender.send(()) });
+            _ = has_run.await;
+            *self.used.lock() = Default::default();
+        }
+        place
+    }
+
+    fn spend(&self, time: Duration, bytes: usize) {
+        let used = &mut *self.used.lock();
+        *used = (used.0 + time, used.1 + bytes);
+    }
+}
+
+/// The slices that one connection runs in.
+pub(crate) struct Slices<'a> {
+    pub own: Option<Arc<TimeSlice>>,
+    pub common: &'a CommonSlice,
+    /// Of all connections. It wraps around.
+    pub carried_bytes: &'a AtomicUsize,
+}
+
+impl Slices<'_> {
+    /// Runs all the work of one connection: reading, decrypting, answering and writing. Without TLS,
+    /// a caller `is_node` only once its requests have shown it.
+    pub async fn run<T>(
+        &self,
+        runtime: &Runtime,
+        is_node: impl Fn() -> bool,
+        work: impl Future<Output = T>,
+    ) -> T {
         let mut work = pin!(work);
-        loop {
-            let mut used = match self.0.try_lock() {
-                Ok(used) => used,
-                Err(_) => self.0.lock().await,
+        while !is_node() {
+            let mut used = match &self.own {
+                Some(own) => Some(own.enter().await),
+                None => None,
             };
-            // Before the poll, so that no wake-up of `work` can be lost in the pause.
-            if *used >= LENGTH {
-                yield_now().await;
-                *used = Duration::ZERO;
-            }
-            let began = runtime.now();
+            // Before the poll, so that no wake-up of `work` can be lost in a pause.
+            let place = self.common.enter(runtime).await;
+            let (began, bytes_before) = (runtime.now(), self.carried_bytes.load(Relaxed));
             if let Some(output) = poll_immediate(&mut work).await {
                 return output;
             }
-            *used += runtime.now() - began;
-            drop(used);
+            let time = runtime.now() - began;
+            self.common.spend(time, self.carried_bytes.load(Relaxed).wrapping_sub(bytes_before));
+            used.iter_mut().for_each(|used| **used += time);
+            drop((place, used));
             until_woken().await;
         }
+        work.await
     }
 }
 
