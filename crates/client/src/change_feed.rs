@@ -185,7 +185,7 @@ impl ChangeFeed {
         }
         let node = database.feed_node(range, retries).await?;
         let request = FollowChanges { range: range.clone(), after: position.version };
-        let replies = database.rpc().stream(&node, &request);
+        let replies = database.rpc().peer(&node).paced_stream(&request);
         Ok(Source { node, replies, is_checked: false, unnamed: None })
     }
 
@@ -232,7 +232,8 @@ impl Source {
         retries: &mut Retries,
     ) -> Option<Result<(Changes, Option<GenerationId>), ChangeFeedError>> {
         if self.unnamed.is_none() {
-            match retries.answer(database, self.replies.next()).await? {
+            let mut arrival = database.rpc().peer(&self.node).watch_arrival();
+            match retries.answer_while(database, self.replies.next(), || arrival.goes_on()).await? {
                 Err(TooFarBehind) => return Some(Err(ChangeFeedError::TooFarBehind(after))),
                 Ok(changes @ Changes { generation, through, .. })
                     if through == after || generation.is_some() =>
@@ -270,7 +271,22 @@ impl Retries {
         database: &Database,
         reply: impl Future<Output = Result<T, RpcError>>,
     ) -> Option<T> {
-        match database.runtime().patiently(self.silence, reply).await {
+        self.answer_while(database, reply, || false).await
+    }
+
+    /// Likewise, but waits on for as long as the reply `is_arriving`.
+    async fn answer_while<T>(
+        &mut self,
+        database: &Database,
+        reply: impl Future<Output = Result<T, RpcError>>,
+        mut is_arriving: impl FnMut() -> bool,
+    ) -> Option<T> {
+        let mut reply = std::pin::pin!(reply);
+        let mut outcome = database.runtime().patiently(self.silence, &mut reply).await;
+        while outcome.is_err() && is_arriving() {
+            outcome = database.runtime().patiently(SILENCE, &mut reply).await;
+        }
+        match outcome {
             Ok(Ok(reply)) => return Some(reply),
             Ok(Err(_)) => {
                 self.dropped = self.dropped.saturating_add(1);

@@ -29,6 +29,7 @@ use crate::{
     intake::{Connection, Holding, Intake},
     lease::Lease,
     outbox::Outbox,
+    pacing::{Paced, Pacing},
 };
 
 /// How far a stream may run ahead of its receiver.
@@ -45,7 +46,7 @@ const TURN_MAX: Duration = Duration::from_millis(1);
 /// A client's frame that is larger is refused, and dropped as it arrives.
 const CLIENT_FRAME_BYTES_MAX: usize = 16 << 20;
 /// A frame up to this size arrives in a few reads.
-const SMALL_FRAME_BYTES_MAX: usize = 32 << 10;
+pub(crate) const SMALL_FRAME_BYTES_MAX: usize = 32 << 10;
 /// TLS keeps a copy of up to this much of what a caller does not read.
 const TLS_UNSENT_BYTES_MAX: usize = 64 << 10;
 /// A ping cannot overtake large frames, so while they arrive, pongs go unasked this often.
@@ -83,6 +84,7 @@ pub async fn serve(
         protocols: runtime.protocols(),
         request_version: AtomicU32::new(0),
         outbox: Outbox::default(),
+        pacing: Arc::default(),
         streams: Mutex::default(),
         stream_turns: Default::default(),
         open_requests: AtomicUsize::new(0),
@@ -100,6 +102,7 @@ pub async fn serve(
         session.outbox.forget_writer();
         read.as_mut().poll(cx)
     });
+    let writer = Paced { socket: writer, pacing: session.pacing.clone(), runtime: runtime.clone() };
     let write = session.outbox.drain_into(runtime, writer, Lease::for_caller(accepted.trust));
     let io = pin!(race(read, write));
     let slices = intake.slices(accepted.client, accepted.trust);
@@ -122,6 +125,7 @@ struct Session {
     /// Of the caller's next frame. This end may not speak it.
     request_version: AtomicU32,
     outbox: Outbox,
+    pacing: Arc<Mutex<Pacing>>,
     streams: Mutex<BTreeMap<u64, Signal<Window>>>,
     /// The line for [`Feed::turn`], and where in the outbox the last turn's reply ends.
     stream_turns: tokio::sync::Mutex<u64>,
@@ -207,7 +211,7 @@ impl Session {
         let (mut in_a_row, mut founding) = (0, None);
         let (mut turn_began, mut unanswered) = (runtime.now(), Duration::ZERO);
         loop {
-            self.outbox.below(QUEUED_BYTES_MAX).await;
+            self.room_for_replies(&mut reader).await?;
             if self.trust == Trust::Node
                 && reader.next_tag().is_some_and(|t| self.intake.is_vital(t))
             {
@@ -233,6 +237,24 @@ impl Session {
                 (in_a_row, turn_began) = (0, runtime.now());
             }
         }
+    }
+
+    /// Waits until the caller has read most of its replies. Paced ones would wait in turn for its
+    /// reports. So those are still read, and if anything else comes first, pacing stops meanwhile.
+    async fn room_for_replies(
+        &self,
+        reader: &mut FrameReader<impl AsyncRead + Unpin>,
+    ) -> io::Result<()> {
+        if self.outbox.queued_bytes() < QUEUED_BYTES_MAX
+            || self.pacing.lock().is_on()
+                && reader.next_header()?.is_none_or(|header| header.kind == Kind::Credit)
+        {
+            return Ok(());
+        }
+        self.pacing.lock().set_suspended(true);
+        self.outbox.below(QUEUED_BYTES_MAX).await;
+        self.pacing.lock().set_suspended(false);
+        Ok(())
     }
 
     /// Refuses the whole connection. A client of protocol 9 would take that for the answer to the
@@ -395,6 +417,10 @@ impl Session {
                     let version = self.request_version.load(Relaxed);
                     handle(Incoming { tag, version, body, ticket });
                 }
+            }
+            Kind::Credit if id == 0 => {
+                let read = codec::decode(&body).map_err(io::Error::other)?;
+                self.pacing.lock().on_report(read, self.runtime.now());
             }
             Kind::Credit => {
                 let bytes: usize = codec::decode(&body).map_err(io::Error::other)?;

@@ -18,16 +18,18 @@ use ledgerline_protocol::{
     Address, ClusterId, FoundingId, ProtocolRange, codec,
     messages::{self, Request},
 };
-use ledgerline_runtime::{Runtime, Signal, Socket, race, seldom};
+use ledgerline_runtime::{Instant, Runtime, Signal, Socket, race, seldom};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::io::AsyncRead;
 
 use crate::{
     ClusterIdentity, PendingReply, Replies, RpcError,
+    callee::SMALL_FRAME_BYTES_MAX,
     frame::{self, FRAME_BYTES_MAX, FrameReader, Header, Hello, Kind},
     lease::Lease,
     outbox::Outbox,
+    pacing::REPORT_BYTES,
 };
 
 /// Beyond this, new requests fail at once instead of queueing.
@@ -40,6 +42,10 @@ const UNPINGED_TICKS_MAX: u32 = 10;
 /// A connection that has been unused for this many ticks is closed.
 const IDLE_TICKS_MAX: u32 = 30;
 const ORPHAN_POLL: Duration = Duration::from_millis(20);
+/// A large reply that arrives more slowly may well come sooner from another peer.
+const ARRIVAL_BYTES_PER_SECOND_MIN: f64 = 300e3;
+/// The largest commit, with its framing.
+const ARRIVAL_BYTES_MAX: u64 = 16 << 20;
 const LOOPBACK_BYTES: usize = 1 << 20;
 const LOOPBACK_BACKLOG: usize = 4;
 
@@ -114,11 +120,13 @@ impl Rpc {
         let mut peers = self.peers.lock();
         let peer = peers.entry(address.clone()).or_insert_with(|| {
             let (address, dialer) = (address.clone(), self.dialer.clone());
-            let (signs_of_life, requests_reached, has_dial_failed) = Default::default();
+            let (signs_of_life, large_reply_bytes, requests_reached, has_dial_failed) =
+                Default::default();
             let route = Arc::new(Route {
                 address,
                 dialer,
                 signs_of_life,
+                large_reply_bytes,
                 requests_reached,
                 has_dial_failed,
             });
@@ -156,6 +164,8 @@ struct Route {
     address: Address,
     dialer: Arc<Dialer>,
     signs_of_life: AtomicU64,
+    /// Grows by what arrives of large replies, even before they are whole.
+    large_reply_bytes: AtomicU64,
     requests_reached: AtomicU64,
     has_dial_failed: AtomicBool,
 }
@@ -173,6 +183,13 @@ impl Peer {
     /// Grows whenever anything arrives from the peer.
     pub fn signs_of_life(&self) -> u64 {
         self.0.route.signs_of_life.load(Relaxed)
+    }
+
+    /// For a caller that begins to wait for a reply that may be large.
+    pub fn watch_arrival(&self) -> Arrival {
+        let route = self.0.route.clone();
+        let (bytes, at) = (route.large_reply_bytes.load(Relaxed), route.dialer.runtime.now());
+        Arrival { route, first_bytes: bytes, bytes, at }
     }
 
     /// Grows whenever the peer answers a later request than any before, or says that a large one is
@@ -230,6 +247,22 @@ impl Peer {
         Replies::new(connection, id)
     }
 
+    /// Likewise, for replies in bulk. From now on, the connection is paced, so that it fills no queue.
+    pub fn paced_stream<R: messages::Stream>(&self, request: &R) -> Replies<R::Reply> {
+        let is_remote =
+            self.0.route.dialer.loopback.as_ref().is_none_or(|it| it.address != *self.address());
+        let (connection, id) = self.send_by(|connection, id| {
+            let Calls { read_bytes, reported_bytes, .. } = &mut *connection.calls.lock();
+            if is_remote && reported_bytes.is_none() {
+                connection
+                    .outbox
+                    .push(Header::new(Kind::Credit, 0), reported_bytes.insert(*read_bytes));
+            }
+            connection.outbox.push(Header { kind: Kind::OpenStream, tag: R::TAG, id }, request);
+        });
+        Replies::new(connection, id)
+    }
+
     fn send<R: Request>(&self, kind: Kind, request: &R) -> (Arc<Connection>, u64) {
         self.send_by(|it, id| _ = it.outbox.push(Header { kind, tag: R::TAG, id }, request))
     }
@@ -263,6 +296,28 @@ impl Peer {
         drop(current);
         self.0.route.dialer.runtime.spawn(connection.clone().run(self.0.route.clone()));
         (connection, id)
+    }
+}
+
+/// Tells a reply that is late because it is large from one whose peer is silent, or only trickles.
+pub struct Arrival {
+    route: Arc<Route>,
+    first_bytes: u64,
+    /// As of the last question.
+    bytes: u64,
+    at: Instant,
+}
+
+impl Arrival {
+    /// Whether large replies have kept arriving since the last question. They may be to other requests,
+    /// so they are an excuse only until the largest could have come.
+    pub fn goes_on(&mut self) -> bool {
+        let (bytes, now) =
+            (self.route.large_reply_bytes.load(Relaxed), self.route.dialer.runtime.now());
+        let least = ARRIVAL_BYTES_PER_SECOND_MIN * (now - self.at).as_secs_f64();
+        let goes_on = (bytes - self.bytes) as f64 > least;
+        (self.bytes, self.at) = (bytes, now);
+        goes_on && bytes - self.first_bytes < ARRIVAL_BYTES_MAX
     }
 }
 
@@ -304,6 +359,9 @@ pub(crate) struct Calls {
     /// Nothing has arrived since the last request, even if its caller has given up. Such a
     /// connection may be deep in TCP's back-off, and of no use long after the network has healed.
     is_owed: bool,
+    /// All that has arrived, and how much of that the callee knows of, if it is to pace its replies.
+    read_bytes: u64,
+    reported_bytes: Option<u64>,
 }
 
 impl Calls {
@@ -311,9 +369,16 @@ impl Calls {
         self.is_owed || !self.slots.is_empty()
     }
 
-    fn on_heard(&mut self) {
+    /// Returns the report that is due, if any.
+    fn on_heard(&mut self, bytes: u64) -> Option<u64> {
         (self.silent_ticks, self.is_owed) = (0, false);
         self.arrivals += 1;
+        self.read_bytes += bytes;
+        let reported = self.reported_bytes.as_mut()?;
+        (self.read_bytes - *reported >= REPORT_BYTES).then(|| {
+            *reported = self.read_bytes;
+            self.read_bytes
+        })
     }
 }
 
@@ -454,8 +519,15 @@ impl Connection {
         let refusal = |body: &[u8]| RpcError::Refused(codec::decode(body).unwrap_or_default());
         let mut last_answered = 0;
         loop {
+            let (before, _) = reader.unfinished();
             reader.fill(runtime).await?;
-            self.calls.lock().on_heard();
+            let (arrived, frame_bytes) = reader.unfinished();
+            let bytes = (arrived - before) as u64;
+            let report = self.calls.lock().on_heard(bytes);
+            report.inspect(|read| _ = self.outbox.push(Header::new(Kind::Credit, 0), read));
+            if frame_bytes > SMALL_FRAME_BYTES_MAX {
+                peer.large_reply_bytes.fetch_add(bytes, Relaxed);
+            }
             peer.signs_of_life.fetch_add(1, Relaxed);
             while let Some((Header { kind, id, .. }, body)) = reader.next(FRAME_BYTES_MAX)? {
                 if id > last_answered || kind == Kind::Pong {

@@ -38,7 +38,8 @@ pub(crate) enum Kind {
     Ping,
     Call,
     OpenStream,
-    /// The caller has consumed this many more bytes of a stream.
+    /// The caller has consumed this many more bytes of a stream. Under id zero, it has read this many in
+    /// all from the connection: see [`crate::pacing`].
     Credit,
     /// The caller wants no more of a stream.
     Cancel,

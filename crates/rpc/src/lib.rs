@@ -18,12 +18,13 @@ mod frame;
 mod intake;
 mod lease;
 mod outbox;
+mod pacing;
 mod quota;
 mod replies;
 mod time_slice;
 
 pub use callee::{Feed, Incoming, Responder, StreamClosed, Turn, serve};
-pub use caller::{Peer, Rpc};
+pub use caller::{Arrival, Peer, Rpc};
 pub use cluster_identity::ClusterIdentity;
 pub use frame::count_frames;
 pub use intake::Intake;

@@ -41,7 +41,7 @@ const READ_AHEAD_BYTES: usize = TRANSACTION_BYTES_MAX;
 const NAME_BYTES_MAX: usize = 100;
 /// How often a feed whose keys do not change reports the version that it has reached.
 const PROGRESS_VERSIONS: u64 = VERSIONS_PER_SECOND / 5;
-/// How often a client is told to stay, while its feed waits for logs that may never come back.
+/// How often a client is told to stay, while its feed waits for logs that are slow, or may never come back.
 const KEEP_ALIVE: Duration = Duration::from_millis(400);
 /// Meanwhile the controller is asked about those logs once in so many times.
 const KEEP_ALIVES_PER_INQUIRY: u32 = 10;
@@ -153,8 +153,20 @@ impl ChangeFeeds {
         }
         let mut reservation = Reservation { memory: &self.memory, caller: feed.caller(), bytes: 0 };
         let (mut commits, mut sent) = (Vec::new(), after);
+        let (runtime, is_entry_arriving) = (&self.host.runtime, reader.is_entry_arriving());
+        let mut sent_at = runtime.now();
         loop {
             let next = persist(async || reader.next().await);
+            // On a narrow link, the client would otherwise leave before a large entry has come.
+            let keep_client = async {
+                loop {
+                    runtime.sleep(KEEP_ALIVE).await;
+                    if is_entry_arriving.take() {
+                        _ = feed.send(&Ok(Changes { through: sent, ..Changes::default() })).await;
+                    }
+                }
+            };
+            let next = race(next, keep_client);
             let Committed { version, mutations } =
                 race(next, self.give_up_if_lost(feed, sent)).await?;
             let is_empty = mutations.is_empty();
@@ -169,7 +181,9 @@ impl ChangeFeeds {
                 return Ok(());
             }
             pause_if_large(bytes).await;
-            let is_due = !commits.is_empty() || version.since(sent) >= PROGRESS_VERSIONS;
+            let is_due = !commits.is_empty()
+                || version.since(sent) >= PROGRESS_VERSIONS
+                || runtime.now() - sent_at >= KEEP_ALIVE;
             if is_due && (!reader.has_more() || bytes >= self.host.settings.batch_bytes) {
                 let sent_bytes = commits.iter().map(|it| it.mutations.packed().len()).sum();
                 let changes = Ok(self.stretch(std::mem::take(&mut commits), version));
@@ -185,7 +199,7 @@ impl ChangeFeeds {
                     return Ok(());
                 }
                 reservation.resize(reader.bytes());
-                sent = version;
+                (sent, sent_at) = (version, runtime.now());
             }
         }
     }

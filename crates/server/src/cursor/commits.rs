@@ -1,6 +1,6 @@
 //! A cursor that starts at a version instead of a batch number, and yields chunked commits whole.
 
-use std::{collections::VecDeque, rc::Rc};
+use std::{cell::Cell, collections::VecDeque, rc::Rc};
 
 use futures::{future::OptionFuture, lock::Mutex};
 use ledgerline_protocol::{
@@ -44,6 +44,9 @@ pub struct CommitReader {
 struct BackgroundReader {
     hedges: Hedges,
     rpc: Rpc,
+    is_entry_arriving: Rc<Cell<bool>>,
+    /// The search for it reads no mutations, and would wait for a frozen log at many of its steps.
+    has_position: bool,
 }
 
 impl CommitReader {
@@ -54,8 +57,10 @@ impl CommitReader {
         version: Version,
         range: &KeyRange,
     ) -> Result<Self, NoEntry> {
-        let reader = BackgroundReader { hedges: Hedges::default(), rpc };
+        let (hedges, is_entry_arriving) = Default::default();
+        let mut reader = BackgroundReader { hedges, rpc, is_entry_arriving, has_position: false };
         let position = seek::position_at(host, version, &reader).await?;
+        reader.has_position = true;
         let cursor = Cursor::after(host.clone(), position, RangeList::from_iter([range]));
         let (assembler, entries) = (Assembler::new(BUDGET_BYTES), VecDeque::new());
         Ok(Self { cursor, assembler, entries, group_bytes: 0, reader, fetching: Rc::default() })
@@ -94,6 +99,11 @@ impl CommitReader {
         Ok(Committed { version: batch_id.version, mutations })
     }
 
+    /// Set a few times a second while [`Self::next`] waits for a large entry that is on its way.
+    pub fn is_entry_arriving(&self) -> Rc<Cell<bool>> {
+        self.reader.is_entry_arriving.clone()
+    }
+
     /// Whether the next batch has arrived already.
     pub fn has_more(&self) -> bool {
         !self.entries.is_empty()
@@ -125,6 +135,14 @@ impl Reader for BackgroundReader {
 
     fn hedges(&self) -> &Hedges {
         &self.hedges
+    }
+
+    fn on_large_entry(&self) {
+        self.is_entry_arriving.set(true);
+    }
+
+    fn is_patient(&self) -> bool {
+        self.has_position
     }
 
     fn rpc(&self) -> Option<&Rpc> {

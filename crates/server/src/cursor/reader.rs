@@ -35,6 +35,10 @@ pub trait Reader {
     fn hedges(&self) -> &Hedges;
     /// A large entry is on its way. If the cursor were dropped now, that would still fill the link.
     fn on_large_entry(&self) {}
+    /// Whether the owner may be far behind, and would rather wait than have an entry sent twice.
+    fn is_patient(&self) -> bool {
+        false
+    }
     /// The connections to read the logs over, if not those that the node's cursors share.
     fn rpc(&self) -> Option<&Rpc> {
         None

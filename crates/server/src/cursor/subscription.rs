@@ -7,6 +7,7 @@
 //!   Silence alone proves little, since an idle cluster commits four times a second. An entry is
 //!   known to exist once the reader wants a newer version, or the next team has sent a later one.
 //! - A member announces a large entry. While that arrives, to ask others would only fill the network.
+//!   A patient reader asks no other while any large reply is arriving, announced or not.
 //! - A member that is never silent, but always behind, would win each such race by its head start.
 //!   So one that keeps the reader waiting for one version for too long is left outright.
 //! - Each subscriber has a *home* member, drawn at random, and returns to it after a while. Otherwise
@@ -240,7 +241,19 @@ impl Subscription {
             }
         };
         let (are_all_well, announcer) = (lane.failures.members.is_empty(), lane.announcer.clone());
+        let asked_last = lane.streams.last().map(|(member, _)| *member);
         let overdue = async {
+            if let Some(member) = asked_last.filter(|_| reader.is_patient() && are_all_well) {
+                let log = self.rpc.peer(&self.logs.teams[team][member].address);
+                let mut arrival = log.watch_arrival();
+                runtime.sleep(ARRIVING_SILENCE_MAX.max(backoff)).await;
+                while arrival.goes_on() {
+                    reader.on_large_entry();
+                    runtime.sleep(ARRIVING_SILENCE_MAX).await;
+                }
+                announcer.take();
+                return None;
+            }
             if self.request.last.is_none() {
                 let overtaken = async {
                     let Some(lane) = &mut next_lane else { return pending().await };
@@ -303,7 +316,7 @@ impl Subscription {
             drop(peer.ping());
             peer = self.host.rpc.peer(address);
         }
-        let stream = peer.stream(&self.request);
+        let stream = peer.paced_stream(&self.request);
         self.lanes[team].streams.push((member, stream));
     }
 }

@@ -1,0 +1,142 @@
+//! Sending replies in bulk without filling a queue in the network.
+//!
+//! TCP fills whatever queue a narrow link has, and heartbeats then wait in it. So a caller that asks for
+//! much reports how many bytes it has read from the connection. The callee keeps only a *window* of bytes
+//! on their way: it grows while reports come promptly, and shrinks when they show a queue.
+//!
+//! A report is a [`Kind::Credit`](crate::frame::Kind) under id zero, which no stream has. A callee paces
+//! nothing until it gets one, and an older one ignores it, so neither end needs to know the other's release.
+
+use std::{
+    io,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, Waker, ready},
+    time::Duration,
+};
+
+use ledgerline_runtime::{Instant, Runtime};
+use parking_lot::Mutex;
+use tokio::io::AsyncWrite;
+
+/// A caller reports whenever it has read this much more. So the least window must be twice that.
+pub(crate) const REPORT_BYTES: u64 = 32 << 10;
+/// 5 ms on a link of 100 Mbit/s, and 50 ms on one of 10.
+const WINDOW_BYTES_MIN: u64 = 2 * REPORT_BYTES;
+const WINDOW_BYTES_MAX: u64 = 16 << 20;
+/// A report that takes this much longer than the quickest, and a quarter more, has met a queue.
+const QUEUEING_MAX: Duration = Duration::from_millis(30);
+/// A queue that lasts for this long is not of this connection's making, and counts as distance.
+const QUEUE_TIME_MAX: Duration = Duration::from_secs(5);
+/// After a pause, nothing shows any longer that the link can take more than the least.
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(1);
+
+/// One connection's window. Offsets count all that the callee has written to it.
+#[derive(Default)]
+pub(crate) struct Pacing {
+    written: u64,
+    /// The caller's last report, if it makes any.
+    read: Option<u64>,
+    /// No report can be read at present, so none is waited for.
+    is_suspended: bool,
+    window_bytes: u64,
+    /// The write that is being timed: where it begins, and when it was made.
+    timed: Option<(u64, Instant)>,
+    /// Whether a write has had to wait since the last one was timed.
+    has_limited: bool,
+    quickest: Option<Duration>,
+    last_sample: Instant,
+    last_prompt_sample: Instant,
+    writer: Option<Waker>,
+}
+
+impl Pacing {
+    pub fn is_on(&self) -> bool {
+        self.read.is_some()
+    }
+
+    pub fn set_suspended(&mut self, is_suspended: bool) {
+        self.is_suspended = is_suspended;
+        self.writer.take().inspect(|writer| writer.wake_by_ref());
+    }
+
+    pub fn on_report(&mut self, read: u64, now: Instant) {
+        self.read = Some(read);
+        if let Some((_, sent)) = self.timed.take_if(|(begin, _)| read > *begin) {
+            self.on_sample(now - sent, now);
+        }
+        self.writer.take().inspect(|writer| writer.wake_by_ref());
+    }
+
+    fn on_sample(&mut self, took: Duration, now: Instant) {
+        let is_fresh = now - self.last_prompt_sample < QUEUE_TIME_MAX;
+        let quickest = self.quickest.filter(|_| is_fresh).map_or(took, |it| it.min(took));
+        (self.quickest, self.last_sample) = (Some(quickest), now);
+        let limit = quickest + quickest / 4 + QUEUEING_MAX;
+        if took <= limit {
+            self.last_prompt_sample = now;
+        }
+        // To double it blindly would overshoot, and make a queue of twice the limit.
+        let growth_max = if std::mem::take(&mut self.has_limited) { 2.0 } else { 1.0 };
+        let factor = limit.div_duration_f64(took).clamp(0.5, growth_max);
+        self.window_bytes = WINDOW_BYTES_MAX.min((self.window_bytes as f64 * factor) as u64);
+    }
+
+    /// How much of `bytes` may be written now. It is all, nothing, or enough to be reported.
+    fn room_for(&mut self, bytes: usize, now: impl FnOnce() -> Instant) -> usize {
+        let Some(read) = self.read.filter(|_| !self.is_suspended) else { return bytes };
+        if self.timed.is_none() && now() - self.last_sample > FORGOTTEN_AFTER {
+            self.window_bytes = 0;
+        }
+        self.window_bytes = self.window_bytes.max(WINDOW_BYTES_MIN);
+        let room = self.window_bytes.saturating_sub(self.written.saturating_sub(read));
+        if room >= bytes as u64 {
+            return bytes;
+        }
+        self.has_limited = true;
+        if room >= REPORT_BYTES { room as usize } else { 0 }
+    }
+
+    /// Only a write that is sure to be reported is timed. One on another thread may have been already.
+    fn on_written(&mut self, bytes: usize, now: impl FnOnce() -> Instant) {
+        let is_unread = self.read.is_some_and(|read| read <= self.written);
+        if is_unread && self.timed.is_none() && bytes as u64 >= REPORT_BYTES {
+            self.timed = Some((self.written, now()));
+        }
+        self.written += bytes as u64;
+    }
+}
+
+/// A socket that keeps to its window.
+pub(crate) struct Paced<W> {
+    pub socket: W,
+    pub pacing: Arc<Mutex<Pacing>>,
+    pub runtime: Runtime,
+}
+
+impl<W: AsyncWrite + Unpin> AsyncWrite for Paced<W> {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        let Self { socket, pacing, runtime } = self.get_mut();
+        let mut state = pacing.lock();
+        let room = state.room_for(bytes.len(), || runtime.now());
+        if room == 0 && !bytes.is_empty() {
+            state.writer = Some(cx.waker().clone());
+            drop(state);
+            // TLS may be holding back the very bytes whose report is awaited.
+            ready!(Pin::new(socket).poll_flush(cx))?;
+            return Poll::Pending;
+        }
+        drop(state);
+        let written = ready!(Pin::new(socket).poll_write(cx, &bytes[..room]))?;
+        pacing.lock().on_written(written, || runtime.now());
+        Poll::Ready(Ok(written))
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.get_mut().socket).poll_flush(cx)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.get_mut().socket).poll_shutdown(cx)
+    }
+}
