@@ -29,7 +29,7 @@ use crate::{
     intake::{Connection, Holding, Intake},
     lease::Lease,
     outbox::Outbox,
-    pacing::{Paced, Pacing},
+    pacing::{Paced, Pacing, REPORTS, Reporter},
 };
 
 /// How far a stream may run ahead of its receiver.
@@ -85,6 +85,7 @@ pub async fn serve(
         request_version: AtomicU32::new(0),
         outbox: Outbox::default(),
         pacing: Arc::default(),
+        reporter: Mutex::default(),
         streams: Mutex::default(),
         stream_turns: Default::default(),
         open_requests: AtomicUsize::new(0),
@@ -126,6 +127,7 @@ struct Session {
     request_version: AtomicU32,
     outbox: Outbox,
     pacing: Arc<Mutex<Pacing>>,
+    reporter: Mutex<Reporter>,
     streams: Mutex<BTreeMap<u64, Signal<Window>>>,
     /// The line for [`Feed::turn`], and where in the outbox the last turn's reply ends.
     stream_turns: tokio::sync::Mutex<u64>,
@@ -208,6 +210,7 @@ impl Session {
         if let Some(reason) = self.greet(runtime, &mut reader, cluster_identity.cluster).await? {
             return Err(self.refuse(runtime, reason).await);
         }
+        self.report(|reporter| reporter.on_read(reader.total_bytes()));
         let (mut in_a_row, mut founding) = (0, None);
         let (mut turn_began, mut unanswered) = (runtime.now(), Duration::ZERO);
         loop {
@@ -276,6 +279,7 @@ impl Session {
         *self.input.lock() = Input { arrived_bytes: before, frame_bytes, since };
         reader.fill(&self.runtime).await?;
         self.silent_ticks.store(0, Relaxed);
+        self.report(|reporter| reporter.on_read(reader.total_bytes()));
         let (arrived_bytes, _) = reader.unfinished();
         self.input.lock().arrived_bytes = arrived_bytes;
         self.intake.on_growth(arrived_bytes - before, || self.runtime.now());
@@ -431,10 +435,16 @@ impl Session {
                 self.request_version.store(version, Relaxed);
             }
             Kind::Cancel => self.update_window(id, |window| window.closed = true),
+            Kind::Ping if tag == REPORTS => self.report(Reporter::begin),
             Kind::Ping => _ = self.send(Header::new(Kind::Pong, id), &()),
             _ => return Err(frame::invalid("a callee's frame from a caller")),
         }
         Ok(())
+    }
+
+    fn report(&self, due: impl FnOnce(&mut Reporter) -> Option<u64>) {
+        let read = due(&mut self.reporter.lock());
+        read.inspect(|read| _ = self.send(Header { kind: Kind::Pong, tag: REPORTS, id: 0 }, read));
     }
 
     fn update_window(&self, id: u64, change: impl FnOnce(&mut Window)) {

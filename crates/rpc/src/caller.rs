@@ -29,7 +29,7 @@ use crate::{
     frame::{self, FRAME_BYTES_MAX, FrameReader, Header, Hello, Kind},
     lease::Lease,
     outbox::Outbox,
-    pacing::REPORT_BYTES,
+    pacing::{Paced, Pacing, REPORTS, Reporter},
 };
 
 /// Beyond this, new requests fail at once instead of queueing.
@@ -217,6 +217,24 @@ impl Peer {
         PendingReply::new(connection, id)
     }
 
+    /// Likewise, for a request of megabytes. From now on a client's connection is paced, so that it fills
+    /// no queue. A node's is not, since the pipeline may be using it.
+    pub fn paced_call<R: messages::Call>(&self, request: &R) -> PendingReply<R::Reply> {
+        let is_client = self.0.route.dialer.loopback.is_none();
+        let (connection, id) = self.send_by(|Connection { calls, outbox, pacing, .. }, id| {
+            let mut calls = calls.lock();
+            if is_client && !std::mem::replace(&mut calls.has_asked_for_reports, true) {
+                // Under the lock, so that the answer cannot come before it is expected.
+                let mut pacing = pacing.lock();
+                outbox.push(Header { kind: Kind::Ping, tag: REPORTS, id: 0 }, &());
+                pacing.expect_reports(outbox.end());
+            }
+            drop(calls);
+            outbox.push(Header { kind: Kind::Call, tag: R::TAG, id }, request);
+        });
+        PendingReply::new(connection, id)
+    }
+
     /// Like [`Self::call`], but in the newest version that both ends speak, as a reply is. It is for
     /// reports that nobody stores. Until the peer has answered on this connection, that version is
     /// not known, and the cluster's is used.
@@ -252,11 +270,9 @@ impl Peer {
         let is_remote =
             self.0.route.dialer.loopback.as_ref().is_none_or(|it| it.address != *self.address());
         let (connection, id) = self.send_by(|connection, id| {
-            let Calls { read_bytes, reported_bytes, .. } = &mut *connection.calls.lock();
-            if is_remote && reported_bytes.is_none() {
-                connection
-                    .outbox
-                    .push(Header::new(Kind::Credit, 0), reported_bytes.insert(*read_bytes));
+            if is_remote && let Some(read) = connection.calls.lock().reporter.begin() {
+                connection.pacing.lock().set_suspended(true);
+                connection.outbox.push(Header::new(Kind::Credit, 0), &read);
             }
             connection.outbox.push(Header { kind: Kind::OpenStream, tag: R::TAG, id }, request);
         });
@@ -338,6 +354,7 @@ impl Dialer {
 #[derive(Default)]
 pub(crate) struct Connection {
     pub outbox: Outbox,
+    pacing: Arc<Mutex<Pacing>>,
     pub calls: Mutex<Calls>,
     /// Its peer has been dropped, so no new request can come.
     is_orphan: Signal<bool>,
@@ -359,9 +376,8 @@ pub(crate) struct Calls {
     /// Nothing has arrived since the last request, even if its caller has given up. Such a
     /// connection may be deep in TCP's back-off, and of no use long after the network has healed.
     is_owed: bool,
-    /// All that has arrived, and how much of that the callee knows of, if it is to pace its replies.
-    read_bytes: u64,
-    reported_bytes: Option<u64>,
+    reporter: Reporter,
+    has_asked_for_reports: bool,
 }
 
 impl Calls {
@@ -370,15 +386,10 @@ impl Calls {
     }
 
     /// Returns the report that is due, if any.
-    fn on_heard(&mut self, bytes: u64) -> Option<u64> {
+    fn on_heard(&mut self, total_bytes: u64) -> Option<u64> {
         (self.silent_ticks, self.is_owed) = (0, false);
         self.arrivals += 1;
-        self.read_bytes += bytes;
-        let reported = self.reported_bytes.as_mut()?;
-        (self.read_bytes - *reported >= REPORT_BYTES).then(|| {
-            *reported = self.read_bytes;
-            self.read_bytes
-        })
+        self.reporter.on_read(total_bytes)
     }
 }
 
@@ -480,6 +491,8 @@ impl Connection {
         match dialled {
             Ok(socket) => {
                 let (reader, writer) = tokio::io::split(socket);
+                let (pacing, runtime) = (self.pacing.clone(), dialer.runtime.clone());
+                let writer = Paced { socket: writer, pacing, runtime };
                 let write = async {
                     self.outbox.drain_into(&dialer.runtime, writer, Lease::default()).await;
                     RpcError::Lost
@@ -523,19 +536,27 @@ impl Connection {
             reader.fill(runtime).await?;
             let (arrived, frame_bytes) = reader.unfinished();
             let bytes = (arrived - before) as u64;
-            let report = self.calls.lock().on_heard(bytes);
+            let report = self.calls.lock().on_heard(reader.total_bytes());
             report.inspect(|read| _ = self.outbox.push(Header::new(Kind::Credit, 0), read));
             if frame_bytes > SMALL_FRAME_BYTES_MAX {
                 peer.large_reply_bytes.fetch_add(bytes, Relaxed);
             }
             peer.signs_of_life.fetch_add(1, Relaxed);
-            while let Some((Header { kind, id, .. }, body)) = reader.next(FRAME_BYTES_MAX)? {
+            while let Some((Header { kind, tag, id }, body)) = reader.next(FRAME_BYTES_MAX)? {
                 if id > last_answered || kind == Kind::Pong {
                     last_answered = last_answered.max(id);
                     peer.requests_reached.fetch_add(1, Relaxed);
                 }
                 match kind {
-                    Kind::Reply | Kind::Pong => self.deliver(id, |slot| slot.push(body)),
+                    Kind::Reply => self.deliver(id, |slot| slot.push(body)),
+                    Kind::Pong if tag == REPORTS => {
+                        let read = codec::decode(&body).map_err(io::Error::other)?;
+                        self.pacing.lock().on_report(read, runtime.now());
+                    }
+                    Kind::Pong => {
+                        self.pacing.lock().on_plain_pong();
+                        self.deliver(id, |slot| slot.push(body));
+                    }
                     Kind::End => self.deliver(id, |slot| slot.end = Some(RpcError::Lost)),
                     Kind::Version => {
                         let version = codec::decode(&body).map_err(io::Error::other)?;

@@ -150,6 +150,7 @@ pub(crate) struct FrameReader<R> {
     read_bytes: usize,
     /// Read since it last had to wait.
     bytes_in_a_row: usize,
+    total_bytes: u64,
     lease: Lease,
 }
 
@@ -160,6 +161,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             buffer: BytesMut::new(),
             read_bytes: READ_BYTES_MIN,
             bytes_in_a_row: 0,
+            total_bytes: 0,
             lease,
         }
     }
@@ -173,6 +175,11 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     pub fn unfinished(&self) -> (usize, usize) {
         let announced = self.buffer.get(..PREFIX_BYTES).map_or(0, |mut prefix| prefix.get_u32_le());
         (self.buffer.len(), PREFIX_BYTES + announced as usize)
+    }
+
+    /// All that has been read, ever.
+    pub fn total_bytes(&self) -> u64 {
+        self.total_bytes
     }
 
     /// The next frame's tag, if that much has arrived. Its checksum is not checked yet.
@@ -236,6 +243,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             0 => Err(io::ErrorKind::UnexpectedEof.into()),
             read => {
                 self.bytes_in_a_row += read;
+                self.total_bytes += read as u64;
                 let wanted = (read * 2).max(self.read_bytes - self.read_bytes / 8);
                 self.read_bytes = wanted.clamp(READ_BYTES_MIN, READ_BYTES_MAX);
                 Ok(())

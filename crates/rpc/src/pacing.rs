@@ -1,4 +1,4 @@
-//! Sending replies in bulk without filling a queue in the network.
+//! Sending in bulk without filling a queue in the network.
 //!
 //! TCP fills whatever queue a narrow link has, and heartbeats then wait in it. So a caller that asks for
 //! much reports how many bytes it has read from the connection. The callee keeps only a *window* of bytes
@@ -6,6 +6,11 @@
 //!
 //! A report is a [`Kind::Credit`](crate::frame::Kind) under id zero, which no stream has. A callee paces
 //! nothing until it gets one, and an older one ignores it, so neither end needs to know the other's release.
+//!
+//! A client's large commit is paced likewise. It follows a ping with the tag [`REPORTS`], and the callee
+//! reports by pongs with that tag. An older one answers with a plain pong, which ends the pacing.
+//!
+//! No connection is paced both ways, since each side's reports would wait behind its own window.
 
 use std::{
     io,
@@ -19,8 +24,10 @@ use ledgerline_runtime::{Instant, Runtime};
 use parking_lot::Mutex;
 use tokio::io::AsyncWrite;
 
-/// A caller reports whenever it has read this much more. So the least window must be twice that.
-pub(crate) const REPORT_BYTES: u64 = 32 << 10;
+/// The tag of a ping that asks for reports, and of the pongs that bring them.
+pub(crate) const REPORTS: u8 = 1;
+/// A receiver reports whenever it has read this much more. So the least window must be twice that.
+const REPORT_BYTES: u64 = 32 << 10;
 /// 5 ms on a link of 100 Mbit/s, and 50 ms on one of 10.
 const WINDOW_BYTES_MIN: u64 = 2 * REPORT_BYTES;
 const WINDOW_BYTES_MAX: u64 = 16 << 20;
@@ -31,12 +38,36 @@ const QUEUE_TIME_MAX: Duration = Duration::from_secs(5);
 /// After a pause, nothing shows any longer that the link can take more than the least.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(1);
 
-/// One connection's window. Offsets count all that the callee has written to it.
+/// The receiver's side: all that it has read, and how much of that the sender knows of, if it paces.
+#[derive(Default)]
+pub(crate) struct Reporter {
+    read: u64,
+    reported: Option<u64>,
+}
+
+impl Reporter {
+    /// Returns the first report, unless that has been made.
+    pub fn begin(&mut self) -> Option<u64> {
+        self.reported.is_none().then(|| *self.reported.insert(self.read))
+    }
+
+    /// Returns the report that is due, if any.
+    pub fn on_read(&mut self, read: u64) -> Option<u64> {
+        self.read = read;
+        let reported = self.reported.as_mut().filter(|it| read - **it >= REPORT_BYTES)?;
+        *reported = read;
+        Some(read)
+    }
+}
+
+/// One connection's window. Offsets count all that the sender has written to it.
 #[derive(Default)]
 pub(crate) struct Pacing {
     written: u64,
-    /// The caller's last report, if it makes any.
+    /// The receiver's last report, if it makes any.
     read: Option<u64>,
+    /// Whether that is only where the ping that asks for reports ends.
+    is_unconfirmed: bool,
     /// No report can be read at present, so none is waited for.
     is_suspended: bool,
     window_bytes: u64,
@@ -60,8 +91,21 @@ impl Pacing {
         self.writer.take().inspect(|writer| writer.wake_by_ref());
     }
 
+    /// Paces what follows `offset`, up to which the receiver has yet to be asked for reports.
+    pub fn expect_reports(&mut self, offset: u64) {
+        (self.read, self.is_unconfirmed) = (Some(offset), true);
+    }
+
+    /// If the pong was for an earlier ping, the first report begins the pacing again.
+    pub fn on_plain_pong(&mut self) {
+        if std::mem::take(&mut self.is_unconfirmed) {
+            (self.read, self.timed) = (None, None);
+            self.writer.take().inspect(|writer| writer.wake_by_ref());
+        }
+    }
+
     pub fn on_report(&mut self, read: u64, now: Instant) {
-        self.read = Some(read);
+        (self.read, self.is_unconfirmed) = (Some(read), false);
         if let Some((_, sent)) = self.timed.take_if(|(begin, _)| read > *begin) {
             self.on_sample(now - sent, now);
         }
@@ -128,6 +172,21 @@ impl<W: AsyncWrite + Unpin> AsyncWrite for Paced<W> {
         }
         drop(state);
         let written = ready!(Pin::new(socket).poll_write(cx, &bytes[..room]))?;
+        pacing.lock().on_written(written, || runtime.now());
+        Poll::Ready(Ok(written))
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        cx: &mut Context,
+        slices: &[io::IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        if self.pacing.lock().is_on() {
+            let first = slices.iter().find(|slice| !slice.is_empty());
+            return self.poll_write(cx, first.map_or(&[], |slice| slice));
+        }
+        let Self { socket, pacing, runtime } = self.get_mut();
+        let written = ready!(Pin::new(socket).poll_write_vectored(cx, slices))?;
         pacing.lock().on_written(written, || runtime.now());
         Poll::Ready(Ok(written))
     }

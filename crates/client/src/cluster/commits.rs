@@ -32,6 +32,8 @@ const RESOLVE_RETRY: Backoff = Backoff::from_millis(10, 500);
 /// A larger commit may itself be why its proxy seems silent, since pings wait behind it. To resolve
 /// it would abort it, and the retry would fare no better. So it bears a longer silence.
 const SMALL_BYTES_MAX: usize = 512 << 10;
+/// A larger commit could fill the queue of a narrow link, through which the proxy's heartbeats pass too.
+const UNPACED_BYTES_MAX: usize = 1 << 20;
 const LARGE_SILENCE_MAX: Duration = Duration::from_millis(500);
 
 type Outcome = Result<Versionstamp, Rejection>;
@@ -68,9 +70,14 @@ impl Commits {
         let commit = build(proxies.ordinal, CommitId { client: self.client, attempt });
         let now = self.runtime().now();
         let (attempt, proxy) = ((commit.id, commit.read_version), proxies.last_to_answer());
-        let mut answer = pin!(definite_outcome(proxy.peer.call(&commit)));
         let parts = [commit.mutations.packed(), commit.reads.packed(), commit.writes.packed()];
-        let is_large = parts.iter().map(|part| part.len()).sum::<usize>() > SMALL_BYTES_MAX;
+        let bytes = parts.iter().map(|part| part.len()).sum::<usize>();
+        let is_large = bytes > SMALL_BYTES_MAX;
+        let reply = match bytes > UNPACED_BYTES_MAX {
+            true => proxy.peer.paced_call(&commit),
+            false => proxy.peer.call(&commit),
+        };
+        let mut answer = pin!(definite_outcome(reply));
         drop(commit);
         // A proxy with many requests in flight is asked for fewer read versions, and commits follow those.
         let _in_flight = InFlight::begin(proxy, now);
