@@ -342,9 +342,7 @@ fn a_power_cut_under_a_hold_keeps_no_unused_machine_from_being_safe_to_remove() 
     });
 }
 
-/// Known issue: feeds-fill-narrow-link. The copy is made, but the feed that follows it is not served.
 #[test]
-#[should_panic(expected = "did not feed the held rows")]
 fn large_held_commits_are_copied_on_a_narrow_network() {
     stage_held_rows(async |cluster, story, old| {
         let fill = async |transaction: Transaction| {
@@ -359,6 +357,37 @@ fn large_held_commits_are_copied_on_a_narrow_network() {
         let healed = await_margin(cluster, story, |margin| margin == 2);
         story.within(150 * SECOND, "copy a large commit", healed).await.unwrap();
     });
+}
+
+#[test]
+fn a_feed_that_catches_up_on_a_narrow_network_causes_no_recovery() {
+    for (rows, commits) in [(1, 200), (4, 40), (95, 2)] {
+        stage_at_length(Scenario::calm(5), async move |cluster, story| {
+            let database = application(cluster);
+            let saved = hold_a_commit(&database, story).await;
+            let fill = async |transaction: Transaction| {
+                (0..rows).for_each(|row| transaction.set([row], vec![1; VALUE_BYTES_MAX]));
+                Ok(())
+            };
+            for _ in 0..commits {
+                database.run(fill).await.unwrap();
+            }
+            cluster.sleep(20 * SECOND).await;
+            let before = story.operator.generation();
+            cluster.network.limit_bandwidth(1_500_000);
+            let (mut feed, mut left) =
+                (database.changes(KeyRange::USER, saved), rows as usize * commits);
+            let read = async {
+                while left > 0 {
+                    let commits = feed.next().await.unwrap().commits;
+                    let mutations = commits.iter().flat_map(|commit| commit.mutations.iter());
+                    left -= mutations.filter(|mutation| mutation.key.len() == 1).count();
+                }
+            };
+            story.within(30 * SECOND, "feed the rows", read).await.unwrap();
+            assert_eq!(story.operator.generation(), before, "{:?}", status(story).await.recoveries);
+        });
+    }
 }
 
 #[test]
@@ -381,7 +410,7 @@ fn copying_large_held_commits_causes_no_recovery_on_a_narrow_network() {
             let healed = await_margin(cluster, story, |margin| margin == 2);
             story.within(150 * SECOND, "copy large commits", healed).await.unwrap();
             assert_eq!(story.operator.generation(), before, "{:?}", status(story).await.recoveries);
-            // Otherwise the feed runs into feeds-fill-narrow-link. Only the copy can serve it.
+            // The feed has too little time for all that on a narrow link. Only the copy can serve it.
             cluster.network.limit_bandwidth(1_250_000_000);
             destroy(cluster, &old[2..]);
         });
