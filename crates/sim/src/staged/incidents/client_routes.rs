@@ -202,10 +202,7 @@ fn a_large_commit_causes_no_recovery_on_a_narrow_network() {
 /// Small commits go on meanwhile, if `has_company`.
 fn serve_a_large_commit(machines: usize, proxies: u32, has_company: bool) {
     let mut scenario = Scenario::calm(machines);
-    // With the usual buffers, nine machines run into long-queues-delay-heartbeats.
-    if machines < 9 {
-        serve_a_large_commit_on(seed(), scenario.clone(), proxies, has_company);
-    }
+    serve_a_large_commit_on(seed(), scenario.clone(), proxies, has_company);
     scenario.hardware.socket_buffer_bytes = 256 << 10;
     serve_a_large_commit_on(seed(), scenario, proxies, has_company);
 }
@@ -309,16 +306,15 @@ fn shard_moves_cause_no_recovery_on_a_narrow_network_with_long_queues() {
     }
 }
 
-/// Known issue: long-queues-delay-heartbeats. Only some seeds fail, and any change draws them anew.
+/// With a megabyte or two only some seeds failed, by what logs send. With four all did, by what the client does.
 #[test]
-#[should_panic(expected = "there were recoveries")]
 fn a_large_commit_causes_no_recovery_on_nine_machines_with_long_queues() {
-    for seed in (0..600).map(|it| seed() * 600 + it) {
-        let mut scenario = Scenario::calm(9);
-        serve_a_large_commit_on(seed, scenario.clone(), 1, false);
-        // With the usual buffers, 600 seeds may all pass by chance.
-        scenario.hardware.socket_buffer_bytes = 2 << 20;
-        serve_a_large_commit_on(seed, scenario, 1, false);
+    for seed in (0..40).map(|it| seed() * 40 + it) {
+        for megabytes in [1, 2, 4] {
+            let mut scenario = Scenario::calm(9);
+            scenario.hardware.socket_buffer_bytes = megabytes << 20;
+            serve_a_large_commit_on(seed, scenario, 1, false);
+        }
     }
 }
 
