@@ -8,10 +8,8 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | A clear of older rows does not help storage that has no room for the rows before it | open |
 | [containers-take-no-turns](containers-take-no-turns.md) | Stores in containers that share a disk below its reserve, but no folder of it, could free nothing after a clear. Without `fallocate` they still can | partly fixed |
 | [every-node-starved](every-node-starved.md) | Nothing commits while every node gets a processor only once in a second or two | open |
-| [feeds-fill-narrow-link](feeds-fill-narrow-link.md) | On a very narrow network, a change feed that catches up fills the links | open |
 | [hidden-crowd](hidden-crowd.md) | Many nodes that cannot see that they share cores may keep losing their controller | open |
 | [large-commits-wait-for-room](large-commits-wait-for-room.md) | A large commit waits for the room that other clients' proxies have, and slow ones can have it refused | open |
-| [long-queues-delay-heartbeats](long-queues-delay-heartbeats.md) | On a narrow network with long queues, a commit of megabytes can cause a needless recovery | open |
 | [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |
 | [old-nodes-counted](old-nodes-counted.md) | Status counts damaged logs and bad disks while the controller still runs 3cd6cf4 | open |
 | [other-teams-are-no-spares](other-teams-are-no-spares.md) | Held commits are not copied again if every other node is a log of another team | open |
@@ -19,7 +17,6 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | partly fixed |
 | [false-payloads-memory](false-payloads-memory.md) | Without TLS, frames that passed for payloads could take 512 MiB of a node | fixed |
 | [second-stores-not-repaired](second-stores-not-repaired.md) | Rebuilding nodes whose fresh stores all have bad blocks did not repair each other | fixed |
-| [slow-resolver-loop](slow-resolver-loop.md) | A resolver that was only behind was replaced again and again, and so were logs behind full links | partly fixed |
 | [small-commits-slow-hot-key](small-commits-slow-hot-key.md) | A flood of commits that are just too small to be paced slows those who share a hot key | open |
 | [turns-slow-blind-writes](turns-slow-blind-writes.md) | Endless turns at a key cost its blind writers nearly two thirds of their commits | open |
 | [trim-point-set-back](trim-point-set-back.md) | After a power cut under a hold, status took trimmed batches for lost ones | partly fixed |
@@ -67,6 +64,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [feed-places](feed-places.md) | One connection could take all feeds and holds, and feeds with holds deadlocked at the limit | fixed |
 | [feed-position-reached-again](feed-position-reached-again.md) | A feed accepts another cluster's version, if its own versions are just passing that number | fixed |
 | [feeds-cause-recoveries](feeds-cause-recoveries.md) | Change feeds that caught up made nodes hang up on each other | fixed |
+| [feeds-fill-narrow-link](feeds-fill-narrow-link.md) | On a very narrow network, a change feed that catches up fills the links | fixed |
 | [flush-behind-failed-compaction](flush-behind-failed-compaction.md) | A store with no room for a compaction could flush only while that had filled the disk, so no clear reached it | fixed |
 | [force-recover-refuses](force-recover-refuses.md) | `force-recover` refused with three logs gone, or while one owner was up with a useless store | fixed |
 | [fork-child-waits](fork-child-waits.md) | A child of `fork()` that used the C API waited for ever | fixed |
@@ -99,6 +97,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [logs-follow-free-space](logs-follow-free-space.md) | While free space hovered at the reserve, logs moved to and fro, in a recovery each time | fixed |
 | [long-bounds-swell-map](long-bounds-swell-map.md) | With long keys and terabytes of data, the shard map grew too large to read or keep | fixed |
 | [long-keys-memory](long-keys-memory.md) | With long keys, memory grew with the data, even after a restart | fixed |
+| [long-queues-delay-heartbeats](long-queues-delay-heartbeats.md) | On a narrow network with long queues, a commit of megabytes can cause a needless recovery | fixed |
 | [lost-coordinator-hides-advice](lost-coordinator-hides-advice.md) | A coordinator that was back after it was declared lost kept `status` from naming a missing one | fixed |
 | [manifest-grows](manifest-grows.md) | RocksDB's MANIFEST grew with uptime, and so did the next start | fixed |
 | [mapped-range-tuples](mapped-range-tuples.md) | A stored value killed the application that read it by a mapped range, and the id 2^64 - 1 was missed | fixed |
@@ -139,6 +138,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [shell-quoted-keyword](shell-quoted-keyword.md) | The shell took a quoted key for a keyword | fixed |
 | [slow-names](slow-names.md) | A name that took over 2 s to resolve could never be dialled, and stuck look-ups hung the log | fixed |
 | [slow-pages-retried](slow-pages-retried.md) | A resumed restore or a snapshot retried for ever a page that it could not read in time | fixed |
+| [slow-resolver-loop](slow-resolver-loop.md) | A resolver that was only behind was replaced again and again, and so were logs behind full links | fixed |
 | [small-clear-frees-nothing](small-clear-frees-nothing.md) | On a full disk, clearing under a sixth of the data freed nothing | fixed |
 | [small-commits-wait-for-large](small-commits-wait-for-large.md) | On a narrow network, a commit of megabytes could hold small commits up for over two seconds | fixed |
 | [sockets-linger](sockets-linger.md) | A destroyed database kept its sockets for half a minute | fixed |

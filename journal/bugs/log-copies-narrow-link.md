@@ -13,7 +13,7 @@ The source keeps the encoded run meanwhile. A checksum of the whole keeps pieces
 **Wrong guess.** That small pieces would do. With pieces of 20 ms and no pauses, the source and the destination were found slow as logs on 8 seeds of 20.
 
 **Tests.** `copying_large_held_commits_causes_no_recovery_on_a_narrow_network` plays both speeds, and then reads from the copy alone. `large_held_commits_are_copied_on_a_narrow_network` now makes its copy,
-but the feed with which it ends runs into [feeds-fill-narrow-link](feeds-fill-narrow-link.md).
+and the feed with which it ends showed [feeds-fill-narrow-link](feeds-fill-narrow-link.md).
 
 **Cost.** `FetchRun` has another form in protocol version 10. A copy takes only two fifths of a narrow link. A turn of copying takes five more round trips to reach full speed. A source keeps runs in up to half of its cache of batches, and one more, and beyond that sends askers to its teammates.
 A run whose connection breaks is begun again.

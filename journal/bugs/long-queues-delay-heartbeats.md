@@ -1,6 +1,6 @@
 # long-queues-delay-heartbeats
 
-**As it stands:** open. On a narrow network with long queues, a commit of megabytes can cause a needless recovery. No answer is wrong, and commits go on.
+**As it stands:** fixed. What logs send to storage, and a client's large commit, are paced too. Before, on a narrow network with long queues, a commit of megabytes could cause a needless recovery.
 
 **How it showed.** In the simulator, on nine machines with links of 100 Mbit/s and a megabyte of buffer for each connection, once [copies-fill-narrow-link](copies-fill-narrow-link.md) was fixed.
 A commit of 9.5 MB led to a recovery in 4 of 60 runs, and small commits waited for over 2 s in another. With buffers of 256 kB, 60 runs of 60 passed. We have not seen it on real nodes.
@@ -8,12 +8,21 @@ A commit of 9.5 MB led to a recovery in 4 of 60 runs, and small commits waited f
 **Cause,** by reading three traces. Each sender is now paced by itself, but several can meet at one link, where a heartbeat waits behind a megabyte from each:
 a proxy's chunks beside its pieces, a log's large entry for several storage servers, and one source's chunks for many destinations.
 
-**What a fix needs.** One allowance for all that a node sends in bulk, and one for all that it asks for. It has not been tried. A network that queues each connection by itself, as Linux's `fq_codel` does, should not show it.
-
-**Test.** `a_large_commit_causes_no_recovery_on_nine_machines_with_long_queues` is expected to fail. It also plays buffers of 2 MB, since with one, all its seeds may pass by chance.
-
 **Second reader,** by running. With a megabyte, three and five machines passed 160 runs of 160, so their stories now play both sizes. Nine machines failed 5 of 160.
 
 **Since [small-commits-wait-for-large](small-commits-wait-for-large.md) was fixed,** 2 runs of 600 fail with a megabyte, where 3 of 100 did just before. In both, by their traces, one log sends the entry to three storage servers at once,
 and is found far slower than its team. With 2 MB, 4 runs of 30 fail, against 5. With 4 MB the commit is not served within ten seconds, before or after.
-A log could send large entries one at a time. We have not tried that, since a subscriber that freezes would then hold up the others.
+
+**Fix.** Two senders were not paced at all. Logs now are, by the fix of [feeds-fill-narrow-link](feeds-fill-narrow-link.md), and a frozen subscriber holds up only its own connection.
+With that, 4 MB of buffer still failed 40 seeds of 40: the client's own request filled the link of the proxy, whose node was taken for dead at each attempt. So a client [paces](../../crates/rpc/src/pacing.rs)
+a commit of over 1 MB in the same way. It asks for reports by a ping with a tag. An older node answers with a plain pong, and then gets the commit as before.
+
+**Not chosen.** One allowance for all that a node sends or asks for. Senders that each go by the delay meet at a link without knowing of each other. And a longer timeout, which every freeze would pay for.
+
+**Test.** `a_large_commit_causes_no_recovery_on_nine_machines_with_long_queues` plays 40 seeds with buffers of 1, 2 and 4 MB, and failed before. Each size passed 400 seeds of 400, half of them beside small commits.
+
+**Cost.** A commit of 10 MB takes up to seven more round trips from the client. On four real nodes with TLS on loopback, those of `bench large` took 186 and 166 ms at the median,
+against 175 and 149 before both fixes, on a loaded machine.
+
+**Limits.** No connection is paced both ways, since each end's reports would wait behind its own window. So a commit is sent as before if the client has followed a feed over the same connection, and from a relay to the proxy.
+Replies to reads are not paced either. We have not seen a recovery from any of those.

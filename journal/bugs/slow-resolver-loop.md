@@ -1,6 +1,6 @@
 # slow-resolver-loop
 
-**As it stands:** partly fixed. A peer that keeps answering is taken for busy. But where proxies share the resolvers' saturated nodes, there can still be a recovery every second or two.
+**As it stands:** fixed. A peer that keeps answering is taken for busy, and clients together take only a part of each round of a node's event loop.
 
 **How it showed.** With two seconds of batches queued at a resolver, there were 8 recoveries in 10 s. Links of 100 Mbit/s that the load had filled caused recoveries too.
 
@@ -25,14 +25,18 @@ Now signs of life on its connection, which a node gives while a large frame arri
 which were being answered all along. Three loops had each decided in their own way when a wait is too long. Now one does (`Complainer::watch_queue`): silence is a failure, a peer that answers is excused for 3 s,
 and that time begins again whenever work gets done.
 
-**What is left.** With that, the story passed 40 seeds of 40 on one build, and failed 3 of 44 on a later one. None of the reasons that were left in status was that complaint: one was a broken link, and one followed an election.
-We think that a node's loop then takes so long for one turn that even a ping on a connection of its own is late. `a_resolver_that_is_behind_causes_no_recovery_on_five_machines` is expected to fail.
+**Many clients.** With that, eight clients still failed one seed in 400. The same load from 64 failed 16 seeds of 16, with 2 to 10 recoveries in 10 s, most because a node was taken for dead.
+Each client had a time slice, but there was no bound on their sum. Tasks run in the order in which they woke, so each step of a heartbeat waited for one read of every busy client.
+In the story that is 64 reads of 6 ms. A real node reads far faster, and ends a turn after 4 ms, but keeps that order: on tokio, beside 300 clients whose requests take 1 ms, a ping waited for 184 to 299 of them.
 
-**It is worse than we first said.** With eight clients, later builds failed only one seed in 400. But the same load from 64 clients failed 16 seeds of 16, with 2 to 10 recoveries in 10 s, most because a node was taken for dead.
-So did a resolver that is twice as slow, on 11 of 16. That fits the guess above, since each connection gets its read in one turn of the loop. The story's resolvers take in 10 MB a second, far less than real ones.
-A fix would have to let heartbeats overtake the other tasks of a node, and has not been tried.
+Now [all clients share a slice](../../crates/rpc/src/time_slice.rs) of 4 ms or 256 kB. Once it is used up, four clients are served in each round of the event loop, in a fair line.
+Without TLS, a connection counts as a client's until it has made a request that only nodes make. No detector and no timeout has changed.
+
+`a_resolver_that_is_behind_causes_no_recovery_on_five_machines` failed on every seed before. Now 200 seeds of 200 pass, with 64 clients and with eight. It plays four.
+`rpc/tests/event_loop.rs` counts on the real event loop how many requests a ping waits for, with TLS's identities and without. Both failed before.
 
 **Another wrong guess.** That the complaint came from the proxy's watch on its orders. The one on read versions has the same words.
 
 **Cost.** One more connection from each node to the controller, and from the sequencer to each resolver, which a new sequencer must first dial.
 A proxy complains of a sequencer that answers but commits nothing after 3 s, and not 1.5 s. The sequencer's own complaints come sooner.
+A busy node goes once more round its event loop for each common slice. While its own tasks are busy too, clients get less of it than before.
