@@ -19,7 +19,7 @@ use ledgerline_protocol::{
     ClusterId, ProtocolRange, ProtocolVersion, Trust, codec,
     messages::{self, Request},
 };
-use ledgerline_runtime::{Accepted, Instant, Runtime, Signal, race, seldom, yield_now};
+use ledgerline_runtime::{Accepted, ClientId, Instant, Runtime, Signal, race, seldom, yield_now};
 use parking_lot::Mutex;
 use tokio::io::AsyncRead;
 
@@ -29,6 +29,7 @@ use crate::{
     intake::{Connection, Holding, Intake},
     lease::Lease,
     outbox::Outbox,
+    pacing::{Paced, Pacing, REPORTS, Reporter},
 };
 
 /// How far a stream may run ahead of its receiver.
@@ -45,7 +46,7 @@ const TURN_MAX: Duration = Duration::from_millis(1);
 /// A client's frame that is larger is refused, and dropped as it arrives.
 const CLIENT_FRAME_BYTES_MAX: usize = 16 << 20;
 /// A frame up to this size arrives in a few reads.
-const SMALL_FRAME_BYTES_MAX: usize = 32 << 10;
+pub(crate) const SMALL_FRAME_BYTES_MAX: usize = 32 << 10;
 /// TLS keeps a copy of up to this much of what a caller does not read.
 const TLS_UNSENT_BYTES_MAX: usize = 64 << 10;
 /// A ping cannot overtake large frames, so while they arrive, pongs go unasked this often.
@@ -83,11 +84,14 @@ pub async fn serve(
         protocols: runtime.protocols(),
         request_version: AtomicU32::new(0),
         outbox: Outbox::default(),
+        pacing: Arc::default(),
+        reporter: Mutex::default(),
         streams: Mutex::default(),
         stream_turns: Default::default(),
         open_requests: AtomicUsize::new(0),
         input: Mutex::default(),
         silent_ticks: AtomicU32::new(0),
+        is_node: AtomicBool::new(accepted.trust == Trust::Node && caller.client == ClientId::NODES),
         is_vital: AtomicBool::new(false),
         evicted: Signal::new(false),
         closed: Signal::new(false),
@@ -99,14 +103,11 @@ pub async fn serve(
         session.outbox.forget_writer();
         read.as_mut().poll(cx)
     });
+    let writer = Paced { socket: writer, pacing: session.pacing.clone(), runtime: runtime.clone() };
     let write = session.outbox.drain_into(runtime, writer, Lease::for_caller(accepted.trust));
     let io = pin!(race(read, write));
-    let io = async {
-        match intake.time_slice(accepted.client, accepted.trust) {
-            Some(time_slice) => time_slice.run(runtime, io).await,
-            None => io.await,
-        }
-    };
+    let slices = intake.slices(accepted.client, accepted.trust);
+    let io = slices.run(runtime, || session.is_node.load(Relaxed), io);
     let evicted = async {
         session.evicted.wait_until(|evicted| *evicted).await;
         io::ErrorKind::OutOfMemory.into()
@@ -125,12 +126,16 @@ struct Session {
     /// Of the caller's next frame. This end may not speak it.
     request_version: AtomicU32,
     outbox: Outbox,
+    pacing: Arc<Mutex<Pacing>>,
+    reporter: Mutex<Reporter>,
     streams: Mutex<BTreeMap<u64, Signal<Window>>>,
     /// The line for [`Feed::turn`], and where in the outbox the last turn's reply ends.
     stream_turns: tokio::sync::Mutex<u64>,
     open_requests: AtomicUsize,
     input: Mutex<Input>,
     silent_ticks: AtomicU32,
+    /// By its certificate, or without TLS, by a request that only nodes make.
+    is_node: AtomicBool,
     /// The caller is a node, and has sent a request that the [`Intake`] favours.
     is_vital: AtomicBool,
     /// The [`Intake`] wants this connection's memory back.
@@ -205,10 +210,11 @@ impl Session {
         if let Some(reason) = self.greet(runtime, &mut reader, cluster_identity.cluster).await? {
             return Err(self.refuse(runtime, reason).await);
         }
+        self.report(|reporter| reporter.on_read(reader.total_bytes()));
         let (mut in_a_row, mut founding) = (0, None);
         let (mut turn_began, mut unanswered) = (runtime.now(), Duration::ZERO);
         loop {
-            self.outbox.below(QUEUED_BYTES_MAX).await;
+            self.room_for_replies(&mut reader).await?;
             if self.trust == Trust::Node
                 && reader.next_tag().is_some_and(|t| self.intake.is_vital(t))
             {
@@ -236,6 +242,24 @@ impl Session {
         }
     }
 
+    /// Waits until the caller has read most of its replies. Paced ones would wait in turn for its
+    /// reports. So those are still read, and if anything else comes first, pacing stops meanwhile.
+    async fn room_for_replies(
+        &self,
+        reader: &mut FrameReader<impl AsyncRead + Unpin>,
+    ) -> io::Result<()> {
+        if self.outbox.queued_bytes() < QUEUED_BYTES_MAX
+            || self.pacing.lock().is_on()
+                && reader.next_header()?.is_none_or(|header| header.kind == Kind::Credit)
+        {
+            return Ok(());
+        }
+        self.pacing.lock().set_suspended(true);
+        self.outbox.below(QUEUED_BYTES_MAX).await;
+        self.pacing.lock().set_suspended(false);
+        Ok(())
+    }
+
     /// Refuses the whole connection. A client of protocol 9 would take that for the answer to the
     /// requests that are being handled, so beside those it just hangs up, and explains the next time.
     async fn refuse(&self, runtime: &Runtime, reason: String) -> io::Error {
@@ -255,6 +279,7 @@ impl Session {
         *self.input.lock() = Input { arrived_bytes: before, frame_bytes, since };
         reader.fill(&self.runtime).await?;
         self.silent_ticks.store(0, Relaxed);
+        self.report(|reporter| reporter.on_read(reader.total_bytes()));
         let (arrived_bytes, _) = reader.unfinished();
         self.input.lock().arrived_bytes = arrived_bytes;
         self.intake.on_growth(arrived_bytes - before, || self.runtime.now());
@@ -397,6 +422,10 @@ impl Session {
                     handle(Incoming { tag, version, body, ticket });
                 }
             }
+            Kind::Credit if id == 0 => {
+                let read = codec::decode(&body).map_err(io::Error::other)?;
+                self.pacing.lock().on_report(read, self.runtime.now());
+            }
             Kind::Credit => {
                 let bytes: usize = codec::decode(&body).map_err(io::Error::other)?;
                 self.update_window(id, |w| w.unconsumed_bytes -= bytes.min(w.unconsumed_bytes));
@@ -406,10 +435,16 @@ impl Session {
                 self.request_version.store(version, Relaxed);
             }
             Kind::Cancel => self.update_window(id, |window| window.closed = true),
+            Kind::Ping if tag == REPORTS => self.report(Reporter::begin),
             Kind::Ping => _ = self.send(Header::new(Kind::Pong, id), &()),
             _ => return Err(frame::invalid("a callee's frame from a caller")),
         }
         Ok(())
+    }
+
+    fn report(&self, due: impl FnOnce(&mut Reporter) -> Option<u64>) {
+        let read = due(&mut self.reporter.lock());
+        read.inspect(|read| _ = self.send(Header { kind: Kind::Pong, tag: REPORTS, id: 0 }, read));
     }
 
     fn update_window(&self, id: u64, change: impl FnOnce(&mut Window)) {
@@ -493,6 +528,9 @@ impl Incoming {
     fn decode<R: Request>(self) -> Option<(R, Ticket)> {
         assert_eq!(self.tag, R::TAG, "request opened as another");
         let Session { trust, protocols, .. } = *self.ticket.session;
+        if R::TRUST == Trust::Node && trust == Trust::Node {
+            self.ticket.session.is_node.store(true, Relaxed);
+        }
         let reason = if trust < R::TRUST {
             format!("this needs a certificate of kind {:?}, not {trust:?}", R::TRUST).to_lowercase()
         } else if trust == Trust::Client && self.body.len() > messages::client_bytes_max(R::TAG) {
