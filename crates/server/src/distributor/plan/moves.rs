@@ -1,8 +1,9 @@
 //! Starting and finishing moves, and the limits on how many may run.
 //!
 //! An owner leaves a shard in only one place, [`Planner::settled`], and only when every member
-//! of the team that stays has a whole copy. So no decision made elsewhere, however wrong about who
-//! has failed, can cost a copy.
+//! of the team that stays has a whole copy. A destination is turned away only in [`Planner::send`], and
+//! not while it may have the last. So no decision made elsewhere, however wrong about who has failed,
+//! can cost a copy.
 
 use ledgerline_protocol::{
     Key, NodeId,
@@ -62,7 +63,9 @@ impl Planner {
     pub(super) fn send(&mut self, begin: &Key, mut team: Vec<Replica>) -> bool {
         team.sort();
         let old = &self.map.entry(begin).shard;
-        if old.moving.as_ref().is_some_and(|moving| moving.team == team) {
+        if old.moving.as_ref().is_some_and(|moving| moving.team == team)
+            || self.may_lose_last_copy(old, &team)
+        {
             return false;
         }
         let new = if team.iter().all(|member| includes(&old.owners, member.node)) {
@@ -78,6 +81,20 @@ impl Planner {
         }
         self.place(new);
         true
+    }
+
+    /// Whether `team` leaves out a destination that may have rows which nobody else has. It would
+    /// erase them.
+    fn may_lose_last_copy(&self, shard: &Shard, team: &[Replica]) -> bool {
+        let server = |replica: &Replica| self.roster.server(replica.node);
+        let (staying, leaving): (Vec<_>, Vec<_>) =
+            shard.destinations().partition(|it| includes(team, it.node));
+        // Owners whose disks are full count as no copies, and need a destination that works.
+        let has_source = || shard.owners.iter().any(|it| server(it).is_disabled_with(&shard.range));
+        let is_dispensable =
+            |server: &Server| server.is_gone() || server.lacks(&shard.range) && has_source();
+        !leaving.into_iter().map(server).all(is_dispensable)
+            && !shard.owners.iter().chain(staying).any(|it| self.holds(it, shard))
     }
 
     fn place(&mut self, shard: Shard) {

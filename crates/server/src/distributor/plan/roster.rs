@@ -100,6 +100,10 @@ impl Server {
         self.failed
     }
 
+    pub fn is_gone(&self) -> bool {
+        self.gone
+    }
+
     pub fn is_lost(&self) -> bool {
         self.lost
     }
@@ -154,6 +158,11 @@ impl Server {
         self.is_disabled
             && self.answering == Some(true)
             && self.inventory_report.as_ref().is_some_and(|it| first_lack(it, range).is_none())
+    }
+
+    /// Whether the server has last said that it has yet to copy some of `range`.
+    pub fn lacks(&self, range: &KeyRange) -> bool {
+        self.inventory_report.as_ref().is_some_and(|it| first_lack(it, range).is_some())
     }
 
     /// The key from which the server has said that it has all the rest of `range`.
