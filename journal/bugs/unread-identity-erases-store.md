@@ -15,7 +15,7 @@ So does one whose identity files have been removed, if it has a store. If the la
 
 **Cost.** A label that is made by hand must name the node's own id, or else the operator must remove the store. One that is copied from another folder as it is gives two nodes one id, and nothing refuses that.
 
-**What it does not reach.** A node that runs 3cd6cf4 still erases its store. A store that cannot be opened at all does not count as one, so beside *removed* identity files its node is a new one.
+**What it does not reach.** A node that runs 3cd6cf4 still erases its store. A store that could not be opened did not count as one: [unopened-store-gets-new-id](unopened-store-gets-new-id.md).
 
 **Second reader.** By running, three things, which are fixed:
 

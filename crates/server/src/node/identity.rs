@@ -3,8 +3,8 @@
 //! The identity's twin files say so, and both can be damaged. So the *name* of an empty file, the
 //! label, repeats the cluster, the founding and the node id. A node whose identity is damaged goes on
 //! under that id, since under a new one it would own no shard, and erase its store. So does one whose
-//! identity has been removed, if it has a store. A store never runs under a new id, and a folder with
-//! neither identity nor label is used only if it holds no data.
+//! identity has been removed, if it has a store, even one that cannot be opened. A store never runs under a
+//! new id, and a folder with neither identity nor label is used only if it holds no data.
 
 use std::{io, sync::Arc};
 
@@ -113,7 +113,7 @@ async fn former_id(names: &[String], engine: &dyn Engine) -> Result<Option<NodeI
         return Ok(labelled);
     }
     let is_labelled = names.iter().any(|name| parse_label(name).is_some());
-    if is_labelled && storage::has_usable_store(engine).await? {
+    if is_labelled && storage::has_store(engine).await? {
         return labelled.map(Some).ok_or(NodeError::StoreWithoutNodeId);
     }
     Ok(None)

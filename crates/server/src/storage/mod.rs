@@ -56,7 +56,7 @@ use self::assignment::Assignment;
 use self::cache::Cache;
 use self::copy::CopyLimiter;
 use self::persist::DISK_RETRY_AFTER;
-pub use self::persist::has_usable_store;
+pub use self::persist::{has_store, has_usable_store};
 use self::quarantine::Quarantine;
 use self::reads::Read;
 use self::server::Server;

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use ledgerline_engine::{Batch, Engine, EngineError};
 use ledgerline_protocol::BatchId;
 use ledgerline_protocol::stored::{self, FormatError};
@@ -32,6 +33,14 @@ pub fn decode_manifest(metadata: &[u8]) -> Result<Option<Manifest>, FormatError>
 /// [`Engine::open`], which stops the node if another release wrote the store.
 pub async fn open(halt: &Halt, engine: &dyn Engine) -> Result<Option<Vec<u8>>, EngineError> {
     halt.unless_understood(STORE, understood(engine.open().await)).await
+}
+
+/// Whether the engine has anything that a node would keep while it lacks a shard, if only for a
+/// person to salvage.
+pub async fn has_store(engine: &dyn Engine) -> io::Result<bool> {
+    Ok(has_usable_store(engine).await?
+        || !engine.quarantined().await.map_err(io::Error::other)?.is_empty()
+        || engine.has_set_aside().now_or_never().is_some())
 }
 
 /// Whether the engine has a store that would answer reads, if only from quarantine. Another

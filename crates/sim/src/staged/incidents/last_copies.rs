@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use ledgerline_client::{Options, Transaction};
+use ledgerline_engine::Fault;
 use ledgerline_protocol::{
     Trust,
     messages::storage::Inventory,
@@ -76,5 +77,20 @@ fn a_destination_with_the_last_copy_is_not_replaced_for_being_away() {
         cluster.sleep(10 * SECOND).await;
         expect_row(story).await;
         story.heal().await.unwrap();
+    });
+}
+
+/// A person might still save it: it may lack no more than its file `CURRENT`.
+#[test]
+fn a_last_copy_that_cannot_be_opened_is_kept_although_its_identity_is_removed() {
+    with_owners_and_spares(async |cluster, _, owners, _| {
+        let node = &owners[0].nodes[0];
+        owners[1..].iter().for_each(|owner| cluster.destroy(owner));
+        cluster.take_down(node);
+        node.drive.borrow().remove_files("identity.");
+        node.drive.borrow().corrupt_engine(Fault::CorruptMetadata);
+        cluster.bring_up(node);
+        cluster.sleep(TIME_LIMIT).await;
+        assert_eq!(node.drive.borrow().quarantined_stores().len(), 1);
     });
 }
