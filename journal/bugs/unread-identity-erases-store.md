@@ -13,7 +13,7 @@ So does one whose identity files have been removed, if it has a store. If the la
 
 **Test.** `stores_outlive_identities_that_cannot_be_read_at_a_start` failed before, on six of six seeds. The mutant is `identity-label-has-no-node`. On real processes, with both files unreadable on three machines, ce14c02 erased all three stores, and dcbc1ea kept every row.
 
-**Cost.** A label that is made by hand must name the node's own id, or else the operator must remove the store. One that is copied from another folder as it is gives two nodes one id, and nothing refuses that.
+**Cost.** A label that is made by hand must name the node's own id, or else the operator must remove the store. One that is copied from another folder as it is gave two nodes one id: [copied-label-erases-store](copied-label-erases-store.md).
 
 **What it does not reach.** A node that runs 3cd6cf4 still erases its store. A store that could not be opened did not count as one: [unopened-store-gets-new-id](unopened-store-gets-new-id.md).
 

@@ -80,6 +80,10 @@ pub async fn run(
     let (file, identity) = Identity::load(&runtime, &*disk, &*engine, cluster.id, &release).await?;
     let (rpc, mut loopback) = Rpc::with_loopback(runtime.clone(), cluster.id, address.clone());
     identity.founding.inspect(|&founding| rpc.cluster_identity().join(founding));
+    let has_lost_identity = file.is_empty();
+    if has_lost_identity && identity.founding.is_some() {
+        address::check_labelled_id(rpc.separate(), &cluster, identity.node, &address).await?;
+    }
     let process = Process { address, machine, boot: BootId::new(identity.node, runtime.random()) };
     let info = NodeInfo { id: identity.node, process, class, zone, release };
     tracing::info!(node = %info.id, boot = %info.process.boot, release = info.release.name, "starting");
@@ -88,7 +92,6 @@ pub async fn run(
     identity.cluster_state.iter().for_each(|cluster_state| host.learn(cluster_state.clone()));
 
     Tasks::run(&host.runtime.clone(), async |tasks| {
-        let has_lost_identity = file.is_empty();
         let coordinator =
             Coordinator::start(host.clone(), tasks.clone(), &*disk, has_lost_identity).await?;
         let database = Database::attach(host.rpc.clone(), host.view.clone());

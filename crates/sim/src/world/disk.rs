@@ -168,6 +168,13 @@ impl Drive {
         self.folder.0.lock().files.retain(|name, _| !name.starts_with(prefix));
     }
 
+    #[cfg(test)]
+    pub fn rename_file(&self, from: &str, to: &str) {
+        let files = &mut self.folder.0.lock().files;
+        let file = files.remove(from).expect("the file is there");
+        files.insert(to.into(), file);
+    }
+
     /// Up to the last byte that is not zero, in the last file whose name begins with `prefix`.
     pub fn written_bytes(&self, prefix: &str) -> usize {
         let state = self.folder.0.lock();

@@ -94,3 +94,24 @@ fn a_last_copy_that_cannot_be_opened_is_kept_although_its_identity_is_removed() 
         assert_eq!(node.drive.borrow().quarantined_stores().len(), 1);
     });
 }
+
+#[test]
+fn a_node_with_the_label_of_a_running_one_does_not_erase_its_last_copy() {
+    with_owners_and_spares(async |cluster, story, owners, spares| {
+        let (node, neighbour) = (&owners[0].nodes[0], &spares[0].nodes[0]);
+        let [own, copied] =
+            [node, neighbour].map(|it| it.drive.borrow().file_names("founding-").remove(0));
+        owners[1..].iter().for_each(|owner| cluster.destroy(owner));
+        cluster.take_down(node);
+        node.drive.borrow().remove_files("identity.");
+        node.drive.borrow().rename_file(&own, &copied);
+        cluster.bring_up(node);
+        cluster.sleep(TIME_LIMIT / 2).await;
+
+        cluster.take_down(node);
+        node.drive.borrow().remove_files("identity.");
+        node.drive.borrow().rename_file(&copied, &own);
+        cluster.bring_up(node);
+        expect_row(story).await;
+    });
+}

@@ -1,0 +1,19 @@
+# copied-label-erases-store
+
+**As it stands:** fixed, as far as the other node can be reached. It takes an operator's slip, against which the guide warns.
+
+**How it showed.** In the simulator, the last replica of a shard lost its identity files, and was given a label named as a neighbour's. It ran under that id, and dropped every shard that the neighbour did not have.
+
+**Cause.** The id in a label was believed. The guide has an operator make a lost label after those of the other nodes, and one that is copied as it is names another node.
+
+**Fix.** Before any role starts, a node that has only its label's word asks for the status, and then asks its seeds and whoever is listed under that id who they are. If one has the id, it exits, and says which (`node/address.rs`).
+
+**Options that lost.**
+- The node's address in the label. A node that is restarted at another address would no longer get over a damaged identity by itself.
+- The id in the store. Stores of 3cd6cf4 would not have it, and those are the ones that have no label.
+
+**Test.** `a_node_with_the_label_of_a_running_one_does_not_erase_its_last_copy` failed before. The mutant is `identity-copied-label-believed`.
+
+**Cost.** A node that has lost its identity starts up to 2 s later, if other nodes are silent. No message or format changes.
+
+**What it does not reach.** Silence proves nothing, so the node starts if the other is down. Then the two are like a folder and its copy, which the simulator counts as one bad machine.
