@@ -1,16 +1,17 @@
 //! The last look at a cluster that has come to rest.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_backup::page_size::PageSize;
 use ledgerline_client::{Database, Options, Scan};
 use ledgerline_protocol::{
-    Address, Key, KeyRange, codec, key_after,
+    Address, Key, KeyRange, Version, codec, key_after,
     limits::COPIES,
-    messages::storage,
+    messages::storage::{self, ReadError},
     shard_map::{Replica, SHARDS, Shard},
 };
+use ledgerline_rpc::RpcError;
 
 use crate::{
     cluster::Cluster,
@@ -21,6 +22,7 @@ use crate::{
 const PAGE_ROWS: usize = 200;
 const PAGE_BYTES: usize = 100_000;
 const SHARDS_AT_ONCE: usize = 32;
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 /// Reads in many transactions, so it gives a snapshot only if nobody writes.
 pub async fn read_all(database: &Database, mut range: KeyRange) -> Result<Vec<Row>, String> {
@@ -71,14 +73,14 @@ async fn check_shard(
     let place = |bound: &Key| contents.partition_point(|(key, _)| key < bound);
     let expected = &contents[place(&range.begin)..place(&range.end)];
     for Replica { address, .. } in owners {
-        let rows = match read_replica(database, address, range.clone()).await {
+        let rows = match read_replica(cluster, database, address, range.clone()).await {
             Ok(rows) => rows,
             Err(why) => return Ok(Some(format!("{address} does not serve {range}: {why}"))),
         };
         if let Some(difference) = difference(&rows, expected) {
             return Err(format!("P6: in {address}'s copy of {range}, {difference}"));
         }
-        match is_on_disk(database, address, range.clone(), expected).await {
+        match is_on_disk(cluster, database, address, range.clone(), expected).await {
             Ok(true) => {}
             Ok(false) => return Err(format!("P6: {address} has other rows of {range} on disk")),
             Err(why) => return Ok(Some(format!("{address} cannot read {range} from disk: {why}"))),
@@ -90,18 +92,17 @@ async fn check_shard(
 /// Checks a replica's disk by its digest. A scan may be answered from the cache, and a digest never
 /// is.
 async fn is_on_disk(
+    cluster: &Cluster,
     database: &Database,
     replica: &Address,
     mut range: KeyRange,
     mut expected: &[Row],
 ) -> Result<bool, String> {
     while !range.is_empty() {
-        let version = database.run(|transaction| transaction.read_version()).await;
-        let version = version.map_err(|error| error.to_string())?;
+        let digest = |version| storage::Digest { version, range: range.clone() };
         let digest =
-            database.rpc().call(replica, &storage::Digest { version, range: range.clone() });
-        let digest = digest.await.map_err(|error| error.to_string())?;
-        let digest = digest.map_err(|error| format!("{error:?}"))?;
+            ask(cluster, database, async |at| database.rpc().call(replica, &digest(at)).await)
+                .await?;
         let (rows, rest) =
             expected.split_at(expected.partition_point(|(key, _)| *key < digest.end));
         let rows = storage::Rows { rows: rows.to_vec(), more: false };
@@ -114,26 +115,52 @@ async fn is_on_disk(
 }
 
 async fn read_replica(
+    cluster: &Cluster,
     database: &Database,
     replica: &Address,
     mut range: KeyRange,
 ) -> Result<Vec<Row>, String> {
     let mut rows = Vec::new();
     while !range.is_empty() {
-        let version = database.run(|transaction| transaction.read_version()).await;
-        let scan = storage::Scan {
-            version: version.map_err(|error| error.to_string())?,
+        let scan = |version| storage::Scan {
+            version,
             range: range.clone(),
             reverse: false,
             rows_max: u32::MAX,
             bytes_max: PAGE_BYTES as u32,
             is_bulk: false,
         };
-        let page = database.rpc().call(replica, &scan).await.map_err(|error| error.to_string())?;
-        let page = page.map_err(|error| format!("{error:?}"))?;
+        let page = ask(cluster, database, async |at| database.rpc().call(replica, &scan(at)).await)
+            .await?;
         let last = page.rows.last().filter(|_| page.more);
         range.begin = last.map_or(range.end.clone(), |(last, _)| key_after(last));
         rows.extend(page.rows);
     }
     Ok(rows)
+}
+
+/// Asks at a fresh version. Where processes stall for longer than the window, some replica or other
+/// always has to refuse one, so there the request is repeated for as long as a stall can last.
+async fn ask<T>(
+    cluster: &Cluster,
+    database: &Database,
+    call: impl AsyncFn(Version) -> Result<Result<T, ReadError>, RpcError>,
+) -> Result<T, String> {
+    let stall = cluster.scenario.hardware.scheduling.stall_max;
+    let stalls_outlast_window =
+        stall > Duration::from_micros(cluster.scenario.settings.window_versions);
+    let mut waited = Duration::ZERO;
+    loop {
+        let version = database.run(|transaction| transaction.read_version()).await;
+        let version = version.map_err(|error| error.to_string())?;
+        match call(version).await.map_err(|error| error.to_string())? {
+            Err(ReadError::TooOld | ReadError::Behind(_))
+                if stalls_outlast_window && waited < stall =>
+            {
+                cluster.sleep(ASK_AGAIN_AFTER).await;
+                waited += ASK_AGAIN_AFTER;
+            }
+            answer => return answer.map_err(|error| format!("{error:?}")),
+        }
+    }
 }
