@@ -14,11 +14,14 @@ use ledgerline_protocol::{
     status::NodeClass,
 };
 use ledgerline_runtime::probe;
-use ledgerline_server::{Hardware, NodeHandle, NodeOptions};
+use ledgerline_server::{Hardware, NodeError, NodeHandle, NodeOptions};
 
 use crate::{
     scenario::Scenario,
-    world::{Bucket, Drive, Executor, MachineId, Network, Process, Scheduling, SimRng, Timeline},
+    world::{
+        Bucket, DiskImage, Drive, Executor, MachineId, Network, Process, Scheduling, SimRng,
+        Timeline,
+    },
 };
 
 const FIRST_PORT: usize = 4500;
@@ -205,11 +208,18 @@ impl Cluster {
         node.running.replace(Some((process.clone(), handle.clone())));
         let (cluster, node) = (self.clone(), node.clone());
         self.executor.spawn(&process, async move {
-            if let Err(error) = ledgerline_server::run(options, hardware, handle).await {
+            let outcome = ledgerline_server::run(options, hardware, handle).await;
+            if let Err(error) = &outcome {
                 probe("cluster: a node refused to start");
                 tracing::info!(%error, "the node exited");
             }
             cluster.take_down(&node);
+            // The operator does as the error says, but only for what a fault has done.
+            if matches!(outcome, Err(NodeError::DataWithoutIdentity))
+                && node.drive.borrow().has_lost_label()
+            {
+                node.drive.borrow_mut().restore(&DiskImage::default());
+            }
             cluster.clone().executor.spawn(&cluster.director.clone(), async move {
                 cluster.sleep(RESTART_DELAY).await;
                 cluster.bring_up(&node);

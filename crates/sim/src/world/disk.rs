@@ -29,6 +29,7 @@ const WRITES_REMEMBERED: usize = 32;
 /// Larger writes are never undone, so that remembering them stays cheap.
 const REMEMBERED_BYTES_MAX: usize = 64 << 10;
 const CAPACITY_BYTES: u64 = 1 << 40;
+const LABEL_PREFIX: &str = "founding-";
 
 /// Faults that end without leaving damage.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -74,6 +75,8 @@ struct State {
     bad_sectors: Vec<(Contents, usize)>,
     /// Whether every read of a file fails, while writes work.
     fails_reads: bool,
+    /// Whether a fault has removed the node's label, and the node has not made another.
+    has_lost_label: bool,
     /// The last writes: the file, the offset, and what was there before.
     overwritten: VecDeque<(Contents, usize, Vec<u8>)>,
 }
@@ -103,6 +106,7 @@ impl Drive {
             flips,
             bad_sectors,
             fails_reads: false,
+            has_lost_label: false,
             overwritten: VecDeque::new(),
         };
         Self { folder: Folder(Arc::new(Mutex::new(state))), engine: ModelDisk::new(), cold_chance }
@@ -250,6 +254,11 @@ impl Drive {
             }
             None => _ = state.files.remove(&name),
         }
+        state.has_lost_label |= name.starts_with(LABEL_PREFIX);
+    }
+
+    pub fn has_lost_label(&self) -> bool {
+        self.folder.0.lock().has_lost_label
     }
 
     /// Undoes some of the last few writes, although they were synced.
@@ -429,11 +438,14 @@ impl Disk for Mount {
         let name = name.to_owned();
         self.opened(self.begin(|state, how| {
             state.take_space(1)?;
-            state.change(how, |files| {
+            let is_label = name.starts_with(LABEL_PREFIX);
+            let created = state.change(how, |files| {
                 let file = Contents::default();
                 files.insert(name, file.clone());
                 Some(file)
-            })
+            });
+            state.has_lost_label &= !(is_label && created.is_ok());
+            created
         }))
     }
 
