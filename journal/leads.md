@@ -30,6 +30,8 @@ A sibling that was fixed with its bug is in that bug's file, and is not repeated
 | A write-off reads the whole map in one transaction | With 160,000 shards, at 1 Gbit/s, the plan is made: `the_lost_shards_of_forty_terabytes_can_be_listed`. It was not carried out at that size |
 | `init` with a client's certificate keeps retrying | It says at once that it needs an operator's, and fails with that after 15 s |
 | A replica beside the sequencer that is over 2 s behind falls further | Its teammates answer, and the distributor replaces a server that keeps losing ground: `a_server_that_is_behind_is_replaced_only_if_it_keeps_losing_ground`. That is the planner's model, not a real cluster |
+| Wide seed 700206 at dcbc1ea: a node with neither identity nor label keeps a restarted cluster waiting | The faults had removed the label, and rotted both identity files. The node refused the folder, as promised. The simulator's operator now erases it, as the error says, but only if a fault took the label |
+| Wide seed 700132 at dcbc1ea: a replica answers the audit with "too old" | It was not one replica, but others in each of 16 passes. That run has a window of 0.3 s, stalls of up to 1.1 s, and 360 replicas of shards, all of which had to answer in one pass. In such runs the audit now asks again, for as long as a stall lasts |
 | Certificates are renewed under commits; `restore --prefix` beside writers; two real releases | [The outside check](../docs/verdicts.md): `--tls`, `restore-beside`, `upgrade` |
 
 The model check passed at full size at ce14c02. Since then only the suite's smaller models have run.
@@ -50,8 +52,6 @@ These have no name and no test. Later changes have drawn most of their seeds ane
 
 - A wide seed, 152, on a tree between 2b590f4 and 0fbfb19: nodes kept losing touch with the controller under a flood, and a client went unanswered for 60 s.
 - Wide seed 1574 once failed to found its cluster, and the lossy machine's story once failed on seed 49.
-- At dcbc1ea, 12,000 fresh seeds passed, and 598 of 600 wide ones. Those two can still be played. On wide seed 700206, a node whose disk had lost writes and rotted had neither identity nor label, and refused to start, as it should.
-  All coordinators had restarted, so the cluster waited for an operator. We did not trace how the label was lost. On 700132, one replica kept answering the audit with "too old", which was not traced either. Neither fails at ce14c02, which plays them differently.
 - Of 1,600 seeds of `--progress --wide`, six failed. Not all were traced to a known issue.
 
 Two more are from real processes, in the runs of [payloads-pass-budget](bugs/payloads-pass-budget.md). Neither has been traced, and neither gave a wrong answer.
