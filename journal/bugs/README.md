@@ -49,6 +49,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [collectors-stop-each-other](collectors-stop-each-other.md) | Stores that share a disk below its reserve can, rarely, free nothing after a small clear | fixed |
 | [commit-in-doubt-hangs](commit-in-doubt-hangs.md) | A commit in doubt never ended once the cluster refused its client | fixed |
 | [copied-label-erases-store](copied-label-erases-store.md) | A node that was given the label of another ran under that id, and erased its store | fixed |
+| [copied-range-outlives-dropped-history](copied-range-outlives-dropped-history.md) | After a forced recovery, a replica kept dropped commits in a range that it had just copied | fixed |
 | [copies-fill-narrow-link](copies-fill-narrow-link.md) | On a narrow network with long queues, shard moves made heartbeats late | fixed |
 | [copy-of-dropped-history](copy-of-dropped-history.md) | A store that came back after a forced recovery gave a copier dropped rows, for a moment | fixed |
 | [crowded-machine](crowded-machine.md) | Hundreds of nodes on few cores stay down after the load has gone, and status advised `force-recover` | fixed |

@@ -76,7 +76,12 @@ impl<'s> Follower<'s> {
         let start = applied().version;
         let in_the_future = async {
             host.wait_for_cluster_state(|it| it.founding.forced_generation).await;
-            if !database.run(|tx| tx.read_version()).await.is_ok_and(|present| present < start) {
+            let Ok(present) = database.run(|tx| tx.read_version()).await else {
+                return pending().await;
+            };
+            if present >= start {
+                self.shared.between_entries().await;
+                self.give_up_snapshots(|version| version > present);
                 pending().await
             }
         };
@@ -102,6 +107,25 @@ impl<'s> Follower<'s> {
             Box::pin(host.inherited.unmark(slot)).await;
         }
         Ok(())
+    }
+
+    /// A snapshot has the version of a batch, or the last before that. If `entries`, which come next, pass
+    /// over it, it is of another history.
+    fn check_snapshots(&self, entries: &[Entry]) {
+        let versions = || entries.iter().map(|entry| entry.batch_id.version);
+        let is_reached = |snapshot| versions().next_back() >= Some(snapshot);
+        self.give_up_snapshots(|snapshot| {
+            is_reached(snapshot) && versions().all(|it| it != snapshot && it != snapshot.plus(1))
+        });
+        self.shared.unchecked_snapshots.borrow_mut().retain(|it| !is_reached(*it));
+    }
+
+    /// The rest of the store is sound, and may be the last copy of its shards. So only these ranges go.
+    fn give_up_snapshots(&self, is_dropped: impl Fn(Version) -> bool) {
+        for (range, _) in self.shared.doubtful_ranges().iter().filter(|(_, it)| is_dropped(*it)) {
+            tracing::warn!(%range, "storage has copied commits that a forced recovery has dropped");
+            self.shards.give_up(range);
+        }
     }
 
     /// Goes on asking for an entry that seems lost, and only notes the batch before it.
@@ -186,6 +210,7 @@ impl<'s> Follower<'s> {
                 self.shared.large_entry_since.set(None);
             }
             self.check_position().await?;
+            self.check_snapshots(&entries);
             let last = entries.last().expect("the cursor has no end");
             self.delay_for_drill(last.batch_id.version).await;
             let mut applied = 0;

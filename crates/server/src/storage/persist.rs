@@ -109,6 +109,7 @@ impl Persister {
         let dropped = durable.held.without(store.held().ranges());
         let unwritten = store.unwritten_copies().map(|(range, _)| range);
         dropped.ranges().chain(unwritten).for_each(|range| durable.held.remove(range));
+        self.shared.doubtful_ranges().iter().for_each(|(range, _)| durable.held.remove(range));
         durable
     }
 

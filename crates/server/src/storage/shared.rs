@@ -2,11 +2,13 @@
 //! that engine can be trusted.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use ledgerline_engine::{Engine, EngineError};
 use ledgerline_protocol::messages::storage::ReadError;
+use ledgerline_protocol::{KeyRange, Version};
 use ledgerline_runtime::{Instant, Signal};
 
 use super::store::Store;
@@ -42,6 +44,9 @@ pub struct Shared {
     pub slot: Option<Slot>,
     /// Whether the store's position has been compared with the logs.
     pub is_position_checked: Cell<bool>,
+    /// The versions of the snapshots that were on disk ahead of that position, until the stream has
+    /// reached them. A forced recovery may have kept the position, and dropped those.
+    pub unchecked_snapshots: RefCell<BTreeSet<Version>>,
     pub store: RefCell<Store>,
     /// Set when something other than plain progress of the stream happens to the store.
     pub changed: Signal<()>,
@@ -77,12 +82,25 @@ impl Shared {
             && self.host.cluster_state().is_none_or(|it| history::was_forced(&it))
     }
 
+    /// The held ranges whose snapshots may be of a dropped history, with their versions.
+    pub fn doubtful_ranges(&self) -> Vec<(KeyRange, Version)> {
+        let (unchecked, store) = (self.unchecked_snapshots.borrow(), self.store.borrow());
+        if unchecked.is_empty()
+            || self.host.cluster_state().is_some_and(|it| !history::was_forced(&it))
+        {
+            return Vec::new();
+        }
+        store.held().entries().iter().filter(|(_, it)| unchecked.contains(it)).cloned().collect()
+    }
+
     pub fn new(
         host: Rc<Host>,
         engine: Rc<dyn Engine>,
         store: Store,
         quarantine_index: Option<usize>,
     ) -> Self {
+        let snapshots = store.held().entries().iter().map(|(_, version)| *version);
+        let ahead = BTreeSet::from_iter(snapshots.filter(|it| *it > store.applied().version));
         Self {
             is_quarantined: quarantine_index.is_some(),
             slot: match quarantine_index {
@@ -91,6 +109,7 @@ impl Shared {
                 Some(_) => None,
             },
             is_position_checked: Cell::new(false),
+            unchecked_snapshots: RefCell::new(ahead),
             store: RefCell::new(store),
             changed: Signal::default(),
             large_entry_since: Signal::default(),

@@ -927,6 +927,67 @@ fn a_store_does_not_serve_a_dropped_history_if_both_have_leapt() {
     });
 }
 
+/// A store that is rebuilding has made a copy of "dropped" durable, and nothing of the stream since "kept".
+/// A recovery is then forced between the two. Returns that store's machine, which is off.
+async fn leave_a_copy_ahead(
+    cluster: &Rc<Cluster>,
+    story: &Story,
+    leap: Option<Version>,
+) -> (Rc<Machine>, Database) {
+    let (database, logs) = (&story.operator.database, logs(cluster, story).await);
+    set(database, "kept").await;
+    cluster.sleep(60 * SECOND).await;
+    let shards = database.run(|tx| tx.locations(KeyRange::single(b"k"))).await.unwrap();
+    let owners = shards[0].addresses.iter().map(|at| cluster.machine_at(at).unwrap());
+    let (mut sources, machines) = (Vec::from_iter(owners), cluster.machines());
+    let controller = database.view().get().unwrap().controller.clone();
+    sources.sort_by_key(|it| Some(&it.nodes[0].address) != controller.as_ref());
+    let ahead = sources.pop().unwrap();
+    sources.iter().for_each(|it| it.nodes[0].drive.borrow().corrupt_engine(Fault::FailingReads));
+    cluster.cut_power(&ahead);
+    ahead.nodes[0].drive.borrow().corrupt_engine(Fault::CorruptMetadata);
+    cluster.restore_power(&ahead);
+    cluster.sleep(3 * SECOND / 2).await;
+
+    let disks = Vec::from_iter(machines.iter().map(|machine| image(machine)));
+    if let Some(version) = leap {
+        database.advance_version_past(version).await.unwrap();
+    }
+    set(database, "dropped").await;
+    cluster.sleep(SECOND / 10).await;
+    sources.iter().for_each(|it| it.nodes[0].drive.borrow().set_trouble(None));
+    cluster.sleep(SECOND).await;
+    machines.iter().for_each(|machine| cluster.cut_power(machine));
+    let others = || machines.iter().zip(&disks).filter(|(it, _)| it.id != ahead.id);
+    others().for_each(|(machine, disk)| put_in(machine, disk));
+    logs[..3].iter().for_each(|log| put_in(log, &DiskImage::default()));
+    others().for_each(|(machine, _)| cluster.restore_power(machine));
+    let database = force_recovery_without(cluster, story, &ahead).await;
+    (ahead, database)
+}
+
+#[test]
+fn a_store_does_not_serve_what_it_had_just_copied_of_a_dropped_history() {
+    play(ten_machines(), async |cluster, story| {
+        let (ahead, database) = leave_a_copy_ahead(cluster, story, None).await;
+        assert_store_comes_round(cluster, &database, &ahead).await;
+    });
+}
+
+#[test]
+fn a_store_copies_again_what_it_had_just_copied_of_a_dropped_history_that_had_leapt() {
+    for again in [None, Some(Version(1 << 56))] {
+        play(ten_machines(), async move |cluster, story| {
+            let leap = Some(Version(1 << 55));
+            let (ahead, database) = leave_a_copy_ahead(cluster, story, leap).await;
+            if let Some(version) = again {
+                database.advance_version_past(version).await.unwrap();
+            }
+            assert_store_comes_round(cluster, &database, &ahead).await;
+        });
+    }
+}
+
 /// Starts the machine, and asks it as a copier would from the first moment on.
 async fn assert_first_copy_is_of_what_was_kept(
     cluster: &Rc<Cluster>,
