@@ -13,6 +13,7 @@
 - The id in the store. Stores of 3cd6cf4 would not have it, and those are the ones that have no label.
 
 **Test.** `a_node_with_the_label_of_a_running_one_does_not_erase_its_last_copy` failed before. The mutant is `identity-copied-label-believed`.
+By hand, on three real processes, such a node exited twice, and started under its own id once its label was put back.
 
 **Cost.** A node that has lost its identity starts up to 2 s later, if other nodes are silent. No message or format changes.
 
