@@ -46,6 +46,8 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [collector-fills-disk](collector-fills-disk.md) | One range clear made the collector fill the disk, and then it could free nothing | fixed |
 | [collectors-stop-each-other](collectors-stop-each-other.md) | Stores that share a disk below its reserve can, rarely, free nothing after a small clear | fixed |
 | [commit-in-doubt-hangs](commit-in-doubt-hangs.md) | A commit in doubt never ended once the cluster refused its client | fixed |
+| [copied-label-erases-store](copied-label-erases-store.md) | A node that was given the label of another ran under that id, and erased its store | fixed |
+| [copied-range-outlives-dropped-history](copied-range-outlives-dropped-history.md) | After a forced recovery, a replica kept dropped commits in a range that it had just copied | fixed |
 | [copies-fill-narrow-link](copies-fill-narrow-link.md) | On a narrow network with long queues, shard moves made heartbeats late | fixed |
 | [copy-of-dropped-history](copy-of-dropped-history.md) | A store that came back after a forced recovery gave a copier dropped rows, for a moment | fixed |
 | [crowded-machine](crowded-machine.md) | Hundreds of nodes on few cores stay down after the load has gone, and status advised `force-recover` | fixed |
@@ -54,6 +56,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [declaration-covers-another-owner](declaration-covers-another-owner.md) | After `declare-lost`, a full fallback server also drops copies of shards that the lost machine never had | fixed |
 | [declare-lost-frozen](declare-lost-frozen.md) | `declare-lost` took a frozen machine that held only shards | fixed |
 | [degraded-under-a-hold](degraded-under-a-hold.md) | Under a hold, one crash of a log left status DEGRADED until the hold moved | fixed |
+| [destination-erases-last-copy](destination-erases-last-copy.md) | A destination with the last copy of a shard was replaced for being away, and erased it | fixed |
 | [discard-on-word-of-memory](discard-on-word-of-memory.md) | Rebuilding nodes discarded their old stores on the word of replicas that had the rows only in memory | fixed |
 | [dropped-leap-blocks-recovery](dropped-leap-blocks-recovery.md) | A stopped store whose dropped history had leapt holds up the next recovery | fixed |
 | [example-stops-at-large-commit](example-stops-at-large-commit.md) | The example `search_index` ended at one large commit or one long key, and again at each restart | fixed |
@@ -166,6 +169,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [undialled-controller](undialled-controller.md) | A controller that took no new connections kept leading, and beside a hung disk nothing committed | fixed |
 | [unknown-engine-layout](unknown-engine-layout.md) | A store of an unknown layout did not stop the node | fixed |
 | [unmounted-folder-takes-files](unmounted-folder-takes-files.md) | A backup listed files that had gone under the mount point, while its folder was unmounted for a moment | fixed |
+| [unopened-store-gets-new-id](unopened-store-gets-new-id.md) | Beside removed identity files, a store that could not be opened was deleted at once | fixed |
 | [unread-identity-erases-store](unread-identity-erases-store.md) | A node that could not read its identity at its start erased its store, even the last copy | fixed |
 | [unread-segment-reused](unread-segment-reused.md) | A log wrote over blocks that it could not read at its start, and that held the last copy of commits | fixed |
 | [unread-tail-dropped](unread-tail-dropped.md) | A recovery dropped the last commits if three logs were blank or could not read them at their start | fixed |
