@@ -26,13 +26,13 @@ The first test fed one log by hand, so it could not see this fix. No test measur
 - A payload that does not fit its proxy's own part takes one more round trip. That part is 26 MB divided by the proxies on nodes of 2 GiB, and 8 MB so divided on small ones.
 - Up to 2 GiB, only three commits of 10 MB are in flight in the whole cluster, however many teams of logs it has. In the simulator, eight proxies at 1 Gbit/s served 154 commits of 5 MB in 8 s, and 188 before.
 - If a node of the pipeline has under 200 MiB or so, only one is.
-- A payload that needs a loan can wait for other clients' proxies, and slow ones can have it refused. That is a new bug, [large-commits-wait-for-room](large-commits-wait-for-room.md).
+- A payload that needs a loan can wait for other clients' proxies, and slow ones could have it refused. That was a new bug, [large-commits-wait-for-room](large-commits-wait-for-room.md).
 
 **What it does not cover.** A log that is behind its team can hold payloads for a moment after their room has been lent again. A loan ends after 10 s, or with its connection, even if its payload is still held.
 
 **Second reader.** By reading, no wrong outcome, leak of room, deadlock or panic was found. A payload is refused only before any of it is sent, and `settled_below` does not pass one that waits.
 `Settled` may take a payload from a log that is behind, which then skips that batch, as it may anyway. A new controller gives the room as unknown until it has heard the whole pipeline, so for that moment only one of the largest is lent room.
-The wait for other proxies is wider than was first written, and is now a known issue. So is the time before `finalize`, which the guide had listed as an exception. The new tests allow less than the one they replace, but rest on the log's own count.
+The wait for other proxies is wider than was first written, and became a bug of its own. A known issue is the time before `finalize`, which the guide had listed as an exception. The new tests allow less than the one they replace, but rest on the log's own count.
 
 On real processes, ten clients sent commits of 9.9 MB through six proxies on nine nodes of 256 MiB, on an overbooked machine: 14 runs with the fix and 14 without. In most, a proxy was frozen for 8 s.
 No answer was wrong, no recovery came without a fault, and about as many commits were served. **These runs do not show that the fix saves memory:** the largest node peaked at 226 to 271 MiB with it, and at 214 to 260 without.

@@ -7,9 +7,17 @@
 //! No proxy borrows more than a third of that half, so two slow ones cannot hold up the rest. A payload
 //! that is larger counts as a third: every node keeps memory back for a few of the largest transactions.
 //!
+//! Enough slow proxies could still have it all. So one that waits has the loans *recalled*, and those whose
+//! payloads trickle give them up. A proxy that was slow itself recalls none, or on a narrow network nothing would finish.
+//!
 //! A lone proxy is bounded by its queue. Only memory rests on any of this.
 
+use std::time::Duration;
+
 use crate::host::Host;
+
+/// A proxy has loans recalled once it has waited for this long, and they are recalled again as often.
+pub const RECALL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What is lent is counted in this many parts, since its size changes with the controller's news.
 pub const PARTS: u32 = 3 << 14;

@@ -46,7 +46,8 @@ pub enum Dropped {
 }
 
 /// Asks for room in the memory of the logs and the sequencer, for a payload that is yet to be sent.
-/// The one reply grants it, and the end of the stream gives it back.
+/// The first reply grants it, and the end of the stream gives it back. Each further reply *recalls* it: the
+/// proxy should give it back if it is slow. Loans are recalled while a request for no bytes is open.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BorrowRoom {
     pub generation: GenerationId,

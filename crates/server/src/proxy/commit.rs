@@ -138,7 +138,7 @@ impl Proxy {
         async move {
             let settle_unordered = |it: &mut Queue| it.on_settled(sequence, Duration::ZERO);
             let mut time_left = time_left.unwrap_or_default();
-            let (room, transfer) = match staging {
+            let (mut room, transfer) = match staging {
                 Ok(begun) => begun,
                 Err(stage) => {
                     let room = this.await_room((id, team), bytes, time_left).await;
@@ -155,12 +155,15 @@ impl Proxy {
             pause_if_large(bytes).await;
             let shares = shares.map(|checks| share::encode(&checks)).collect();
             pause_if_large(bytes).await;
-            if let Some(transfer) = &transfer {
-                let staged = this.await_transfer(transfer, time_left).await;
+            if let Some(begun) = &transfer {
+                let staged = this.await_transfer(begun, &mut room, time_left).await;
                 this.queue.update(|queue| queue.bytes_in_pieces -= bytes);
-                staged
-                    .inspect_err(|_| room.on_settled())
-                    .inspect_err(|_| this.queue.update(settle_unordered))?;
+                if let Err(unordered) = staged {
+                    drop(transfer);
+                    this.queue.update(settle_unordered);
+                    this.give_up_room(room).await;
+                    return Err(unordered);
+                }
             }
             let reply = this.sequencer.call(&Order { shares, ..order });
             let reply = race(reply, async { match this.watch_sequencer().await {} });

@@ -61,6 +61,8 @@ pub struct Proxy {
     own_room_used: Signal<usize>,
     /// The parts that it may yet ask the sequencer for.
     borrowable: Arc<Semaphore>,
+    /// Whether the last payload that went in pieces trickled.
+    is_slow: Cell<bool>,
     link_test: LinkTest,
     rounds: Cell<usize>,
     failed: Signal<bool>,
@@ -99,6 +101,7 @@ impl Proxy {
             log_teams: teams.map(|team| team.iter().map(peer).collect()).collect(),
             own_room_used: Signal::default(),
             borrowable: Semaphore::new(PARTS_OF_A_PROXY_MAX as usize).into(),
+            is_slow: Cell::default(),
             link_test: LinkTest::default(),
             rounds: Cell::default(),
             failed: Signal::new(false),

@@ -6,9 +6,10 @@
 //! queue, and the payload is ordered only once three logs have it all. Until then it has no number,
 //! so nothing waits for it, and it can be given up without a recovery.
 
-use std::{rc::Rc, time::Duration};
+use std::{cell::Cell, rc::Rc, time::Duration};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use ledgerline_protocol::{
     codec,
     limits::COPIES,
@@ -16,7 +17,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::{Instant, Signal, probe, provoke, race};
 
-use super::{Proxy, commit::Unordered};
+use super::{Proxy, commit::Unordered, room::Room};
 use crate::{
     health::timing::{OUTLIER_FACTOR, TIMEOUTS_NONCRITICAL},
     link_speed::{PIECE_BYTES, send_pieces},
@@ -24,12 +25,40 @@ use crate::{
 
 /// A transaction or a chunk with more bytes of mutations than this makes its payload go in pieces.
 const WHOLE_BYTES_MAX: usize = 512 << 10;
+/// A payload *trickles* if at its pace the largest would take over a second, which is about as long as others wait for room.
+const BYTES_PER_SECOND_MIN: f64 = 10e6;
+/// The pace is known only after this long. A payload that needs no longer to finish keeps its loan.
+const PACE_TIME: Duration = Duration::from_millis(250);
 
 /// A payload on its way. Dropping it stops the pieces for a log that is behind the others.
 pub(super) struct Transfer {
     team: usize,
     began: Instant,
     state: Signal<State>,
+    bytes: usize,
+    /// About how much each member of the team has.
+    delivered_bytes: Rc<[Cell<usize>]>,
+}
+
+impl Transfer {
+    /// What three logs have.
+    fn progress_bytes(&self) -> usize {
+        let mut delivered = Vec::from_iter(self.delivered_bytes.iter().map(Cell::get));
+        delivered.sort_unstable();
+        delivered[delivered.len() - COPIES].min(self.bytes)
+    }
+
+    /// `None` if it is too early to tell.
+    fn trickles(&self, now: Instant) -> Option<bool> {
+        let time = now - self.began;
+        let is_slow = (self.progress_bytes() as f64) < time.as_secs_f64() * BYTES_PER_SECOND_MIN;
+        (!is_slow || time >= PACE_TIME).then_some(is_slow)
+    }
+
+    fn is_nearly_done(&self, now: Instant) -> bool {
+        let (done, time) = (self.progress_bytes(), now - self.began);
+        (self.bytes - done) as f64 * time.div_duration_f64(PACE_TIME) <= done as f64
+    }
 }
 
 #[derive(Default)]
@@ -77,8 +106,10 @@ impl Proxy {
             StagePiece { generation, id, settled_below, offset, is_last, bytes }
         }));
         let state = Signal::<State>::default();
+        let delivered_bytes = Rc::from_iter(self.log_teams[team].iter().map(|_| Cell::new(0)));
         for member in 0..self.log_teams[team].len() {
             let (this, pieces, state) = (self.clone(), Rc::<[_]>::clone(&pieces), state.clone());
+            let delivered_bytes = Rc::<[_]>::clone(&delivered_bytes);
             self.tasks.spawn(async move {
                 // One payload at a time: if they shared a narrow link, all might be too late.
                 let turn = async { Some(this.transfer_lines[team][member].lock().await) };
@@ -91,27 +122,48 @@ impl Proxy {
                 let pieces = pieces.iter().take_while(|_| is_wanted());
                 let pieces = pieces.inspect(|piece| this.link_test.on_sent(piece.bytes.len()));
                 let log = &this.log_teams[team][member];
-                let outcome = send_pieces(&this.host.runtime, log, pieces, |reply| reply).await;
+                let on_reply = |reply| {
+                    delivered_bytes[member].update(|bytes| bytes + piece_bytes);
+                    reply
+                };
+                let outcome = send_pieces(&this.host.runtime, log, pieces, on_reply).await;
                 state.update(|state| match outcome {
                     Ok(()) => state.holders.push((member, this.host.runtime.now())),
                     Err(error) => state.failures.push((member, error)),
                 });
             });
         }
-        Some(Transfer { team, began: self.host.runtime.now(), state })
+        let began = self.host.runtime.now();
+        Some(Transfer { team, began, state, bytes: bytes.len(), delivered_bytes })
     }
 
-    /// Ends once three logs have the payload, or after `limit`.
+    /// Ends once three logs have the payload, after `limit`, or if it trickles while its `room` is recalled.
     pub(super) async fn await_transfer(
         self: &Rc<Self>,
-        Transfer { team, began, state }: &Transfer,
+        transfer @ Transfer { team, began, state, .. }: &Transfer,
+        room: &mut Room,
         limit: Duration,
     ) -> Result<(), Unordered> {
         let (runtime, logs) = (&self.host.runtime, &self.log_teams[*team]);
         let is_decided =
             |it: &State| it.holders.len() >= COPIES || logs.len() - it.failures.len() < COPIES;
         let decided = race(state.wait_until(is_decided), self.failed.wait_until(|it| *it));
-        _ = runtime.timeout(limit, decided).await;
+        let must_yield = async {
+            loop {
+                room.recalled().await;
+                let now = runtime.now();
+                if transfer.trickles(now) == Some(true) && !transfer.is_nearly_done(now) {
+                    break true;
+                }
+            }
+        };
+        let must_yield = runtime.timeout(limit, race(decided.map(|_| false), must_yield)).await;
+        self.is_slow.update(|before| transfer.trickles(runtime.now()).unwrap_or(before));
+        if matches!(must_yield, Ok(true)) {
+            probe("proxy: gave up a loan that was recalled");
+            // Its clients then prefer another proxy.
+            return Err(Unordered::Never);
+        }
         let (holders, failures) = state.read(|it| (it.holders.clone(), it.failures.clone()));
         let (member, symptom) = match holders[..] {
             _ if self.failed.get() => return Err(Unordered::Never),

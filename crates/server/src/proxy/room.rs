@@ -1,7 +1,8 @@
 //! Taking [room](crate::payload_room) for a payload.
 
-use std::time::Duration;
+use std::{future::pending, time::Duration};
 
+use futures::future::join_all;
 use ledgerline_protocol::messages::{
     log::{PayloadId, Settled},
     sequencer::BorrowRoom,
@@ -11,7 +12,7 @@ use ledgerline_runtime::{Signal, probe, provoke, race};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{Proxy, commit::Unordered};
-use crate::payload_room::{PARTS_OF_A_PROXY_MAX, PayloadRoom};
+use crate::payload_room::{PARTS_OF_A_PROXY_MAX, PayloadRoom, RECALL_INTERVAL};
 
 /// A payload waits for room for this part of the window. If each waited until it was nearly too old,
 /// none in a long line would commit.
@@ -21,7 +22,7 @@ const WAIT_DIVISOR: u32 = 4;
 pub(super) enum Room {
     Unlimited,
     Own { used: Signal<usize>, bytes: usize },
-    Borrowed { _loan: (Replies<()>, OwnedSemaphorePermit), logs: Vec<Peer>, settled: Settled },
+    Borrowed { loan: Replies<()>, _turn: OwnedSemaphorePermit, logs: Vec<Peer>, settled: Settled },
 }
 
 impl Drop for Room {
@@ -37,6 +38,14 @@ impl Room {
     pub fn on_settled(&self) {
         if let Self::Borrowed { logs, settled, .. } = self {
             Peer::notify(logs, settled);
+        }
+    }
+
+    /// Ends when the sequencer next recalls the loan, if this is one.
+    pub async fn recalled(&mut self) {
+        let Self::Borrowed { loan, .. } = self else { return pending().await };
+        if loan.next().await.is_err() {
+            pending().await
         }
     }
 }
@@ -73,13 +82,19 @@ impl Proxy {
             let turn = self.borrowable.clone().acquire_many_owned(parts.min(PARTS_OF_A_PROXY_MAX));
             let turn = turn.await.expect("it is never closed");
             let mut loan = self.sequencer.stream(&BorrowRoom { generation, bytes });
-            if let Err(error) = loan.next().await {
+            let recall = async {
+                self.host.runtime.sleep(RECALL_INTERVAL).await;
+                let recall = || self.sequencer.stream(&BorrowRoom { generation, bytes: 0 });
+                let _recall = (!self.is_slow.get()).then(recall);
+                pending().await
+            };
+            if let Err(error) = race(loan.next(), recall).await {
                 self.fail(&self.sequencer, format!("{error}, as sequencer"));
                 return Err(Unordered::Never);
             }
             probe("proxy: borrowed room for a payload");
             let (logs, settled) = (self.log_teams[team].clone(), Settled { generation, id });
-            Ok(Room::Borrowed { _loan: (loan, turn), logs, settled })
+            Ok(Room::Borrowed { loan, _turn: turn, logs, settled })
         };
         let failed = async {
             self.failed.wait_until(|failed| *failed).await;
@@ -89,6 +104,16 @@ impl Proxy {
         let room = race(failed, race(own, borrowed));
         let late = if time_left < wait_max { Unordered::TooSlow } else { Unordered::NoRoom };
         self.host.runtime.timeout(wait_max.min(time_left), room).await.unwrap_or(Err(late))
+    }
+
+    /// For a payload that will not be ordered, and of which no more is sent. The logs should drop what they
+    /// have before another takes its place, and on a slow link the word takes a while to reach them.
+    pub(super) async fn give_up_room(&self, room: Room) {
+        room.on_settled();
+        if let Room::Borrowed { logs, .. } = &room {
+            let heard = join_all(logs.iter().map(Peer::ping));
+            _ = self.host.runtime.timeout(self.host.timeouts(1.0), heard).await;
+        }
     }
 
     fn fits_own_room(&self, used: usize, bytes: usize) -> bool {
