@@ -346,16 +346,12 @@ fn a_large_commit_does_not_wait_for_the_room_that_two_slow_proxies_have() {
     check_that_a_commit_passes_slow_proxies(small_machines(14), 2);
 }
 
-/// Known issue: large-commits-wait-for-room.
 #[test]
-#[should_panic(expected = "did not commit within 1s")]
 fn a_large_commit_does_not_wait_for_the_room_that_three_slow_proxies_have() {
     check_that_a_commit_passes_slow_proxies(small_machines(14), 3);
 }
 
-/// Known issue: large-commits-wait-for-room.
 #[test]
-#[should_panic(expected = "did not commit within 1s")]
 fn on_the_smallest_nodes_a_large_commit_does_not_wait_for_one_slow_proxy() {
     let mut scenario = small_machines(14);
     // What the roles share of 128 MiB.
