@@ -9,6 +9,7 @@
 //! has one rule for clients and servers alike, which is [`ledgerline_runtime::Pacer`].
 
 pub mod backlog;
+pub mod bulk_gate;
 pub mod feed_debts;
 pub mod heavy_hitter;
 pub mod queueing_delay;

@@ -5,8 +5,9 @@
 //! waits for it, in the proxy, the logs and storage, so while others are about, large ones are
 //! spaced out, and the largest go as [`super::chunked_commit`].
 //!
-//! A [`HeavyHitter`] waits behind all others, and only its commits are refused for a backlog. A
-//! backlog is reported too late to stop bulky commits, so its bulky ones are paced like batch work.
+//! A [`HeavyHitter`] waits behind all others, and its commits are refused for a backlog. A backlog is
+//! reported too late to stop bulky commits, so its bulky ones are paced like batch work. Those of
+//! others are refused only for a serious one, by the [`BulkGate`].
 //!
 //! A tiny append may have storage copy 100 kB, or next to nothing, and a proxy cannot tell which. So
 //! a second account takes [such operations](Transaction::unbounded_operations) at their worst, and
@@ -41,6 +42,7 @@ use super::{
 use crate::{
     memory::Share,
     pacing::{
+        bulk_gate::BulkGate,
         heavy_hitter::{HeavyHitter, Weight},
         queueing_delay::QueueingDelay,
         rate_limiter::{self, RateLimiter},
@@ -59,6 +61,8 @@ const UNBOUNDED_RATE_MAX: f64 = 5000.0;
 const PRIORITIES: [Priority; 2] = [Priority::Batch, Priority::Normal];
 pub(super) const OVERLOADED: Refusal =
     Refusal::Overloaded { retry_after: Duration::from_millis(50) };
+/// Longer, since the whole commit must be sent again.
+const FAR_BEHIND: Refusal = Refusal::Overloaded { retry_after: Duration::from_millis(250) };
 /// How often rate limiters are looked at while somebody waits at them.
 const RATE_LIMITER_TICK: Duration = Duration::from_millis(2);
 /// A commit counts as large from this fraction of a full batch.
@@ -85,6 +89,7 @@ pub(super) struct AdmissionQueues {
     worst_case_heavy_hitter: RefCell<HeavyHitter>,
     /// Its commits that have unbounded operations.
     unbounded: Signal<RateLimiter<Transaction>>,
+    bulk_gate: RefCell<BulkGate>,
 }
 
 impl AdmissionQueues {
@@ -99,6 +104,7 @@ impl AdmissionQueues {
             bulky: Signal::new(RateLimiter::new(Priority::Batch, now)),
             worst_case_heavy_hitter: RefCell::default(),
             unbounded: Signal::new(RateLimiter::batch_up_to(UNBOUNDED_RATE_MAX, now)),
+            bulk_gate: RefCell::default(),
         }
     }
 
@@ -155,6 +161,12 @@ impl Proxy {
         let (work, unbounded) = (transaction.work(), transaction.unbounded_operations());
         let (queues, bulk) = (&self.admission_queues, work + transaction.lookup_work());
         let now = self.host.runtime.now();
+        let proxies = self.generation.proxies.len();
+        let admission = self.host.directives.read(|directives| directives.admission.clone());
+        if !queues.bulk_gate.borrow_mut().admits(work, &admission, proxies, now) {
+            probe("proxy: refused a bulky commit for a serious backlog");
+            return transaction.answer(&self.host, refused(FAR_BEHIND));
+        }
         let at_worst = queues.worst_case_heavy_hitter.borrow_mut().weight_of(caller, now);
         let pacing = if at_worst == Weight::Heavy && unbounded > 0 {
             probe("proxy: paced a heavy hitter's unbounded operations");

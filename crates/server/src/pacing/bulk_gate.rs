@@ -1,0 +1,83 @@
+//! Stops bulky commits while the cluster is far behind.
+//!
+//! The [rate limiter](super::rate_limiter) counts transactions, and always lets a few start. A few bulky ones can be more
+//! than storage takes, which then falls further and further behind, and serves no reads. So a serious backlog closes
+//! this gate, and it stays closed until reads are served again. After some seconds a trickle passes, since the backlog
+//! may have another cause, and last.
+
+use std::time::Duration;
+
+use ledgerline_protocol::messages::control::{Admission, Space};
+use ledgerline_runtime::Instant;
+
+use super::rate_limiter::BACKLOG_WANTED;
+
+/// Storage that is a little over a second behind. Rate limiters keep far below this, if they can.
+const BACKLOG_SERIOUS: Duration = Duration::from_millis(250);
+/// A commit with less work is left to the rate limiter.
+const WORK_MIN: usize = 64 << 10;
+/// Storage gets this long to catch up with no trickle.
+const SHUT_FIRST: Duration = Duration::from_secs(4);
+/// What passes the closed gates of all proxies together, unless one would stay shut for longer than the limit.
+const WORK_PER_SECOND: f64 = 1e6;
+const SHUT_MAX: Duration = Duration::from_secs(8);
+
+#[derive(Default)]
+pub struct BulkGate {
+    is_closed: bool,
+    /// While it is closed, nothing passes before this.
+    next: Instant,
+}
+
+impl BulkGate {
+    /// Call it for every commit, at one of `proxies`.
+    pub fn admits(
+        &mut self,
+        work: usize,
+        &Admission { backlog, space, .. }: &Admission,
+        proxies: usize,
+        now: Instant,
+    ) -> bool {
+        // Short of space only clears commit, and they must not wait for a trickle that writers take in vain.
+        if backlog <= BACKLOG_WANTED || space > Space::Enough {
+            self.is_closed = false;
+        } else if backlog > BACKLOG_SERIOUS && !self.is_closed {
+            (self.is_closed, self.next) = (true, now + SHUT_FIRST);
+        }
+        if work < WORK_MIN {
+            return true;
+        } else if self.is_closed && now < self.next {
+            return false;
+        }
+        let pause = Duration::from_secs_f64((work * proxies) as f64 / WORK_PER_SECOND);
+        self.next = now + pause.min(SHUT_MAX);
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lasting_backlog_stops_no_small_commit_and_no_large_one_for_ever() {
+        let (mut gate, start) = (BulkGate::default(), Instant::default());
+        let mut admits = |work, backlog_millis, seconds| {
+            let now = start + Duration::from_secs(seconds);
+            let backlog = Duration::from_millis(backlog_millis);
+            gate.admits(work, &Admission { backlog, ..Admission::default() }, 6, now)
+        };
+        assert!(admits(10 << 20, 200, 0) && admits(10 << 20, 200, 0));
+        assert!(!admits(10 << 20, 300, 1) && admits(1000, 300, 1));
+        assert!(!admits(10 << 20, 200, 4), "it opened before reads are served");
+        assert!(admits(10 << 20, 5000, 8) && !admits(10 << 20, 5000, 9));
+        assert!(admits(10 << 20, 0, 9) && admits(10 << 20, 200, 9));
+    }
+
+    #[test]
+    fn large_clears_pass_while_a_disk_is_full() {
+        let full =
+            Admission { backlog: Duration::from_secs(1), is_crowded: true, space: Space::Low };
+        assert!(BulkGate::default().admits(10 << 20, &full, 6, Instant::default()));
+    }
+}

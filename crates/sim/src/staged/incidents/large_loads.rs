@@ -1,0 +1,97 @@
+//! Many clients that make one large commit after another.
+
+use std::{cell::Cell, time::Duration};
+
+use futures::future::join_all;
+use ledgerline_client::Transaction;
+use ledgerline_protocol::{
+    limits::VALUE_BYTES_MAX, messages::control::Configure, status::NodeClass,
+};
+use ledgerline_runtime::race;
+
+use super::{SECOND, application, large_commits::small_machines, stage};
+use crate::{
+    cluster::Cluster,
+    scenario::{Costs, Scenario},
+    story::Story,
+    world::CpuCosts,
+};
+
+/// The last three machines have all the data, and no role in the pipeline.
+fn with_storage_apart() -> Scenario {
+    let mut scenario = small_machines(12);
+    scenario.machines[..9].fill(vec![NodeClass::Pipeline]);
+    scenario.machines[9..].fill(vec![NodeClass::Storage]);
+    scenario
+}
+
+async fn use_six_proxies(cluster: &Cluster, story: &Story) {
+    assert!(story.operator.configure(Configure::Proxies(Some(6))).await);
+    cluster.sleep(6 * SECOND).await;
+}
+
+/// Ten clients commit so many of the largest values, with a pause between. `on_commit` is told how long each took.
+async fn write_forever(
+    cluster: &Cluster,
+    (values, pause): (u32, Duration),
+    on_commit: impl Fn(Duration),
+) {
+    let write = async |client: u32| {
+        let fill = async |transaction: Transaction| {
+            let value = vec![0; VALUE_BYTES_MAX];
+            (0..values).for_each(|key| transaction.set(format!("{client}/{key}"), value.clone()));
+            Ok(())
+        };
+        let database = application(cluster);
+        cluster.sleep(pause * client / 10).await;
+        loop {
+            let began = cluster.timeline().now();
+            database.run(fill).await.unwrap();
+            on_commit(cluster.timeline().now() - began);
+            cluster.sleep(pause).await;
+        }
+    };
+    join_all((0..10).map(write)).await;
+}
+
+/// The writers make far fewer transactions than may always start.
+fn check_reads_beside_writers(values: u32, pause: Duration, storage_megabytes_per_second: u32) {
+    let mut scenario = with_storage_apart();
+    let cpu = CpuCosts::default();
+    scenario.hardware.costs = Some(Costs { cpu, bytes_per_second: 1_250_000_000 });
+    stage(scenario, async move |cluster, story| {
+        use_six_proxies(cluster, story).await;
+        let received_kilobyte = Duration::from_millis(1) / storage_megabytes_per_second;
+        let slow = CpuCosts { received_kilobyte, ..cpu };
+        cluster.machines()[9..].iter().for_each(|it| it.processes()[0].charge_for_cpu(slow));
+        let (reader, commits, began) =
+            (application(cluster), Cell::new(0), cluster.timeline().now());
+        let read = async {
+            while cluster.timeline().now() - began < 20 * SECOND {
+                let get = reader.run(|tx: Transaction| tx.get("key"));
+                story.within(10 * SECOND, "read", get).await.unwrap().unwrap();
+                cluster.sleep(SECOND / 10).await;
+            }
+        };
+        race(read, write_forever(cluster, (values, pause), |_| commits.update(|it| it + 1))).await;
+        let bytes = commits.get() * values as usize * VALUE_BYTES_MAX;
+        assert!(bytes > 70_000_000, "only {bytes} bytes were written");
+    });
+}
+
+#[test]
+fn reads_go_on_beside_large_commits_that_outrun_storage() {
+    check_reads_beside_writers(15, SECOND, 10);
+}
+
+#[test]
+fn reads_go_on_beside_commits_of_100_kilobytes_that_outrun_storage() {
+    check_reads_beside_writers(1, SECOND / 15, 10);
+}
+
+/// Known issue: large-commits-outrun-storage. What is let in before the backlog is known takes storage 20 s.
+#[test]
+#[should_panic(expected = "did not read within 10s")]
+fn reads_go_on_beside_large_commits_that_are_ten_times_too_many_for_storage() {
+    check_reads_beside_writers(14, SECOND, 1);
+}
