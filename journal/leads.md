@@ -19,6 +19,7 @@ A sibling that was fixed with its bug is in that bug's file, and is not repeated
 | Batches alone can exceed the bound on frames | [payloads-overflow-logs](bugs/payloads-overflow-logs.md) |
 | A client keeps writing conflict ranges over the users' own keys | [wide-conflicts-starve-writers](bugs/wide-conflicts-starve-writers.md) |
 | Beside ten writers of 9.9 MB, a client had no read for over 10 s | [large-commits-outrun-storage](bugs/large-commits-outrun-storage.md) |
+| After a proxy had frozen, writers of 9.9 MB ended up to 33 s late, some with error 1021 | [searches-read-large-commits](bugs/searches-read-large-commits.md) |
 | The sample of keys is thinned in one step | [thinning-stalls-storage](bugs/thinning-stalls-storage.md) |
 
 ## Run, and found to be none
@@ -54,10 +55,6 @@ These have no name and no test. Later changes have drawn most of their seeds ane
 - At dcbc1ea, 12,000 fresh seeds passed, and 598 of 600 wide ones. Those two can still be played. On wide seed 700206, a node whose disk had lost writes and rotted had neither identity nor label, and refused to start, as it should.
   All coordinators had restarted, so the cluster waited for an operator. We did not trace how the label was lost. On 700132, one replica kept answering the audit with "too old", which was not traced either. Neither fails at ce14c02, which plays them differently.
 - Of 1,600 seeds of `--progress --wide`, six failed. Not all were traced to a known issue.
-
-One more is from real processes, in the runs of [payloads-pass-budget](bugs/payloads-pass-budget.md). It gave no wrong answer.
-
-- After a proxy had frozen, some writer ended 15 or 33 s late, in 2 runs of 11 with that fix and in none of 10 without. In the worse, three commits in doubt ended as error 1021. Small commits went on. A slow search of the logs is a guess.
 
 ## Not run
 

@@ -135,6 +135,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [restore-time-resume](restore-time-resume.md) | An interrupted `restore --time` did not resume while the backup ran | fixed |
 | [restore-time-too-early](restore-time-too-early.md) | `restore --time` was early by the length of an outage | fixed |
 | [s3-token-in-status](s3-token-in-status.md) | Clients could read the nodes' S3 session token in an error's text | fixed |
+| [searches-read-large-commits](searches-read-large-commits.md) | Beside large commits, a commit in doubt took so long to resolve that its outcome was forgotten | fixed |
 | [second-quarantine-not-served](second-quarantine-not-served.md) | Read errors that passed put shards out of service for good, if those had come to nodes that were rebuilding | fixed |
 | [shard-map-too-long](shard-map-too-long.md) | At 40 TB, size estimates, split points and boundary keys failed at every retry | fixed |
 | [shell-quoted-keyword](shell-quoted-keyword.md) | The shell took a quoted key for a keyword | fixed |

@@ -11,6 +11,8 @@ use crate::memory::Share;
 /// The most that the cache holds. Only a subscriber that has fallen behind wants older batches, and
 /// it can have them from disk.
 const BYTES_MAX: usize = 128 << 20;
+/// The ids of batches that have left the cache get up to this part of the log's share.
+const IDS_DIVISOR: usize = 8;
 /// What a cached batch costs beyond its mutations and ids.
 const OVERHEAD_BYTES: usize = 256;
 
@@ -41,18 +43,24 @@ impl Log {
         let staged = self.staged_bytes().min(settings.staged_bytes_max());
         // Only the last run that was begun can pass half of the share. It counts among the node's few large transactions.
         let kept = self.kept_runs.bytes().min(share / 2);
-        let bytes_max = BYTES_MAX.min(share - staged - kept);
+        let mut ids = self.recent_ids.borrow_mut();
+        let bytes_max = BYTES_MAX.min((share - staged - kept).saturating_sub(ids.bytes()));
         let mut cache = self.cache.borrow_mut();
         for _ in 0..cache.batches.len() {
             let oldest @ (generation, number, bytes) = cache.batches[0];
             if cache.bytes <= bytes_max && number > self.trim.get() {
-                return;
+                break;
             }
             cache.batches.pop_front();
-            match self.replica(generation).is_none_or(|replica| replica.uncache(number)) {
-                true => cache.bytes -= bytes,
-                false => cache.batches.push_back(oldest),
+            let replica = self.replica(generation);
+            let batch = replica.as_ref().and_then(|replica| replica.cached(number));
+            if replica.is_none_or(|replica| replica.uncache(number)) {
+                cache.bytes -= bytes;
+                batch.inspect(|batch| ids.add(generation, batch));
+            } else {
+                cache.batches.push_back(oldest);
             }
         }
+        ids.shrink(self.trim.get(), (share / IDS_DIVISOR).min(BYTES_MAX));
     }
 }

@@ -23,6 +23,7 @@ mod filter;
 pub mod frame;
 pub mod index;
 mod inherit;
+mod recent_ids;
 mod repair;
 mod replica;
 mod runs;
@@ -63,6 +64,7 @@ use self::{
     batch_cache::BatchCache,
     frame::Frame,
     index::{Index, Listing},
+    recent_ids::RecentIds,
     replica::Replica,
     runs::KeptRuns,
     searches::Searches,
@@ -94,6 +96,7 @@ pub struct Log {
     /// Bounded by the batches in flight, and by [`Self::skip_backlog`].
     unwritten: Signal<Vec<(Frame, Waiter)>>,
     cache: RefCell<BatchCache>,
+    recent_ids: RefCell<RecentIds>,
     /// Of the batches that are on their way to new logs.
     sending_bytes: Cell<usize>,
     kept_runs: KeptRuns,
@@ -136,6 +139,7 @@ impl Log {
             unnamed: Unnamed::default(),
             unwritten: Signal::default(),
             cache: RefCell::default(),
+            recent_ids: RefCell::default(),
             searches: Searches::default(),
             sending_bytes: Cell::default(),
             kept_runs: KeptRuns::default(),

@@ -129,6 +129,10 @@ impl Replica {
         }
     }
 
+    pub fn cached(&self, number: BatchNumber) -> Option<Rc<Batch>> {
+        self.batches.borrow().get(&number)?.cached.clone()
+    }
+
     /// Leaves a batch to the disk, unless a recovery might still need it from this log alone.
     pub fn uncache(&self, number: BatchNumber) -> bool {
         let mut batches = self.batches.borrow_mut();

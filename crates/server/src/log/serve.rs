@@ -115,11 +115,13 @@ impl Log {
             if replica.version_of(number).is_some_and(|version| version <= request.after) {
                 break;
             }
-            let is_on_disk = replica.is_on_disk(number);
+            let ids = self.recent_ids.borrow().get(request.generation, number);
+            let ids = ids.filter(|_| !provoke("log: searched the disk for ids that it had kept"));
+            let is_on_disk = ids.is_none() && replica.is_on_disk(number);
             if step.is_none() && (is_long || is_on_disk) {
                 step = Some(self.searches.step(&self.host.runtime).await);
             }
-            let batch = replica.batch(number).await;
+            let batch = if ids.is_some() { ids } else { replica.batch(number).await };
             let is_hidden = || looked_at > 0 && provoke("log: ended a search as if at a gap");
             let Some(batch) = batch.filter(|_| !is_hidden()) else {
                 (search.gap, search.trimmed) = (Some(number), number <= self.trim.get());

@@ -2,8 +2,8 @@
 
 use std::{cell::Cell, time::Duration};
 
-use futures::future::join_all;
-use ledgerline_client::Transaction;
+use futures::future::{join, join_all};
+use ledgerline_client::{Error, Transaction};
 use ledgerline_protocol::{
     limits::VALUE_BYTES_MAX, messages::control::Configure, status::NodeClass,
 };
@@ -13,8 +13,9 @@ use super::{SECOND, application, large_commits::small_machines, stage};
 use crate::{
     cluster::Cluster,
     scenario::{Costs, Scenario},
+    staged::inspect::{machine_at, view},
     story::Story,
-    world::CpuCosts,
+    world::{CpuCosts, Latency},
 };
 
 /// The last three machines have all the data, and no role in the pipeline.
@@ -94,4 +95,34 @@ fn reads_go_on_beside_commits_of_100_kilobytes_that_outrun_storage() {
 #[should_panic(expected = "did not read within 10s")]
 fn reads_go_on_beside_large_commits_that_are_ten_times_too_many_for_storage() {
     check_reads_beside_writers(14, SECOND, 1);
+}
+
+/// The logs' caches hold less than a second of these commits, and their disks read 20 MB a second.
+#[test]
+fn commits_in_doubt_are_soon_resolved_beside_large_ones() {
+    let mut scenario = with_storage_apart();
+    scenario.hardware.disk = Latency::steady(SECOND / 20);
+    stage(scenario, async |cluster, story| {
+        use_six_proxies(cluster, story).await;
+        let sequencer = view(story).cluster_state.generation.clone().unwrap().sequencer;
+        let sequencer = machine_at(cluster, &sequencer.address).processes().remove(0);
+        let commit = async |client: u8| {
+            let database = application(cluster);
+            let transaction = database.begin();
+            transaction.read_version().await.unwrap();
+            transaction.set([client], "");
+            cluster.sleep(3 * SECOND + SECOND / 200 * client.into()).await;
+            let outcome = story.within(5 * SECOND, "resolve a commit", transaction.commit()).await;
+            let outcome = outcome.unwrap();
+            assert!(matches!(outcome, Ok(_) | Err(Error::Interrupted)), "{outcome:?}");
+            let value = database.run(|tx: Transaction| tx.get([client])).await.unwrap();
+            assert_eq!(value.is_some(), outcome.is_ok());
+        };
+        let freeze = async {
+            cluster.sleep(3 * SECOND + SECOND / 40).await;
+            sequencer.pause();
+        };
+        let doubts = async { _ = join(join_all((0..10).map(commit)), freeze).await };
+        race(doubts, write_forever(cluster, (10, SECOND / 2), drop)).await;
+    });
 }

@@ -1,0 +1,19 @@
+# searches-read-large-commits
+
+**As it stands:** fixed. Beside large commits, a commit in doubt could take half a minute to resolve, and then end with an unknown outcome (1021). No answer was wrong.
+
+**How it showed.** On real processes, after a proxy had frozen, some writers of 9.9 MB ended 15 or 33 s late, and three commits ended as 1021 ([payloads-pass-budget](payloads-pass-budget.md)).
+In new runs one commit took 38 s. Other runs timed the logs' searches, of which single ones took 7.5 s.
+
+**Cause.** A search for an attempt's id looks at every batch since its read version. A log of 256 MiB caches less than one large commit, so it read all of those from its disk, for a few ids.
+The client meanwhile asks one proxy after another, and each starts searches of its own, which are longer, since commits go on. They all take turns at the disk. After 30 s the batches are trimmed, and the outcome is forgotten.
+
+**Fix.** [`recent_ids.rs`](../../crates/server/src/log/recent_ids.rs). When a committed batch leaves the cache, its ids stay in memory, in up to an eighth of the log's share. That is some 6,000 batches on a node of 256 MiB.
+A search takes them from there, and reads the disk only for older ones. It still looks at every batch, and still stops at a gap.
+
+**Test.** `commits_in_doubt_are_soon_resolved_beside_large_ones` failed before. It allows 5 s, and checks each outcome against the key. No test plays on until the outcome is forgotten.
+On real processes, no search took a second in three runs with the fix. Without it, some took over 7 s in two runs of three.
+
+**Cost.** No format or message changes. The cache of batches is up to an eighth smaller.
+
+**What it does not cover.** A log that has restarted has no ids in memory, and a flood of small commits pushes them out within seconds. Searches then read the disk, as before. One that its client has given up still runs to its end.
