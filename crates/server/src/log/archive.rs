@@ -25,15 +25,29 @@ use ledgerline_runtime::probe;
 use super::segment::Location;
 
 pub const SPAN_BYTES_MAX: u64 = 1 << 20;
-/// How many spans stay in memory, besides those that a reader is waiting for.
-const SPANS_KEPT: usize = 4;
+/// How much stays in memory for a moment, besides the newest span and those that a reader is waiting for.
+const KEPT_BYTES_MAX: usize = 3 * SPAN_BYTES_MAX as usize;
+const KEPT_SPANS_MAX: usize = 3;
 
 pub struct Archive {
     generation: GenerationId,
     /// The archived spans, by the last batch of each.
     spans: RefCell<BTreeMap<BatchNumber, Span>>,
     /// The spans that were wanted last, newest first.
-    kept: RefCell<VecDeque<(RangeInclusive<BatchNumber>, Reading)>>,
+    kept: RefCell<VecDeque<Kept>>,
+}
+
+struct Kept {
+    numbers: RangeInclusive<BatchNumber>,
+    /// A span of one batch can be far larger than the others.
+    bytes: usize,
+    reading: Reading,
+}
+
+impl Kept {
+    fn is_awaited(&self) -> bool {
+        self.reading.strong_count() > Some(1)
+    }
 }
 
 /// A span's batches, in order, or `None` if the disk has failed.
@@ -67,13 +81,19 @@ impl Archive {
         spans.insert(number, extended.unwrap_or(Span { first: number, location }));
     }
 
+    /// Call it regularly, since it also frees what has been read.
     pub fn forget_through(&self, number: BatchNumber) {
         let mut spans = self.spans.borrow_mut();
         *spans = spans.split_off(&number.next());
         if let Some(oldest) = spans.values_mut().next() {
             oldest.first = oldest.first.max(number.next());
         }
-        self.kept.borrow_mut().retain(|(numbers, _)| *numbers.end() > number);
+        // The log has a stripe for each generation, and most are never read again.
+        self.kept.borrow_mut().retain(|it| *it.numbers.end() > number && it.is_awaited());
+    }
+
+    pub fn kept_bytes(&self) -> usize {
+        self.kept.borrow().iter().map(|it| it.bytes).sum()
     }
 
     /// The first span that ends at or above `number`.
@@ -88,7 +108,7 @@ impl Archive {
 
     pub async fn batch(&self, number: BatchNumber) -> Result<Rc<Batch>, Unserved> {
         let Some(batches) = self.reading(number).ok_or(Unserved::Missing)?.await else {
-            self.kept.borrow_mut().retain(|(numbers, _)| !numbers.contains(&number));
+            self.kept.borrow_mut().retain(|it| !it.numbers.contains(&number));
             return Err(Unserved::Unreadable);
         };
         let index = batches.binary_search_by_key(&number, |batch| batch.batch_id.number);
@@ -98,16 +118,18 @@ impl Archive {
     fn reading(&self, number: BatchNumber) -> Option<Reading> {
         let (spans, mut kept) = (self.spans.borrow(), self.kept.borrow_mut());
         let (&last, span) = spans.range(number..).next().filter(|(_, of)| of.first <= number)?;
-        if let Some((_, reading)) = kept.iter().find(|(numbers, _)| numbers.contains(&number)) {
-            return Some(reading.clone());
+        if let Some(found) = kept.iter().find(|it| it.numbers.contains(&number)) {
+            return Some(found.reading.clone());
         }
         let reading = read(span.location.clone(), self.generation, number).boxed_local().shared();
-        kept.push_front((span.first..=last, reading.clone()));
-        let mut unwanted = 0;
-        kept.retain(|(_, reading)| {
-            let is_wanted = reading.strong_count() > Some(1);
-            unwanted += usize::from(!is_wanted);
-            is_wanted || unwanted < SPANS_KEPT
+        let (numbers, bytes) = (span.first..=last, span.location.len);
+        kept.push_front(Kept { numbers, bytes, reading: reading.clone() });
+        let (mut spans, mut bytes) = (0, 0);
+        kept.retain(|it| {
+            it.is_awaited() || {
+                (spans, bytes) = (spans + 1, bytes + it.bytes);
+                spans <= KEPT_SPANS_MAX && bytes <= KEPT_BYTES_MAX
+            }
         });
         Some(reading)
     }

@@ -158,10 +158,12 @@ impl Log {
         !self.loaded.get()
     }
 
-    pub fn queues(&self) -> [(&'static str, usize); 3] {
+    pub fn queues(&self) -> [(&'static str, usize); 4] {
+        let read_back = self.replicas.borrow().values().map(|it| it.read_back_bytes()).sum();
         [
             ("log_unwritten_batches", self.unwritten.read(Vec::len)),
             ("log_cached_bytes", self.cache.borrow().bytes()),
+            ("log_read_back_bytes", read_back),
             ("log_staged_bytes", self.staged_bytes()),
         ]
     }

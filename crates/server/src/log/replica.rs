@@ -152,6 +152,11 @@ impl Replica {
         self.coverage.borrow_mut().forget_through(number);
     }
 
+    /// Of the archived batches that are in memory again.
+    pub fn read_back_bytes(&self) -> usize {
+        self.archive.kept_bytes()
+    }
+
     /// A batch's version, or `None` if only the disk can tell.
     pub fn version_of(&self, number: BatchNumber) -> Option<Version> {
         self.batches.borrow().get(&number).map(|held| held.version)

@@ -126,3 +126,42 @@ fn commits_in_doubt_are_soon_resolved_beside_large_ones() {
         race(doubts, write_forever(cluster, (10, SECOND / 2), drop)).await;
     });
 }
+
+/// Storage is held up, and then reads large batches from the logs' disks, in each of three generations.
+#[test]
+fn a_log_does_not_keep_the_large_batches_that_it_has_read_back() {
+    stage(with_storage_apart(), async |cluster, story| {
+        let (database, storage) =
+            (application(cluster), cluster.machines()[9].processes().remove(0));
+        let read_back_bytes = async || {
+            let mut most = 0;
+            for node in &cluster.nodes()[..9] {
+                let queues = node.handle().unwrap().observe().await.unwrap().metrics.queues;
+                most = most.max(queues["log_read_back_bytes"]);
+            }
+            most
+        };
+        storage.pause();
+        for proxies in 2..5 {
+            for _ in 0..4 {
+                let fill = async |transaction: Transaction| {
+                    (0..60).for_each(|key| transaction.set([key], vec![0; VALUE_BYTES_MAX]));
+                    Ok(())
+                };
+                database.run(fill).await.unwrap();
+            }
+            assert!(story.operator.configure(Configure::Proxies(Some(proxies))).await);
+            cluster.sleep(2 * SECOND).await;
+        }
+        cluster.network.limit_bandwidth(125_000_000);
+        storage.resume();
+        let mut most = 0;
+        for _ in 0..200 {
+            cluster.sleep(SECOND / 50).await;
+            most = most.max(read_back_bytes().await);
+        }
+        // One for each generation, at worst.
+        assert!((6_000_000..19_000_000).contains(&most), "a log had read back {most} bytes");
+        assert_eq!(read_back_bytes().await, 0);
+    });
+}
