@@ -13,6 +13,7 @@ A store that sees the root makes no claim, and works as before.
 
 **Tests.** `of_two_stores_that_share_only_a_disk_one_frees_a_file` failed before. It has the real turns, limits and claims, but counts the bytes itself, and has the two stores step together, so that chance has no part.
 `a_small_clear_frees_a_full_disk_of_which_stores_share_no_folder` has three real stores on bind mounts of one ext4 disk. Without the fix it would fail only rarely. No other file system has been tried on a full disk.
+`on_a_full_disk_a_store_whose_turn_may_be_unseen_claims_what_it_has_left_to_move` steps a real writer, and fails if that makes no claims.
 `of_two_stores_that_can_make_no_claims_one_frees_a_file` is expected to fail.
 
 **Cost.** No format changes. In a container, a full disk is as low from the start of a file's collection as it used to be at the end, which leaves compactions less room for longer.
@@ -20,4 +21,4 @@ A frozen store keeps its claim until it runs again or dies, and so may keep othe
 
 **Second reader,** by reading. No claim outlives its use: an error or a stop drops the writer, and the collector is idle only after a step that has released it. `Room::allows` accepts all that the sweep keeps, so no victim is refused for ever.
 A claim does not protect its holder from a store that has drawn a lower limit. The first then gives up its victim, and the second can finish. Near the last quarter of the reserve, clears can now be refused for all of a file's collection, and not only at its end.
-The changed test is as strict as it was. But no test would surely fail if the writer stopped making claims. File systems that cannot make one are now a known issue.
+The changed test is as strict as it was. No test would surely have failed if the writer stopped making claims, so one was added. File systems that cannot make one are now a known issue.

@@ -448,4 +448,34 @@ mod tests {
         }
         panic!("the lap never ended");
     }
+
+    #[test]
+    fn on_a_full_disk_a_store_whose_turn_may_be_unseen_claims_what_it_has_left_to_move() {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut disk, mut writer) = open(folder.path());
+        let keys = || (0..3000u32).map(|key| Vec::from(key.to_be_bytes()));
+        let sets = keys().map(|key| (key, Some(vec![7; 1000]))).collect();
+        let clears = keys().step_by(2).map(|key| (key, None)).collect();
+        for rows in [sets, clears] {
+            writer.write(&disk, &SimpleBatch { clears: Vec::new(), rows }, &[]).unwrap();
+        }
+        writer.turn = Turn::at(folder.path());
+        disk.budget.disk_reserve_bytes = 8 << 20;
+        let mut steps_with_claim = 0;
+        loop {
+            // So the disk counts as full, however much room it has.
+            disk.promised_bytes.store(u64::MAX, Relaxed);
+            if writer.collect(&disk).unwrap().is_none() {
+                break;
+            }
+            let victims = writer.usage.files.values().filter(|file| file.is_victim());
+            let (left, claimed) =
+                (victims.map(FileUsage::live_bytes).sum::<u64>(), writer.claim.bytes());
+            let step = disk.room().unwrap().for_one_step() as u64;
+            assert!(claimed + step >= left, "claimed {claimed} bytes, with {left} left to move");
+            steps_with_claim += usize::from(claimed > 0);
+        }
+        assert!(steps_with_claim >= 5, "only {steps_with_claim} steps had a claim");
+        assert_eq!(writer.claim.bytes(), 0);
+    }
 }
