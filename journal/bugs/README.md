@@ -10,7 +10,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [containers-take-no-turns](containers-take-no-turns.md) | Stores in containers that share a disk below its reserve, but no folder of it, could free nothing after a clear. Without `fallocate` they still can | partly fixed |
 | [every-node-starved](every-node-starved.md) | Nothing commits while every node gets a processor only once in a second or two | open |
 | [hidden-crowd](hidden-crowd.md) | Many nodes that cannot see that they share cores may keep losing their controller | open |
-| [large-commits-wait-for-room](large-commits-wait-for-room.md) | A large commit waits for the room that other clients' proxies have, and slow ones can have it refused | open |
+| [large-commits-outrun-storage](large-commits-outrun-storage.md) | Many writers of large commits kept storage so far behind that no read was served. A sudden flood still can, for a while | partly fixed |
 | [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |
 | [old-nodes-counted](old-nodes-counted.md) | Status counts damaged logs and bad disks while the controller still runs 3cd6cf4 | open |
 | [other-teams-are-no-spares](other-teams-are-no-spares.md) | Held commits were not copied again if every other node was a log of another team | fixed |
@@ -90,6 +90,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [key-given-up-by-both](key-given-up-by-both.md) | Two replicas whose reads came and went each gave a key up because the other had just read it | fixed |
 | [large-commit-narrow-network](large-commit-narrow-network.md) | On links of 100 Mbit/s, one commit of 9.5 MB causes recoveries for as long as it is retried | fixed |
 | [large-commit-slow-proxy](large-commit-slow-proxy.md) | A proxy whose own links trickled kept its role, and served no commit of megabytes | fixed |
+| [large-commits-wait-for-room](large-commits-wait-for-room.md) | A large commit waited for the room that other clients' slow proxies had, and was refused | fixed |
 | [large-tail](large-tail.md) | A recovery with a large tail failed for ever, with every node up | fixed |
 | [last-copy-given-up](last-copy-given-up.md) | The last copy of a key was given up if its disk refused to read it for ten minutes while an atomic operation waited | fixed |
 | [last-copy-in-second-quarantine](last-copy-in-second-quarantine.md) | A fresh store with the last readable copy of some rows was quarantined, and not served | fixed |
@@ -101,6 +102,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [log-copies-narrow-link](log-copies-narrow-link.md) | On a narrow network, copying a retired log caused recoveries, or never ended | fixed |
 | [log-damage-forgotten](log-damage-forgotten.md) | A log that restarted counted as a copy of held commits that it had found damaged | fixed |
 | [logs-follow-free-space](logs-follow-free-space.md) | While free space hovered at the reserve, logs moved to and fro, in a recovery each time | fixed |
+| [logs-keep-what-they-read](logs-keep-what-they-read.md) | A log kept large batches that it had read back, beyond its memory budget | fixed |
 | [long-bounds-swell-map](long-bounds-swell-map.md) | With long keys and terabytes of data, the shard map grew too large to read or keep | fixed |
 | [long-keys-memory](long-keys-memory.md) | With long keys, memory grew with the data, even after a restart | fixed |
 | [long-queues-delay-heartbeats](long-queues-delay-heartbeats.md) | On a narrow network with long queues, a commit of megabytes can cause a needless recovery | fixed |
@@ -141,6 +143,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [restore-time-resume](restore-time-resume.md) | An interrupted `restore --time` did not resume while the backup ran | fixed |
 | [restore-time-too-early](restore-time-too-early.md) | `restore --time` was early by the length of an outage | fixed |
 | [s3-token-in-status](s3-token-in-status.md) | Clients could read the nodes' S3 session token in an error's text | fixed |
+| [searches-read-large-commits](searches-read-large-commits.md) | Beside large commits, a commit in doubt took so long to resolve that its outcome was forgotten | fixed |
 | [second-quarantine-not-served](second-quarantine-not-served.md) | Read errors that passed put shards out of service for good, if those had come to nodes that were rebuilding | fixed |
 | [shard-map-too-long](shard-map-too-long.md) | At 40 TB, size estimates, split points and boundary keys failed at every retry | fixed |
 | [shell-quoted-keyword](shell-quoted-keyword.md) | The shell took a quoted key for a keyword | fixed |

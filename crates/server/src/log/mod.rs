@@ -24,6 +24,7 @@ mod filter;
 pub mod frame;
 pub mod index;
 mod inherit;
+mod recent_ids;
 mod repair;
 mod replica;
 mod runs;
@@ -65,6 +66,7 @@ use self::{
     batch_cache::BatchCache,
     frame::Frame,
     index::{Index, Listing},
+    recent_ids::RecentIds,
     replica::Replica,
     runs::KeptRuns,
     searches::Searches,
@@ -97,6 +99,7 @@ pub struct Log {
     /// Bounded by the batches in flight, and by [`Self::skip_backlog`].
     unwritten: Signal<Vec<(Frame, Waiter)>>,
     cache: RefCell<BatchCache>,
+    recent_ids: RefCell<RecentIds>,
     /// Of the batches that are on their way to new logs.
     sending_bytes: Cell<usize>,
     kept_runs: KeptRuns,
@@ -139,6 +142,7 @@ impl Log {
             unnamed: Unnamed::default(),
             unwritten: Signal::default(),
             cache: RefCell::default(),
+            recent_ids: RefCell::default(),
             searches: Searches::default(),
             sending_bytes: Cell::default(),
             kept_runs: KeptRuns::default(),
@@ -157,10 +161,12 @@ impl Log {
         !self.loaded.get()
     }
 
-    pub fn queues(&self) -> [(&'static str, usize); 3] {
+    pub fn queues(&self) -> [(&'static str, usize); 4] {
+        let read_back = self.replicas.borrow().values().map(|it| it.read_back_bytes()).sum();
         [
             ("log_unwritten_batches", self.unwritten.read(Vec::len)),
             ("log_cached_bytes", self.cache.borrow().bytes()),
+            ("log_read_back_bytes", read_back),
             ("log_staged_bytes", self.staged_bytes()),
         ]
     }

@@ -129,6 +129,10 @@ impl Replica {
         }
     }
 
+    pub fn cached(&self, number: BatchNumber) -> Option<Rc<Batch>> {
+        self.batches.borrow().get(&number)?.cached.clone()
+    }
+
     /// Leaves a batch to the disk, unless a recovery might still need it from this log alone.
     pub fn uncache(&self, number: BatchNumber) -> bool {
         let mut batches = self.batches.borrow_mut();
@@ -146,6 +150,11 @@ impl Replica {
         *batches = batches.split_off(&number.next());
         self.archive.forget_through(number);
         self.coverage.borrow_mut().forget_through(number);
+    }
+
+    /// Of the archived batches that are in memory again.
+    pub fn read_back_bytes(&self) -> usize {
+        self.archive.kept_bytes()
     }
 
     /// A batch's version, or `None` if only the disk can tell.
