@@ -127,6 +127,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [recovery-burst](recovery-burst.md) | 327 recoveries in a second | fixed |
 | [recovery-outruns-stores](recovery-outruns-stores.md) | With all logs put back in time, a new controller recovered before the stores could object | fixed |
 | [refused-node-leaves-label](refused-node-leaves-label.md) | A node that was refused for its release first made an empty file in the folder | fixed |
+| [reindex-cursor-carried](reindex-cursor-carried.md) | A `reindex` that another release went on with left stale index entries | fixed |
 | [relay-cannot-dial](relay-cannot-dial.md) | No new client could commit through a proxy that took no new connections | fixed |
 | [reopened-quarantine-denied](reopened-quarantine-denied.md) | A node denied having the rows of a quarantined store that it was opening again | fixed |
 | [resolver-memory](resolver-memory.md) | Conflict ranges took a resolver to 3.1 GiB of 2 | fixed |

@@ -24,3 +24,5 @@ are upgraded together, and cannot go back. A record grows by its index values an
 
 The record store of 3cd6cf4 was compiled beside this one, and both raced on one `MemoryStore`, with `reindex` and nested index values: 2,999 seeds, 84,203 commits, and an audit after every three transactions. All audits passed.
 The old code failed 13,165 calls, the first with "record 3 has 9990 of its 4294977286 bytes". By reading: `reindex` does not mend the counters, nor clear the leftover parts, of a double save by an old build. `audit` reports them.
+
+**Found by another reader.** A cursor that was carried to other definitions left stale entries: [reindex-cursor-carried](reindex-cursor-carried.md).

@@ -14,6 +14,7 @@
 
 mod audit;
 mod entries;
+mod progress;
 mod slot;
 mod write;
 

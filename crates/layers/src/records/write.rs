@@ -101,6 +101,7 @@ impl<R: Record> RecordStore<R> {
 
     /// One step in bringing the indexes into line with the present [`Record::index`]. Begin without a
     /// `cursor`, and go on with the one that is returned, in a new transaction, until there is none.
+    /// It refuses the cursor of another process, type of record or store.
     ///
     /// Each step looks at `limit` rows. It clears the entries that belong to no record, and saves again
     /// each record that lists other entries than it calls for, or has no list.
@@ -112,7 +113,10 @@ impl<R: Record> RecordStore<R> {
     ) -> Result<Option<Bytes>> {
         let epoch = transaction.epoch();
         // Backwards, so that a record gets its list only once no other entry of its own is left.
-        let end = cursor.unwrap_or_else(|| self.key(&CHANGES).into());
+        let end = match cursor {
+            Some(cursor) => self.decode_progress(&cursor)?,
+            None => self.key(&CHANGES).into(),
+        };
         let scan = Scan::of(KeyRange::new(self.key(&RECORDS), end));
         let rows = transaction.scan(scan.reverse().limit(limit.max(1)).snapshot()).await?;
         let (mut found, mut reached) = (BTreeMap::<_, Entries>::new(), BTreeSet::new());
@@ -149,7 +153,7 @@ impl<R: Record> RecordStore<R> {
             }
             self.write(transaction, claims, changes)
         })?;
-        Ok(rows.last().map(|(last, _)| last.clone()))
+        Ok(rows.last().map(|(last, _)| self.encode_progress(last)))
     }
 
     async fn replace(

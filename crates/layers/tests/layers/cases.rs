@@ -121,15 +121,13 @@ impl<S: Store, const RELEASE: u8> Texts<'_, S, RELEASE> {
 
     async fn reindex(&self, limit: usize) {
         let mut cursor = None;
-        let step = async |cursor: Option<Bytes>| {
-            self.0
-                .transact(async |tx| self.1.reindex(tx, cursor.clone(), limit).await)
-                .await
-                .unwrap()
-        };
-        while let Some(next) = step(cursor).await {
+        while let Some(next) = self.reindex_step(cursor, limit).await.unwrap() {
             cursor = Some(next);
         }
+    }
+
+    async fn reindex_step(&self, from: Option<Bytes>, rows: usize) -> Result<Option<Bytes>, Error> {
+        self.0.transact(async |tx| self.1.reindex(tx, from.clone(), rows).await).await
     }
 
     pub async fn audit(&self) -> Result<usize, Error> {
@@ -325,6 +323,45 @@ fn reindexing_brings_every_record_into_line_with_the_present_definitions() {
             assert_eq!(new.audit().await.unwrap(), 4);
             assert_eq!(new.1.load(&begin(&store), 2).await.unwrap().revision(), 2);
         }
+    });
+}
+
+#[test]
+fn a_cursor_that_is_carried_to_other_definitions_leaves_no_stale_entry() {
+    run(async |store| {
+        let mut outcomes = Vec::new();
+        // The first release stops after each of the store's rows in turn.
+        for rows in 1..=7 {
+            let old = Texts::with(&store, &[]).await;
+            old.save_without_list(0, "Milk tea").await;
+            old.save_without_list(1, "Eggs").await;
+            let cursor = old.reindex_step(None, rows).await.unwrap();
+
+            let new = old.next_release();
+            let resumed = new.reindex_step(cursor, 100).await;
+            new.delete(0).await;
+            assert!(new.containing("Milk").await.is_empty(), "a stale entry, after {rows} rows");
+            new.reindex(3).await;
+            new.audit().await.unwrap();
+            outcomes.push(resumed);
+        }
+        assert!(outcomes.iter().all(|it| matches!(it, Err(Error::Refused(_)))), "{outcomes:?}");
+    });
+}
+
+#[test]
+fn a_cursor_is_good_for_any_handle_of_its_store_and_for_no_other_store() {
+    run(async |store| {
+        let texts = Texts::with(&store, &["Milk tea"]).await;
+        let cursor = texts.reindex_step(None, 1).await.unwrap();
+        let open = |space| Texts::<_>(&store, RecordStore::new(space));
+        open(space()).reindex_step(cursor.clone(), 1).await.unwrap();
+        let elsewhere = open(Subspace::from("other")).reindex_step(cursor, 1).await;
+        assert!(matches!(elsewhere, Err(Error::Refused(_))), "{elsewhere:?}");
+
+        // As 9d21692 made them.
+        let bare = texts.reindex_step(Some(space().pack(&(2,)).into()), 1).await;
+        assert!(matches!(bare, Err(Error::Refused(_))), "{bare:?}");
     });
 }
 
