@@ -6,7 +6,7 @@
 
 **Cause.** The child has no network thread, which would also have run the timer.
 
-**Fix.** `fdb_run_network` sets a handler for `fork`. In a child, each new future fails with 2000, as do opening a database and blocking on an unfinished future of the parent's, and standard error says why.
+**Fix.** The library sets a handler for `fork`. In a child of a process that has used it, each new future fails with 2000, as do opening a database and blocking on an unfinished future of the parent's, and standard error says why.
 A callback on such a future still never runs.
 
 **Test.** `test_a_forked_child_gets_an_error_and_does_not_wait`, through the Python binding.

@@ -32,6 +32,7 @@ use crate::{
     answer::Answer,
     attempt::{Membership, Tie},
     error::{Code, Result},
+    fork,
     network::{self, Network},
     tasks::Task,
     work::{Operation, Work},
@@ -90,6 +91,7 @@ impl FDBFuture {
     /// Runs `work` here until it has to wait, and then on the network thread.
     pub fn spawn(work: Work) -> Result<Arc<Self>> {
         Network::get()?;
+        fork::claim()?;
         let future = Arc::new(Self::default());
         let mut state = future.state.lock();
         state.work = Some(work);
@@ -141,7 +143,7 @@ impl FDBFuture {
 
     pub fn block_until_ready(&self) -> Result<()> {
         if !self.is_ready() {
-            network::check_not_forked()?;
+            fork::check_usable()?;
         }
         let mut state = self.state.lock();
         if state.outcome.is_none() && network::is_current_thread() {

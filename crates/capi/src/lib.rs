@@ -13,6 +13,7 @@ mod attempt;
 mod database;
 mod error;
 mod exports;
+mod fork;
 mod future;
 #[cfg(test)]
 mod header;

@@ -4,10 +4,7 @@ use std::{
     cell::Cell,
     ffi::{c_int, c_void},
     ops::RangeInclusive,
-    sync::{
-        OnceLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::OnceLock,
 };
 
 use parking_lot::Mutex;
@@ -19,6 +16,7 @@ use tokio::{
 use crate::{
     attempt::Attempt,
     error::{Code, Result},
+    fork,
     tasks::Tasks,
 };
 
@@ -26,8 +24,6 @@ pub const API_VERSIONS: RangeInclusive<c_int> = 510..=800;
 
 static API_VERSION: OnceLock<c_int> = OnceLock::new();
 static NETWORK: OnceLock<Network> = OnceLock::new();
-/// This process was forked from one that had an [`EventLoop`].
-static IS_FORKED: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     static IS_NETWORK_THREAD: Cell<bool> = const { Cell::new(false) };
@@ -52,25 +48,6 @@ pub fn is_current_thread() -> bool {
     IS_NETWORK_THREAD.get()
 }
 
-/// Fails where nothing would ever answer. It takes no lock, since a thread that is gone may hold it.
-pub fn check_not_forked() -> Result<()> {
-    static IS_EXPLAINED: AtomicBool = AtomicBool::new(false);
-    const WHY: &str = "libfdb_c: this process was forked too late, and cannot use the library. \
-                       Fork before `fdb_create_database` and `fdb_run_network`.\n";
-    if !IS_FORKED.load(Relaxed) {
-        return Ok(());
-    }
-    if !IS_EXPLAINED.swap(true, Relaxed) {
-        // SAFETY: the pointer and the length are those of one string.
-        unsafe { libc::write(libc::STDERR_FILENO, WHY.as_ptr().cast(), WHY.len()) };
-    }
-    Err(Code::INVALID_CALL)
-}
-
-extern "C" fn on_fork_in_child() {
-    IS_FORKED.store(true, Relaxed);
-}
-
 pub struct Network {
     pub tasks: Tasks,
     event_loop: OnceLock<Result<EventLoop>>,
@@ -78,8 +55,7 @@ pub struct Network {
     hooks: Mutex<Vec<Hook>>,
 }
 
-/// No child of `fork` can use it: the two would take each other's events, and their commits would
-/// have the same ids. So it is made only when it is first needed.
+/// Only one of the processes that get it by [`fork`] can use it, so it is made when it is first needed.
 struct EventLoop {
     handle: Handle,
     /// It waits here for the thread that will run it.
@@ -88,8 +64,7 @@ struct EventLoop {
 
 impl EventLoop {
     fn new() -> Result<Self> {
-        // SAFETY: the handler only sets a flag.
-        unsafe { libc::pthread_atfork(None, None, Some(on_fork_in_child)) };
+        fork::watch()?;
         let runtime =
             Builder::new_current_thread().enable_all().build().map_err(|_| Code::PLATFORM)?;
         Ok(Self { handle: runtime.handle().clone(), runtime: Mutex::new(Some(runtime)) })
@@ -118,7 +93,7 @@ impl Network {
     }
 
     pub fn get() -> Result<&'static Self> {
-        check_not_forked()?;
+        fork::check_usable()?;
         NETWORK.get().ok_or(Code::NETWORK_NOT_SET_UP)
     }
 
@@ -131,8 +106,9 @@ impl Network {
     }
 
     pub fn run(&'static self) -> Result<()> {
-        let event_loop = self.event_loop()?.runtime.lock().take();
-        let event_loop = event_loop.ok_or(Code::NETWORK_ALREADY_RUN)?;
+        let event_loop = self.event_loop()?;
+        fork::claim()?;
+        let event_loop = event_loop.runtime.lock().take().ok_or(Code::NETWORK_ALREADY_RUN)?;
         block_sigpipe();
         IS_NETWORK_THREAD.set(true);
         event_loop.spawn(tokio::task::unconstrained(self.tasks.run()));

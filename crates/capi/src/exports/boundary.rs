@@ -9,8 +9,8 @@ use std::{
 use super::fdb_error_t;
 use crate::{
     error::{Code, Result},
+    fork,
     future::FDBFuture,
-    network::check_not_forked,
 };
 
 pub fn guarded<T>(body: impl FnOnce() -> Result<T>) -> Result<T> {
@@ -24,7 +24,7 @@ pub fn status(body: impl FnOnce() -> Result<()>) -> fdb_error_t {
 
 /// The body of a function that returns a future.
 pub fn future(body: impl FnOnce() -> Result<Arc<FDBFuture>>) -> *mut FDBFuture {
-    let future = check_not_forked().and_then(|()| guarded(body));
+    let future = fork::check_usable().and_then(|()| guarded(body));
     Arc::into_raw(future.unwrap_or_else(|code| FDBFuture::ready(Err(code)))).cast_mut()
 }
 

@@ -1,5 +1,5 @@
-// A server that forks its workers before it starts the network thread. They can use the library if
-// the fork comes before the first database is opened, and are refused if it comes after.
+// A server that forks before it starts the network thread. All its processes can use the library if
+// the fork comes before the first database is opened, and only the first to try if it comes after.
 #define FDB_USE_LATEST_API_VERSION
 #include <assert.h>
 #include <foundationdb/fdb_c.h>
@@ -12,6 +12,8 @@
 #define OK(call) assert((call) == 0)
 
 enum { WORKERS = 3, COMMITS = 20, DESCRIPTORS_MAX = 1024, SECONDS_MAX = 100, INVALID_CALL = 2000 };
+
+static const char *cluster_file;
 
 static void *run_network(void *unused) {
   OK(fdb_run_network());
@@ -55,32 +57,66 @@ static void await_children(void) {
   }
 }
 
+static void assert_refused(FDBDatabase *db, FDBTransaction *older) {
+  FDBDatabase *other;
+  assert(fdb_run_network() == INVALID_CALL);
+  assert(fdb_create_database(cluster_file, &other) == INVALID_CALL);
+  assert(error_of(fdb_transaction_commit(older)) == INVALID_CALL);
+  FDBTransaction *tr;
+  OK(fdb_database_create_transaction(db, &tr));
+  assert(error_of(fdb_transaction_commit(tr)) == INVALID_CALL);
+}
+
+// As a daemon does. The parent's commits would have the same ids as the child's.
+static void leave_database_to_child(void) {
+  FDBDatabase *db;
+  FDBTransaction *tr;
+  OK(fdb_create_database(cluster_file, &db));
+  OK(fdb_database_create_transaction(db, &tr));
+  if (fork() == 0) {
+    alarm(SECONDS_MAX);
+    work(db);
+    _exit(0);
+  }
+  await_children();
+  assert_refused(db, tr);
+}
+
 int main(int argc, char **argv) {
   FDBDatabase *db;
   const int inherited = event_loops();
   assert(argc == 2);
+  cluster_file = argv[1];
   OK(fdb_select_api_version(FDB_API_VERSION));
   OK(fdb_setup_network());
   assert(event_loops() == inherited);
   for (int worker = 0; worker < WORKERS; worker++) {
     if (fork() == 0) {
       alarm(SECONDS_MAX);
-      OK(fdb_create_database(argv[1], &db));
+      OK(fdb_create_database(cluster_file, &db));
       work(db);
       _exit(0);
     }
   }
   await_children();
 
-  // This child's commits would have the same ids as its parent's.
-  OK(fdb_create_database(argv[1], &db));
+  if (fork() == 0) {
+    alarm(2 * SECONDS_MAX);
+    leave_database_to_child();
+    _exit(0);
+  }
+  await_children();
+
+  // The parent is first, by a request that it has only begun.
+  FDBTransaction *tr;
+  OK(fdb_create_database(cluster_file, &db));
   assert(event_loops() > inherited);
+  OK(fdb_database_create_transaction(db, &tr));
+  FDBFuture *pending = fdb_transaction_get_read_version(tr);
   if (fork() == 0) {
     alarm(SECONDS_MAX);
-    FDBTransaction *tr;
-    assert(fdb_run_network() == INVALID_CALL);
-    OK(fdb_database_create_transaction(db, &tr));
-    assert(error_of(fdb_transaction_commit(tr)) == INVALID_CALL);
+    assert(fdb_future_block_until_ready(pending) == INVALID_CALL);
+    assert_refused(db, tr);
     _exit(0);
   }
   await_children();
