@@ -16,3 +16,5 @@
 
 **Found by another reader.** `backup stop` still printed the worker's word, which lags an expiry by up to ten seconds, and so listed deleted versions. It now asks the store too, for a second with `--now` and else for 20.
 Test: `stop_lists_nothing_that_has_just_expired`, which failed three times of three before.
+
+**Second reader** of that. With a store that hung, and with one that was gone, `stop --now` ended within about a second. It then prints the worker's word, as `status` does.

@@ -18,3 +18,7 @@ The earlier tests took the folder away for seconds, and left no empty one in its
 **What is left.** The folder would have to go and come back within one request, and not between the file's creation and its renaming.
 
 **Cost.** One more `stat` for each request. If a folder comes back as another device, a running `restore`, `verify` or `expire` fails, and must be run again.
+
+**Second reader.** Replaced the folder, behind a symbolic link, with a copy while the backup ran. The worker opened it anew, and `stop` and `verify` succeeded. By reading, no race is left but the one above.
+**One false refusal:** a folder on an overlay of two file systems, without `xino`, got another inode number once the kernel had dropped it from its cache. Some FUSE file systems may too. By reading, the worker then begins another session,
+and a command fails and must be run again. To hold the folder open would pin the number, but also keep it from being unmounted, so that was left. NFS and btrfs were not tried.
