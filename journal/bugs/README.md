@@ -11,6 +11,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [every-node-starved](every-node-starved.md) | Nothing commits while every node gets a processor only once in a second or two | open |
 | [hidden-crowd](hidden-crowd.md) | Many nodes that cannot see that they share cores may keep losing their controller | open |
 | [large-commits-outrun-storage](large-commits-outrun-storage.md) | Many writers of large commits kept storage so far behind that no read was served. A sudden flood still can, for a while | partly fixed |
+| [lossy-verdict-is-late](lossy-verdict-is-late.md) | A log that loses packets can keep its role for over five seconds | open |
 | [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |
 | [old-nodes-counted](old-nodes-counted.md) | Status counts damaged logs and bad disks while the controller still runs 3cd6cf4 | open |
 | [other-teams-are-no-spares](other-teams-are-no-spares.md) | Held commits were not copied again if every other node was a log of another team | fixed |

@@ -14,3 +14,6 @@ Status names them, and the logs that have reported a gap which they may need.
 **Test.** `a_log_that_is_recruited_again_keeps_the_blocks_that_it_could_not_read` now asks, and failed before on six seeds of six.
 
 **Cost.** `status` fails, and `check` refuses to start, during such a lag. The controller does not know which teams are only the destinations of moves, so three of those that are all so far behind count too.
+A feed takes nothing for lost while the cluster is unavailable, so one whose logs are gone gets its gap only once such a lag has ended.
+
+**Second reader,** by reading. They found that cost to feeds, and no other false "unavailable". A new controller, or a copy that has restarted, shows "available" for its first two seconds.

@@ -61,6 +61,28 @@ fn a_lossy_machine_loses_its_roles_once_and_status_names_it() {
     }
 }
 
+/// Known issue: lossy-verdict-is-late. With the 3% of the story above, about one seed in 500 shows it.
+#[test]
+#[should_panic(expected = "the lossy log still has its role")]
+fn a_log_that_loses_two_packets_in_a_hundred_loses_its_role_within_five_seconds() {
+    for seed in seed() * 100..(seed() + 1) * 100 {
+        stage_on(seed, twelve_machines(), async |cluster, story| {
+            let address = view(story).cluster_state.pipeline().last().unwrap().address.clone();
+            let lossy = machine_at(cluster, &address);
+            let links =
+                cluster.network.machines().into_iter().map(|to| Link { from: lossy.id, to });
+            cluster.network.lose_packets(&links.collect::<Vec<_>>(), 2);
+            let work = async {
+                loop {
+                    story.commit().await;
+                }
+            };
+            race(cluster.sleep(5 * SECOND), work).await;
+            assert!(!has_pipeline_role(story, &lossy), "the lossy log still has its role");
+        });
+    }
+}
+
 /// It took some luck, so the loss is heavy and the seeds are many.
 #[test]
 fn a_lossy_sequencer_blames_no_sound_log() {
