@@ -10,6 +10,10 @@ Nodes of 2 GiB pass that limit within an hour under load, or in days if idle. Fe
 
 **Fix.** It counts from its own oldest [sample](trim-starts-over.md), if that is later (`distributor/holds.rs`).
 
-**Test.** `a_power_cut_breaks_no_hold_in_a_cluster_that_has_made_many_batches` failed before, on three of three seeds. It was not tried on real processes.
+**Test.** `a_power_cut_breaks_no_hold_in_a_cluster_that_has_made_many_batches` failed before, on three of three seeds. On five real nodes with a budget of 48 MiB, after 19,000 batches, 9d21692 broke a hold of 40 s the first time that all were killed.
+With the fix, it stood through four such kills.
 
 **Cost.** If no samples were stored, because the distributor ran 3cd6cf4 until the power cut, the batches from before the cut are not counted at first. Each counts for ten times its real memory.
+
+**Second reader.** A hold was still broken if the samples were from an earlier upgrade that had been taken back, since 3cd6cf4 trims and leaves them as they are.
+Samples that the trim point has passed are now ignored, as if there were none. `samples_from_an_earlier_upgrade_break_no_hold` failed before.

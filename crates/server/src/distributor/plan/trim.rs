@@ -127,7 +127,13 @@ impl Retention {
 impl Planner {
     /// Goes on from an earlier distributor's samples. If those are so old that the versions may have
     /// leapt since, the time between does not count.
+    ///
+    /// If the trim point has passed them all, a release that stores none has trimmed since. The logs
+    /// would seem to keep every batch from there on, and that could break a hold.
     pub fn restore_samples(&mut self, Samples { watermark, batches }: Samples) {
+        if watermark.number < self.committed.trim {
+            return;
+        }
         let retention = &mut self.retention;
         (retention.watermark, retention.stored_at) = (watermark, watermark.version);
         retention.samples = batches.into();

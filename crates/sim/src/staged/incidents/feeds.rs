@@ -1,8 +1,8 @@
 //! Change feeds and holds that compete for a node, or for the logs.
 
 use futures::future::join_all;
-use ledgerline_client::Database;
-use ledgerline_protocol::{KeyRange, Version, messages::changes::FollowChanges};
+use ledgerline_client::{Database, Options, Transaction};
+use ledgerline_protocol::{KeyRange, Trust, Version, messages::changes::FollowChanges};
 use ledgerline_runtime::race;
 
 use super::{SECOND, application, margins::stage_at_length, stage};
@@ -100,5 +100,37 @@ fn a_power_cut_breaks_no_hold_in_a_cluster_that_has_made_many_batches() {
             cluster.sleep(10 * SECOND).await;
             database.hold_changes("reader", saved).await.expect("the hold is not broken");
         }
+    });
+}
+
+/// An upgrade was taken back, and 3cd6cf4 has left the samples as they were.
+#[test]
+fn samples_from_an_earlier_upgrade_break_no_hold() {
+    let mut scenario = Scenario::calm(5);
+    scenario.settings.memory_bytes = 4 << 20;
+    stage_at_length(scenario, async |cluster, story| {
+        const SAMPLES: &[u8] = b"\xff/trim-samples";
+        let node = cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Node);
+        let node = node.with_options(Options::system());
+        cluster.sleep(10 * SECOND).await;
+        let samples = node.run(|tx| tx.get(SAMPLES)).await.unwrap().unwrap();
+        for _ in 0..5000 {
+            story.commit().await;
+            cluster.sleep(SECOND / 100).await;
+        }
+        cluster.sleep(40 * SECOND).await;
+        let database = application(cluster);
+        let saved = present(&database).await;
+        database.hold_changes("reader", saved).await.unwrap();
+        cluster.sleep(40 * SECOND).await;
+        let set_back = async |tx: Transaction| {
+            tx.set(SAMPLES, &samples);
+            Ok(())
+        };
+        node.run(set_back).await.unwrap();
+        cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
+        cluster.machines().iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(60 * SECOND).await;
+        database.hold_changes("reader", saved).await.expect("the hold is not broken");
     });
 }
