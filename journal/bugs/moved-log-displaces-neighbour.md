@@ -14,3 +14,6 @@ So while a member is late, some silent place stays open, and the recovery waits.
 
 **Cost.** A log without a hint that changes its address but keeps its machine's name, in a power cut in which a teammate is erased, is no longer found by that name. So is any such log beside two that are erased.
 `status` then advises `declare-lost`, and `readdress` asks for a node at the old address, which may be empty.
+
+**Second reader.** No way to lose a commit was found: the new order only leaves more silent places open. Both cases of the cost were played once.
+The cluster waits, `status` names the log's old address, and `declare-lost` of its machine ends the wait, although that machine is up. With no erased teammate, a log without a hint is still found.

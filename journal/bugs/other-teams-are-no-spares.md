@@ -19,3 +19,9 @@ It keeps quiet about the copy until it is named, as any other node does, by a fi
 
 **9d21692** speaks the same protocol version, but knows one stripe of a generation. By reading, a node that runs it refuses a second. One that goes back to it with two serves the first, and reports that it lacks the other.
 It would free a segment by the last stripe in it, so a second stripe begins a new segment. It could take the other's batches for its own in a gap, which is why the first must be whole.
+
+**Second reader.** Nothing was found. The stories in `sim/src/staged/incidents/two_stripes.rs` lose what `status` allows between power cuts and moves in mid-copy, and resolve the commits of both teams from one log, or move that log.
+`readdress` and `force-recover` with such a log, moved, also fed every held row, on 24 seeds. 9d21692 was checked by reading only.
+Of 400 wide seeds, changed to have two teams and a hold, none gave a wrong answer, and 91 second stripes were begun. Two made too little progress, on hardware that stalls for over a second. Neither had a second stripe, and they were not compared with 9d21692.
+
+By reading, a node reports at most 128 whole stripes, so with two of each it is not counted as whole beyond 64 retired generations. That can only lower the margin.

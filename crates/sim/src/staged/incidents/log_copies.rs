@@ -76,7 +76,7 @@ async fn await_margin(cluster: &Cluster, story: &Story, is_awaited: fn(u32) -> b
     }
 }
 
-async fn await_healing(cluster: &Cluster, story: &Story) {
+pub(super) async fn await_healing(cluster: &Cluster, story: &Story) {
     let healed = await_margin(cluster, story, |margin| margin == 2);
     story.within(60 * SECOND, "survive two failures again", healed).await.unwrap();
 }
@@ -437,7 +437,7 @@ fn held_logs_of_two_teams_are_copied_to_the_machines_that_are_left() {
 
 /// Plays `incident` with two teams of logs that have held rows, and no node outside them that has room for a copy.
 /// After it, a feed must give every row.
-fn stage_two_held_teams(
+pub(super) fn stage_two_held_teams(
     incident: impl AsyncFnOnce(&Rc<Cluster>, &Story, Vec<Vec<Process>>) + 'static,
 ) {
     let mut scenario = storage_machines();
@@ -465,7 +465,7 @@ fn teams(story: &Story) -> Vec<Vec<Process>> {
     view(story).cluster_state.generation.as_ref().unwrap().logs.teams.clone()
 }
 
-async fn lose_and_heal(cluster: &Rc<Cluster>, story: &Story, logs: &[Process]) {
+pub(super) async fn lose_and_heal(cluster: &Rc<Cluster>, story: &Story, logs: &[Process]) {
     destroy(cluster, logs);
     await_margin(cluster, story, |margin| margin < 2).await;
     await_healing(cluster, story).await;

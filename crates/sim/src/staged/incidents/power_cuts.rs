@@ -193,7 +193,7 @@ fn with_pipeline_machines(incident: impl AsyncFnOnce(&Rc<Cluster>, &Story) + 'st
 }
 
 /// Puts the disk of a machine without power into a new one, which it leaves without power.
-fn move_disk(cluster: &Rc<Cluster>, old: &Machine) -> Rc<Machine> {
+pub(super) fn move_disk(cluster: &Rc<Cluster>, old: &Machine) -> Rc<Machine> {
     let new = cluster.add_machine(&[old.nodes[0].class]);
     cluster.cut_power(&new);
     new.nodes[0].drive.borrow_mut().restore(&old.nodes[0].drive.borrow().image());
