@@ -1,6 +1,7 @@
 # trim-point-set-back
 
-**As it stands:** fixed. No data was at risk, but [power-cut-breaks-holds](power-cut-breaks-holds.md) had the same root.
+**As it stands:** partly fixed. Two cases are open, for a hold from before the upgrade or one that had just moved far. `status` errs on the safe side, but in one of them lost copies are not made up.
+[power-cut-breaks-holds](power-cut-breaks-holds.md) had the same root.
 
 **How it showed.** In a story, a hold had stood for three minutes when every machine lost power. Commits resumed, but `status` said that no failure was survivable, although every log had all that was needed.
 By reading, it stays so until the hold moves, is released, or is broken after an hour. `status --wait` holds up an upgrade for as long.
@@ -25,7 +26,15 @@ It was not tried on real processes.
 
 **Cost.** A few dozen reads of one batch each, when a distributor first sees a log with a gap. Each that no log can answer takes a second. A search that fails is repeated every ten seconds.
 
-**What it does not reach,** by reading. The search fails if the hold was placed too late, on commits that were trimmed already. `status` is then right that they have no copy.
-It also fails if the earlier sample is the very last batch that was trimmed, and no log has that any more. That takes a hold within one batch of an old sample, and a segment that ends there on every log.
+**What is left.** Both need a new controller, and a distributor without samples from before the hold. Each has a test that is expected to fail.
+
+- The search fails if the earlier sample is the very last batch that was trimmed, and no log serves it. In an idle cluster that is one hold in four or five, if the logs remember their trim point.
+  `status --json` then calls those that have restarted damaged, although the margin is right (`logs_that_have_trimmed_all_that_they_may_are_not_damaged`).
+  After a power cut of all, the batch is mostly still on some disk: 48 tries with segments of two batches did not show it.
+- No search begins if no log reports a gap. A node that has started since the controller then tries to copy batches that were trimmed, and never replaces a lost log (`held_commits_are_copied_although_the_trim_point_is_forgotten`).
+  Searching also once a node has been down for `replace_after` was tried. No samples were found, on the three seeds that were traced, and the test failed on all 20. Why is not known, and the code was left out.
 
 **Second reader** of the first fix, by reading only. Nothing was found. A log that has trimmed more than the controller knows counts as having none of those batches, which cannot raise the margin.
+
+**Second reader** of the second. No way to trim too far was found: the samples that are read are true, and the rule is applied to them with the holds of the moment. The open cases are that reader's.
+A hold that was placed too late, on commits that were trimmed already, also makes the search fail. `status` says after a power cut that no failure is survivable, until the hold is released. That is no bug: its commits have no copy.

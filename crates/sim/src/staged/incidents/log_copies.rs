@@ -21,6 +21,7 @@ use super::{
         add_pipeline_machines, destroy, drain_logs, exclude, hold_a_commit, logs, node_of,
         stage_at_length, storage_machines,
     },
+    version_9::forget_trim_samples,
 };
 use crate::{
     cluster::{Cluster, Node},
@@ -166,6 +167,28 @@ fn held_commits_outlive_all_their_first_logs() {
         team.retain(|log| !old.contains(log));
         assert_eq!(team.len(), 3);
         destroy(cluster, &team[..2]);
+    });
+}
+
+/// Known issue: trim-point-set-back. Only the held logs remember how far they were trimmed, and they report no gap.
+#[test]
+#[should_panic(expected = "did not survive two failures again")]
+fn held_commits_are_copied_although_the_trim_point_is_forgotten() {
+    stage_at_length(storage_machines(), async |cluster, story| {
+        add_pipeline_machines(cluster, story, 10).await;
+        cluster.sleep(60 * SECOND).await;
+        let old = logs(story);
+        hold_a_commit(&application(cluster), story).await;
+        drain_logs(cluster, story).await;
+        cluster.sleep(40 * SECOND).await;
+        forget_trim_samples(cluster).await;
+        let mut others = cluster.machines();
+        others.retain(|machine| old.iter().all(|log| log.machine != machine.name));
+        others.iter().for_each(|machine| cluster.cut_power(machine));
+        others.iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(15 * SECOND).await;
+        assert_eq!(status(story).await.distribution.unwrap().trim.0, 0);
+        lose_and_heal(cluster, story, &old[..2]).await;
     });
 }
 

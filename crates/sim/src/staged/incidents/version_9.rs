@@ -314,7 +314,7 @@ fn old_logs_that_have_trimmed_more_than_the_controller_knows_do_not_hold_up_an_u
 }
 
 /// As if the distributor had run the release before.
-async fn forget_trim_samples(cluster: &Cluster) {
+pub(super) async fn forget_trim_samples(cluster: &Cluster) {
     let node = cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Node);
     let forget = async |tx: Transaction| {
         tx.clear(b"\xff/trim-samples");
@@ -560,4 +560,33 @@ fn the_payloads_of_many_proxies_fit_in_a_small_node_before_the_upgrade_is_finali
         let most = most_staged_during(cluster, race(commits, cluster.sleep(7 * SECOND))).await;
         assert!(most < 40_000_000, "a log held {most} bytes, which is more than its room");
     });
+}
+
+/// Known issue: trim-point-set-back. The hold is tried at every batch between two samples, several times over.
+#[test]
+#[should_panic(expected = "trimmed batches count as damage")]
+fn logs_that_have_trimmed_all_that_they_may_are_not_damaged() {
+    for phase in 0..20 {
+        let mut scenario = storage_machines();
+        scenario.settings.log_segment_bytes = 32 << 10;
+        stage(scenario, async move |cluster, story| {
+            let logs = Vec::from_iter((0..5).map(|_| cluster.add_machine(&[NodeClass::Pipeline])));
+            upgrade(cluster, story, None).await;
+            cluster.sleep(40 * SECOND + phase * SECOND / 4).await;
+            let database = application(cluster);
+            let saved = database.run(|tx| tx.read_version()).await.unwrap();
+            cluster.sleep(5 * SECOND).await;
+            database.hold_changes("reader", saved).await.unwrap();
+            cluster.sleep(60 * SECOND).await;
+            for machines in [&logs, &cluster.machines()[..5]] {
+                forget_trim_samples(cluster).await;
+                machines.iter().for_each(|machine| cluster.cut_power(machine));
+                machines.iter().for_each(|machine| cluster.restore_power(machine));
+                cluster.sleep(30 * SECOND).await;
+            }
+            let status = status(story).await;
+            let is_any_damaged = status.nodes.iter().any(|node| has_damaged_log(&status, node));
+            assert!(!is_any_damaged, "trimmed batches count as damage");
+        });
+    }
 }
