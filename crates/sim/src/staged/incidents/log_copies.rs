@@ -21,6 +21,7 @@ use super::{
         add_pipeline_machines, destroy, drain_logs, exclude, hold_a_commit, logs, node_of,
         stage_at_length, storage_machines,
     },
+    version_9::forget_trim_samples,
 };
 use crate::{
     cluster::{Cluster, Node},
@@ -76,7 +77,7 @@ async fn await_margin(cluster: &Cluster, story: &Story, is_awaited: fn(u32) -> b
     }
 }
 
-async fn await_healing(cluster: &Cluster, story: &Story) {
+pub(super) async fn await_healing(cluster: &Cluster, story: &Story) {
     let healed = await_margin(cluster, story, |margin| margin == 2);
     story.within(60 * SECOND, "survive two failures again", healed).await.unwrap();
 }
@@ -166,6 +167,28 @@ fn held_commits_outlive_all_their_first_logs() {
         team.retain(|log| !old.contains(log));
         assert_eq!(team.len(), 3);
         destroy(cluster, &team[..2]);
+    });
+}
+
+/// Known issue: trim-point-set-back. Only the held logs remember how far they were trimmed, and they report no gap.
+#[test]
+#[should_panic(expected = "did not survive two failures again")]
+fn held_commits_are_copied_although_the_trim_point_is_forgotten() {
+    stage_at_length(storage_machines(), async |cluster, story| {
+        add_pipeline_machines(cluster, story, 10).await;
+        cluster.sleep(60 * SECOND).await;
+        let old = logs(story);
+        hold_a_commit(&application(cluster), story).await;
+        drain_logs(cluster, story).await;
+        cluster.sleep(40 * SECOND).await;
+        forget_trim_samples(cluster).await;
+        let mut others = cluster.machines();
+        others.retain(|machine| old.iter().all(|log| log.machine != machine.name));
+        others.iter().for_each(|machine| cluster.cut_power(machine));
+        others.iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(15 * SECOND).await;
+        assert_eq!(status(story).await.distribution.unwrap().trim.0, 0);
+        lose_and_heal(cluster, story, &old[..2]).await;
     });
 }
 
@@ -466,7 +489,7 @@ fn held_logs_of_two_teams_are_copied_to_the_machines_that_are_left() {
 
 /// Plays `incident` with two teams of logs that have held rows, and no node outside them that has room for a copy.
 /// After it, a feed must give every row.
-fn stage_two_held_teams(
+pub(super) fn stage_two_held_teams(
     incident: impl AsyncFnOnce(&Rc<Cluster>, &Story, Vec<Vec<Process>>) + 'static,
 ) {
     let mut scenario = storage_machines();
@@ -494,7 +517,7 @@ fn teams(story: &Story) -> Vec<Vec<Process>> {
     view(story).cluster_state.generation.as_ref().unwrap().logs.teams.clone()
 }
 
-async fn lose_and_heal(cluster: &Rc<Cluster>, story: &Story, logs: &[Process]) {
+pub(super) async fn lose_and_heal(cluster: &Rc<Cluster>, story: &Story, logs: &[Process]) {
     destroy(cluster, logs);
     await_margin(cluster, story, |margin| margin < 2).await;
     await_healing(cluster, story).await;
