@@ -18,6 +18,8 @@ use crate::host::Host;
 
 /// A proxy has loans recalled once it has waited for this long, and they are recalled again as often.
 pub const RECALL_INTERVAL: Duration = Duration::from_millis(100);
+/// A payload *trickles* if at its pace the largest would take over a second, which is about as long as others wait for room.
+pub const BYTES_PER_SECOND_MIN: f64 = 10e6;
 
 /// What is lent is counted in this many parts, since its size changes with the controller's news.
 pub const PARTS: u32 = 3 << 14;

@@ -23,7 +23,7 @@ use ledgerline_runtime::{probe, provoke, race};
 use super::{
     Failed, Proxy, admission::OVERLOADED, queue::Queue, refused, transaction::Transaction,
 };
-use crate::{memory::Share, pause_if_large};
+use crate::{memory::Share, pause_if_large, payload_room::RECALL_INTERVAL};
 
 /// The sequencer has better evidence of who holds a commit up, so it gets to complain first.
 const ORDER_TIMEOUTS: f32 = 6.0;
@@ -138,11 +138,13 @@ impl Proxy {
         async move {
             let settle_unordered = |it: &mut Queue| it.on_settled(sequence, Duration::ZERO);
             let mut time_left = time_left.unwrap_or_default();
+            let mut waited = Duration::ZERO;
             let (mut room, transfer) = match staging {
                 Ok(begun) => begun,
                 Err(stage) => {
                     let room = this.await_room((id, team), bytes, time_left).await;
-                    time_left = time_left.saturating_sub(this.host.runtime.now() - began);
+                    waited = this.host.runtime.now() - began;
+                    time_left = time_left.saturating_sub(waited);
                     let begun = room.map(|room| (room, this.begin_staging(team, &stage)));
                     if !matches!(begun, Ok((_, Some(_)))) {
                         this.queue.update(|queue| queue.bytes_in_pieces -= bytes);
@@ -176,6 +178,9 @@ impl Proxy {
                     let is_in_time = deadline.is_none_or(|last| ordered.batch_id.version <= last);
                     assert!(is_in_time, "committed chunks that the logs may have forgotten");
                     this.raise_watermark(ordered.batch_id);
+                    if waited >= RECALL_INTERVAL {
+                        this.on_recaller_committed(bytes, this.host.runtime.now() - began - waited);
+                    }
                     Ok(ordered)
                 }
                 Ok(Err(Dropped::PastDeadline)) => Err(Unordered::Never),

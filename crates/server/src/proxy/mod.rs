@@ -61,7 +61,7 @@ pub struct Proxy {
     own_room_used: Signal<usize>,
     /// The parts that it may yet ask the sequencer for.
     borrowable: Arc<Semaphore>,
-    /// Whether the last payload that went in pieces trickled.
+    /// Whether the last payload that went in pieces, or may have had loans recalled, was slow.
     is_slow: Cell<bool>,
     link_test: LinkTest,
     rounds: Cell<usize>,

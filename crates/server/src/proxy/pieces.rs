@@ -21,12 +21,11 @@ use super::{Proxy, commit::Unordered, room::Room};
 use crate::{
     health::timing::{OUTLIER_FACTOR, TIMEOUTS_NONCRITICAL},
     link_speed::{PIECE_BYTES, send_pieces},
+    payload_room::BYTES_PER_SECOND_MIN,
 };
 
 /// A transaction or a chunk with more bytes of mutations than this makes its payload go in pieces.
 const WHOLE_BYTES_MAX: usize = 512 << 10;
-/// A payload *trickles* if at its pace the largest would take over a second, which is about as long as others wait for room.
-const BYTES_PER_SECOND_MIN: f64 = 10e6;
 /// The pace is known only after this long. A payload that needs no longer to finish keeps its loan.
 const PACE_TIME: Duration = Duration::from_millis(250);
 

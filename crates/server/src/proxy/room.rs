@@ -12,7 +12,9 @@ use ledgerline_runtime::{Signal, probe, provoke, race};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{Proxy, commit::Unordered};
-use crate::payload_room::{PARTS_OF_A_PROXY_MAX, PayloadRoom, RECALL_INTERVAL};
+use crate::payload_room::{
+    BYTES_PER_SECOND_MIN, PARTS_OF_A_PROXY_MAX, PayloadRoom, RECALL_INTERVAL,
+};
 
 /// A payload waits for room for this part of the window. If each waited until it was nearly too old,
 /// none in a long line would commit.
@@ -113,6 +115,15 @@ impl Proxy {
         if let Room::Borrowed { logs, .. } = &room {
             let heard = join_all(logs.iter().map(Peer::ping));
             _ = self.host.runtime.timeout(self.host.timeouts(1.0), heard).await;
+        }
+    }
+
+    /// A payload that may have had loans recalled must prove quicker than those, even if it is too small to trickle
+    /// for long. Otherwise a series of such payloads would keep out all large ones on a narrow network.
+    pub(super) fn on_recaller_committed(&self, bytes: usize, time: Duration) {
+        let is_slow = (bytes as f64) < time.as_secs_f64() * BYTES_PER_SECOND_MIN;
+        if !is_slow || time >= RECALL_INTERVAL {
+            self.is_slow.set(is_slow);
         }
     }
 

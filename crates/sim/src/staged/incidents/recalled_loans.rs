@@ -1,6 +1,6 @@
 //! Proxies whose payloads trickle, on nodes that have room for only one large payload.
 
-use std::rc::Rc;
+use std::{cell::Cell, rc::Rc, time::Duration};
 
 use futures::future::{join, join_all};
 use ledgerline_client::{Database, Transaction};
@@ -12,6 +12,7 @@ use ledgerline_protocol::{
         proxy::{Abort, Commit, CommitOutcome, Priority, Refusal},
     },
 };
+use ledgerline_runtime::race;
 
 use super::{
     SECOND, application,
@@ -107,4 +108,59 @@ fn large_commits_go_on_while_all_proxies_are_slow_and_wait_for_room() {
         };
         story.within(40 * SECOND, "commit", join_all((0..8).map(commit))).await.unwrap();
     });
+}
+
+/// All links are narrow. One proxy gets `burst` commits of so many values at a time, which are more than its own room.
+fn check_that_a_large_commit_passes_lesser_ones(
+    bandwidth: u64,
+    (burst, values): (usize, usize),
+    pause: Duration,
+) {
+    stage_with_eight_proxies(async move |cluster, story| {
+        cluster.network.limit_bandwidth(bandwidth);
+        let proxy = view(story).cluster_state.generation.as_ref().unwrap().proxies[0].clone();
+        let (writer, attempts) = (application(cluster), Cell::new(0));
+        let commit_lesser = async || {
+            let set = Mutation::new(MutationKind::Set, b"key", &[0; VALUE_BYTES_MAX]);
+            let commit = Commit {
+                ordinal: story.operator.generation(),
+                priority: Priority::Normal,
+                holds_turn: false,
+                id: CommitId { client: 0, attempt: attempts.replace(attempts.get() + 1) },
+                read_version: writer.run(|tx: Transaction| tx.read_version()).await.unwrap(),
+                reads: Default::default(),
+                writes: Default::default(),
+                mutations: std::iter::repeat_n(set, values).collect(),
+            };
+            writer.rpc().call(&proxy.address, &commit).await.unwrap();
+        };
+        let lesser = async {
+            loop {
+                join_all((0..burst).map(|_| commit_lesser())).await;
+                cluster.sleep(pause).await;
+            }
+        };
+        let large = async {
+            cluster.sleep(2 * SECOND).await;
+            let database = application(cluster);
+            let fill = async |transaction: Transaction| {
+                (0..90).for_each(|key| transaction.set([key], vec![0; VALUE_BYTES_MAX]));
+                Ok(())
+            };
+            for _ in 0..2 {
+                story.within(20 * SECOND, "commit", database.run(fill)).await.unwrap().unwrap();
+            }
+        };
+        race(large, lesser).await;
+    });
+}
+
+#[test]
+fn on_a_narrow_network_payloads_too_brief_to_trickle_do_not_keep_out_a_large_one() {
+    check_that_a_large_commit_passes_lesser_ones(25_000_000, (1, 11), SECOND / 2);
+}
+
+#[test]
+fn on_a_narrow_network_payloads_that_go_whole_do_not_keep_out_a_large_one() {
+    check_that_a_large_commit_passes_lesser_ones(12_500_000, (4, 5), SECOND * 4 / 5);
 }
