@@ -17,3 +17,9 @@ On real processes, no search took a second in three runs with the fix. Without i
 **Cost.** No format or message changes. The cache of batches is up to an eighth smaller.
 
 **What it does not cover.** A log that has restarted has no ids in memory, and a flood of small commits pushes them out within seconds. Searches then read the disk, as before. One that its client has given up still runs to its end.
+
+**Second reader.** No wrong answer was found. Ids are kept only of a batch that is durable and committed, under its generation and number, and a batch whose ids are missing is read as before.
+With the caches turned off, 400 seeds and 40 wide ones passed, and each of 60,500 uses of kept ids matched the batch on disk. In 243 more the disk no longer had the batch, and the ids answered alone.
+The ids never passed their eighth, by the log's own count. They are not given up for staged payloads or kept runs, so while those fill the share, the log passes it by up to that eighth.
+
+The story above passed on three seeds with every kept list of ids emptied, which is a wrong answer. `a_search_tells_which_commits_happened_after_their_batches_have_left_the_cache` now fails then, and the mutant `log-keeps-no-ids` makes that change.
