@@ -55,6 +55,7 @@ These have no name and no test. Later changes have drawn most of their seeds ane
 - At dcbc1ea, 12,000 fresh seeds passed, and 598 of 600 wide ones. Those two can still be played. On wide seed 700206, a node whose disk had lost writes and rotted had neither identity nor label, and refused to start, as it should.
   All coordinators had restarted, so the cluster waited for an operator. We did not trace how the label was lost. On 700132, one replica kept answering the audit with "too old", which was not traced either. Neither fails at ce14c02, which plays them differently.
 - Of 1,600 seeds of `--progress --wide`, six failed. Not all were traced to a known issue.
+- On real processes, beside ten writers of 9.9 MB, a node of 256 MiB peaked at 271. [logs-keep-what-they-read](bugs/logs-keep-what-they-read.md) is a likely cause, but no later run passed the budget, with that fix or without.
 
 ## Not run
 

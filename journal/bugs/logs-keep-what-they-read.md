@@ -1,6 +1,6 @@
 # logs-keep-what-they-read
 
-**As it stands:** fixed. A log kept up to four large batches of each generation that it had read back from its disk, outside every share of its memory. So a node with several roles could pass `--memory`. No answer was wrong.
+**As it stands:** fixed. A log kept up to four large batches of each generation that it had read back from its disk, outside every share of its memory. That could take a node with several roles past `--memory`. No answer was wrong.
 
 **How it showed.** Beside ten writers of 9.9 MB, a node of 256 MiB peaked at 271 ([payloads-pass-budget](payloads-pass-budget.md)). In two new runs with a frozen proxy, a log had 67 and 106 MB of such batches. Its whole share is 9 MB.
 
@@ -17,3 +17,6 @@ On real processes, a log had 22 to 31 MB at most in four runs with the fix. The 
 
 **What it does not cover.** No new run passed the budget, with the fix or without, so this need not have been the only cause of the 271 MiB. Readers at different places still each hold a batch while it is read and sent,
 which counts among the node's few large transactions, and has no bound of its own.
+
+**Second reader.** By reading, a span that a reader waits for is never freed, and one that is freed is only read again. The seeds of [searches-read-large-commits](searches-read-large-commits.md) ran with no cache of batches, so they read through this code, and passed.
+The 271 MiB were not reproduced, so nothing shows that they are fixed. The README and the leads tell of them again.

@@ -36,6 +36,6 @@ The wait for other proxies is wider than was first written, and became a bug of 
 
 On real processes, ten clients sent commits of 9.9 MB through six proxies on nine nodes of 256 MiB, on an overbooked machine: 14 runs with the fix and 14 without. In most, a proxy was frozen for 8 s.
 No answer was wrong, no recovery came without a fault, and about as many commits were served. **These runs do not show that the fix saves memory:** the largest node peaked at 226 to 271 MiB with it, and at 214 to 260 without.
-One cause of that was [logs-keep-what-they-read](logs-keep-what-they-read.md). They also showed [large-commits-outrun-storage](large-commits-outrun-storage.md) and [searches-read-large-commits](searches-read-large-commits.md). Mixed releases were not run.
+So a node may still pass its budget by some percent. One likely cause was [logs-keep-what-they-read](logs-keep-what-they-read.md). They also showed [large-commits-outrun-storage](large-commits-outrun-storage.md) and [searches-read-large-commits](searches-read-large-commits.md). Mixed releases were not run.
 
 With logs that had no other role, the fix does show. On 26 nodes of 256 MiB, 32 clients sent such commits through 16 proxies, in two runs each. The logs peaked at 235 to 294 MiB before it, and at 119 to 144 MiB with it.
