@@ -55,6 +55,7 @@ These have no name and no test. Later changes have drawn most of their seeds ane
 - A wide seed, 152, on a tree between 2b590f4 and 0fbfb19: nodes kept losing touch with the controller under a flood, and a client went unanswered for 60 s.
 - Wide seed 1574 once failed to found its cluster, and the lossy machine's story once failed on seed 49.
 - Of 1,600 seeds of `--progress --wide`, six failed. Not all were traced to a known issue.
+- On real processes, beside ten writers of 9.9 MB, a node of 256 MiB peaked at 271. [logs-keep-what-they-read](bugs/logs-keep-what-they-read.md) is a likely cause, but no later run passed the budget, with that fix or without.
 
 ## Not run
 
