@@ -149,4 +149,29 @@ mod tests {
         older.ranges.truncate(older.ranges.len() - 2 * size_of::<u64>());
         assert_eq!(senders_in(&codec::encode(&older)), [None; 3]);
     }
+
+    #[test]
+    fn a_share_of_any_length_has_all_its_ranges_or_is_malformed() {
+        let keys = ConflictRanges::from_iter([ConflictRange::Key(b"key")]);
+        let checks = [0, 1].map(|place| {
+            let (reads, writes) = (keys.clone(), keys.clone());
+            Check { place, holds_turn: true, sender: 7, reads, writes, ..Check::default() }
+        });
+        let mut share: Share = codec::decode(&encode(&checks)).unwrap();
+        let end = share.ranges.len() - 2 * size_of::<u64>();
+        let padded = Bytes::from([&share.ranges[..], &[0xff; 20]].concat());
+        let first = Versionstamp { version: Version(1), index: 0 };
+        for length in 0..=padded.len() {
+            share.ranges = padded.slice(..length);
+            let take = |place: u16, footprint: Footprint| {
+                assert!(footprint.reads.iter().eq(keys.iter()));
+                assert!(footprint.writes.expand().iter().eq(keys.iter()));
+                let is_told = length >= end + usize::from(place + 1) * size_of::<u64>();
+                assert_eq!(footprint.sender, is_told.then_some(7));
+            };
+            assert_eq!(decode(&codec::encode(&share), first, take).is_ok(), length >= end);
+        }
+        share.headers[1].lengths = [usize::MAX; 3];
+        assert!(decode(&codec::encode(&share), first, |_, _| ()).is_err());
+    }
 }
