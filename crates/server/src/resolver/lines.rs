@@ -53,6 +53,15 @@ pub struct Claimant {
     pub is_exclusive: bool,
     /// Its last attempt took too long to fit surely in the time for which blind writes give way.
     pub is_slow: bool,
+    /// Its commits have been seen to come from `client`, and not from a relay or another address.
+    pub is_known: bool,
+}
+
+impl Claimant {
+    /// Whether a commit from `sender` that says it holds a turn may be this one's.
+    pub fn may_be(&self, sender: Option<ClientId>) -> bool {
+        !self.is_known || sender.is_none_or(|it| it == self.client)
+    }
 }
 
 struct Claim {
@@ -182,10 +191,10 @@ impl Lines {
         None
     }
 
-    /// Whether `client` has the turn in the last line that `range` meets.
-    pub fn is_held_by(&self, range: ConflictRange<'_>, client: ClientId) -> bool {
+    /// Who has the turn in the last line that `range` meets.
+    pub fn holder(&self, range: ConflictRange<'_>) -> Option<Claimant> {
         let State { lines, claims, .. } = &*self.0.borrow();
-        holder_at(lines, range).is_some_and(|holder| claims[&holder].claimant.client == client)
+        holder_at(lines, range).map(|holder| claims[&holder].claimant)
     }
 
     /// Notes that a write which does not stand in line has been refused over `reservation`.

@@ -128,6 +128,7 @@ impl Resolver {
         while let Some((batch, responder)) = state.early.remove(&state.checked.number.next()) {
             let Some((indexes, transactions)) = unpack(&batch) else { return };
             let version = batch.batch_id.version;
+            self.reservations.note_senders(&transactions, version);
             let range_taken =
                 |it: &Footprint| self.reservations.range_taken(&self.lines, it, version);
             let verdicts = state.checker.check_unless(version, &transactions, range_taken);
@@ -154,6 +155,8 @@ impl Resolver {
             let began = runtime.now();
             runtime.sleep(REPORT_PERIOD).await;
             let elapsed = runtime.now() - began;
+            let checked = self.state.borrow().checked.version;
+            self.reservations.forget_senders(checked);
             self.report.replace(self.state.borrow_mut().meter.take_report(elapsed));
         }
     }

@@ -7,8 +7,9 @@
 //! would need three attempts. A holder that does not write it is charged for those it has kept out.
 //!
 //! Any commit can say that it holds a turn. One that comes from another client than the holder is
-//! refused when a blind write would be, and no more: a true holder too may look like another
-//! client to its proxy, through a relay or from a second address.
+//! refused when a blind write would be. But a true holder too may look like another client to its
+//! proxy, through a relay or from a second address. So that holds only for a holder which has been
+//! seen to commit under its own name, as it does when it loses the turn before an exclusive one.
 //!
 //! Anybody can take turns without end, so blind writes are refused only in the first part of each
 //! [`PERIOD`], and pass in the rest. Periods go by version, which makes them the same at all
@@ -53,6 +54,7 @@ const EXTENSION_DIVISOR: u64 = 32;
 const RANGES_MAX: usize = 8;
 /// A transaction whose writes span this many reserved lines is refused. No turn has so many.
 const LINES_MAX: usize = 2 * AwaitTurn::RANGES_MAX;
+const SENDERS_REMEMBERED: Duration = Duration::from_secs(5);
 /// How long a refused writer is told to wait, and its range stays closed to blind writes.
 pub(super) const RETRY_AFTER: Duration = Duration::from_millis(50);
 
@@ -62,6 +64,8 @@ pub struct Reservations {
     recent: RefCell<VecDeque<(KeyRange, Version)>>,
     /// Each client's last, until it may have another.
     extensions: RefCell<BTreeMap<ClientId, Extension>>,
+    /// Who has lately sent a commit that held a turn, and when.
+    senders: RefCell<BTreeMap<ClientId, Version>>,
 }
 
 struct Extension {
@@ -79,6 +83,19 @@ impl Extension {
 }
 
 impl Reservations {
+    pub fn note_senders(&self, transactions: &[Footprint], version: Version) {
+        let senders = transactions.iter().filter_map(|transaction| transaction.sender);
+        self.senders.borrow_mut().extend(senders.map(|it| (ClientId(it), version)));
+    }
+
+    pub fn has_sent_since(&self, client: ClientId, version: Version) -> bool {
+        self.senders.borrow().get(&client).is_some_and(|at| *at > version)
+    }
+
+    pub fn forget_senders(&self, now: Version) {
+        self.senders.borrow_mut().retain(|_, at| now.time_since(*at) < SENDERS_REMEMBERED);
+    }
+
     /// Keeps blind writes out of `range` for a moment after `version`, which never falls.
     pub fn close(&self, range: KeyRange, version: Version) {
         let recent = &mut *self.recent.borrow_mut();
@@ -118,7 +135,8 @@ impl Reservations {
         };
         let sender = transaction.sender.map(ClientId);
         let is_still_kept = |range: &&KeyRange| {
-            let pretends = || sender.is_some_and(|it| !lines.is_held_by(span(range), it));
+            let is_holder = || lines.holder(span(range)).is_some_and(|it| it.may_be(sender));
+            let pretends = || sender.is_some() && !is_holder();
             writes.clone().any(|it| gives_way(it, range))
                 && (pretends() || read_in(transaction, range).is_none())
         };
@@ -132,7 +150,7 @@ impl Reservations {
                 let (holder, gives_way) = (met.holder, gives_way(write, &met.range));
                 if !gives_way && !holder.is_slow {
                     return false;
-                } else if transaction.holds_turn && sender.is_none_or(|it| it == holder.client) {
+                } else if transaction.holds_turn && holder.may_be(sender) {
                     // A turn elsewhere is no excuse for a blind write.
                     passes_left = passes_left.saturating_sub(1);
                     if passes_left == 0 || read_in(transaction, &met.range).is_some() {
@@ -226,7 +244,7 @@ mod tests {
     const HOLDER: u64 = 1;
 
     fn claimant(client: u64, is_exclusive: bool) -> Claimant {
-        Claimant { client: ClientId(client), is_exclusive, is_slow: false }
+        Claimant { client: ClientId(client), is_exclusive, is_slow: false, is_known: true }
     }
 
     fn sixths_refused_in(lines: &Lines, transaction: &Footprint) -> usize {

@@ -116,10 +116,14 @@ impl Resolver {
         last_took: Duration,
         feed: &Feed<AwaitTurn>,
     ) -> Option<Place> {
-        let AwaitTurn { ranges, seniority, is_exclusive, .. } = request;
+        let AwaitTurn { ranges, seniority, is_exclusive, lost_with, .. } = request;
         let (runtime, client) = (&self.host.runtime, feed.caller().client);
-        let claimant =
-            Claimant { client, is_exclusive: *is_exclusive, is_slow: last_took > SLOW_ATTEMPT };
+        let claimant = Claimant {
+            client,
+            is_exclusive: *is_exclusive,
+            is_slow: last_took > SLOW_ATTEMPT,
+            is_known: self.reservations.has_sent_since(client, *lost_with),
+        };
         let mut place = self.lines.join(ranges, *seniority, claimant)?;
         loop {
             let in_the_way = place.is_in_the_way.wait_until(|it| *it).map(|()| None);

@@ -15,7 +15,12 @@ use ledgerline_protocol::{
 use ledgerline_runtime::race;
 
 use super::{SECOND, application, stage};
-use crate::{cluster::Cluster, scenario::Scenario, world::Latency};
+use crate::{
+    cluster::Cluster,
+    scenario::Scenario,
+    staged::inspect::machine_at,
+    world::{Latency, Link},
+};
 
 /// Twenty workers each change a key of their own under `notes/`, and must keep 70% of their commits.
 async fn assert_others_go_on(cluster: &Cluster, neighbour: impl Future<Output = Infallible>) {
@@ -595,4 +600,53 @@ fn hot_keys_at_two_resolvers_are_served_a_quarter_as_well_as_at_one() {
         let is_served = (0..2).all(|kind| at_two[kind] * 4 >= at_one[kind].max(1));
         assert!(is_served, "{at_two:?} commits at two resolvers, and {at_one:?} at one");
     }
+}
+
+/// Quicker transactions want the same key, so the job wins only in exclusive turns.
+#[test]
+fn a_job_whose_commits_are_relayed_keeps_its_turns() {
+    stage(Scenario::calm(7), async |cluster, story| {
+        story.operator.configure(Configure::Proxies(Some(1))).await;
+        story.operator.configure(Configure::Resolvers(Some(2))).await;
+        cluster.sleep(3 * SECOND).await;
+        let state = story.operator.database.view().get().unwrap().cluster_state.clone();
+        let generation = state.generation.as_ref().unwrap();
+        let to = machine_at(cluster, &generation.proxies[0].address).id;
+        let mut resolvers = generation.resolvers.iter();
+        let apart = resolvers.find(|it| machine_at(cluster, &it.process.address).id != to).unwrap();
+        let key = &[&apart.begin[..], b"key"].concat()[..];
+        let (other, job) = (application(cluster), application(cluster));
+        let from = *cluster.network.machines().last().unwrap();
+        let change = async |database: &Database, thinking| {
+            let change = async |transaction: Transaction| {
+                transaction.get(key).await?;
+                cluster.sleep(thinking).await;
+                transaction.set(key, "value");
+                Ok(())
+            };
+            database.run(change).await.unwrap();
+        };
+        let commits = Cell::new(0);
+        let jobs = async {
+            loop {
+                change(&job, SECOND / 100).await;
+                commits.update(|count| count + 1);
+            }
+        };
+        let others = async {
+            loop {
+                change(&other, Duration::ZERO).await;
+                cluster.sleep(SECOND / 200).await;
+            }
+        };
+        let measure = async {
+            cluster.sleep(10 * SECOND).await;
+            let direct = commits.take();
+            cluster.network.cut(&Link { from, to }.both_ways());
+            cluster.sleep(10 * SECOND).await;
+            let relayed = commits.take();
+            assert!(relayed * 2 > direct, "{relayed} commits by a relay, and {direct} directly");
+        };
+        race(measure, race(jobs, others)).await;
+    });
 }
