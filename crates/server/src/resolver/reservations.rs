@@ -16,8 +16,8 @@
 //! resolvers: a write that must pass several finds them open together.
 //!
 //! A slow transaction does not fit in that part. So a client may now and then have one slow turn
-//! *extended*, which keeps blind writes out until it ends. No extension reaches the end of a
-//! [`CYCLE`], where they pass however many clients take turns.
+//! *extended*, which keeps blind writes out until it ends. Only a few clients at a time may do so at
+//! one range. No extension reaches the end of a [`CYCLE`], where they pass whoever takes turns.
 
 use std::{
     cell::RefCell,
@@ -49,6 +49,8 @@ const EXTENSION_MAX: u64 = PERIOD;
 const EXTENSIONS_BEGIN_BEFORE: u64 = CYCLE - (PERIOD - WHOLE_REFUSED) - EXTENSION_MAX;
 /// A client's extensions take at most one in so many parts of the time, at all keys together.
 const EXTENSION_DIVISOR: u64 = 32;
+/// Nor does one begin at a range where so many are still unpaid.
+const EXTENSIONS_MAX: usize = 2;
 /// Of a holder's own ranges that are examined for its transaction, and of the recent ones, whose
 /// oldest is forgotten early. Each may cost a pass over the transaction's ranges.
 const RANGES_MAX: usize = 8;
@@ -70,6 +72,8 @@ pub struct Reservations {
 
 struct Extension {
     turn: Rank,
+    /// Where it first refused a write.
+    range: KeyRange,
     /// The versions at which it first and last refused a write.
     first: u64,
     last: u64,
@@ -176,7 +180,7 @@ impl Reservations {
     /// Whether a slow turn may refuse a write that would otherwise pass.
     fn extend(
         &self,
-        Reservation { holder, turn, .. }: &Reservation,
+        Reservation { range, holder, turn }: &Reservation,
         Version(now): Version,
     ) -> bool {
         let extensions = &mut *self.extensions.borrow_mut();
@@ -189,9 +193,13 @@ impl Reservations {
         } else if now % CYCLE >= EXTENSIONS_BEGIN_BEFORE {
             return false;
         }
-        probe("resolver: extended a slow turn");
         extensions.retain(|_, extension| !extension.is_paid_at(now));
-        extensions.insert(holder.client, Extension { turn: *turn, first: now, last: now });
+        if extensions.values().filter(|it| it.range.intersects(range)).count() >= EXTENSIONS_MAX {
+            return false;
+        }
+        probe("resolver: extended a slow turn");
+        let extension = Extension { turn: *turn, range: range.clone(), first: now, last: now };
+        extensions.insert(holder.client, extension);
         true
     }
 }
@@ -317,20 +325,24 @@ mod tests {
     #[test]
     fn slow_turns_of_any_number_of_clients_leave_blind_writes_the_end_of_each_cycle() {
         let (lines, reservations) = (Lines::default(), Reservations::default());
-        let transaction = Footprint {
+        let write_of = |key: &[u8]| Footprint {
             read_version: Some(Version(1)),
             holds_turn: false,
             sender: None,
             reads: ConflictRanges::default(),
-            writes: ConflictRanges::from_iter([Key(b"c")]).into(),
+            writes: ConflictRanges::from_iter([Key(key)]).into(),
         };
         let (mut turn, mut passed) = (None, Vec::new());
         for tenth in 0..96 {
+            // Each turn has a range of its own, where no extension is unpaid.
+            let part = (tenth / 10) as u8;
             if tenth % 10 == 0 {
                 drop(turn.take());
                 let claimant = Claimant { is_slow: true, ..claimant(tenth, true) };
-                turn = lines.join(&[KeyRange::new("b", "e")], Version(1), claimant);
+                turn =
+                    lines.join(&[KeyRange::new(vec![part], vec![part + 1])], Version(1), claimant);
             }
+            let transaction = write_of(&[part, b'c']);
             let taken = reservations.range_taken(&lines, &transaction, Version(tenth * 100_000));
             passed.extend(taken.is_none().then_some(tenth));
         }

@@ -650,3 +650,40 @@ fn a_job_whose_commits_are_relayed_keeps_its_turns() {
         race(measure, race(jobs, others)).await;
     });
 }
+
+/// Forty clients each keep summarizing a prefix, in which others add to a counter.
+#[test]
+fn slow_jobs_of_many_clients_leave_blind_writers_most_of_their_commits() {
+    stage(Scenario::calm(3), async |cluster, _| {
+        let (writer, commits) = (application(cluster), Cell::new(0));
+        let summarize = async |transaction: Transaction| {
+            let _: Vec<_> = transaction.scan(Scan::prefix("notes/")).try_collect().await?;
+            cluster.sleep(SECOND * 15 / 100).await;
+            transaction.set("notes/summary", "value");
+            Ok(())
+        };
+        let job = async |_| {
+            let database = application(cluster);
+            loop {
+                database.run(summarize).await.unwrap();
+            }
+        };
+        let add = async |transaction: Transaction| {
+            transaction.add("notes/count", 1);
+            Ok(())
+        };
+        let work = async |_| loop {
+            writer.run(add).await.unwrap();
+            commits.update(|count| count + 1);
+            cluster.sleep(SECOND / 50).await;
+        };
+        let measure = async {
+            cluster.sleep(3 * SECOND).await;
+            let alone = commits.take() / 3;
+            race(cluster.sleep(24 * SECOND), async { _ = join_all((0..40).map(job)).await }).await;
+            let beside = commits.take() / 24;
+            assert!(beside * 10 >= alone * 6, "{beside} a second, and {alone} alone");
+        };
+        race(measure, async { _ = join_all((0..5).map(work)).await }).await;
+    });
+}
