@@ -8,13 +8,14 @@
 //! already had its turn would hold up the whole line.
 //!
 //! A turn at one resolver is no help against those who write at another. So an exclusive turn is
-//! taken at each resolver that has any of its ranges, in the order of their keys, so that no two
-//! transactions wait for each other.
+//! taken at each resolver at which the transaction has lost, in the order of their keys, so that no
+//! two transactions wait for each other. It asks no others, since it pays for each turn that it holds
+//! while it waits.
 
 use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use ledgerline_protocol::{KeyRange, Version, messages::resolver::AwaitTurn};
+use ledgerline_protocol::{Key, KeyRange, Version, messages::resolver::AwaitTurn};
 use ledgerline_rpc::Replies;
 use ledgerline_runtime::race;
 
@@ -30,6 +31,8 @@ pub(crate) type Turn = Arc<[Replies<Version>]>;
 #[derive(Clone)]
 pub(crate) struct TurnWait {
     pub request: AwaitTurn,
+    /// Where the last few ranges begin over which it has lost.
+    pub lost_at: Vec<Key>,
     /// How long to wait instead, if the resolver has no place in line.
     pub backoff: Duration,
     pub wait_max: Duration,
@@ -42,7 +45,7 @@ pub(super) async fn await_turn(
 ) -> Option<(Version, Turn)> {
     let proxies = pipeline.proxies().await.ok()?;
     let (mut version, mut streams) = (Version(0), Vec::new());
-    for (resolver, ranges) in claims(&proxies, &turn_wait.request)? {
+    for (resolver, ranges) in claims(&proxies, turn_wait)? {
         if resolver.is_cut_off() {
             return back_off(pipeline, turn_wait, streams).await;
         }
@@ -66,7 +69,7 @@ pub(super) async fn await_turn(
 /// Whom to ask for which ranges, in order.
 fn claims<'a>(
     proxies: &'a Proxies,
-    request: &AwaitTurn,
+    TurnWait { request, lost_at, .. }: &TurnWait,
 ) -> Option<Vec<(&'a Arc<Server>, Vec<KeyRange>)>> {
     let mut ranges = request.ranges.clone();
     if !request.is_exclusive {
@@ -81,6 +84,8 @@ fn claims<'a>(
             None => claims.push((resolver, vec![range])),
         }
     }
+    let contested = Vec::from_iter(lost_at.iter().filter_map(|key| proxies.resolver_for(key)));
+    claims.retain(|(resolver, _)| contested.iter().any(|it| Arc::ptr_eq(it, resolver)));
     Some(claims)
 }
 

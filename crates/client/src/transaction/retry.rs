@@ -10,6 +10,8 @@ use crate::{Error, ErrorKind, Pending, Result, cluster::TurnWait};
 
 /// After this long in a line, a transaction tries without a turn, and then takes its place again.
 const TURN_WAIT_MAX: Duration = Duration::from_secs(4);
+/// Older losses no longer decide at which resolvers a transaction takes its turn.
+const LOSSES_REMEMBERED: usize = 16;
 
 impl Transaction {
     /// The step between two attempts of a hand-written retry loop. If another attempt is allowed
@@ -59,10 +61,13 @@ impl Transaction {
         let has_moved_on = failed.turn_wait.as_ref().is_some_and(|turn_wait| {
             !turn_wait.request.ranges.iter().any(|old| old.intersects(&ranges[0]))
         });
+        let earlier = failed.turn_wait.iter().flat_map(|turn_wait| &turn_wait.lost_at);
+        let lost_at = [&ranges[0].begin].into_iter().chain(earlier);
+        let lost_at = lost_at.take(LOSSES_REMEMBERED).cloned().collect();
         let seniority = failed.turn_wait.map_or(version, |turn_wait| turn_wait.request.seniority);
         let request = AwaitTurn { ordinal: 0, ranges, seniority, is_exclusive, lost_with: version };
         let wait_max = TURN_WAIT_MAX.min(delay_max);
-        state.attempt.turn_wait = Some(TurnWait { request, backoff: delay, wait_max });
+        state.attempt.turn_wait = Some(TurnWait { request, lost_at, backoff: delay, wait_max });
         Ok(if has_moved_on { delay } else { Duration::ZERO })
     }
 

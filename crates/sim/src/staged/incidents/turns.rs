@@ -687,3 +687,56 @@ fn slow_jobs_of_many_clients_leave_blind_writers_most_of_their_commits() {
         race(measure, async { _ = join_all((0..5).map(work)).await }).await;
     });
 }
+
+/// Forty workers each change a hot key at the second resolver, and one of `keys` at the first, beside
+/// newcomers at the hot key. Returns their commits in twelve seconds, and the time of the slowest.
+fn commits_at_a_hot_key_and_one_of(
+    keys: usize,
+    clients: u32,
+    thinking: Duration,
+) -> (u32, Duration) {
+    const FAR: &[u8] = b"\xfdcount";
+    let outcome = Rc::new(Cell::new((0, Duration::ZERO)));
+    let tally = outcome.clone();
+    stage(Scenario::calm(7), async move |cluster, story| {
+        story.operator.configure(Configure::Resolvers(Some(2))).await;
+        cluster.sleep(3 * SECOND).await;
+        let (rng, now) = (cluster.rng.fork(), || cluster.timeline().now());
+        let change = async |database: &Database, keys: &[&[u8]], thinking| {
+            let change = async |transaction: Transaction| {
+                for &key in keys {
+                    transaction.get(key).await?;
+                    transaction.set(key, "value");
+                }
+                cluster.sleep(thinking).await;
+                Ok(())
+            };
+            database.run(change).await.unwrap();
+        };
+        let client = async |_| {
+            let database = application(cluster);
+            let work = async |_| loop {
+                let (near, began) = (format!("account/{}", rng.below(keys)), now());
+                change(&database, &[near.as_bytes(), FAR], thinking).await;
+                tally.update(|(commits, slowest)| (commits + 1, slowest.max(now() - began)));
+            };
+            join_all((0..40 / clients).map(work)).await;
+        };
+        let other = application(cluster);
+        let newcomers = async {
+            loop {
+                change(&other, &[FAR], Duration::ZERO).await;
+                cluster.sleep(SECOND / 200).await;
+            }
+        };
+        let clients = async { _ = join_all((0..clients).map(client)).await };
+        race(cluster.sleep(12 * SECOND), race(clients, newcomers)).await;
+    });
+    outcome.get()
+}
+
+#[test]
+fn a_key_that_nobody_else_wants_at_another_resolver_does_not_slow_a_hot_key() {
+    let (commits, _) = commits_at_a_hot_key_and_one_of(1_000_000, 2, SECOND * 15 / 1000);
+    assert!(commits >= 300, "{commits} commits, where there was time for 800");
+}
