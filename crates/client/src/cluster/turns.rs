@@ -38,7 +38,8 @@ pub(crate) struct TurnWait {
     pub wait_max: Duration,
 }
 
-/// `None`, after the back-off, if a resolver has no place in line.
+/// Where a resolver has no place in line, it gives up its earlier turns, backs off, and goes on to the
+/// next. `None` if that leaves it no turn.
 pub(super) async fn await_turn(
     pipeline: &Pipeline,
     turn_wait: &TurnWait,
@@ -46,24 +47,22 @@ pub(super) async fn await_turn(
     let proxies = pipeline.proxies().await.ok()?;
     let (mut version, mut streams) = (Version(0), Vec::new());
     for (resolver, ranges) in claims(&proxies, turn_wait)? {
-        if resolver.is_cut_off() {
-            return back_off(pipeline, turn_wait, streams).await;
-        }
-        let request = AwaitTurn { ordinal: proxies.ordinal, ranges, ..turn_wait.request };
-        let mut stream = resolver.peer.stream(&request);
-        // A link is watched only while a request is out on it.
-        let _in_flight = InFlight::begin(resolver, pipeline.runtime().now());
-        let called = async {
-            match stream.next().await {
-                Ok(version) => Some(version),
-                Err(_) => back_off(pipeline, turn_wait, std::mem::take(&mut streams)).await,
+        if !resolver.is_cut_off() {
+            let request = AwaitTurn { ordinal: proxies.ordinal, ranges, ..turn_wait.request };
+            let mut stream = resolver.peer.stream(&request);
+            // A link is watched only while a request is out on it.
+            let _in_flight = InFlight::begin(resolver, pipeline.runtime().now());
+            let lost = pipeline.server_lost(proxies.ordinal, resolver).map(|()| None);
+            if let Ok(called) = race(stream.next().map(Some), lost).await? {
+                version = version.max(called);
+                streams.push(stream);
+                continue;
             }
-        };
-        let lost = pipeline.server_lost(proxies.ordinal, resolver).map(|()| None);
-        version = version.max(race(called, lost).await?);
-        streams.push(stream);
+        }
+        streams.clear();
+        pipeline.runtime().sleep(turn_wait.backoff).await;
     }
-    Some((version, streams.into()))
+    (!streams.is_empty()).then(|| (version, streams.into()))
 }
 
 /// Whom to ask for which ranges, in order.
@@ -87,14 +86,4 @@ fn claims<'a>(
     let contested = Vec::from_iter(lost_at.iter().filter_map(|key| proxies.resolver_for(key)));
     claims.retain(|(resolver, _)| contested.iter().any(|it| Arc::ptr_eq(it, resolver)));
     Some(claims)
-}
-
-async fn back_off<T>(
-    pipeline: &Pipeline,
-    turn_wait: &TurnWait,
-    turns_given_up: Vec<Replies<Version>>,
-) -> Option<T> {
-    drop(turns_given_up);
-    pipeline.runtime().sleep(turn_wait.backoff).await;
-    None
 }

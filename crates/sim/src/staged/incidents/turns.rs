@@ -740,3 +740,9 @@ fn a_key_that_nobody_else_wants_at_another_resolver_does_not_slow_a_hot_key() {
     let (commits, _) = commits_at_a_hot_key_and_one_of(1_000_000, 2, SECOND * 15 / 1000);
     assert!(commits >= 300, "{commits} commits, where there was time for 800");
 }
+
+#[test]
+fn a_client_that_is_refused_turns_at_one_resolver_still_takes_them_at_another() {
+    let (commits, slowest) = commits_at_a_hot_key_and_one_of(30, 4, Duration::ZERO);
+    assert!(commits >= 1000 && slowest < 2 * SECOND, "{commits} commits, and one took {slowest:?}");
+}
