@@ -16,3 +16,6 @@ That is the account which wasted turns use, by client and range, so new connecti
 **Cost.** An honest turn that keeps a blind write out, and then loses elsewhere or writes nothing there, is charged too. After about twenty in quick succession its client backs off at that range, instead of taking turns.
 
 **What it does not reach.** A client that really reads and writes the key in each turn cannot be told from an honest one. It and the blind writers then each have half of the time, as [wide-conflicts-starve-writers](wide-conflicts-starve-writers.md) intends.
+
+**Second reader.** Found nothing wrong, by reading and by playing the stories of turns. The charge only withholds turns, and so can make no answer wrong. No new attack was written against it.
+The test is as it was when it was expected to fail.

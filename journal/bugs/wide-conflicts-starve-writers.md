@@ -26,18 +26,20 @@ A proxy now tells the resolvers which client sent such a commit, and one that is
 `a_writer_that_pretends_to_hold_a_turn_leaves_others_a_quarter_of_their_commits` failed before, and now keeps about 30%. It has not been tried on real processes.
 
 The sender is eight bytes after the last range of a share (`protocol/src/share.rs`). No layout has changed, and resolvers of 3cd6cf4 and 9d21692 do not read so far. Their proxies send none, and are believed as before.
-A client is a certificate on a host. So a true holder whose commits go through a relay, or leave from another address than its claims, is refused in up to half of its exclusive turns, and tries again.
-So is a client of an earlier build at its second resolver: in one seed of [hot-keys-at-two-resolvers](hot-keys-at-two-resolvers.md), such clients went from 41 commits a second to 19.
+A client is a certificate on a host, so a true holder looks like another if its commits go through a relay, or leave from a second address.
+A resolver therefore doubts other senders only if the holder has sent a commit with a turn under its own name, since the read version with which it lost. A relayed holder is not refused, and not protected from pretenders either.
+One whose address differs from proxy to proxy can still be refused, in up to half of its exclusive turns.
+So is a client of an earlier build at its second resolver, where it has no turn and cannot be told from a pretender: in one seed of [hot-keys-at-two-resolvers](hot-keys-at-two-resolvers.md), such clients went from 41 commits a second to 19.
 
 **Slow transactions.** An attempt of over 0.6 s did not fit in the time for which blind writes give way, or of over 0.2 s if they covered only a part of its range.
-A turn whose last attempt took over 0.1 s may now be *extended*, and then refuses them until it ends. A client's extensions take at most a 32nd of the time at a resolver, and none reaches the last 0.6 s of each 4.8 s.
+A turn whose last attempt took over 0.1 s may now be *extended*, and then refuses them until it ends. A client's extensions take at most a 32nd of the time at a resolver, only two clients at a time have them at one range, and none reaches the last 0.6 s of each 4.8 s.
 `a_slow_job_commits_beside_blind_writes_of_its_key` and `a_slow_job_commits_beside_blind_writes_of_a_part_of_its_range` failed before. So a job of 0.9 s commits about twice a minute beside constant blind writes, which then wait for a second or so.
 A squatter that mixes quick turns over all keys with extended ones leaves blind writers about 73% (`slow_turns_among_quick_ones_leave_blind_writers_most_of_their_commits`). With a 16th of the time that was 70%, which left no margin.
 
 With both fixes, at a load average of about 50, the users kept 84% and 72% beside `wide-conflicts`, and 66% and 59% beside `many-wide-conflicts`, in one run with 200 connections.
 
 **What is left.** A turn lasts a second at most, so a longer attempt can starve beside constant writes of any kind. `a_job_of_two_seconds_commits_beside_constant_writes` is expected to fail.
-Longer turns were not tried: any client could then stop a range for as long. A slow holder whose commits are relayed is refused by its own extension, and so can starve as before.
+Longer turns were not tried: any client could then stop a range for as long. Where more than two clients want extensions at one range, they are not served in order, so one can starve as before.
 
 **Wrong guess.** At 39c3c95 the scenario left the users about half, so we suspected the fix of [turn-idles-hot-key](turn-idles-hot-key.md). With that undone, one run left 17 to 26%, which fails too.
 The share depended much on latency, and so on what else the machine was doing.
@@ -47,3 +49,13 @@ The share depended much on latency, and so on what else the machine was doing.
 The C API gives 1037, which `on_error` retries. The guides promise that adds and pushes do not conflict, which still holds, and not that they are never refused.
 Beside honest clients that read and clear their counter, ten adders kept 80 to 100% of their commits, with up to seven retries. Beside a queue's consumers, producers kept 97% or more, and were never refused. That is one seed each.
 The reader showed what is left by the two tests above, and counts the hostile use of turns as a new bug. It is the lesser one, since writers keep a third, so the fix stays.
+
+**Second reader, of forged and slow turns.** Found no wrong verdict and no panic: both rules can only turn a pass into a refusal, which records nothing.
+`a_share_of_any_length_has_all_its_ranges_or_is_malformed` cuts and pads a share. Real clusters with TLS ran this build's proxies with the resolvers of 3cd6cf4 and of 9d21692, and the reverse, beside hot keys, and kept every promise that was checked.
+Each fix had brought a new bug for honest clients, and both are fixed above:
+
+- A relayed job at a busy key fell from 242 commits in ten seconds to 45. It now makes 228 (`a_job_whose_commits_are_relayed_keeps_its_turns`). The users beside a pretender keep what they did.
+- Each client had a 32nd for itself. So forty clients with jobs of 0.15 s left the blind writers of a part of their range 23% of their commits, and kept some waiting for nearly 5 s.
+  They now keep 72% (`slow_jobs_of_many_clients_leave_blind_writers_most_of_their_commits`). In a longer run they made 6,327 commits, against 6,904 with no extensions at all, and the jobs 48, against 32.
+
+By reading, a hostile client with dozens of addresses can still begin each extension at a range of its own, and leave blind writers only the end of each cycle. With so many it could already stop all who read and write.
