@@ -59,3 +59,7 @@ Each fix had brought a new bug for honest clients, and both are fixed above:
   They now keep 72% (`slow_jobs_of_many_clients_leave_blind_writers_most_of_their_commits`). In a longer run they made 6,327 commits, against 6,904 with no extensions at all, and the jobs 48, against 32.
 
 By reading, a hostile client with dozens of addresses can still begin each extension at a range of its own, and leave blind writers only the end of each cycle. With so many it could already stop all who read and write.
+
+**One run of `hostile connections=200` broke A4** after those fixes: beside `many-wide-conflicts` the users kept 20% and 19%, at a load average of about 50, with the pipeline's processor saturated.
+Three later runs, at about 30, left them 60 to 67%. At that load 9d21692 left 69 to 79% in two runs, and the build before the second reader's fixes 69% in one.
+So overbooked cores are the likely cause, which has not been shown, and the fixes may cost a few points. Beside `wide-conflicts` the users kept 69 to 76%, and beside `slow-turns` all.
