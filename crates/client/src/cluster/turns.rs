@@ -8,13 +8,14 @@
 //! already had its turn would hold up the whole line.
 //!
 //! A turn at one resolver is no help against those who write at another. So an exclusive turn is
-//! taken at each resolver that has any of its ranges, in the order of their keys, so that no two
-//! transactions wait for each other.
+//! taken at each resolver at which the transaction has lost, in the order of their keys, so that no
+//! two transactions wait for each other. It asks no others, since it pays for each turn that it holds
+//! while it waits.
 
 use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use ledgerline_protocol::{KeyRange, Version, messages::resolver::AwaitTurn};
+use ledgerline_protocol::{Key, KeyRange, Version, messages::resolver::AwaitTurn};
 use ledgerline_rpc::Replies;
 use ledgerline_runtime::race;
 
@@ -30,43 +31,44 @@ pub(crate) type Turn = Arc<[Replies<Version>]>;
 #[derive(Clone)]
 pub(crate) struct TurnWait {
     pub request: AwaitTurn,
+    /// Where the last few ranges begin over which it has lost.
+    pub lost_at: Vec<Key>,
     /// How long to wait instead, if the resolver has no place in line.
     pub backoff: Duration,
     pub wait_max: Duration,
 }
 
-/// `None`, after the back-off, if a resolver has no place in line.
+/// Where a resolver has no place in line, it gives up its earlier turns, backs off, and goes on to the
+/// next. `None` if that leaves it no turn.
 pub(super) async fn await_turn(
     pipeline: &Pipeline,
     turn_wait: &TurnWait,
 ) -> Option<(Version, Turn)> {
     let proxies = pipeline.proxies().await.ok()?;
     let (mut version, mut streams) = (Version(0), Vec::new());
-    for (resolver, ranges) in claims(&proxies, &turn_wait.request)? {
-        if resolver.is_cut_off() {
-            return back_off(pipeline, turn_wait, streams).await;
-        }
-        let request = AwaitTurn { ordinal: proxies.ordinal, ranges, ..turn_wait.request };
-        let mut stream = resolver.peer.stream(&request);
-        // A link is watched only while a request is out on it.
-        let _in_flight = InFlight::begin(resolver, pipeline.runtime().now());
-        let called = async {
-            match stream.next().await {
-                Ok(version) => Some(version),
-                Err(_) => back_off(pipeline, turn_wait, std::mem::take(&mut streams)).await,
+    for (resolver, ranges) in claims(&proxies, turn_wait)? {
+        if !resolver.is_cut_off() {
+            let request = AwaitTurn { ordinal: proxies.ordinal, ranges, ..turn_wait.request };
+            let mut stream = resolver.peer.stream(&request);
+            // A link is watched only while a request is out on it.
+            let _in_flight = InFlight::begin(resolver, pipeline.runtime().now());
+            let lost = pipeline.server_lost(proxies.ordinal, resolver).map(|()| None);
+            if let Ok(called) = race(stream.next().map(Some), lost).await? {
+                version = version.max(called);
+                streams.push(stream);
+                continue;
             }
-        };
-        let lost = pipeline.server_lost(proxies.ordinal, resolver).map(|()| None);
-        version = version.max(race(called, lost).await?);
-        streams.push(stream);
+        }
+        streams.clear();
+        pipeline.runtime().sleep(turn_wait.backoff).await;
     }
-    Some((version, streams.into()))
+    (!streams.is_empty()).then(|| (version, streams.into()))
 }
 
 /// Whom to ask for which ranges, in order.
 fn claims<'a>(
     proxies: &'a Proxies,
-    request: &AwaitTurn,
+    TurnWait { request, lost_at, .. }: &TurnWait,
 ) -> Option<Vec<(&'a Arc<Server>, Vec<KeyRange>)>> {
     let mut ranges = request.ranges.clone();
     if !request.is_exclusive {
@@ -81,15 +83,7 @@ fn claims<'a>(
             None => claims.push((resolver, vec![range])),
         }
     }
+    let contested = Vec::from_iter(lost_at.iter().filter_map(|key| proxies.resolver_for(key)));
+    claims.retain(|(resolver, _)| contested.iter().any(|it| Arc::ptr_eq(it, resolver)));
     Some(claims)
-}
-
-async fn back_off<T>(
-    pipeline: &Pipeline,
-    turn_wait: &TurnWait,
-    turns_given_up: Vec<Replies<Version>>,
-) -> Option<T> {
-    drop(turns_given_up);
-    pipeline.runtime().sleep(turn_wait.backoff).await;
-    None
 }

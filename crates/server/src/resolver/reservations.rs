@@ -7,16 +7,17 @@
 //! would need three attempts. A holder that does not write it is charged for those it has kept out.
 //!
 //! Any commit can say that it holds a turn. One that comes from another client than the holder is
-//! refused when a blind write would be, and no more: a true holder too may look like another
-//! client to its proxy, through a relay or from a second address.
+//! refused when a blind write would be. But a true holder too may look like another client to its
+//! proxy, through a relay or from a second address. So that holds only for a holder which has been
+//! seen to commit under its own name, as it does when it loses the turn before an exclusive one.
 //!
 //! Anybody can take turns without end, so blind writes are refused only in the first part of each
 //! [`PERIOD`], and pass in the rest. Periods go by version, which makes them the same at all
 //! resolvers: a write that must pass several finds them open together.
 //!
 //! A slow transaction does not fit in that part. So a client may now and then have one slow turn
-//! *extended*, which keeps blind writes out until it ends. No extension reaches the end of a
-//! [`CYCLE`], where they pass however many clients take turns.
+//! *extended*, which keeps blind writes out until it ends. Only a few clients at a time may do so at
+//! one range. No extension reaches the end of a [`CYCLE`], where they pass whoever takes turns.
 
 use std::{
     cell::RefCell,
@@ -48,11 +49,14 @@ const EXTENSION_MAX: u64 = PERIOD;
 const EXTENSIONS_BEGIN_BEFORE: u64 = CYCLE - (PERIOD - WHOLE_REFUSED) - EXTENSION_MAX;
 /// A client's extensions take at most one in so many parts of the time, at all keys together.
 const EXTENSION_DIVISOR: u64 = 32;
+/// Nor does one begin at a range where so many are still unpaid.
+const EXTENSIONS_MAX: usize = 2;
 /// Of a holder's own ranges that are examined for its transaction, and of the recent ones, whose
 /// oldest is forgotten early. Each may cost a pass over the transaction's ranges.
 const RANGES_MAX: usize = 8;
 /// A transaction whose writes span this many reserved lines is refused. No turn has so many.
 const LINES_MAX: usize = 2 * AwaitTurn::RANGES_MAX;
+const SENDERS_REMEMBERED: Duration = Duration::from_secs(5);
 /// How long a refused writer is told to wait, and its range stays closed to blind writes.
 pub(super) const RETRY_AFTER: Duration = Duration::from_millis(50);
 
@@ -62,10 +66,14 @@ pub struct Reservations {
     recent: RefCell<VecDeque<(KeyRange, Version)>>,
     /// Each client's last, until it may have another.
     extensions: RefCell<BTreeMap<ClientId, Extension>>,
+    /// Who has lately sent a commit that held a turn, and when.
+    senders: RefCell<BTreeMap<ClientId, Version>>,
 }
 
 struct Extension {
     turn: Rank,
+    /// Where it first refused a write.
+    range: KeyRange,
     /// The versions at which it first and last refused a write.
     first: u64,
     last: u64,
@@ -79,6 +87,19 @@ impl Extension {
 }
 
 impl Reservations {
+    pub fn note_senders(&self, transactions: &[Footprint], version: Version) {
+        let senders = transactions.iter().filter_map(|transaction| transaction.sender);
+        self.senders.borrow_mut().extend(senders.map(|it| (ClientId(it), version)));
+    }
+
+    pub fn has_sent_since(&self, client: ClientId, version: Version) -> bool {
+        self.senders.borrow().get(&client).is_some_and(|at| *at > version)
+    }
+
+    pub fn forget_senders(&self, now: Version) {
+        self.senders.borrow_mut().retain(|_, at| now.time_since(*at) < SENDERS_REMEMBERED);
+    }
+
     /// Keeps blind writes out of `range` for a moment after `version`, which never falls.
     pub fn close(&self, range: KeyRange, version: Version) {
         let recent = &mut *self.recent.borrow_mut();
@@ -118,7 +139,8 @@ impl Reservations {
         };
         let sender = transaction.sender.map(ClientId);
         let is_still_kept = |range: &&KeyRange| {
-            let pretends = || sender.is_some_and(|it| !lines.is_held_by(span(range), it));
+            let is_holder = || lines.holder(span(range)).is_some_and(|it| it.may_be(sender));
+            let pretends = || sender.is_some() && !is_holder();
             writes.clone().any(|it| gives_way(it, range))
                 && (pretends() || read_in(transaction, range).is_none())
         };
@@ -132,7 +154,7 @@ impl Reservations {
                 let (holder, gives_way) = (met.holder, gives_way(write, &met.range));
                 if !gives_way && !holder.is_slow {
                     return false;
-                } else if transaction.holds_turn && sender.is_none_or(|it| it == holder.client) {
+                } else if transaction.holds_turn && holder.may_be(sender) {
                     // A turn elsewhere is no excuse for a blind write.
                     passes_left = passes_left.saturating_sub(1);
                     if passes_left == 0 || read_in(transaction, &met.range).is_some() {
@@ -158,7 +180,7 @@ impl Reservations {
     /// Whether a slow turn may refuse a write that would otherwise pass.
     fn extend(
         &self,
-        Reservation { holder, turn, .. }: &Reservation,
+        Reservation { range, holder, turn }: &Reservation,
         Version(now): Version,
     ) -> bool {
         let extensions = &mut *self.extensions.borrow_mut();
@@ -171,9 +193,13 @@ impl Reservations {
         } else if now % CYCLE >= EXTENSIONS_BEGIN_BEFORE {
             return false;
         }
-        probe("resolver: extended a slow turn");
         extensions.retain(|_, extension| !extension.is_paid_at(now));
-        extensions.insert(holder.client, Extension { turn: *turn, first: now, last: now });
+        if extensions.values().filter(|it| it.range.intersects(range)).count() >= EXTENSIONS_MAX {
+            return false;
+        }
+        probe("resolver: extended a slow turn");
+        let extension = Extension { turn: *turn, range: range.clone(), first: now, last: now };
+        extensions.insert(holder.client, extension);
         true
     }
 }
@@ -226,7 +252,7 @@ mod tests {
     const HOLDER: u64 = 1;
 
     fn claimant(client: u64, is_exclusive: bool) -> Claimant {
-        Claimant { client: ClientId(client), is_exclusive, is_slow: false }
+        Claimant { client: ClientId(client), is_exclusive, is_slow: false, is_known: true }
     }
 
     fn sixths_refused_in(lines: &Lines, transaction: &Footprint) -> usize {
@@ -299,20 +325,24 @@ mod tests {
     #[test]
     fn slow_turns_of_any_number_of_clients_leave_blind_writes_the_end_of_each_cycle() {
         let (lines, reservations) = (Lines::default(), Reservations::default());
-        let transaction = Footprint {
+        let write_of = |key: &[u8]| Footprint {
             read_version: Some(Version(1)),
             holds_turn: false,
             sender: None,
             reads: ConflictRanges::default(),
-            writes: ConflictRanges::from_iter([Key(b"c")]).into(),
+            writes: ConflictRanges::from_iter([Key(key)]).into(),
         };
         let (mut turn, mut passed) = (None, Vec::new());
         for tenth in 0..96 {
+            // Each turn has a range of its own, where no extension is unpaid.
+            let part = (tenth / 10) as u8;
             if tenth % 10 == 0 {
                 drop(turn.take());
                 let claimant = Claimant { is_slow: true, ..claimant(tenth, true) };
-                turn = lines.join(&[KeyRange::new("b", "e")], Version(1), claimant);
+                turn =
+                    lines.join(&[KeyRange::new(vec![part], vec![part + 1])], Version(1), claimant);
             }
+            let transaction = write_of(&[part, b'c']);
             let taken = reservations.range_taken(&lines, &transaction, Version(tenth * 100_000));
             passed.extend(taken.is_none().then_some(tenth));
         }

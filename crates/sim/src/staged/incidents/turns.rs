@@ -15,7 +15,12 @@ use ledgerline_protocol::{
 use ledgerline_runtime::race;
 
 use super::{SECOND, application, stage};
-use crate::{cluster::Cluster, scenario::Scenario, world::Latency};
+use crate::{
+    cluster::Cluster,
+    scenario::Scenario,
+    staged::inspect::machine_at,
+    world::{Latency, Link},
+};
 
 /// Twenty workers each change a key of their own under `notes/`, and must keep 70% of their commits.
 async fn assert_others_go_on(cluster: &Cluster, neighbour: impl Future<Output = Infallible>) {
@@ -595,4 +600,149 @@ fn hot_keys_at_two_resolvers_are_served_a_quarter_as_well_as_at_one() {
         let is_served = (0..2).all(|kind| at_two[kind] * 4 >= at_one[kind].max(1));
         assert!(is_served, "{at_two:?} commits at two resolvers, and {at_one:?} at one");
     }
+}
+
+/// Quicker transactions want the same key, so the job wins only in exclusive turns.
+#[test]
+fn a_job_whose_commits_are_relayed_keeps_its_turns() {
+    stage(Scenario::calm(7), async |cluster, story| {
+        story.operator.configure(Configure::Proxies(Some(1))).await;
+        story.operator.configure(Configure::Resolvers(Some(2))).await;
+        cluster.sleep(3 * SECOND).await;
+        let state = story.operator.database.view().get().unwrap().cluster_state.clone();
+        let generation = state.generation.as_ref().unwrap();
+        let to = machine_at(cluster, &generation.proxies[0].address).id;
+        let mut resolvers = generation.resolvers.iter();
+        let apart = resolvers.find(|it| machine_at(cluster, &it.process.address).id != to).unwrap();
+        let key = &[&apart.begin[..], b"key"].concat()[..];
+        let (other, job) = (application(cluster), application(cluster));
+        let from = *cluster.network.machines().last().unwrap();
+        let change = async |database: &Database, thinking| {
+            let change = async |transaction: Transaction| {
+                transaction.get(key).await?;
+                cluster.sleep(thinking).await;
+                transaction.set(key, "value");
+                Ok(())
+            };
+            database.run(change).await.unwrap();
+        };
+        let commits = Cell::new(0);
+        let jobs = async {
+            loop {
+                change(&job, SECOND / 100).await;
+                commits.update(|count| count + 1);
+            }
+        };
+        let others = async {
+            loop {
+                change(&other, Duration::ZERO).await;
+                cluster.sleep(SECOND / 200).await;
+            }
+        };
+        let measure = async {
+            cluster.sleep(10 * SECOND).await;
+            let direct = commits.take();
+            cluster.network.cut(&Link { from, to }.both_ways());
+            cluster.sleep(10 * SECOND).await;
+            let relayed = commits.take();
+            assert!(relayed * 2 > direct, "{relayed} commits by a relay, and {direct} directly");
+        };
+        race(measure, race(jobs, others)).await;
+    });
+}
+
+/// Forty clients each keep summarizing a prefix, in which others add to a counter.
+#[test]
+fn slow_jobs_of_many_clients_leave_blind_writers_most_of_their_commits() {
+    stage(Scenario::calm(3), async |cluster, _| {
+        let (writer, commits) = (application(cluster), Cell::new(0));
+        let summarize = async |transaction: Transaction| {
+            let _: Vec<_> = transaction.scan(Scan::prefix("notes/")).try_collect().await?;
+            cluster.sleep(SECOND * 15 / 100).await;
+            transaction.set("notes/summary", "value");
+            Ok(())
+        };
+        let job = async |_| {
+            let database = application(cluster);
+            loop {
+                database.run(summarize).await.unwrap();
+            }
+        };
+        let add = async |transaction: Transaction| {
+            transaction.add("notes/count", 1);
+            Ok(())
+        };
+        let work = async |_| loop {
+            writer.run(add).await.unwrap();
+            commits.update(|count| count + 1);
+            cluster.sleep(SECOND / 50).await;
+        };
+        let measure = async {
+            cluster.sleep(3 * SECOND).await;
+            let alone = commits.take() / 3;
+            race(cluster.sleep(24 * SECOND), async { _ = join_all((0..40).map(job)).await }).await;
+            let beside = commits.take() / 24;
+            assert!(beside * 10 >= alone * 6, "{beside} a second, and {alone} alone");
+        };
+        race(measure, async { _ = join_all((0..5).map(work)).await }).await;
+    });
+}
+
+/// Forty workers each change a hot key at the second resolver, and one of `keys` at the first, beside
+/// newcomers at the hot key. Returns their commits in twelve seconds, and the time of the slowest.
+fn commits_at_a_hot_key_and_one_of(
+    keys: usize,
+    clients: u32,
+    thinking: Duration,
+) -> (u32, Duration) {
+    const FAR: &[u8] = b"\xfdcount";
+    let outcome = Rc::new(Cell::new((0, Duration::ZERO)));
+    let tally = outcome.clone();
+    stage(Scenario::calm(7), async move |cluster, story| {
+        story.operator.configure(Configure::Resolvers(Some(2))).await;
+        cluster.sleep(3 * SECOND).await;
+        let (rng, now) = (cluster.rng.fork(), || cluster.timeline().now());
+        let change = async |database: &Database, keys: &[&[u8]], thinking| {
+            let change = async |transaction: Transaction| {
+                for &key in keys {
+                    transaction.get(key).await?;
+                    transaction.set(key, "value");
+                }
+                cluster.sleep(thinking).await;
+                Ok(())
+            };
+            database.run(change).await.unwrap();
+        };
+        let client = async |_| {
+            let database = application(cluster);
+            let work = async |_| loop {
+                let (near, began) = (format!("account/{}", rng.below(keys)), now());
+                change(&database, &[near.as_bytes(), FAR], thinking).await;
+                tally.update(|(commits, slowest)| (commits + 1, slowest.max(now() - began)));
+            };
+            join_all((0..40 / clients).map(work)).await;
+        };
+        let other = application(cluster);
+        let newcomers = async {
+            loop {
+                change(&other, &[FAR], Duration::ZERO).await;
+                cluster.sleep(SECOND / 200).await;
+            }
+        };
+        let clients = async { _ = join_all((0..clients).map(client)).await };
+        race(cluster.sleep(12 * SECOND), race(clients, newcomers)).await;
+    });
+    outcome.get()
+}
+
+#[test]
+fn a_key_that_nobody_else_wants_at_another_resolver_does_not_slow_a_hot_key() {
+    let (commits, _) = commits_at_a_hot_key_and_one_of(1_000_000, 2, SECOND * 15 / 1000);
+    assert!(commits >= 300, "{commits} commits, where there was time for 800");
+}
+
+#[test]
+fn a_client_that_is_refused_turns_at_one_resolver_still_takes_them_at_another() {
+    let (commits, slowest) = commits_at_a_hot_key_and_one_of(30, 4, Duration::ZERO);
+    assert!(commits >= 1000 && slowest < 2 * SECOND, "{commits} commits, and one took {slowest:?}");
 }
