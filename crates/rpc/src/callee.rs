@@ -282,6 +282,7 @@ impl Session {
         self.report(|reporter| reporter.on_read(reader.total_bytes()));
         let (arrived_bytes, _) = reader.unfinished();
         self.input.lock().arrived_bytes = arrived_bytes;
+        self.pacing.lock().on_received(arrived_bytes - before);
         self.intake.on_growth(arrived_bytes - before, || self.runtime.now());
         Ok(())
     }

@@ -70,6 +70,8 @@ pub(crate) struct Pacing {
     is_unconfirmed: bool,
     /// No report can be read at present, so none is waited for.
     is_suspended: bool,
+    /// What else has come from the receiver while the writer has waited for its next report.
+    bytes_before_report: u64,
     window_bytes: u64,
     /// The write that is being timed: where it begins, and when it was made.
     timed: Option<(u64, Instant)>,
@@ -104,8 +106,23 @@ impl Pacing {
         }
     }
 
+    /// The awaited report may be behind megabytes of requests. To send nothing until they have all come
+    /// would look like a failure, so pacing stops until it is there.
+    pub fn on_received(&mut self, bytes: usize) {
+        if self.writer.is_some() {
+            self.bytes_before_report += bytes as u64;
+            if self.is_report_held_up() {
+                self.writer.take().inspect(|writer| writer.wake_by_ref());
+            }
+        }
+    }
+
+    fn is_report_held_up(&self) -> bool {
+        self.bytes_before_report >= WINDOW_BYTES_MIN
+    }
+
     pub fn on_report(&mut self, read: u64, now: Instant) {
-        (self.read, self.is_unconfirmed) = (Some(read), false);
+        (self.read, self.is_unconfirmed, self.bytes_before_report) = (Some(read), false, 0);
         if let Some((_, sent)) = self.timed.take_if(|(begin, _)| read > *begin) {
             self.on_sample(now - sent, now);
         }
@@ -128,7 +145,8 @@ impl Pacing {
 
     /// How much of `bytes` may be written now. It is all, nothing, or enough to be reported.
     fn room_for(&mut self, bytes: usize, now: impl FnOnce() -> Instant) -> usize {
-        let Some(read) = self.read.filter(|_| !self.is_suspended) else { return bytes };
+        let is_suspended = self.is_suspended || self.is_report_held_up();
+        let Some(read) = self.read.filter(|_| !is_suspended) else { return bytes };
         if self.timed.is_none() && now() - self.last_sample > FORGOTTEN_AFTER {
             self.window_bytes = 0;
         }
