@@ -35,7 +35,7 @@ const WINDOW_BYTES_MAX: u64 = 16 << 20;
 const QUEUEING_MAX: Duration = Duration::from_millis(30);
 /// A queue that lasts for this long is not of this connection's making, and counts as distance.
 const QUEUE_TIME_MAX: Duration = Duration::from_secs(5);
-/// After a pause, nothing shows any longer that the link can take more than the least.
+/// After a pause, nothing shows any longer that the link can take much more than is on its way.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(1);
 
 /// The receiver's side: all that it has read, and how much of that the sender knows of, if it paces.
@@ -147,11 +147,13 @@ impl Pacing {
     fn room_for(&mut self, bytes: usize, now: impl FnOnce() -> Instant) -> usize {
         let is_suspended = self.is_suspended || self.is_report_held_up();
         let Some(read) = self.read.filter(|_| !is_suspended) else { return bytes };
+        let unread = self.written.saturating_sub(read);
         if self.timed.is_none() && now() - self.last_sample > FORGOTTEN_AFTER {
-            self.window_bytes = 0;
+            // Small writes are not timed, but on a long link many are on their way.
+            self.window_bytes = self.window_bytes.min(2 * unread + WINDOW_BYTES_MIN);
         }
         self.window_bytes = self.window_bytes.max(WINDOW_BYTES_MIN);
-        let room = self.window_bytes.saturating_sub(self.written.saturating_sub(read));
+        let room = self.window_bytes.saturating_sub(unread);
         if room >= bytes as u64 {
             return bytes;
         }
@@ -215,5 +217,25 @@ impl<W: AsyncWrite + Unpin> AsyncWrite for Paced<W> {
 
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
         Pin::new(&mut self.get_mut().socket).poll_shutdown(cx)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each is read a tenth of a second later.
+    #[test]
+    fn a_window_that_small_writes_use_is_not_forgotten() {
+        let mut pacing = Pacing { window_bytes: 1 << 20, ..Pacing::default() };
+        for step in 0..300 {
+            let now = Instant::default() + Duration::from_millis(10 * step);
+            pacing.on_report(pacing.written.saturating_sub(200_000), now);
+            assert_eq!(pacing.room_for(20_000, || now), 20_000);
+            pacing.on_written(20_000, || now);
+        }
+        pacing.on_report(pacing.written, Instant::default());
+        let later = Instant::default() + Duration::from_secs(9);
+        assert_eq!(pacing.room_for(1 << 20, || later) as u64, WINDOW_BYTES_MIN);
     }
 }
