@@ -29,7 +29,7 @@ use crate::{
     frame::{self, FRAME_BYTES_MAX, FrameReader, Header, Hello, Kind},
     lease::Lease,
     outbox::Outbox,
-    pacing::{Paced, Pacing, REPORTS, Reporter},
+    pacing::{NEAR_DIAL_MAX, Paced, Pacing, REPORTS, Reporter},
 };
 
 /// Beyond this, new requests fail at once instead of queueing.
@@ -486,7 +486,11 @@ impl Connection {
 
     async fn converse(&self, peer: &Route) -> RpcError {
         let Route { dialer, address, .. } = peer;
+        let began = dialer.runtime.now();
         let dialled = dialer.dial(address).await;
+        if dialer.loopback.is_none() && dialer.runtime.now() - began > NEAR_DIAL_MAX {
+            self.end_pacing();
+        }
         peer.has_dial_failed.store(dialled.is_err(), Relaxed);
         match dialled {
             Ok(socket) => {
@@ -509,6 +513,16 @@ impl Connection {
             }
             Err(error) => RpcError::NotSent(error.to_string()),
         }
+    }
+
+    /// In both directions, and for good.
+    fn end_pacing(&self) {
+        let mut calls = self.calls.lock();
+        self.pacing.lock().set_suspended(true);
+        calls
+            .reporter
+            .end()
+            .inspect(|read| _ = self.outbox.push(Header::new(Kind::Credit, 0), read));
     }
 
     fn close(&self, failure: RpcError) {

@@ -10,6 +10,9 @@
 //! A client's large commit is paced likewise. It follows a ping with the tag [`REPORTS`], and the callee
 //! reports by pongs with that tag. An older one answers with a plain pong, which ends the pacing.
 //!
+//! On a long link the delay varies by itself, and the window would shrink for nothing. So a distant client
+//! asks for no pacing, and a commit is paced only for a part of its five seconds.
+//!
 //! No connection is paced both ways, since each side's reports would wait behind its own window.
 
 use std::{
@@ -37,6 +40,10 @@ const QUEUEING_MAX: Duration = Duration::from_millis(30);
 const QUEUE_TIME_MAX: Duration = Duration::from_secs(5);
 /// After a pause, nothing shows any longer that the link can take much more than is on its way.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(1);
+/// What is left of a request after this long is sent at once.
+const REQUEST_PACED_MAX: Duration = Duration::from_millis(1500);
+/// A client that takes longer to connect is distant.
+pub(crate) const NEAR_DIAL_MAX: Duration = QUEUEING_MAX;
 
 /// The receiver's side: all that it has read, and how much of that the sender knows of, if it paces.
 #[derive(Default)]
@@ -51,10 +58,16 @@ impl Reporter {
         self.reported.is_none().then(|| *self.reported.insert(self.read))
     }
 
+    /// Makes no more reports. If the sender paces, returns a last one that it never gets ahead of.
+    pub fn end(&mut self) -> Option<u64> {
+        self.reported.replace(u64::MAX).and(self.reported)
+    }
+
     /// Returns the report that is due, if any.
     pub fn on_read(&mut self, read: u64) -> Option<u64> {
         self.read = read;
-        let reported = self.reported.as_mut().filter(|it| read - **it >= REPORT_BYTES)?;
+        let reported =
+            self.reported.as_mut().filter(|it| read.saturating_sub(**it) >= REPORT_BYTES)?;
         *reported = read;
         Some(read)
     }
@@ -77,6 +90,9 @@ pub(crate) struct Pacing {
     timed: Option<(u64, Instant)>,
     /// Whether a write has had to wait since the last one was timed.
     has_limited: bool,
+    sends_requests: bool,
+    /// When requests first had to wait, since the last flush.
+    limited_since: Option<Instant>,
     quickest: Option<Duration>,
     last_sample: Instant,
     last_prompt_sample: Instant,
@@ -95,7 +111,7 @@ impl Pacing {
 
     /// Paces what follows `offset`, up to which the receiver has yet to be asked for reports.
     pub fn expect_reports(&mut self, offset: u64) {
-        (self.read, self.is_unconfirmed) = (Some(offset), true);
+        (self.read, self.is_unconfirmed, self.sends_requests) = (Some(offset), true, true);
     }
 
     /// If the pong was for an earlier ping, the first report begins the pacing again.
@@ -144,7 +160,7 @@ impl Pacing {
     }
 
     /// How much of `bytes` may be written now. It is all, nothing, or enough to be reported.
-    fn room_for(&mut self, bytes: usize, now: impl FnOnce() -> Instant) -> usize {
+    fn room_for(&mut self, bytes: usize, now: impl Fn() -> Instant) -> usize {
         let is_suspended = self.is_suspended || self.is_report_held_up();
         let Some(read) = self.read.filter(|_| !is_suspended) else { return bytes };
         let unread = self.written.saturating_sub(read);
@@ -158,6 +174,11 @@ impl Pacing {
             return bytes;
         }
         self.has_limited = true;
+        if self.sends_requests
+            && now() - *self.limited_since.get_or_insert_with(&now) > REQUEST_PACED_MAX
+        {
+            return bytes;
+        }
         if room >= REPORT_BYTES { room as usize } else { 0 }
     }
 
@@ -212,6 +233,7 @@ impl<W: AsyncWrite + Unpin> AsyncWrite for Paced<W> {
     }
 
     fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.pacing.lock().limited_since = None;
         Pin::new(&mut self.get_mut().socket).poll_flush(cx)
     }
 

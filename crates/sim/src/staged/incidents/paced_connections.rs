@@ -63,3 +63,45 @@ fn a_large_commit_is_served_beside_feeds_from_its_proxy() {
         });
     }
 }
+
+/// To a round trip of 100 to 300 ms, at random.
+fn move_away(cluster: &Cluster, links: Vec<Link>) {
+    let links = Vec::from_iter(links.into_iter().flat_map(Link::both_ways));
+    cluster.network.slow_down(&links, SECOND / 10);
+}
+
+#[test]
+fn the_largest_commits_of_a_distant_client_are_in_time() {
+    for was_near in [false, true] {
+        let mut scenario = Scenario::calm(5);
+        scenario.hardware.socket_buffer_bytes = 4 << 20;
+        stage(scenario, async move |cluster, _| {
+            let (database, links) = client(cluster);
+            if was_near {
+                write(&database, b'z', 10).await;
+            }
+            move_away(cluster, links);
+            for _ in 0..3 {
+                write(&database, b'z', 10).await;
+                cluster.sleep(2 * SECOND).await;
+                commit_the_largest_at_once(&database).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn the_feed_of_a_distant_client_catches_up() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let ((database, links), writer) = (client(cluster), application(cluster));
+        move_away(cluster, links);
+        let first = writer.run(|it| it.read_version()).await.unwrap();
+        for _ in 0..200 {
+            write(&writer, b'a', 100_000).await;
+        }
+        let last = writer.run(|it| it.read_version()).await.unwrap();
+        let mut feed = database.changes(KeyRange::new("a", "b"), first);
+        let read = async { while feed.next().await.unwrap().through < last {} };
+        story.within(12 * SECOND, "feed 20 MB", read).await.unwrap();
+    });
+}
