@@ -25,3 +25,16 @@ No message has changed. A report is a credit under an id that no stream has, whi
 **Cost.** This is the path of every commit to storage. It gains a small frame for each 32 kB. After a second without large writes, a window needs a round trip for each doubling: seven for 10 MB.
 Behind a queue that others keep full, or on a link that has suddenly become far slower, a connection carries only 64 kB in a round trip, until after five seconds it takes the delay for distance.
 With several teams of logs, a feed now waits 350 ms for a frozen log, as it did with one.
+
+**Second reader.** Both stories fail with the pacing and the wait for replies switched off. The fix had brought three bugs, now fixed. The tests are in `staged/incidents/paced_connections.rs` and `pacing.rs`.
+
+- A client that followed a busy feed from its proxy's node could not commit 9.5 MB at 100 Mbit/s. Its reports waited behind the commit, the node's pongs waited for the reports, and the client took the node for silent.
+  Now a callee stops pacing until the next report, once 64 kB of requests have come in its place.
+- Only large writes are timed, so a window that small ones used was forgotten every second. At round trips of 100 and 200 ms, a feed of about 2 MB a second fell 6 and 12 s behind. Now it keeps twice what is on its way.
+- On a long link whose delay varies, the window shrinks although there is no queue. Now a client that took over 30 ms to connect is not paced.
+  To allow more delay on longer links instead caused recoveries on 3 to 5 narrow seeds of 20 to 40, since a connection that begins in a queue takes that for distance.
+
+What remains: between nodes, or for a client whose link becomes long after it has connected, a delay that varies by over 30 ms keeps the window small. It slows a catch-up, and stops nothing.
+A feed stays with a node that sends a large commit at 400 kB a second, for 24 s. Without the fix it took from 1 to over 45 s, if it began there. With two logs trickling, reads did not slow down.
+Cuts, resets and freezes hung no stream. On real nodes, false reports and floods of tagged pings caused no panic and no recovery, and 600 MB loaded in 5.6 and 6.1 s, against 7.6 and 5.5.
+`upgrade` held from 3cd6cf4, and from 9d21692 without the steps that need a new protocol version. So did `two-releases`.

@@ -40,3 +40,7 @@ Without TLS, a connection counts as a client's until it has made a request that 
 **Cost.** One more connection from each node to the controller, and from the sequencer to each resolver, which a new sequencer must first dial.
 A proxy complains of a sequencer that answers but commits nothing after 3 s, and not 1.5 s. The sequencer's own complaints come sooner.
 A busy node goes once more round its event loop for each common slice. While its own tasks are busy too, clients get less of it than before.
+
+**Second reader,** of the common slice. With the slice switched off, the story failed on each of four seeds tried. It now plays seeds 1 to 14, in about a minute of one core. Seeds 15 to 400, which the
+expected failure never reached, are not played. No way was found for one client to starve others: with TLS it has one place in the line, however many connections it has. Beside a task that never rests,
+400 light clients took as many rounds with the slice as without.
