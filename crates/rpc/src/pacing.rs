@@ -10,6 +10,9 @@
 //! A client's large commit is paced likewise. It follows a ping with the tag [`REPORTS`], and the callee
 //! reports by pongs with that tag. An older one answers with a plain pong, which ends the pacing.
 //!
+//! On a long link the delay varies by itself, and the window would shrink for nothing. So a distant client
+//! asks for no pacing, and a commit is paced only for a part of its five seconds.
+//!
 //! No connection is paced both ways, since each side's reports would wait behind its own window.
 
 use std::{
@@ -35,8 +38,12 @@ const WINDOW_BYTES_MAX: u64 = 16 << 20;
 const QUEUEING_MAX: Duration = Duration::from_millis(30);
 /// A queue that lasts for this long is not of this connection's making, and counts as distance.
 const QUEUE_TIME_MAX: Duration = Duration::from_secs(5);
-/// After a pause, nothing shows any longer that the link can take more than the least.
+/// After a pause, nothing shows any longer that the link can take much more than is on its way.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(1);
+/// What is left of a request after this long is sent at once.
+const REQUEST_PACED_MAX: Duration = Duration::from_millis(1500);
+/// A client that takes longer to connect is distant.
+pub(crate) const NEAR_DIAL_MAX: Duration = QUEUEING_MAX;
 
 /// The receiver's side: all that it has read, and how much of that the sender knows of, if it paces.
 #[derive(Default)]
@@ -51,10 +58,16 @@ impl Reporter {
         self.reported.is_none().then(|| *self.reported.insert(self.read))
     }
 
+    /// Makes no more reports. If the sender paces, returns a last one that it never gets ahead of.
+    pub fn end(&mut self) -> Option<u64> {
+        self.reported.replace(u64::MAX).and(self.reported)
+    }
+
     /// Returns the report that is due, if any.
     pub fn on_read(&mut self, read: u64) -> Option<u64> {
         self.read = read;
-        let reported = self.reported.as_mut().filter(|it| read - **it >= REPORT_BYTES)?;
+        let reported =
+            self.reported.as_mut().filter(|it| read.saturating_sub(**it) >= REPORT_BYTES)?;
         *reported = read;
         Some(read)
     }
@@ -70,11 +83,16 @@ pub(crate) struct Pacing {
     is_unconfirmed: bool,
     /// No report can be read at present, so none is waited for.
     is_suspended: bool,
+    /// What else has come from the receiver while the writer has waited for its next report.
+    bytes_before_report: u64,
     window_bytes: u64,
     /// The write that is being timed: where it begins, and when it was made.
     timed: Option<(u64, Instant)>,
     /// Whether a write has had to wait since the last one was timed.
     has_limited: bool,
+    sends_requests: bool,
+    /// When requests first had to wait, since the last flush.
+    limited_since: Option<Instant>,
     quickest: Option<Duration>,
     last_sample: Instant,
     last_prompt_sample: Instant,
@@ -93,7 +111,7 @@ impl Pacing {
 
     /// Paces what follows `offset`, up to which the receiver has yet to be asked for reports.
     pub fn expect_reports(&mut self, offset: u64) {
-        (self.read, self.is_unconfirmed) = (Some(offset), true);
+        (self.read, self.is_unconfirmed, self.sends_requests) = (Some(offset), true, true);
     }
 
     /// If the pong was for an earlier ping, the first report begins the pacing again.
@@ -104,8 +122,23 @@ impl Pacing {
         }
     }
 
+    /// The awaited report may be behind megabytes of requests. To send nothing until they have all come
+    /// would look like a failure, so pacing stops until it is there.
+    pub fn on_received(&mut self, bytes: usize) {
+        if self.writer.is_some() {
+            self.bytes_before_report += bytes as u64;
+            if self.is_report_held_up() {
+                self.writer.take().inspect(|writer| writer.wake_by_ref());
+            }
+        }
+    }
+
+    fn is_report_held_up(&self) -> bool {
+        self.bytes_before_report >= WINDOW_BYTES_MIN
+    }
+
     pub fn on_report(&mut self, read: u64, now: Instant) {
-        (self.read, self.is_unconfirmed) = (Some(read), false);
+        (self.read, self.is_unconfirmed, self.bytes_before_report) = (Some(read), false, 0);
         if let Some((_, sent)) = self.timed.take_if(|(begin, _)| read > *begin) {
             self.on_sample(now - sent, now);
         }
@@ -127,17 +160,25 @@ impl Pacing {
     }
 
     /// How much of `bytes` may be written now. It is all, nothing, or enough to be reported.
-    fn room_for(&mut self, bytes: usize, now: impl FnOnce() -> Instant) -> usize {
-        let Some(read) = self.read.filter(|_| !self.is_suspended) else { return bytes };
+    fn room_for(&mut self, bytes: usize, now: impl Fn() -> Instant) -> usize {
+        let is_suspended = self.is_suspended || self.is_report_held_up();
+        let Some(read) = self.read.filter(|_| !is_suspended) else { return bytes };
+        let unread = self.written.saturating_sub(read);
         if self.timed.is_none() && now() - self.last_sample > FORGOTTEN_AFTER {
-            self.window_bytes = 0;
+            // Small writes are not timed, but on a long link many are on their way.
+            self.window_bytes = self.window_bytes.min(2 * unread + WINDOW_BYTES_MIN);
         }
         self.window_bytes = self.window_bytes.max(WINDOW_BYTES_MIN);
-        let room = self.window_bytes.saturating_sub(self.written.saturating_sub(read));
+        let room = self.window_bytes.saturating_sub(unread);
         if room >= bytes as u64 {
             return bytes;
         }
         self.has_limited = true;
+        if self.sends_requests
+            && now() - *self.limited_since.get_or_insert_with(&now) > REQUEST_PACED_MAX
+        {
+            return bytes;
+        }
         if room >= REPORT_BYTES { room as usize } else { 0 }
     }
 
@@ -192,10 +233,31 @@ impl<W: AsyncWrite + Unpin> AsyncWrite for Paced<W> {
     }
 
     fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.pacing.lock().limited_since = None;
         Pin::new(&mut self.get_mut().socket).poll_flush(cx)
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
         Pin::new(&mut self.get_mut().socket).poll_shutdown(cx)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each is read a tenth of a second later.
+    #[test]
+    fn a_window_that_small_writes_use_is_not_forgotten() {
+        let mut pacing = Pacing { window_bytes: 1 << 20, ..Pacing::default() };
+        for step in 0..300 {
+            let now = Instant::default() + Duration::from_millis(10 * step);
+            pacing.on_report(pacing.written.saturating_sub(200_000), now);
+            assert_eq!(pacing.room_for(20_000, || now), 20_000);
+            pacing.on_written(20_000, || now);
+        }
+        pacing.on_report(pacing.written, Instant::default());
+        let later = Instant::default() + Duration::from_secs(9);
+        assert_eq!(pacing.room_for(1 << 20, || later) as u64, WINDOW_BYTES_MIN);
     }
 }
