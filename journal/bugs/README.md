@@ -149,6 +149,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [second-quarantine-not-served](second-quarantine-not-served.md) | Read errors that passed put shards out of service for good, if those had come to nodes that were rebuilding | fixed |
 | [shard-map-too-long](shard-map-too-long.md) | At 40 TB, size estimates, split points and boundary keys failed at every retry | fixed |
 | [shell-quoted-keyword](shell-quoted-keyword.md) | The shell took a quoted key for a keyword | fixed |
+| [slow-disk-counted-late](slow-disk-counted-late.md) | Status counted on a disk for over eight seconds after it had begun to crawl | fixed |
 | [slow-names](slow-names.md) | A name that took over 2 s to resolve could never be dialled, and stuck look-ups hung the log | fixed |
 | [slow-pages-retried](slow-pages-retried.md) | A resumed restore or a snapshot retried for ever a page that it could not read in time | fixed |
 | [slow-resolver-loop](slow-resolver-loop.md) | A resolver that was only behind was replaced again and again, and so were logs behind full links | fixed |

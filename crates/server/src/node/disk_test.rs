@@ -29,10 +29,11 @@ impl DiskTester {
         if self.has_failed.get() {
             return DiskTest::Failed;
         }
-        let mut times = self.times.get();
-        let latest = times[0].max(self.testing_since.get().map_or(Duration::ZERO, |at| now - at));
-        times.sort();
-        DiskTest::Took(times[1].max(latest / LONE_DELAY_DIVISOR))
+        let times @ [last, before, _] = self.times.get();
+        let so_far = self.testing_since.get().map_or(Duration::ZERO, |at| now - at);
+        // The test that is under way may take seconds more, and has proved this much already.
+        let usual = median(times).max(median([so_far, last, before]));
+        DiskTest::Took(usual.max(last.max(so_far) / LONE_DELAY_DIVISOR))
     }
 
     pub async fn run(&self, runtime: &Runtime, disk: &dyn Disk) -> Infallible {
@@ -51,6 +52,11 @@ impl DiskTester {
     }
 }
 
+fn median(mut times: [Duration; 3]) -> Duration {
+    times.sort();
+    times[1]
+}
+
 async fn write(disk: &dyn Disk, file: Option<Arc<dyn File>>) -> io::Result<Arc<dyn File>> {
     let file = match file {
         Some(file) => file,
@@ -58,4 +64,18 @@ async fn write(disk: &dyn Disk, file: Option<Arc<dyn File>>) -> io::Result<Arc<d
     };
     file.write(0, vec![0; BLOCK_BYTES].into()).await?;
     Ok(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_second_slow_test_counts_before_it_has_ended() {
+        let (tester, second) = (DiskTester::default(), Duration::from_secs(1));
+        tester.times.set([2 * second, Duration::ZERO, Duration::ZERO]);
+        assert_eq!(tester.report(Instant(second)), DiskTest::Took(second / 2));
+        tester.testing_since.set(Some(Instant(Duration::ZERO)));
+        assert_eq!(tester.report(Instant(second)), DiskTest::Took(second));
+    }
 }

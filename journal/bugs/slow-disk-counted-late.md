@@ -1,0 +1,14 @@
+# slow-disk-counted-late
+
+**As it stands:** fixed. `failures_survivable` could count on a disk for over eight seconds after its writes had begun to take seconds.
+
+**How it showed.** On the fresh seed 1798901329859557 at 3ff0c16. One of four coordinators had writes of about 3 s, and status still said that a failure was survivable. The simulator took it at its word, and no controller was elected within ten seconds.
+
+**Cause.** One slow test of the disk counts for a quarter, since any disk has those. A second one counted in full only when it had ended. So two writes of under 3 s each could pass, and the wait before them,
+if the failure timeout had grown. That takes the rarest lengths of all three, which is why tens of thousands of seeds had missed it.
+
+**Fix.** A test that is under way counts with the time that it has taken so far (`node/disk_test.rs`). A disk whose writes all take over 750 ms is known within seven seconds and a heartbeat.
+
+**Test.** `a_second_slow_test_counts_before_it_has_ended` fails without it.
+
+**Cost.** A disk that has two slow writes in a row leaves the margin a moment sooner.
