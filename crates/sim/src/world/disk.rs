@@ -47,6 +47,7 @@ pub enum DiskTrouble {
 pub struct DiskImage {
     files: BTreeMap<String, Vec<u8>>,
     engine: ModelDisk,
+    has_lost_label: bool,
 }
 
 pub struct Drive {
@@ -142,9 +143,10 @@ impl Drive {
     }
 
     pub fn image(&self) -> DiskImage {
+        let has_lost_label = self.has_lost_label();
         let files = &self.folder.0.lock().files;
         let files = files.iter().map(|(name, file)| (name.clone(), file.lock().clone())).collect();
-        DiskImage { files, engine: self.engine.snapshot() }
+        DiskImage { files, engine: self.engine.snapshot(), has_lost_label }
     }
 
     /// Only while no process has the drive mounted.
@@ -152,6 +154,7 @@ impl Drive {
         let copy =
             |(name, file): (&String, &Vec<u8>)| (name.clone(), Arc::new(file.clone().into()));
         self.folder.0.lock().files = image.files.iter().map(copy).collect();
+        self.folder.0.lock().has_lost_label = image.has_lost_label;
         self.engine = image.engine.snapshot();
         self.set_trouble(self.trouble());
     }
