@@ -76,6 +76,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [full-disk-keeps-garbage](full-disk-keeps-garbage.md) | A node whose disk was almost at its last block kept spare log segments, and collected no garbage | fixed |
 | [full-disks-keep-shards](full-disks-keep-shards.md) | Shards never left full disks: not for new nodes, from a full zone, or from fallback servers | fixed |
 | [grown-timeout](grown-timeout.md) | After machines had stalled in turn, one flapping machine stopped commits, and status said healthy | fixed |
+| [guessed-id-erases-store](guessed-id-erases-store.md) | A node that had lost its identity could still erase a last copy, under a wrong id or a new one | fixed |
 | [health-flood](health-flood.md) | Anybody could take half of a node's event loop through `/health` | fixed |
 | [healthy-while-starved](healthy-while-starved.md) | Status said healthy while starved machines committed nothing | fixed |
 | [held-logs-not-copied](held-logs-not-copied.md) | Held commits were not copied again when their logs were lost, so status stayed DEGRADED until the hold moved | fixed |

@@ -1,6 +1,6 @@
 # copied-label-erases-store
 
-**As it stands:** fixed, as far as the other node can be reached. It takes an operator's slip, against which the guide warns.
+**As it stands:** fixed. It takes an operator's slip, against which the guide warns.
 
 **How it showed.** In the simulator, the last replica of a shard lost its identity files, and was given a label named as a neighbour's. It ran under that id, and dropped every shard that the neighbour did not have.
 
@@ -18,3 +18,6 @@ By hand, on three real processes, such a node exited twice, and started under it
 **Cost.** A node that has lost its identity starts up to 2 s later, if other nodes are silent. No message or format changes.
 
 **What it does not reach.** Silence proves nothing, so the node starts if the other is down. Then the two are like a folder and its copy, which the simulator counts as one bad machine.
+
+**Second reader.** By running, a node that started so erased its last copy: [guessed-id-erases-store](guessed-id-erases-store.md). By reading, no sound node is refused, since that takes an answer with its id from another address.
+The exception is a node that another of its own addresses leads back to, but it does not accept connections yet, and so is silent.

@@ -7,10 +7,12 @@ Such a store is promised to be kept until the node has its shards again, since a
 
 **Cause.** A node whose identity had been removed took the id in its label only if it had a store that *opened*. Under a new id it has no shard to wait for.
 
-**Fix.** Whatever is in quarantine or set aside counts as a store (`has_store` in `storage/persist.rs`).
+**Fix.** Whatever is in quarantine or set aside counts as a store (`find_stores` in `storage/persist.rs`).
 
 **Test.** `a_last_copy_that_cannot_be_opened_is_kept_although_its_identity_is_removed` failed before. Files that were set aside have no test.
 
 **Cost.** If the label names no node, such a folder is refused until its `storage` is removed, as the guide says.
 
-**What it does not reach.** A folder that has lost its label too, and has no log and no register, still joins as a new node if its store cannot be opened, and deletes that. [leftover-store](leftover-store.md) says why it is not refused.
+**What it does not reach.** A folder that has lost its label too, and has no log and no register, still joins as a new node if its store cannot be opened. [leftover-store](leftover-store.md) says why it is not refused.
+
+**Second reader.** By running, such a node deleted its store: [guessed-id-erases-store](guessed-id-erases-store.md). By reading, the only new refusal is the one under Cost.

@@ -4,7 +4,8 @@
 //! label, repeats the cluster, the founding and the node id. A node whose identity is damaged goes on
 //! under that id, since under a new one it would own no shard, and erase its store. So does one whose
 //! identity has been removed, if it has a store, even one that cannot be opened. A store never runs under a
-//! new id, and a folder with neither identity nor label is used only if it holds no data.
+//! new id, and a folder with neither identity nor label is used only if it holds no data that can be read.
+//! Either way the id is a guess, and storage is told so.
 
 use std::{io, sync::Arc};
 
@@ -14,7 +15,10 @@ use ledgerline_runtime::{Disk, Runtime};
 
 use super::setup::NodeError;
 use crate::{
-    coordinator::acceptor::Register, halt::Unreadable, log::segment_name::SegmentName, storage,
+    coordinator::acceptor::Register,
+    halt::Unreadable,
+    log::segment_name::SegmentName,
+    storage::{self, Stores, UNIDENTIFIED_FILE},
     twin_file::TwinFile,
 };
 
@@ -34,13 +38,14 @@ pub(crate) struct Identity {
 }
 
 impl Identity {
+    /// Also says whether the stores are known to be of this node id.
     pub(super) async fn load(
         runtime: &Runtime,
         disk: &dyn Disk,
         engine: &dyn Engine,
         expected: ClusterId,
         release: &Release,
-    ) -> Result<(TwinFile<Self>, Self), NodeError> {
+    ) -> Result<(TwinFile<Self>, Self, bool), NodeError> {
         let names = disk.list().await?;
         let (mut file, saved) = TwinFile::<Self>::open(disk, "identity").await?;
         let is_saved = saved.is_some();
@@ -48,13 +53,21 @@ impl Identity {
             let node = NodeId(runtime.random());
             Self { cluster: expected, founding: None, node, cluster_state: None }
         });
+        let mut is_identified = !names.iter().any(|name| name == UNIDENTIFIED_FILE);
         let labels = Vec::from_iter(names.iter().filter_map(|name| parse_label(name)));
         match (identity.founding, &labels[..]) {
             (None, &[(cluster, founding)]) => {
                 (identity.cluster, identity.founding) = (cluster, Some(founding));
             }
-            (None, _) if !is_saved && holds_data(disk, &names, engine).await? => {
-                return Err(NodeError::DataWithoutIdentity);
+            (None, _) if !is_saved => {
+                if has_log_or_register(disk, &names).await? {
+                    return Err(NodeError::DataWithoutIdentity);
+                }
+                match storage::find_stores(engine).await? {
+                    Stores::Usable => return Err(NodeError::DataWithoutIdentity),
+                    Stores::Unusable => is_identified = false,
+                    Stores::None => {}
+                }
             }
             _ => {}
         }
@@ -66,13 +79,22 @@ impl Identity {
         if !is_saved {
             match former_id(&names, engine).await? {
                 // Saved with the next cluster state. Until then each start finds the identity lost.
-                Some(node) => identity.node = node,
-                None => file.save(&identity).await?,
+                Some(node) => {
+                    (identity.node, is_identified) = (node, false);
+                    // A full disk must not keep the node from starting.
+                    _ = disk.create(UNIDENTIFIED_FILE).await;
+                }
+                None => {
+                    if !is_identified {
+                        disk.create(UNIDENTIFIED_FILE).await?;
+                    }
+                    file.save(&identity).await?
+                }
             }
         }
         // An older release keeps no label. A full disk must not keep the node from starting.
         _ = identity.replace_labels(disk, &names).await;
-        Ok((file, identity))
+        Ok((file, identity, is_identified))
     }
 
     pub(super) async fn save_label(&self, disk: &dyn Disk) -> io::Result<()> {
@@ -113,18 +135,17 @@ async fn former_id(names: &[String], engine: &dyn Engine) -> Result<Option<NodeI
         return Ok(labelled);
     }
     let is_labelled = names.iter().any(|name| parse_label(name).is_some());
-    if is_labelled && storage::has_store(engine).await? {
+    if is_labelled && storage::find_stores(engine).await? != Stores::None {
         return labelled.map(Some).ok_or(NodeError::StoreWithoutNodeId);
     }
     Ok(None)
 }
 
-/// Whether any role would find something in the folder. Another release's data is an error.
-async fn holds_data(disk: &dyn Disk, names: &[String], engine: &dyn Engine) -> io::Result<bool> {
+/// Another release's data is an error.
+async fn has_log_or_register(disk: &dyn Disk, names: &[String]) -> io::Result<bool> {
     if let Some((name, segment)) = names.iter().find_map(|it| Some((it, SegmentName::parse(it)?))) {
         return segment.map(|_| true).map_err(|reason| Unreadable::new(name, reason).into());
     }
-    let has_register = names.iter().any(|name| name.starts_with("register."))
-        && TwinFile::<Register>::open(disk, "register").await?.1.is_some();
-    Ok(has_register || storage::has_usable_store(engine).await?)
+    Ok(names.iter().any(|name| name.starts_with("register."))
+        && TwinFile::<Register>::open(disk, "register").await?.1.is_some())
 }

@@ -30,6 +30,7 @@ mod shared;
 mod size_sample;
 mod store;
 mod traffic;
+mod unidentified;
 mod unreadable;
 mod watches;
 mod window;
@@ -56,13 +57,14 @@ use self::assignment::Assignment;
 use self::cache::Cache;
 use self::copy::CopyLimiter;
 use self::persist::DISK_RETRY_AFTER;
-pub use self::persist::{has_store, has_usable_store};
+pub use self::persist::{Stores, find_stores};
 use self::quarantine::Quarantine;
 use self::reads::Read;
 use self::server::Server;
 use self::shared::Ending;
 use self::size_sample::SizeSample;
 use self::store::Manifest;
+pub use self::unidentified::UNIDENTIFIED_FILE;
 use crate::cursor;
 use crate::host::Host;
 use crate::inherited::Slot;
@@ -94,10 +96,13 @@ impl Storage {
         database: Database,
         engine: Rc<dyn Engine>,
         disk: Arc<dyn Disk>,
+        is_identified: bool,
     ) -> Rc<Self> {
         let database = database.with_options(Options::system());
         let assignment = Signal::default();
-        tasks.spawn(assignment::track(host.clone(), database.clone(), assignment.clone()));
+        if is_identified {
+            tasks.spawn(assignment::track(host.clone(), database.clone(), assignment.clone()));
+        }
         let share = host.settings.memory(Share::Cache) as u64;
         let cache = Cache::new(engine, share.min(host.settings.cache_bytes_max) as usize);
         tasks.spawn(cache.clone().keep_filling());
@@ -106,7 +111,7 @@ impl Storage {
             host.clone(),
             database.clone(),
             engine.clone(),
-            disk,
+            disk.clone(),
             assignment.clone(),
         );
         let storage = Rc::new(Self {
@@ -120,6 +125,10 @@ impl Storage {
             quarantine,
         });
         tasks.spawn(storage.clone().run());
+        if !is_identified {
+            let storage = storage.clone();
+            tasks.spawn(async move { storage.track_when_safe(&*disk).await });
+        }
         storage
     }
 

@@ -35,17 +35,18 @@ pub async fn open(halt: &Halt, engine: &dyn Engine) -> Result<Option<Vec<u8>>, E
     halt.unless_understood(STORE, understood(engine.open().await)).await
 }
 
-/// Whether the engine has anything that a node would keep while it lacks a shard, if only for a
-/// person to salvage.
-pub async fn has_store(engine: &dyn Engine) -> io::Result<bool> {
-    Ok(has_usable_store(engine).await?
-        || !engine.quarantined().await.map_err(io::Error::other)?.is_empty()
-        || engine.has_set_aside().now_or_never().is_some())
+/// The best that an engine has.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stores {
+    None,
+    /// What only a person could salvage.
+    Unusable,
+    /// A store that would answer reads, if only from quarantine.
+    Usable,
 }
 
-/// Whether the engine has a store that would answer reads, if only from quarantine. Another
-/// release's store is an error.
-pub async fn has_usable_store(engine: &dyn Engine) -> io::Result<bool> {
+/// Another release's store is an error.
+pub async fn find_stores(engine: &dyn Engine) -> io::Result<Stores> {
     // `None` if the store is too damaged to be opened.
     let has_data = async |engine: &dyn Engine| -> io::Result<Option<bool>> {
         match understood(engine.open().await).map_err(|it| Unreadable::new(STORE, it))? {
@@ -54,16 +55,18 @@ pub async fn has_usable_store(engine: &dyn Engine) -> io::Result<bool> {
         }
     };
     match has_data(engine).await? {
-        Some(true) => return Ok(true),
+        Some(true) => return Ok(Stores::Usable),
         Some(false) => {}
         None => engine.put_in_quarantine().await.map_err(io::Error::other)?,
     }
+    let mut has_any = engine.has_set_aside().now_or_never().is_some();
     for quarantined in engine.quarantined().await.map_err(io::Error::other)? {
         if has_data(&*quarantined).await? == Some(true) {
-            return Ok(true);
+            return Ok(Stores::Usable);
         }
+        has_any = true;
     }
-    Ok(false)
+    Ok(if has_any { Stores::Unusable } else { Stores::None })
 }
 
 fn understood<T>(opened: Result<T, EngineError>) -> Result<Result<T, EngineError>, FormatError> {

@@ -118,6 +118,10 @@ impl Quarantine {
         self.states.borrow().iter().any(|state| matches!(state, State::Opening))
     }
 
+    pub fn has_unreadable(&self) -> bool {
+        self.states.borrow().iter().any(|state| matches!(state, State::Unreadable))
+    }
+
     /// Whether some old store cannot say what it has, but may again.
     fn is_in_doubt(&self) -> bool {
         self.is_opening() || self.servers().iter().any(|old| old.shared.check_engine().is_err())

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use ledgerline_client::{Options, Transaction};
+use ledgerline_client::{Options, Transaction, admin::WriteOff};
 use ledgerline_engine::Fault;
 use ledgerline_protocol::{
     Trust,
@@ -113,5 +113,92 @@ fn a_node_with_the_label_of_a_running_one_does_not_erase_its_last_copy() {
         node.drive.borrow().rename_file(&copied, &own);
         cluster.bring_up(node);
         expect_row(story).await;
+    });
+}
+
+#[test]
+fn a_node_with_the_label_of_one_that_is_down_does_not_erase_its_last_copy() {
+    with_owners_and_spares(async |cluster, story, owners, spares| {
+        let (node, neighbour) = (&owners[0].nodes[0], &spares[0].nodes[0]);
+        let [own, copied] =
+            [node, neighbour].map(|it| it.drive.borrow().file_names("founding-").remove(0));
+        owners[1..].iter().chain(&spares[..1]).for_each(|machine| cluster.destroy(machine));
+        cluster.take_down(node);
+        node.drive.borrow().remove_files("identity.");
+        node.drive.borrow().rename_file(&own, &copied);
+        // At the second start, the wrong id is in its identity.
+        for _ in 0..2 {
+            cluster.bring_up(node);
+            cluster.sleep(TIME_LIMIT / 2).await;
+            cluster.take_down(node);
+        }
+        node.drive.borrow().remove_files("identity.");
+        node.drive.borrow().rename_file(&copied, &own);
+        cluster.bring_up(node);
+        expect_row(story).await;
+        story.heal().await.unwrap();
+        assert_eq!(node.drive.borrow().count_files("unidentified-"), 0);
+    });
+}
+
+#[test]
+fn a_store_that_cannot_be_opened_in_a_bare_folder_is_kept_until_others_serve_every_shard() {
+    with_owners_and_spares(async |cluster, story, owners, _| {
+        let node = &owners[0].nodes[0];
+        owners[1..].iter().for_each(|owner| cluster.cut_power(owner));
+        cluster.take_down(node);
+        node.drive.borrow().remove_files("");
+        node.drive.borrow().corrupt_engine(Fault::CorruptMetadata);
+        for _ in 0..2 {
+            cluster.bring_up(node);
+            cluster.sleep(TIME_LIMIT / 2).await;
+            cluster.take_down(node);
+            assert_eq!(node.drive.borrow().quarantined_stores().len(), 1);
+        }
+        cluster.bring_up(node);
+        cluster.restore_power(&owners[1]);
+        expect_row(story).await;
+        cluster.sleep(10 * SECOND).await;
+        assert_eq!(node.drive.borrow().quarantined_stores().len(), 0);
+    });
+}
+
+/// Every node that could take the shard is waiting to know that it has no last copy.
+#[test]
+fn stores_of_unknown_nodes_hold_up_no_write_off() {
+    with_owners_and_spares(async |cluster, story, owners, spares| {
+        owners.iter().for_each(|owner| cluster.destroy(owner));
+        for node in spares.iter().map(|it| &it.nodes[0]) {
+            cluster.take_down(node);
+            node.drive.borrow().remove_files("");
+            node.drive.borrow().corrupt_engine(Fault::CorruptMetadata);
+            cluster.bring_up(node);
+        }
+        cluster.sleep(TIME_LIMIT / 2).await;
+        let (database, file) = (&story.operator.database, cluster.file());
+        let plan = WriteOff::plan(database, &file).await.unwrap().unwrap();
+        plan.carry_out(database, &file).await.unwrap();
+        story.heal().await.unwrap();
+    });
+}
+
+#[test]
+fn a_move_that_has_kept_a_dead_destination_ends_once_an_owner_is_back() {
+    with_owners_and_spares(async |cluster, story, owners, spares| {
+        let cut = |spare: &Rc<Machine>| links_between(spare, owners.iter().map(|it| it.id));
+        let links = Vec::from_iter(spares.iter().flat_map(cut));
+        cluster.network.cut(&links);
+        owners[1..].iter().for_each(|owner| cluster.destroy(owner));
+        cluster.sleep(TIME_LIMIT / 2).await;
+        cluster.cut_power(&owners[0]);
+        let shard = users_shard(story).await;
+        let is_destination =
+            |it: &&Rc<Machine>| shard.destinations().any(|to| to.machine == it.name);
+        cluster.destroy(spares.iter().find(is_destination).unwrap());
+        cluster.sleep(TIME_LIMIT).await;
+        cluster.network.heal(&links);
+        cluster.restore_power(&owners[0]);
+        expect_row(story).await;
+        story.heal().await.unwrap();
     });
 }
