@@ -1,8 +1,8 @@
 //! Giving up shards whose every copy is gone, so that the cluster can serve all keys again.
 //!
 //! One transaction gives such a shard to a single new owner, marks it to be started empty, and
-//! deposes the distributor, whose successor makes the other copies in the usual way, and then
-//! removes the mark.
+//! deposes the distributor, whose successor makes the other copies in the usual way. The new owner
+//! removes the mark once it has the shard on its disk, and failing that the distributor does.
 //!
 //! The transaction also clears the range, for a former owner that comes back, which clients may
 //! still ask. The new owner clears it once more, and has it from that very version on. So backups

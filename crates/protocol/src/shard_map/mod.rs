@@ -10,7 +10,7 @@
 //! | `\xff/shards/` begin | the [`Shard`] |
 //! | `\xff/assigned/` node, begin | the end of a shard of which that node is an owner or a destination |
 //! | `\xff/stamp/` node | the last [`Revision`] that changed which keys are assigned to that node |
-//! | `\xff/written-off/` begin | a node: the shard has lost every copy, and this new owner starts it empty. Removed once it has other owners |
+//! | `\xff/written-off/` begin | a node: the shard has lost every copy, and this new owner starts it empty. Removed once it has done so, or the shard has other owners |
 //! | `\xff/vacated/` begin | for the distributor alone: the machines whose places the shard has not filled |
 //! | `\xff/trim` | the trim point, a batch number |
 //! | `\xff/trim-samples` | for the distributor alone: some batches, and when each is old enough to be trimmed |

@@ -37,7 +37,7 @@ pub struct Server {
     pub shared: Rc<Shared>,
     pub reads: Rc<Reads>,
     pub shards: Rc<Shards>,
-    pub persister: Persister,
+    pub persister: Rc<Persister>,
     tasks: Tasks,
 }
 
@@ -57,7 +57,7 @@ impl Server {
         Rc::new(Self {
             reads: Rc::new(Reads::new(shared.clone(), tasks.clone())),
             shards: Rc::new(Shards::new(shared.clone())),
-            persister: Persister::new(shared.clone(), manifest),
+            persister: Rc::new(Persister::new(shared.clone(), manifest)),
             shared,
             tasks,
         })
@@ -71,9 +71,10 @@ impl Server {
         assignment: &Signal<Option<Assignment>>,
         is_copying_halted: Signal<bool>,
     ) -> Ending {
-        let Self { shared, shards, .. } = &**self;
+        let Self { shared, shards, persister, .. } = &**self;
         shared.store.borrow_mut().stagger(shared.host.runtime.random_fraction());
-        let copier = Copier::new(shared.clone(), shards.clone(), is_copying_halted);
+        let copier =
+            Copier::new(shared.clone(), shards.clone(), persister.clone(), is_copying_halted);
         self.tasks.spawn(copier.run(database.clone()));
         let assignment = assignment.clone();
         self.spawn(async move |server| server.shards.follow_assignments(&assignment).await);

@@ -24,7 +24,9 @@ use ledgerline_runtime::{Signal, probe};
 use self::allowance::Allowance;
 pub use self::source::CopyLimiter;
 use super::assignment::Shards;
+use super::persist::Persister;
 use super::shared::Shared;
+use super::store::Store;
 
 /// Shards copied at once. Each begins with a wait if its source is behind, as in a bulk load.
 const COPIERS: usize = 16;
@@ -86,6 +88,7 @@ pub struct Job {
 pub struct Copier {
     shared: Rc<Shared>,
     shards: Rc<Shards>,
+    persister: Rc<Persister>,
     claims: RefCell<Claims>,
     silent: Silent,
     allowance: Allowance,
@@ -94,9 +97,14 @@ pub struct Copier {
 }
 
 impl Copier {
-    pub fn new(shared: Rc<Shared>, shards: Rc<Shards>, is_halted: Signal<bool>) -> Self {
+    pub fn new(
+        shared: Rc<Shared>,
+        shards: Rc<Shards>,
+        persister: Rc<Persister>,
+        is_halted: Signal<bool>,
+    ) -> Self {
         let (claims, silent, allowance) = Default::default();
-        Self { shared, shards, claims, silent, allowance, is_halted }
+        Self { shared, shards, persister, claims, silent, allowance, is_halted }
     }
 
     pub async fn run(self, database: Database) {
@@ -114,7 +122,11 @@ impl Copier {
                 self.change_claim(&claim, Some(&job.range));
                 claim = job.range.clone();
                 tracing::debug!(range = %claim, "copying");
+                let is_written_off = job.new_owner == Some(self.shared.host.info.id);
                 is_done = self.copy_range(database, job).await;
+                if is_done && is_written_off {
+                    self.end_write_off(database, &claim).await;
+                }
                 tracing::debug!(range = %claim, is_done, "copied");
             }
             failures = if is_done { 0 } else { failures + 1 };
@@ -245,6 +257,27 @@ impl Copier {
         // Other commits may follow the clear in its batch, so all of that batch must be applied.
         let version = cleared.committed().expect("it wrote something").version.minus(1);
         Some(Chunk { version, range: range.clone(), rows: Rows::default() })
+    }
+
+    /// Removes the mark of a shard that has been started empty, once that is durable. If this server
+    /// lost its copy later, it would clear what has been committed since.
+    async fn end_write_off(&self, database: &Database, range: &KeyRange) {
+        let is_durable = |range| self.persister.safely_held().held.max_over(range).is_some();
+        let is_settled =
+            |store: &Store| store.held().max_over(range).is_none() || is_durable(range);
+        self.shared.wait_for(|store| is_settled(store).then_some(())).await;
+        let unmark = async |tx: Transaction| {
+            if let Some(Job { shard, new_owner, .. }) = look_up(tx.clone(), range.clone()).await?
+                && new_owner == Some(self.shared.host.info.id)
+                && self.persister.safely_held().held.max_over(&shard.range).is_some()
+            {
+                tx.clear(shard_map::written_off_key(&shard.range.begin));
+            }
+            Ok(())
+        };
+        while database.run(&unmark).await.is_err() {
+            self.shared.host.runtime.sleep(RETRY_AFTER).await;
+        }
     }
 
     async fn fetch(&self, source: &Address, request: &Fetch) -> Option<Chunk> {
