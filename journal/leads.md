@@ -61,7 +61,6 @@ Two more are from real processes, in the runs of [payloads-pass-budget](bugs/pay
 
 ## Not run
 
-- By reading: a store takes its position for one of the present history if the logs have the next batch but cannot give that very one (`is_other_batch`). That matters only if a dropped history and the present one have both leapt.
 - Every mutant in one go, 100,000 seeds of the last code, every story on a hundred seeds, and the suite on two cores.
 - Real S3, a real FoundationDB as the source of an import since the fixes, the container, and the dashboard. We had none of those to try.
 - Power cuts on XFS or btrfs, and devices with blocks over 4 kB.

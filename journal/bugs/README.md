@@ -164,6 +164,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [undialled-controller](undialled-controller.md) | A controller that took no new connections kept leading, and beside a hung disk nothing committed | fixed |
 | [unknown-engine-layout](unknown-engine-layout.md) | A store of an unknown layout did not stop the node | fixed |
 | [unopened-store-gets-new-id](unopened-store-gets-new-id.md) | Beside removed identity files, a store that could not be opened was deleted at once | fixed |
+| [unread-batch-passes-for-same](unread-batch-passes-for-same.md) | A store took a dropped history for the present one if no log could give its own batch | fixed |
 | [unread-identity-erases-store](unread-identity-erases-store.md) | A node that could not read its identity at its start erased its store, even the last copy | fixed |
 | [unread-segment-reused](unread-segment-reused.md) | A log wrote over blocks that it could not read at its start, and that held the last copy of commits | fixed |
 | [unread-tail-dropped](unread-tail-dropped.md) | A recovery dropped the last commits if three logs were blank or could not read them at their start | fixed |

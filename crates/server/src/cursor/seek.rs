@@ -74,12 +74,10 @@ pub async fn position_at(
     Ok(low)
 }
 
-/// Whether the logs show that the committed batch with the number of `batch` is another.
-pub async fn is_other_batch(host: &Rc<Host>, batch: BatchId) -> bool {
-    batch != BatchId::ORIGIN
-        && version_of(host, batch.number, &Unhurried::default())
-            .await
-            .is_ok_and(|version| version != batch.version)
+/// Whether the committed batch with the number of `batch` is another.
+pub async fn is_other_batch(host: &Rc<Host>, batch: BatchId) -> Result<bool, NoEntry> {
+    Ok(batch != BatchId::ORIGIN
+        && version_of(host, batch.number, &Unhurried::default()).await? != batch.version)
 }
 
 /// How far the logs can be read without a gap, from `after` on to the committed batch `last`.

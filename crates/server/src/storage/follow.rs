@@ -17,13 +17,14 @@ use super::applier::Applier;
 use super::assignment::Shards;
 use super::reads::Reads;
 use super::shared::{Ending, Shared};
-use crate::cursor::{Assembler, Cursor, Hedges, NoEntry, Reader, is_other_batch};
+use crate::cursor::{Assembler, Cursor, Hedges, LEAP_MIN, NoEntry, Reader, is_other_batch};
 use crate::history;
 use crate::host::Host;
 
 const INQUIRY_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long an entry that seems lost may still take, once the others are known to be serving.
 const LAST_CHANCE: Duration = Duration::from_secs(5);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 pub struct Follower<'s> {
     shared: &'s Shared,
@@ -91,16 +92,24 @@ impl<'s> Follower<'s> {
     }
 
     /// If both histories have leapt, only the logs can tell which one the store is of. To be called
-    /// once the next batch has come, which shows that the store's own number is committed.
-    async fn check_position(&self) -> Result<(), NoEntry> {
+    /// once the `next` batch has come, which shows that the store's own number is committed.
+    async fn check_position(&self, next: Version) -> Result<(), NoEntry> {
         let (host, applied) = (&self.shared.host, self.shared.store.borrow().applied());
         let was_forced = || host.cluster_state().is_some_and(|it| history::was_forced(&it));
-        if !self.shared.is_position_checked.get()
-            && was_forced()
-            && Box::pin(is_other_batch(host, applied)).await
-        {
-            tracing::warn!("storage has commits that a forced recovery has dropped");
-            return Err(NoEntry::Trimmed);
+        if !self.shared.is_position_checked.get() && was_forced() {
+            match Box::pin(is_other_batch(host, applied)).await {
+                Ok(false) => {}
+                Ok(true) => {
+                    tracing::warn!("storage has commits that a forced recovery has dropped");
+                    return Err(NoEntry::Trimmed);
+                }
+                // The logs cannot tell, but another history would hardly come so close.
+                Err(_) if (1..=LEAP_MIN).contains(&next.since(applied.version)) => {}
+                Err(_) => {
+                    host.runtime.sleep(ASK_AGAIN_AFTER).await;
+                    return Err(NoEntry::Lost);
+                }
+            }
         }
         self.shared.is_position_checked.set(true);
         if let Some(slot) = self.shared.slot.filter(|_| self.shared.is_inherited()) {
@@ -209,7 +218,7 @@ impl<'s> Follower<'s> {
             if self.shared.large_entry_since.get().is_some() {
                 self.shared.large_entry_since.set(None);
             }
-            self.check_position().await?;
+            self.check_position(entries[0].batch_id.version).await?;
             self.check_snapshots(&entries);
             let last = entries.last().expect("the cursor has no end");
             self.delay_for_drill(last.batch_id.version).await;

@@ -11,7 +11,7 @@ use ledgerline_client::{
     ChangeFeedError, Database, Position, Transaction,
     admin::{Refounding, configure, declare_lost, status},
 };
-use ledgerline_engine::Fault;
+use ledgerline_engine::{Fault, SimpleBatch};
 use ledgerline_protocol::{
     KeyRange, ProtocolRange, Trust, Version,
     messages::{
@@ -21,8 +21,12 @@ use ledgerline_protocol::{
     status::NodeClass,
 };
 use ledgerline_runtime::{BLOCK_BYTES, race};
+use ledgerline_server::storage::parts::{decode_manifest, encode_manifest};
 
-use super::incidents::{SECOND, seed};
+use super::{
+    incidents::{SECOND, seed},
+    inspect::links_between,
+};
 use crate::{
     backup::{BackupDrill, scratch},
     cluster::{Cluster, Machine},
@@ -927,6 +931,49 @@ fn a_store_does_not_serve_a_dropped_history_if_both_have_leapt() {
     });
 }
 
+/// The number that the store had reached happens to be the last that the logs have trimmed.
+#[test]
+fn a_store_does_not_serve_a_dropped_history_if_the_logs_cannot_give_its_own_batch() {
+    let mut scenario = Scenario::calm(14);
+    scenario.machines[..10].fill(vec![NodeClass::Pipeline]);
+    scenario.machines[10..].fill(vec![NodeClass::Storage]);
+    play(scenario, async |cluster, story| {
+        let ahead = leave_a_store_ahead(cluster, story, Some(Version(1 << 55))).await;
+        let database = force_recovery_without(cluster, story, &ahead).await;
+        database.advance_version_past(Version(1 << 56)).await.unwrap();
+        cluster.sleep(80 * SECOND).await;
+        let trim = async || {
+            status(database.rpc(), &cluster.file()).await.unwrap().distribution.unwrap().trim
+        };
+        let before = trim().await;
+        while trim().await == before {
+            cluster.sleep(SECOND / 50).await;
+        }
+        let (_, engine) = ahead.nodes[0].drive.borrow().mount(&cluster.director);
+        let metadata = engine.open().await.unwrap().unwrap();
+        let mut manifest = decode_manifest(&metadata).unwrap().unwrap();
+        manifest.position.number = trim().await;
+        engine.write(Arc::new(SimpleBatch::default()), encode_manifest(&manifest)).await.unwrap();
+        engine.make_durable().await.unwrap();
+        cluster.sleep(SECOND / 2).await;
+
+        // So it cannot read that its shards have been given away.
+        let stores = cluster.machines().into_iter().skip(10).map(|it| it.id);
+        let links = links_between(&ahead, stores.filter(|id| *id != ahead.id));
+        cluster.network.cut(&links);
+        cluster.restore_power(&ahead);
+        for _ in 0..400 {
+            commit(&database).await;
+            let get = Get { version: present(&database).await, key: "k".into() };
+            let answer = database.rpc().call(&ahead.nodes[0].address, &get).await.ok();
+            assert_ne!(answer, Some(Ok(Some("dropped".into()))));
+            cluster.sleep(SECOND / 20).await;
+        }
+        cluster.network.heal(&links);
+        assert_eq!(get(&database).await, "kept");
+    });
+}
+
 /// A store that is rebuilding has made a copy of "dropped" durable, and nothing of the stream since "kept".
 /// A recovery is then forced between the two. Returns that store's machine, which is off.
 async fn leave_a_copy_ahead(
@@ -986,6 +1033,34 @@ fn a_store_copies_again_what_it_had_just_copied_of_a_dropped_history_that_had_le
             assert_store_comes_round(cluster, &database, &ahead).await;
         });
     }
+}
+
+/// The copy is ahead of its store here too, but the recovery keeps all of it, and its sources are lost.
+#[test]
+fn a_last_copy_that_was_just_made_outlives_a_forced_recovery_that_keeps_it() {
+    let mut scenario = Scenario::calm(13);
+    scenario.machines[..10].fill(vec![NodeClass::Pipeline]);
+    scenario.machines[10..].fill(vec![NodeClass::Storage]);
+    play(scenario, async |cluster, story| {
+        let (database, logs) = (&story.operator.database, logs(cluster, story).await);
+        set(database, "kept").await;
+        cluster.sleep(60 * SECOND).await;
+        let mut sources = cluster.machines().split_off(10);
+        let last = sources.pop().unwrap();
+        cluster.cut_power(&last);
+        last.nodes[0].drive.borrow().corrupt_engine(Fault::CorruptMetadata);
+        cluster.restore_power(&last);
+        cluster.sleep(2 * SECOND).await;
+
+        cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
+        logs[..3].iter().chain(&sources).for_each(|it| put_in(it, &DiskImage::default()));
+        cluster.machines().iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(6 * SECOND).await;
+        let database = force_recovery(cluster).await;
+        assert_eq!(get(&database).await, "kept");
+        cluster.sleep(30 * SECOND).await;
+        assert_eq!(get(&database).await, "kept");
+    });
 }
 
 /// Starts the machine, and asks it as a copier would from the first moment on.

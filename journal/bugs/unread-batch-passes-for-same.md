@@ -1,0 +1,17 @@
+# unread-batch-passes-for-same
+
+**As it stands:** fixed. It gave wrong answers, and took a dropped history and a present one that had both leapt.
+
+**How it showed.** It was found by reading, and a second reader showed it in the simulator, with a store whose batch number was set to the last that the logs had trimmed. That store served a commit which `force-recover` had dropped.
+
+**Cause.** A store compares its own batch with the logs' batch of that number. If the logs had the next batch, but could not give that one, it took the error for a match.
+
+**Fix.** After such an error the store goes on only if the next batch is at most 15 s after its own. Otherwise it does as when an entry is lost: it keeps asking, and goes into quarantine once others serve all its shards (`storage/follow.rs`).
+
+**Option that lost.** To take every error for another history. A sound store would go into quarantine and stop answering, even with a last copy.
+
+**Test.** `a_store_does_not_serve_a_dropped_history_if_the_logs_cannot_give_its_own_batch`. The mutant is `history-unread-batch-matches`.
+
+**Cost.** After a forced recovery, a sound store is copied anew if no log has its own batch and a longer pause or a leap follows just that one. If it is a last copy, it is kept but waits. No message or format changes.
+
+**What it does not reach.** Two histories that have leapt to within those 15 s of each other, at the very batch that no log can give.
