@@ -6,7 +6,10 @@ use ledgerline_client::{Options, Transaction, admin::WriteOff};
 use ledgerline_engine::Fault;
 use ledgerline_protocol::{
     Trust,
-    messages::storage::Inventory,
+    messages::{
+        control::Configure,
+        storage::{Get, Inventory},
+    },
     shard_map::{self, Replica, Shard},
     status::NodeClass,
 };
@@ -200,5 +203,50 @@ fn a_move_that_has_kept_a_dead_destination_ends_once_an_owner_is_back() {
         cluster.restore_power(&owners[0]);
         expect_row(story).await;
         story.heal().await.unwrap();
+    });
+}
+
+/// The store goes into quarantine, where it still has the row.
+#[test]
+fn a_shard_that_was_written_off_is_not_cleared_again_when_its_only_owner_finds_damage() {
+    with_owners_and_spares(async |cluster, story, owners, _| {
+        let (database, file) = (&story.operator.database, cluster.file());
+        // While the first logs are there, a founder rebuilds its store from them.
+        assert!(story.operator.configure(Configure::Proxies(Some(2))).await);
+        cluster.sleep(5 * SECOND).await;
+        while !database.view().get().unwrap().cluster_state.retired.is_empty() {
+            cluster.sleep(SECOND).await;
+        }
+        owners.iter().for_each(|owner| cluster.destroy(owner));
+        cluster.sleep(3 * SECOND).await;
+        let plan = WriteOff::plan(database, &file).await.unwrap().unwrap();
+        let damage = async {
+            let heir = loop {
+                if let [heir] = &users_shard(story).await.owners[..] {
+                    break machine_at(cluster, &heir.address);
+                }
+            };
+            let node = &heir.nodes[0];
+            let is_served = async || {
+                let version = database.run(|tx| tx.read_version()).await.unwrap();
+                let get = Get { version, key: "kept".into() };
+                database.rpc().call(&node.address, &get).await.unwrap().is_ok()
+            };
+            while !is_served().await {}
+            let set = async |transaction: Transaction| {
+                transaction.set("kept", "yes");
+                Ok(())
+            };
+            database.run(set).await.unwrap();
+            cluster.sleep(SECOND / 20).await;
+            cluster.take_down(node);
+            let image = node.drive.borrow().image();
+            node.drive.borrow().add_to_quarantine(&image);
+            node.drive.borrow().corrupt_engine(Fault::CorruptMetadata);
+            cluster.bring_up(node);
+        };
+        futures::join!(plan.carry_out(database, &file), damage).0.unwrap();
+        cluster.sleep(10 * SECOND).await;
+        expect_row(story).await;
     });
 }
