@@ -30,8 +30,8 @@ A sibling that was fixed with its bug is in that bug's file, and is not repeated
 | A write-off reads the whole map in one transaction | With 160,000 shards, at 1 Gbit/s, the plan is made: `the_lost_shards_of_forty_terabytes_can_be_listed`. It was not carried out at that size |
 | `init` with a client's certificate keeps retrying | It says at once that it needs an operator's, and fails with that after 15 s |
 | A replica beside the sequencer that is over 2 s behind falls further | Its teammates answer, and the distributor replaces a server that keeps losing ground: `a_server_that_is_behind_is_replaced_only_if_it_keeps_losing_ground`. That is the planner's model, not a real cluster |
-| Wide seed 700206 at dcbc1ea: a node with neither identity nor label keeps a restarted cluster waiting | The faults had removed the label, and rotted both identity files. The node refused the folder, as promised. The simulator's operator now erases it, as the error says, but only if a fault took the label |
-| Wide seed 700132 at dcbc1ea: a replica answers the audit with "too old" | It was not one replica, but others in each of 16 passes. That run has a window of 0.3 s, stalls of up to 1.1 s, and 360 replicas of shards, all of which had to answer in one pass. In such runs the audit now asks again, for as long as a stall lasts |
+| Wide seed 700206 at dcbc1ea: a node with neither identity nor label keeps a restarted cluster waiting | The faults had removed the label, and rotted both identity files. The node refused the folder, as promised. The simulator's operator now erases it, as the error says, but only if a fault took the label. A second reader agreed, but found that this outlasted a change of disk, which it no longer does |
+| Wide seed 700132 at dcbc1ea: a replica answers the audit with "too old" | It was not one replica, but others in each of 16 passes. That run has a window of 0.3 s, stalls of up to 1.1 s, and 360 replicas of shards, all of which had to answer in one pass. In such runs the audit now asks again, for as long as a stall lasts. A second reader agreed: every answer is still compared, within the same time limit, and a replica that keeps refusing still fails |
 | Certificates are renewed under commits; `restore --prefix` beside writers; two real releases | [The outside check](../docs/verdicts.md): `--tls`, `restore-beside`, `upgrade` |
 
 The model check passed at full size at ce14c02. Since then only the suite's smaller models have run.

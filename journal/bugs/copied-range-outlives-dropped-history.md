@@ -22,3 +22,8 @@ Slices have no story. Earlier stories left a store ahead by 15 s, and none was c
 **Cost.** Such a range is erased, and not kept for a person to salvage, even if its source has been lost since. After a forced recovery, a store that restarts counts for what it had just copied only once it has caught up with that. No message or format changes.
 
 **What it does not reach.** A replica that went through a forced recovery under an earlier build keeps such rows. `ledgerline check` finds that it differs.
+
+**Second reader.** By running, a last copy that was ahead of its store, and of the history that was kept, was served: `a_last_copy_that_was_just_made_outlives_a_forced_recovery_that_keeps_it`.
+By reading, every snapshot has the version of a batch or the one before, so none of the kept history is dropped, and a drop is written with the position that passes it.
+The cost is wider than copies. All replicas slice a heavy batch, so if a forced recovery ends just before one, each erases the same slices, with the older rows between their keys. Had it ended any earlier, those stores would all be in quarantine. That was not run.
+The check of a store's own position had a hole: [unread-batch-passes-for-same](unread-batch-passes-for-same.md).

@@ -18,3 +18,7 @@ Nodes also [discard quarantined stores](discard-on-word-of-memory.md) on the wor
 **Cost.** While a shard has no live copy, a dead destination holds back the trim point until it is declared lost, as a dead owner does. No message or format changes.
 
 **What it does not reach.** A distributor that runs 3cd6cf4 or 9d21692. And the last owner may die just after it has said that it has its copy, and a destination has been turned away on that word.
+
+**Second reader.** By running, a move that has kept a dead destination ends by itself once an owner is back: `a_move_that_has_kept_a_dead_destination_ends_once_an_owner_is_back`.
+By reading, one wait is new. If every owner's disk is full, and a destination dies before this distributor has heard that it lacks the shard, the move waits until an owner has room or the destination is declared lost.
+That was left, since the same owners may be failing their reads, and the destination may then have the last copy.
