@@ -77,6 +77,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [full-disk-keeps-garbage](full-disk-keeps-garbage.md) | A node whose disk was almost at its last block kept spare log segments, and collected no garbage | fixed |
 | [full-disks-keep-shards](full-disks-keep-shards.md) | Shards never left full disks: not for new nodes, from a full zone, or from fallback servers | fixed |
 | [grown-timeout](grown-timeout.md) | After machines had stalled in turn, one flapping machine stopped commits, and status said healthy | fixed |
+| [guessed-id-erases-store](guessed-id-erases-store.md) | A node that had lost its identity could still erase a last copy, under a wrong id or a new one | fixed |
 | [health-flood](health-flood.md) | Anybody could take half of a node's event loop through `/health` | fixed |
 | [healthy-while-starved](healthy-while-starved.md) | Status said healthy while starved machines committed nothing | fixed |
 | [held-logs-not-copied](held-logs-not-copied.md) | Held commits were not copied again when their logs were lost, so status stayed DEGRADED until the hold moved | fixed |
@@ -176,6 +177,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [unknown-engine-layout](unknown-engine-layout.md) | A store of an unknown layout did not stop the node | fixed |
 | [unmounted-folder-takes-files](unmounted-folder-takes-files.md) | A backup listed files that had gone under the mount point, while its folder was unmounted for a moment | fixed |
 | [unopened-store-gets-new-id](unopened-store-gets-new-id.md) | Beside removed identity files, a store that could not be opened was deleted at once | fixed |
+| [unread-batch-passes-for-same](unread-batch-passes-for-same.md) | A store took a dropped history for the present one if no log could give its own batch | fixed |
 | [unread-identity-erases-store](unread-identity-erases-store.md) | A node that could not read its identity at its start erased its store, even the last copy | fixed |
 | [unread-segment-reused](unread-segment-reused.md) | A log wrote over blocks that it could not read at its start, and that held the last copy of commits | fixed |
 | [unread-tail-dropped](unread-tail-dropped.md) | A recovery dropped the last commits if three logs were blank or could not read them at their start | fixed |
@@ -186,5 +188,6 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [watches-starve-gets](watches-starve-gets.md) | 300,000 watches held up their own client's reads for seconds | fixed |
 | [write-off-drops-commits](write-off-drops-commits.md) | Commits during a write-off were in feeds and backups, and not in the cluster | fixed |
 | [write-off-of-healthy-shards](write-off-of-healthy-shards.md) | `force-recover` erased shards whose copies came back while it asked, and could leave them dead | fixed |
+| [written-off-shard-cleared-twice](written-off-shard-cleared-twice.md) | The new owner of a written-off shard cleared it again if its store was damaged before there were other copies | fixed |
 | [wrong-machine-blamed](wrong-machine-blamed.md) | A sound machine was blamed for a link, and lost its roles by a needless recovery | fixed |
 | [zone-forgotten](zone-forgotten.md) | A new controller does not know a machine's zone while the node that names it is down | fixed |
