@@ -9,6 +9,6 @@ if the failure timeout had grown. That takes the rarest lengths of all three, wh
 
 **Fix.** A test that is under way counts with the time that it has taken so far (`node/disk_test.rs`). A disk whose writes all take over 750 ms is known within seven seconds and a heartbeat.
 
-**Test.** `a_second_slow_test_counts_before_it_has_ended` fails without it.
+**Test.** `a_second_slow_test_counts_before_it_has_ended` fails without it. With this fix alone added to 44b1853, where that seed still failed, status says zero and the seed passes.
 
 **Cost.** A disk that has two slow writes in a row leaves the margin a moment sooner.
