@@ -9,17 +9,18 @@ It went on in the new history, with the dropped rows in that range. If the dropp
 The slices of a heavy batch are ahead of the position in the same way.
 
 **Fix.** If a recovery was ever forced, a snapshot that a store finds ahead of its position is in doubt, and does not count as a copy. Its version must be that of a batch, or the last before one.
-If the stream passes over it, or it is beyond a fresh read version, the range is dropped, and copied again (`storage/follow.rs`). It cannot be read before that, since the store has not reached its version.
+If the stream passes over it, or it is beyond a fresh read version, the store is quarantined, and serves all but that range while it is copied again (`storage/follow.rs`). It cannot be read before that, since the store has not reached its version.
 
 **Options that lost.**
-- To quarantine the whole store, as when its position is ahead. Recoveries are forced when machines are lost, so many stores are copying, and their other shards may be last copies.
+- To erase the range. That was the first fix, and [lost older rows](dropped-slices-erase-older-rows.md).
+- To serve nothing of the store, as when its position is ahead. Recoveries are forced when machines are lost, so many stores are copying, and their other shards may be last copies.
 - To drop every snapshot that is ahead. Most are of the history that was kept, and their sources may have let go of them.
 
 **Tests.** `a_store_does_not_serve_what_it_had_just_copied_of_a_dropped_history` and `a_store_copies_again_what_it_had_just_copied_of_a_dropped_history_that_had_leapt` failed before, on three of three seeds. The mutant is `history-snapshot-trusted`.
 With the check made in every cluster, forced or not, 500 seeds checked 437 snapshots and dropped none by mistake, nor did 120 wide ones.
-Slices have no story. Earlier stories left a store ahead by 15 s, and none was copying.
+Earlier stories left a store ahead by 15 s, and none was copying.
 
-**Cost.** Such a range is erased, and not kept for a person to salvage, even if its source has been lost since. After a forced recovery, a store that restarts counts for what it had just copied only once it has caught up with that. No message or format changes.
+**Cost.** Such a store is rebuilt. After a forced recovery, a store that restarts counts for what it had just copied only once it has caught up with that. No message or format changes.
 
 **What it does not reach.** A replica that went through a forced recovery under an earlier build keeps such rows. `ledgerline check` finds that it differs.
 

@@ -119,13 +119,6 @@ impl Shards {
         self.missing.borrow_mut().remove(range);
     }
 
-    /// Drops a range that is of no use. If it is assigned, it is copied again. Only between entries.
-    pub fn give_up(&self, range: &KeyRange) {
-        self.shared.store.borrow_mut().drop_range(range);
-        self.assignment().into_iter().for_each(|assignment| self.adopt(assignment));
-        self.shared.changed.set(());
-    }
-
     /// The ranges to read from the logs, after their edition.
     pub fn followed(&self) -> (u64, RangeList) {
         self.followed.get()

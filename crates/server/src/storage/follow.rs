@@ -82,8 +82,9 @@ impl<'s> Follower<'s> {
             };
             if present >= start {
                 self.shared.between_entries().await;
-                self.give_up_snapshots(|version| version > present);
-                pending().await
+                if self.give_up_snapshots(|version| version > present).is_ok() {
+                    pending().await
+                }
             }
         };
         race(host.wait_for_cluster_state(dropped), in_the_future).await;
@@ -120,21 +121,28 @@ impl<'s> Follower<'s> {
 
     /// A snapshot has the version of a batch, or the last before that. If `entries`, which come next, pass
     /// over it, it is of another history.
-    fn check_snapshots(&self, entries: &[Entry]) {
+    fn check_snapshots(&self, entries: &[Entry]) -> Result<(), NoEntry> {
         let versions = || entries.iter().map(|entry| entry.batch_id.version);
         let is_reached = |snapshot| versions().next_back() >= Some(snapshot);
         self.give_up_snapshots(|snapshot| {
             is_reached(snapshot) && versions().all(|it| it != snapshot && it != snapshot.plus(1))
-        });
+        })?;
         self.shared.unchecked_snapshots.borrow_mut().retain(|it| !is_reached(*it));
+        Ok(())
     }
 
-    /// The rest of the store is sound, and may be the last copy of its shards. So only these ranges go.
-    fn give_up_snapshots(&self, is_dropped: impl Fn(Version) -> bool) {
+    /// Such a range may have the last copy of older rows, so it is not erased. The store goes into
+    /// quarantine, where it seals the range and serves the rest.
+    fn give_up_snapshots(&self, is_dropped: impl Fn(Version) -> bool) -> Result<(), NoEntry> {
         for (range, _) in self.shared.doubtful_ranges().iter().filter(|(_, it)| is_dropped(*it)) {
-            tracing::warn!(%range, "storage has copied commits that a forced recovery has dropped");
-            self.shards.give_up(range);
+            tracing::warn!(%range, "a range has commits that a forced recovery has dropped");
+            if !self.shared.is_quarantined {
+                return Err(NoEntry::Trimmed);
+            }
+            self.shared.store.borrow_mut().seal(range);
+            self.shared.changed.set(());
         }
+        Ok(())
     }
 
     /// Goes on asking for an entry that seems lost, and only notes the batch before it.
@@ -219,7 +227,7 @@ impl<'s> Follower<'s> {
                 self.shared.large_entry_since.set(None);
             }
             self.check_position(entries[0].batch_id.version).await?;
-            self.check_snapshots(&entries);
+            self.check_snapshots(&entries)?;
             let last = entries.last().expect("the cursor has no end");
             self.delay_for_drill(last.batch_id.version).await;
             let mut applied = 0;

@@ -381,8 +381,8 @@ fn before_first_hole(store: &Store, read: &Read) -> Option<KeyRange> {
         return None;
     };
     let mut end = &range.begin;
-    for (held, _) in store.held().overlapping(&range.begin, &range.end) {
-        end = if held.begin <= *end { &held.end } else { break };
+    for (held, snapshot) in store.held().overlapping(&range.begin, &range.end) {
+        end = if held.begin <= *end && *snapshot != Store::SEALED { &held.end } else { break };
     }
     (range.begin < *end && *end < range.end)
         .then(|| KeyRange::new(range.begin.clone(), end.clone()))

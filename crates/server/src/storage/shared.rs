@@ -100,7 +100,9 @@ impl Shared {
         quarantine_index: Option<usize>,
     ) -> Self {
         let snapshots = store.held().entries().iter().map(|(_, version)| *version);
-        let ahead = BTreeSet::from_iter(snapshots.filter(|it| *it > store.applied().version));
+        let is_sealed = |it| it == Store::SEALED && quarantine_index.is_some();
+        let ahead = snapshots.filter(|it| *it > store.applied().version && !is_sealed(*it));
+        let ahead = BTreeSet::from_iter(ahead);
         Self {
             is_quarantined: quarantine_index.is_some(),
             slot: match quarantine_index {

@@ -9,7 +9,7 @@ use ledgerline_backup::{
 };
 use ledgerline_client::{
     ChangeFeedError, Database, Position, Transaction,
-    admin::{Refounding, configure, declare_lost, status},
+    admin::{Refounding, WriteOff, configure, declare_lost, status},
 };
 use ledgerline_engine::{Fault, SimpleBatch};
 use ledgerline_protocol::{
@@ -1292,4 +1292,67 @@ async fn commit(database: &Database) {
         Ok(())
     };
     database.run(write).await.unwrap()
+}
+
+/// Every replica has written a slice of a heavy batch, and a forced recovery ends just before that batch.
+/// The slices are forged. They span "k", which the batch did not touch.
+#[test]
+fn slices_of_a_dropped_batch_are_not_served_and_the_older_rows_in_them_are_not_erased() {
+    let mut scenario = Scenario::calm(13);
+    scenario.machines[..10].fill(vec![NodeClass::Pipeline]);
+    scenario.machines[10..].fill(vec![NodeClass::Storage]);
+    play(scenario, async |cluster, story| {
+        let (database, logs) = (&story.operator.database, logs(cluster, story).await);
+        let write = async |tx: Transaction| {
+            ["a", "j", "k", "l", "z"].into_iter().for_each(|key| tx.set(key, "kept"));
+            Ok(())
+        };
+        database.run(write).await.unwrap();
+        cluster.sleep(60 * SECOND).await;
+        let heavy = present(database).await.plus(1_000_000);
+        let (machines, stores) = (cluster.machines(), cluster.machines().split_off(10));
+        machines.iter().for_each(|machine| cluster.cut_power(machine));
+        let engine_of = |store: &Machine| store.nodes[0].drive.borrow().mount(&cluster.director).1;
+        for engine in stores.iter().map(|store| engine_of(store)) {
+            let metadata = engine.open().await.unwrap().unwrap();
+            let mut manifest = decode_manifest(&metadata).unwrap().unwrap();
+            manifest.held.insert(KeyRange::new("j", "l\0"), heavy);
+            let rows = ["j", "l"].map(|key| (key.into(), Some("dropped".into())));
+            let slice = SimpleBatch { rows: rows.into(), ..SimpleBatch::default() };
+            engine.write(Arc::new(slice), encode_manifest(&manifest)).await.unwrap();
+            engine.make_durable().await.unwrap();
+        }
+        logs[..3].iter().for_each(|log| put_in(log, &DiskImage::default()));
+        machines.iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(6 * SECOND).await;
+        let database = force_recovery(cluster).await;
+
+        // The second time, the stores on disk have gone past the slices' version.
+        for _ in 0..2 {
+            for _ in 0..300 {
+                let get = Get { version: present(&database).await, key: "j".into() };
+                for store in &stores {
+                    let answer = database.rpc().call(&store.nodes[0].address, &get).await;
+                    assert!(!matches!(answer, Ok(Ok(_))), "answered {answer:?}");
+                }
+                cluster.sleep(SECOND / 10).await;
+            }
+            for key in ["a", "z"] {
+                let value = database.run(async |tx: Transaction| tx.get(key).await).await;
+                assert_eq!(value.unwrap(), Some("kept".into()));
+            }
+            // The shard is not taken for whole, and not given up while parts of it are served.
+            assert!(!WriteOff::obstacles(&database, &cluster.file()).await.unwrap().is_empty());
+            stores.iter().for_each(|store| cluster.cut_power(store));
+            for live in stores.iter().map(|store| engine_of(store)) {
+                let mut found = Vec::new();
+                for engine in live.quarantined().await.unwrap().into_iter().chain([live]) {
+                    engine.open().await.unwrap();
+                    found.extend(engine.get_urgently(vec![b"k".to_vec()]).await.unwrap());
+                }
+                assert!(found.contains(&Some("kept".into())), "erased a confirmed row");
+            }
+            stores.iter().for_each(|store| cluster.restore_power(store));
+        }
+    });
 }

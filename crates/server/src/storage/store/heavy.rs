@@ -30,6 +30,9 @@ impl SliceKeys<'_> {
 }
 
 impl Store {
+    /// The version of a sealed range, which neither a read nor the stream ever reaches.
+    pub const SEALED: Version = Version(u64::MAX);
+
     /// Takes note of a mutation of the entry for which `heavy` was gathered.
     pub fn consider_for_slice<'a>(
         &self,
@@ -54,6 +57,15 @@ impl Store {
     /// The next entry, at `version`, has been applied to `slice` alone.
     pub(super) fn finish_slice(&mut self, slice: &KeyRange, version: Version) {
         probe("storage: applied a heavy batch in slices");
+        self.put_ahead(slice, version);
+    }
+
+    /// Keeps the rows of `range` as they are, but never again answers from them. Only between entries.
+    pub fn seal(&mut self, range: &KeyRange) {
+        self.put_ahead(range, Self::SEALED);
+    }
+
+    fn put_ahead(&mut self, slice: &KeyRange, version: Version) {
         let held = self.held.overlapping(&slice.begin, &slice.end).iter();
         let behind = held.filter(|(_, snapshot)| *snapshot < version);
         let mut ahead = RangeMap::default();

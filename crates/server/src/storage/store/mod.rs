@@ -190,7 +190,7 @@ impl Store {
 
     fn check(&self, snapshot: Option<Version>, version: Version) -> Result<(), ReadError> {
         match snapshot {
-            None => Err(ReadError::NotHere),
+            None | Some(Self::SEALED) => Err(ReadError::NotHere),
             _ if version < self.oldest.max(self.applied.version.minus(self.window_versions)) => {
                 Err(ReadError::TooOld)
             }
