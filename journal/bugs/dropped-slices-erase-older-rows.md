@@ -18,3 +18,5 @@ It is discarded by the usual rules, once its shards have been copied or written 
 
 **What it does not reach.** If every replica has sealed a range, its older rows are only kept for a person to salvage: the store cannot tell them from those that the dropped batch changed.
 A write-off of that shard ends the quarantine, so copy the folder first.
+
+**Second reader,** by reading only. No flaw was found.

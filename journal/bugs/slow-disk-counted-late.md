@@ -12,3 +12,5 @@ if the failure timeout had grown. That takes the rarest lengths of all three, wh
 **Test.** `a_second_slow_test_counts_before_it_has_ended` fails without it. With this fix alone added to 44b1853, where that seed still failed, status says zero and the seed passes.
 
 **Cost.** A disk that has two slow writes in a row leaves the margin a moment sooner.
+
+**Second reader,** by reading. The verdict is one that the end of that test would give anyway, so it only comes sooner.
