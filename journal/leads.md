@@ -36,6 +36,7 @@ A sibling that was fixed with its bug is in that bug's file, and is not repeated
 | Wide seed 700132 at dcbc1ea: a replica answers the audit with "too old" | It was not one replica, but others in each of 16 passes. That run has a window of 0.3 s, stalls of up to 1.1 s, and 360 replicas of shards, all of which had to answer in one pass. In such runs the audit now asks again, for as long as a stall lasts. A second reader agreed: every answer is still compared, within the same time limit, and a replica that keeps refusing still fails |
 | Certificates are renewed under commits; `restore --prefix` beside writers; two real releases | [The outside check](../docs/verdicts.md): `--tls`, `restore-beside`, `upgrade` |
 
+At be96e00, 10,000 fresh seeds passed. So did 2,000 of `--progress --wide` at 9d21692.
 The model check passed at full size at ce14c02. Since then only the suite's smaller models have run.
 
 ## Beyond what can be promised
