@@ -7,12 +7,19 @@ It then cleared the shard again, although the old store still had the row.
 
 **Cause.** The mark that tells the new owner to start the shard empty stayed until the shard had other owners.
 
-**Fix.** The new owner removes the mark as soon as the empty shard is on its disk (`storage/copy/mod.rs`). After that it copies like any other, from its own quarantine too.
+**Fix.** The commit that clears the shard also removes the mark (`storage/copy/mod.rs`). Only that life of the server remembers what it has still to start, for a shard that it takes in parts, or a commit whose outcome is unknown.
+After that it copies like any other, from its own quarantine too.
 
-**Option that lost.** To remove the mark in the commit that clears. A crash just after that would leave the shard with no copy, and need another write-off.
+**Wrong guess.** The first fix removed the mark in a second commit, once the empty shard was on disk, so that a crash would never call for another write-off. But the shard was served before that commit, and a crash between the two left the mark.
 
-**Test.** `a_shard_that_was_written_off_is_not_cleared_again_when_its_only_owner_finds_damage`. The mutant is `write-off-mark-stays`.
+**Tests.** `a_shard_that_was_written_off_is_not_cleared_again_when_its_only_owner_finds_damage`, and the stories in `write_offs.rs`. The mutant is `write-off-mark-stays`.
 
-**Cost.** One more commit for each shard. If the only copy is really lost, the shard must be written off again, as when its owner dies. No message or format changes.
+**Cost.** If the new owner crashes between its clear and the sync that follows, the shard has no copy again. `force-recover` then ends by saying that the cluster is not available yet, and must be run again. No message or format changes.
 
-**What it does not reach.** The mark stays as before if the new owner stops in the few milliseconds before that commit, or runs an earlier build.
+**What it does not reach.** A new owner that runs an earlier build. And a blind write that commits between the command's clear and the new owner's is cleared with the shard: see [write-off-drops-commits](write-off-drops-commits.md). No read has seen it, and the command has not ended.
+
+**Second reader,** by running. A crash the moment that the new owner had the shard, and damage later, cleared a confirmed row: `a_shard_that_was_written_off_is_not_cleared_again_after_its_new_owner_has_crashed` failed on two of two seeds. That led to the present fix.
+`a_shard_can_be_written_off_again_wherever_its_new_owner_crashes` crashes it at six moments, and finds no wait without end.
+
+The change of the first story in 2f33435e is as strict, by reading. The faults, the 50 ms and the row that must be read are the same. Its owners are destroyed rather than erased, and no founder can rebuild the shard from the logs, which could only have hidden the bug.
+It plays one seed in the suite, where it played several, and gives the last read a minute.

@@ -2,7 +2,7 @@
 //!
 //! One transaction gives such a shard to a single new owner, marks it to be started empty, and
 //! deposes the distributor, whose successor makes the other copies in the usual way. The new owner
-//! removes the mark once it has the shard on its disk, and failing that the distributor does.
+//! removes the mark as it starts the shard. If it then loses it, only an operator can give it up again.
 //!
 //! The transaction also clears the range, for a former owner that comes back, which clients may
 //! still ask. The new owner clears it once more, and has it from that very version on. So backups

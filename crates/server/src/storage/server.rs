@@ -71,10 +71,9 @@ impl Server {
         assignment: &Signal<Option<Assignment>>,
         is_copying_halted: Signal<bool>,
     ) -> Ending {
-        let Self { shared, shards, persister, .. } = &**self;
+        let Self { shared, shards, .. } = &**self;
         shared.store.borrow_mut().stagger(shared.host.runtime.random_fraction());
-        let copier =
-            Copier::new(shared.clone(), shards.clone(), persister.clone(), is_copying_halted);
+        let copier = Copier::new(shared.clone(), shards.clone(), is_copying_halted);
         self.tasks.spawn(copier.run(database.clone()));
         let assignment = assignment.clone();
         self.spawn(async move |server| server.shards.follow_assignments(&assignment).await);

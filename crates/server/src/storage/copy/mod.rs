@@ -24,9 +24,8 @@ use ledgerline_runtime::{Signal, probe};
 use self::allowance::Allowance;
 pub use self::source::CopyLimiter;
 use super::assignment::Shards;
-use super::persist::Persister;
+use super::range_map::RangeSet;
 use super::shared::Shared;
-use super::store::Store;
 
 /// Shards copied at once. Each begins with a wait if its source is behind, as in a bulk load.
 const COPIERS: usize = 16;
@@ -88,8 +87,10 @@ pub struct Job {
 pub struct Copier {
     shared: Rc<Shared>,
     shards: Rc<Shards>,
-    persister: Rc<Persister>,
     claims: RefCell<Claims>,
+    /// What is written off to this server, and is still to be started empty. The first clear in a shard
+    /// removes its mark, so no later life of the server can clear what has been committed since.
+    written_off: RefCell<RangeSet>,
     silent: Silent,
     allowance: Allowance,
     /// Nothing is copied while this is set.
@@ -97,14 +98,9 @@ pub struct Copier {
 }
 
 impl Copier {
-    pub fn new(
-        shared: Rc<Shared>,
-        shards: Rc<Shards>,
-        persister: Rc<Persister>,
-        is_halted: Signal<bool>,
-    ) -> Self {
-        let (claims, silent, allowance) = Default::default();
-        Self { shared, shards, persister, claims, silent, allowance, is_halted }
+    pub fn new(shared: Rc<Shared>, shards: Rc<Shards>, is_halted: Signal<bool>) -> Self {
+        let (claims, written_off, silent, allowance) = Default::default();
+        Self { shared, shards, claims, written_off, silent, allowance, is_halted }
     }
 
     pub async fn run(self, database: Database) {
@@ -122,11 +118,7 @@ impl Copier {
                 self.change_claim(&claim, Some(&job.range));
                 claim = job.range.clone();
                 tracing::debug!(range = %claim, "copying");
-                let is_written_off = job.new_owner == Some(self.shared.host.info.id);
                 is_done = self.copy_range(database, job).await;
-                if is_done && is_written_off {
-                    self.end_write_off(database, &claim).await;
-                }
                 tracing::debug!(range = %claim, is_done, "copied");
             }
             failures = if is_done { 0 } else { failures + 1 };
@@ -193,7 +185,8 @@ impl Copier {
     /// Each source may have a bad block in a different part of one chunk. So after a failure it
     /// asks for one row, and gives up only when no source has that.
     async fn copy_range(&self, database: &Database, job: Job) -> bool {
-        let Job { range, shard, new_owner, .. } = job;
+        let is_written_off = self.is_written_off(&job);
+        let Job { range, shard, .. } = job;
         self.shared.between_entries().await;
         // The stream carries all that is assigned, and a copy is cancelled when it no longer is.
         if self.shards.assigned().max_over(&range).is_none() {
@@ -215,7 +208,7 @@ impl Copier {
             let Some(request) = self.shared.store.borrow_mut().next_fetch(&range, bytes_max) else {
                 return false;
             };
-            let chunk = if new_owner == Some(self.shared.host.info.id) {
+            let chunk = if is_written_off {
                 let Some(empty) = self.start_empty(database, &request.range).await else {
                     return false;
                 };
@@ -235,6 +228,7 @@ impl Copier {
                 return false;
             }
             self.shards.on_copied(&copied);
+            self.written_off.borrow_mut().remove(&copied);
             self.shared.changed.set(());
             if copied == request.range {
                 return true;
@@ -243,41 +237,39 @@ impl Copier {
         false
     }
 
+    fn is_written_off(&self, job: &Job) -> bool {
+        let own = self.shared.host.info.id;
+        job.new_owner == Some(own)
+            || matches!(&job.shard.owners[..], [owner] if owner.node == own)
+                && self.written_off.borrow().max_over(&job.range).is_some()
+    }
+
     /// Clears a range that is written off to this server. The commits before the copy began have
     /// passed it by, and only with this clear do the logs say that they are gone.
     async fn start_empty(&self, database: &Database, range: &KeyRange) -> Option<Chunk> {
-        let own = self.shared.host.info.id;
         let clear = database.run(async |tx| {
             let job = look_up(tx.clone(), range.clone()).await?;
-            let job = job.filter(|job| job.new_owner == Some(own) && job.range == *range);
-            job.iter().for_each(|_| tx.clear_range(&range.begin, &range.end));
-            Ok(job.map(|_| tx))
+            let Some(job) = job.filter(|job| self.is_written_off(job) && job.range == *range)
+            else {
+                return Ok(None);
+            };
+            // Noted before the commit, whose outcome may stay unknown.
+            if job.new_owner.is_some() {
+                let missing = RangeSet::from_iter([job.shard.range.clone()])
+                    .without(self.shared.store.borrow().held().ranges());
+                missing
+                    .ranges()
+                    .for_each(|it| self.written_off.borrow_mut().insert(it.clone(), ()));
+            }
+            // Each attempt reads the mark too, so one that was given up cannot land after this.
+            tx.clear(shard_map::written_off_key(&job.shard.range.begin));
+            tx.clear_range(&range.begin, &range.end);
+            Ok(Some(tx))
         });
         let cleared = self.shared.host.runtime.timeout(CHUNK_TIMEOUT, clear).await.ok()?.ok()??;
         // Other commits may follow the clear in its batch, so all of that batch must be applied.
         let version = cleared.committed().expect("it wrote something").version.minus(1);
         Some(Chunk { version, range: range.clone(), rows: Rows::default() })
-    }
-
-    /// Removes the mark of a shard that has been started empty, once that is durable. If this server
-    /// lost its copy later, it would clear what has been committed since.
-    async fn end_write_off(&self, database: &Database, range: &KeyRange) {
-        let is_durable = |range| self.persister.safely_held().held.max_over(range).is_some();
-        let is_settled =
-            |store: &Store| store.held().max_over(range).is_none() || is_durable(range);
-        self.shared.wait_for(|store| is_settled(store).then_some(())).await;
-        let unmark = async |tx: Transaction| {
-            if let Some(Job { shard, new_owner, .. }) = look_up(tx.clone(), range.clone()).await?
-                && new_owner == Some(self.shared.host.info.id)
-                && self.persister.safely_held().held.max_over(&shard.range).is_some()
-            {
-                tx.clear(shard_map::written_off_key(&shard.range.begin));
-            }
-            Ok(())
-        };
-        while database.run(&unmark).await.is_err() {
-            self.shared.host.runtime.sleep(RETRY_AFTER).await;
-        }
     }
 
     async fn fetch(&self, source: &Address, request: &Fetch) -> Option<Chunk> {

@@ -22,20 +22,20 @@ use crate::{
     story::Story,
 };
 
-async fn users_shard(story: &Story) -> Shard {
+pub(super) async fn users_shard(story: &Story) -> Shard {
     let system = story.operator.database.with_options(Options::system());
     let row = system.run(|tx| tx.get(shard_map::shard_key(b""))).await.unwrap();
     Shard::decode(&row.unwrap()).unwrap()
 }
 
-async fn expect_row(story: &Story) {
+pub(super) async fn expect_row(story: &Story) {
     let read = story.operator.database.run(|tx: Transaction| tx.get("kept"));
     let row = story.within(TIME_LIMIT, "serve the last copy", read).await.unwrap();
     assert_eq!(row, Ok(Some("yes".into())));
 }
 
 /// Three machines have the users' keys and no other role, and two more have nothing.
-fn with_owners_and_spares(
+pub(super) fn with_owners_and_spares(
     incident: impl AsyncFnOnce(&Rc<Cluster>, &Story, &[Rc<Machine>], &[Rc<Machine>]) + 'static,
 ) {
     let mut scenario = Scenario::calm(5);

@@ -1,0 +1,114 @@
+//! The new owner of a shard that was written off must start it empty only once.
+
+use std::rc::Rc;
+
+use ledgerline_client::{Database, Transaction, admin::WriteOff};
+use ledgerline_engine::Fault;
+use ledgerline_protocol::{
+    Version,
+    messages::{
+        control::Configure,
+        storage::{Get, ReadError},
+    },
+};
+use ledgerline_runtime::race;
+
+use super::{
+    SECOND, TIME_LIMIT,
+    last_copies::{expect_row, users_shard, with_owners_and_spares},
+};
+use crate::{
+    cluster::{Cluster, Machine, Node},
+    staged::inspect::machine_at,
+    story::Story,
+};
+
+async fn set_row(database: &Database) {
+    let set = async |transaction: Transaction| {
+        transaction.set("kept", "yes");
+        Ok(())
+    };
+    database.run(set).await.unwrap();
+}
+
+async fn holds_row(database: &Database, node: &Node) -> bool {
+    let get = Get { version: Version(u64::MAX), key: "kept".into() };
+    matches!(database.rpc().call(&node.address, &get).await, Ok(Err(ReadError::Behind(_))))
+}
+
+async fn lose(cluster: &Rc<Cluster>, story: &Story, owners: &[Rc<Machine>]) {
+    let database = &story.operator.database;
+    // While the first logs are there, a founder rebuilds its store from them.
+    assert!(story.operator.configure(Configure::Proxies(Some(2))).await);
+    cluster.sleep(5 * SECOND).await;
+    while !database.view().get().unwrap().cluster_state.retired.is_empty() {
+        cluster.sleep(SECOND).await;
+    }
+    owners.iter().for_each(|owner| cluster.destroy(owner));
+    cluster.sleep(3 * SECOND).await;
+}
+
+/// Returns the new owner as soon as the map names it. The command is killed then.
+async fn write_off(cluster: &Rc<Cluster>, story: &Story) -> Rc<Machine> {
+    let (database, file) = (&story.operator.database, cluster.file());
+    let plan = WriteOff::plan(database, &file).await.unwrap().unwrap();
+    let heir = async {
+        loop {
+            if let [heir] = &users_shard(story).await.owners[..] {
+                break machine_at(cluster, &heir.address);
+            }
+        }
+    };
+    race(heir, async { panic!("it ended: {:?}", plan.carry_out(database, &file).await) }).await
+}
+
+/// Commits a row, and then damages the store of the only owner, so that it cannot be opened.
+async fn assert_not_cleared_again(cluster: &Rc<Cluster>, story: &Story, node: &Rc<Node>) {
+    let database = &story.operator.database;
+    while !holds_row(database, node).await {}
+    set_row(database).await;
+    expect_row(story).await;
+    cluster.take_down(node);
+    node.drive.borrow().corrupt_engine(Fault::CorruptMetadata);
+    cluster.bring_up(node);
+    let read = async {
+        let row = database.run(|tx| tx.get("kept")).await;
+        assert_eq!(row, Ok(Some("yes".into())), "cleared a confirmed row");
+    };
+    race(read, cluster.sleep(TIME_LIMIT / 2)).await;
+}
+
+/// It stops the moment that it has the empty shard.
+#[test]
+fn a_shard_that_was_written_off_is_not_cleared_again_after_its_new_owner_has_crashed() {
+    with_owners_and_spares(async |cluster, story, owners, _| {
+        let database = &story.operator.database;
+        lose(cluster, story, owners).await;
+        let node = &write_off(cluster, story).await.nodes[0];
+        while !holds_row(database, node).await {}
+        cluster.take_down(node);
+        cluster.bring_up(node);
+        assert_not_cleared_again(cluster, story, node).await;
+    });
+}
+
+#[test]
+fn a_shard_can_be_written_off_again_wherever_its_new_owner_crashes() {
+    for millis in [0, 2, 4, 8, 16, 32] {
+        with_owners_and_spares(async move |cluster, story, owners, _| {
+            let (database, file) = (&story.operator.database, cluster.file());
+            lose(cluster, story, owners).await;
+            let node = &write_off(cluster, story).await.nodes[0];
+            cluster.sleep(millis * SECOND / 1000).await;
+            cluster.take_down(node);
+            cluster.bring_up(node);
+            cluster.sleep(10 * SECOND).await;
+            if let Some(plan) = WriteOff::plan(database, &file).await.unwrap() {
+                plan.carry_out(database, &file).await.unwrap();
+            }
+            set_row(database).await;
+            story.heal().await.unwrap();
+            expect_row(story).await;
+        });
+    }
+}
