@@ -17,8 +17,14 @@ Nodes also [discard quarantined stores](discard-on-word-of-memory.md) on the wor
 
 **Cost.** While a shard has no live copy, a dead destination holds back the trim point until it is declared lost, as a dead owner does. No message or format changes.
 
-**What it does not reach.** A distributor that runs 3cd6cf4 or 9d21692. And the last owner may die just after it has said that it has its copy, and a destination has been turned away on that word.
+**Second reader.** By running, a move that has kept a dead destination ends by itself once an owner is back: `a_move_that_has_kept_a_dead_destination_ends_once_an_owner_is_back`. By reading, two things were left, which were later shown by running:
 
-**Second reader.** By running, a move that has kept a dead destination ends by itself once an owner is back: `a_move_that_has_kept_a_dead_destination_ends_once_an_owner_is_back`.
-By reading, one wait is new. If every owner's disk is full, and a destination dies before this distributor has heard that it lacks the shard, the move waits until an owner has room or the destination is declared lost.
-That was left, since the same owners may be failing their reads, and the destination may then have the last copy.
+- A destination with a whole copy was turned away on the word of the last owner, which then died: `a_destination_with_a_copy_is_not_replaced_on_the_word_of_the_last_owner`.
+- If every owner's disk was full, and the destination died before it had said that it lacks the shard, the move waited for it: `a_dead_destination_does_not_hold_up_the_moves_from_owners_that_cannot_write`.
+
+**Fix of both.** While a shard has fewer than two live copies, a destination that is away keeps its place in the team, and the other places go to servers that work (`distributor/plan/repair.rs`). One place is always left for those.
+The third copy is then begun only when the second is made, and until then that destination holds back the trim point, as the dead owners do. The mutant is `shards-absent-destination-replaced`.
+
+**Option that lost.** To make such a destination an owner. An owner's inventory counts whatever its stamp, so one that had never heard of the move would pass for a copy.
+
+**What it does not reach.** A distributor that runs an earlier build. A destination is turned away once two others have the shard, or to leave a place for one that works while another that is away stays.

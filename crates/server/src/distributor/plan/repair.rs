@@ -112,7 +112,8 @@ impl Planner {
             return false;
         }
         let readdressed = self.readdress(begin);
-        let team = self.best_team(self.map.entry(begin));
+        let mut team = self.best_team(self.map.entry(begin));
+        self.keep_absent_destinations(&self.map.entry(begin).shard, &mut team);
         let is_short = team.len() < COPIES.min(self.map.entry(begin).shard.owners.len());
         let sent = self.send(begin, team);
         if sent && is_short {
@@ -181,6 +182,37 @@ impl Planner {
             }
         }
         team
+    }
+
+    /// A destination that is away may have a copy. While there are not two live ones, that may turn out
+    /// to be the last. So it keeps its place in `team`, if that leaves one for a destination that works.
+    fn keep_absent_destinations(&self, shard: &Shard, team: &mut Vec<Replica>) {
+        if shard.assignees().filter(|it| self.holds(it, shard)).count() > 1 {
+            return;
+        }
+        let server = |replica: &Replica| self.roster.server(replica.node);
+        let is_owner = |replica: &Replica| includes(&shard.owners, replica.node);
+        let is_copying =
+            |it: &&Replica| !is_owner(it) && server(it).is_healthy() && !self.holds(it, shard);
+        let has_no_copy = |it: &Server| it.is_gone() || it.is_running() && it.lacks(&shard.range);
+        let mut absent = Vec::from_iter(shard.destinations());
+        absent.retain(|it| !includes(team, it.node) && !has_no_copy(server(it)));
+        absent.sort_by_key(|it| server(it).lacks(&shard.range));
+        for destination in absent {
+            let mut rest = team.clone();
+            let has_spare = team.iter().filter(is_copying).count() > 1;
+            let gives_way = |it: &Replica| match is_owner(it) {
+                true => !self.holds(it, shard),
+                false => has_spare && !is_assigned(shard, it),
+            };
+            if let Some(place) = team.iter().rposition(gives_way).filter(|_| team.len() == COPIES) {
+                rest.remove(place);
+            }
+            if rest.len() < COPIES && is_on_another_machine(&rest, destination) {
+                rest.push(destination.clone());
+                *team = rest;
+            }
+        }
     }
 
     fn needs_fallback(&self, team: &[Replica], entry: &Entry) -> bool {

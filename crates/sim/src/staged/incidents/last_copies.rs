@@ -13,6 +13,7 @@ use ledgerline_protocol::{
     shard_map::{self, Replica, Shard},
     status::NodeClass,
 };
+use ledgerline_runtime::race;
 
 use super::{SECOND, TIME_LIMIT, margins::stage_at_length};
 use crate::{
@@ -248,5 +249,33 @@ fn a_shard_that_was_written_off_is_not_cleared_again_when_its_only_owner_finds_d
         futures::join!(plan.carry_out(database, &file), damage).0.unwrap();
         cluster.sleep(10 * SECOND).await;
         expect_row(story).await;
+    });
+}
+
+/// Two owners are lost. One destination has its copy, and goes away. The third owner outlives it
+/// for as long as the destination keeps its place, or for half a minute.
+#[test]
+fn a_destination_with_a_copy_is_not_replaced_on_the_word_of_the_last_owner() {
+    with_owners_and_spares(async |cluster, story, owners, spares| {
+        let [first, second] = spares else { unreachable!() };
+        let links = links_between(second, owners.iter().chain([first]).map(|it| it.id));
+        cluster.network.cut(&links);
+        owners[1..].iter().for_each(|owner| cluster.destroy(owner));
+        cluster.sleep(TIME_LIMIT / 2).await;
+        let peer = cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Node);
+        let inventory = peer.rpc().call(&first.nodes[0].address, &Inventory);
+        assert_eq!(inventory.await.unwrap().lacking, []);
+
+        let has_place =
+            async || users_shard(story).await.assignees().any(|it| it.machine == first.name);
+        assert!(has_place().await);
+        cluster.cut_power(first);
+        race(async { while has_place().await {} }, cluster.sleep(TIME_LIMIT / 2)).await;
+        cluster.destroy(&owners[0]);
+        cluster.restore_power(first);
+        cluster.network.heal(&links);
+        cluster.sleep(10 * SECOND).await;
+        expect_row(story).await;
+        story.heal().await.unwrap();
     });
 }

@@ -143,3 +143,21 @@ fn a_new_distributor_knows_whose_shards_a_fallback_server_has() {
     model.run(60);
     assert_healthy(&mut model);
 }
+
+/// Nobody knows how far it had got, and the owners may be failing their reads too.
+#[test]
+fn a_dead_destination_does_not_hold_up_the_moves_from_owners_that_cannot_write() {
+    let mut model = settled(3);
+    for server in &mut model.servers {
+        (server.disk_free_bytes, server.stuck_at) = (0, Some(model.tick));
+        server.disk_error = Some("the disk is full".into());
+    }
+    model.run(30);
+    let newcomer = start_moves_to_a_newcomer(&mut model);
+    model.kill(newcomer);
+    model.restart_planner();
+    (0..3).for_each(|_| model.add_server());
+    model.run(90);
+    assert!((0..=newcomer).all(|server| !is_in_use(&mut model, server)));
+    assert_healthy(&mut model);
+}
