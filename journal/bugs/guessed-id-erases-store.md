@@ -15,10 +15,11 @@ Meanwhile it follows the logs and answers reads, and its log says why it waits. 
 - To refuse a store that cannot be opened: see [leftover-store](leftover-store.md).
 - To refuse a label whose id the cluster lists at another address. A controller forgets those, and the folder may have moved.
 
-**Tests.** `a_node_with_the_label_of_one_that_is_down_does_not_erase_its_last_copy` and `a_store_that_cannot_be_opened_in_a_bare_folder_is_kept_until_others_serve_every_shard` failed before.
+**Tests.** `a_node_with_the_label_of_one_that_is_down_does_not_erase_its_last_copy` and `a_store_that_cannot_be_opened_in_a_bare_folder_is_kept_whether_or_not_others_serve_every_shard` failed before.
 `stores_of_unknown_nodes_hold_up_no_write_off` looks for a wait without end. The mutant is `identity-guess-believed`.
 
 **Cost.** Until then the node counts as no copy, and takes no shards. With a store that cannot be read it asks about every shard, one after another, which should take minutes at 100,000. That was not measured.
 There is one new empty file, which earlier releases ignore. No message changes.
 
-**What it does not reach.** An unopenable store of another cluster, in a bare folder, is still deleted once this cluster serves all its keys. If the disk has no room for the empty file, only that one start is guarded.
+**Second reader,** by running. A store in a bare folder that could not be opened was deleted once this cluster served all its keys, although it may have been another cluster's.
+It is now renamed to `storage/unknown-1` and so on before the node joins, and only a person deletes it. So its space stays taken. The test is `a_store_that_cannot_be_opened_in_a_bare_folder_is_never_deleted`.

@@ -126,6 +126,9 @@ pub trait Engine {
     /// Durably destroys all that was quarantined or set aside.
     fn discard_quarantined(&self) -> Pending<()>;
 
+    /// Moves all that was quarantined or set aside to where nothing opens or destroys it.
+    fn disown_quarantined(&self) -> Pending<()>;
+
     /// Appends the value of `key` to `value`, and says whether there was one.
     fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>>;
 

@@ -95,6 +95,7 @@ struct Disk {
     epoch: u64,
     /// The stores that were quarantined, oldest first.
     quarantine: Vec<ModelDisk>,
+    disowned: Vec<ModelDisk>,
 }
 
 #[derive(Clone)]
@@ -141,6 +142,10 @@ impl ModelDisk {
     /// The stores in quarantine, oldest first. Damage reaches one only if it is injected there.
     pub fn quarantined(&self) -> Vec<Self> {
         self.0.borrow().quarantine.clone()
+    }
+
+    pub fn disowned(&self) -> Vec<Self> {
+        self.0.borrow().disowned.clone()
     }
 
     /// Adds what is durable in the live store of `other` to the quarantine, as an earlier run might have.
@@ -352,6 +357,12 @@ impl Engine for ModelEngine {
 
     fn discard_quarantined(&self) -> Pending<()> {
         self.run(Operation::Open, |disk| disk.check_device().map(|()| disk.quarantine.clear()))
+    }
+
+    fn disown_quarantined(&self) -> Pending<()> {
+        self.run(Operation::Open, |disk| {
+            disk.check_device().map(|()| disk.disowned.append(&mut disk.quarantine))
+        })
     }
 
     fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>> {

@@ -1,5 +1,6 @@
 //! The engine's folder, which has the store in `live`, and those quarantined in `quarantine`, `quarantine.2` and
-//! so on. Files that were [set aside](set_aside) have folders of their own.
+//! so on. Files that were [set aside](set_aside) have folders of their own. What is not known to be this
+//! node's goes to `unknown-1` and so on, which only a person deletes.
 //!
 //! The last release left later stores in `quarantine-2` and so on. Those are kept as long as the others, but never
 //! opened. It let the logs be trimmed past them at once.
@@ -20,6 +21,7 @@ use crate::Result;
 
 const LIVE: &str = "live";
 const QUARANTINE: &str = "quarantine";
+const UNKNOWN: &str = "unknown-";
 
 /// The place of one store, which may be open.
 pub(super) struct Slot {
@@ -115,10 +117,24 @@ impl Slot {
     }
 
     pub fn discard_all_quarantined(&self) -> Result<()> {
+        self.empty_quarantine(|path| self.destroy(path))
+    }
+
+    pub fn disown_all_quarantined(&self) -> Result<()> {
+        self.empty_quarantine(|path| {
+            let taken = self.folders_named(UNKNOWN)?;
+            let mut paths = (1..).map(|number: u64| self.folder.join(format!("{UNKNOWN}{number}")));
+            let free = paths.find(|path| !taken.contains(path)).expect("the names never end");
+            std::fs::rename(path, free)?;
+            Ok(sync_folder(&self.folder)?)
+        })
+    }
+
+    fn empty_quarantine(&self, remove: impl Fn(&Path) -> Result<()>) -> Result<()> {
         self.quarantined.lock().values().for_each(|slot| slot.close());
         let all =
             [self.folders_named(QUARANTINE)?, self.folders_named(set_aside::PREFIX)?].concat();
-        all.iter().try_for_each(|path| self.destroy(path))?;
+        all.iter().try_for_each(|path| remove(path))?;
         self.set_aside.exists.store(false, SeqCst);
         Ok(())
     }

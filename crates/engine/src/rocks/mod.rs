@@ -156,6 +156,11 @@ impl Engine for RocksEngine {
         self.writer.run(move || slot.discard_all_quarantined())
     }
 
+    fn disown_quarantined(&self) -> Pending<()> {
+        let slot = self.own.clone();
+        self.writer.run(move || slot.disown_all_quarantined())
+    }
+
     fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>> {
         self.run_inline(|store| store.get_cached(&self.cache_only, key, value))
     }

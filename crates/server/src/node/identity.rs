@@ -5,7 +5,7 @@
 //! under that id, since under a new one it would own no shard, and erase its store. So does one whose
 //! identity has been removed, if it has a store, even one that cannot be opened. A store never runs under a
 //! new id, and a folder with neither identity nor label is used only if it holds no data that can be read.
-//! Either way the id is a guess, and storage is told so.
+//! A store there that cannot be read may be of any cluster, so it is moved out of the way, and never deleted.
 
 use std::{io, sync::Arc};
 
@@ -65,7 +65,13 @@ impl Identity {
                 }
                 match storage::find_stores(engine).await? {
                     Stores::Usable => return Err(NodeError::DataWithoutIdentity),
-                    Stores::Unusable => is_identified = false,
+                    Stores::Unusable => {
+                        engine.disown_quarantined().await.map_err(io::Error::other)?;
+                        tracing::warn!(
+                            "the data folder has a store that cannot be opened, and nothing says whose it is: \
+                             it stays in `storage/unknown-*` until you delete it"
+                        );
+                    }
                     Stores::None => {}
                 }
             }
@@ -84,12 +90,7 @@ impl Identity {
                     // A full disk must not keep the node from starting.
                     _ = disk.create(UNIDENTIFIED_FILE).await;
                 }
-                None => {
-                    if !is_identified {
-                        disk.create(UNIDENTIFIED_FILE).await?;
-                    }
-                    file.save(&identity).await?
-                }
+                None => file.save(&identity).await?,
             }
         }
         // An older release keeps no label. A full disk must not keep the node from starting.

@@ -283,6 +283,11 @@ impl Drive {
         self.engine.quarantined()
     }
 
+    #[cfg(test)]
+    pub fn disowned_stores(&self) -> Vec<ModelDisk> {
+        self.engine.disowned()
+    }
+
     /// Only while no process has the drive mounted.
     #[cfg(test)]
     pub fn add_to_quarantine(&self, image: &DiskImage) {

@@ -188,6 +188,10 @@ impl Engine for Cache {
         self.0.engine.discard_quarantined()
     }
 
+    fn disown_quarantined(&self) -> Pending<()> {
+        self.0.engine.disown_quarantined()
+    }
+
     fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>> {
         if let Some(found) = self.0.pages.borrow().get(key) {
             value.extend_from_slice(found.unwrap_or_default());

@@ -279,3 +279,20 @@ fn a_destination_with_a_copy_is_not_replaced_on_the_word_of_the_last_owner() {
         story.heal().await.unwrap();
     });
 }
+
+/// For all that the node can tell, it is the last copy of another cluster's data.
+#[test]
+fn a_store_that_cannot_be_opened_in_a_bare_folder_is_never_deleted() {
+    with_owners_and_spares(async |cluster, story, owners, _| {
+        let node = &owners[0].nodes[0];
+        for stores in 1..=2 {
+            cluster.take_down(node);
+            node.drive.borrow().remove_files("");
+            node.drive.borrow().corrupt_engine(Fault::CorruptMetadata);
+            cluster.bring_up(node);
+            cluster.sleep(TIME_LIMIT / 2).await;
+            story.heal().await.unwrap();
+            assert_eq!(node.drive.borrow().disowned_stores().len(), stores);
+        }
+    });
+}
