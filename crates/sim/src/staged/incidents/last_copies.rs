@@ -146,7 +146,8 @@ fn a_node_with_the_label_of_one_that_is_down_does_not_erase_its_last_copy() {
 }
 
 #[test]
-fn a_store_that_cannot_be_opened_in_a_bare_folder_is_kept_until_others_serve_every_shard() {
+fn a_store_that_cannot_be_opened_in_a_bare_folder_is_kept_whether_or_not_others_serve_every_shard()
+{
     with_owners_and_spares(async |cluster, story, owners, _| {
         let node = &owners[0].nodes[0];
         owners[1..].iter().for_each(|owner| cluster.cut_power(owner));
@@ -157,13 +158,14 @@ fn a_store_that_cannot_be_opened_in_a_bare_folder_is_kept_until_others_serve_eve
             cluster.bring_up(node);
             cluster.sleep(TIME_LIMIT / 2).await;
             cluster.take_down(node);
-            assert_eq!(node.drive.borrow().quarantined_stores().len(), 1);
+            assert_eq!(node.drive.borrow().disowned_stores().len(), 1);
         }
         cluster.bring_up(node);
         cluster.restore_power(&owners[1]);
         expect_row(story).await;
         cluster.sleep(10 * SECOND).await;
         assert_eq!(node.drive.borrow().quarantined_stores().len(), 0);
+        assert_eq!(node.drive.borrow().disowned_stores().len(), 1);
     });
 }
 
