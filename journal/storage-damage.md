@@ -40,3 +40,21 @@ removes an owner only when three others hold the shard durably.
 - If the fresh store is damaged before it is complete, the copying begins again. [Both then answer](bugs/second-stores-not-repaired.md).
 - An outdated store cannot be put back in service by a command.
 - Nothing scrubs by itself.
+
+## What erases rows
+
+Each place in storage, a node's start and the engine that destroys rows or files, and the word that it goes by.
+
+| what | on whose word | if that is stale, or of another history or cluster |
+|---|---|---|
+| a dropped range, and the wipe after the last | the shard map | [checked with the owners](bugs/unassigned-last-copy-erased.md) after a start or a gap. [Destinations keep their places](bugs/destination-erases-last-copy.md) |
+| discarding the quarantine and what was set aside | the node's own new store, or two others' disks, for what is assigned | the same check for what is not. [Words of memory do not count](bugs/discard-on-word-of-memory.md) |
+| starting a shard empty | an operator's mark | [it is used once](bugs/written-off-shard-cleared-twice.md), by one life of the server |
+| giving up a key in quarantine | its checksum, or a replica that reads it now | [never both](bugs/key-given-up-by-both.md), and [no timer](bugs/last-copy-given-up.md) |
+| a chunk's clear of its range | a drop that was already decided | as for the drop |
+| the stream's clears and sets | the logs | a store of a dropped history is quarantined first, and [its ranges sealed](bugs/dropped-slices-erase-older-rows.md) |
+| opening: tables and values that the index does not know | `DURABLE` and the `MANIFEST` | [inspected first](bugs/damaged-store-deleted.md), or [set aside](bugs/old-manifest-cut-short.md) |
+| the collector's removal of value files, and `trash` | the store's own index; a rename that was already decided | never in quarantine; not looked at anew |
+| saving an identity, and renaming the label | the label, or the seeds | a wrong id erases nothing that others lack. [An unknown store is moved away](bugs/guessed-id-erases-store.md) |
+
+A store does not name its cluster or its node. If a person puts another cluster's `storage` under a node's intact identity, nothing tells, and it may be followed, served or erased as the node's own. That is by reading. A cure needs an id in the store, and so a new format.

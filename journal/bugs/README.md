@@ -173,6 +173,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [turn-idles-hot-key](turn-idles-hot-key.md) | A client's claims of two keys kept a hot key from everybody, at no charge | fixed |
 | [turn-over-any-range](turn-over-any-range.md) | Three requests a second kept any range from everybody | fixed |
 | [turns-slow-blind-writes](turns-slow-blind-writes.md) | Endless turns at a key cost its blind writers nearly two thirds of their commits | fixed |
+| [unassigned-last-copy-erased](unassigned-last-copy-erased.md) | A node erased the last copy of a shard that the map did not give it, after a forced recovery or a long absence | fixed |
 | [undialled-controller](undialled-controller.md) | A controller that took no new connections kept leading, and beside a hung disk nothing committed | fixed |
 | [unknown-engine-layout](unknown-engine-layout.md) | A store of an unknown layout did not stop the node | fixed |
 | [unmounted-folder-takes-files](unmounted-folder-takes-files.md) | A backup listed files that had gone under the mount point, while its folder was unmounted for a moment | fixed |

@@ -20,3 +20,6 @@ It is discarded by the usual rules, once its shards have been copied or written 
 A write-off of that shard ends the quarantine, so copy the folder first.
 
 **Second reader,** by reading only. No flaw was found.
+
+**Another second reader,** by running. Two replicas crashed 25 times while they sealed, served and rebuilt, and a sound one came late: `sealed_slices_outlive_crashes_and_are_discarded_once_a_sound_replica_is_back`. No dropped row was served, and no older one erased.
+But "the usual rules" discarded a quarantined store at once if the map that was kept did not give it the shard: [unassigned-last-copy-erased](unassigned-last-copy-erased.md).

@@ -18,7 +18,7 @@ use crate::{
     coordinator::acceptor::Register,
     halt::Unreadable,
     log::segment_name::SegmentName,
-    storage::{self, Stores, UNIDENTIFIED_FILE},
+    storage::{self, Stores},
     twin_file::TwinFile,
 };
 
@@ -38,14 +38,13 @@ pub(crate) struct Identity {
 }
 
 impl Identity {
-    /// Also says whether the stores are known to be of this node id.
     pub(super) async fn load(
         runtime: &Runtime,
         disk: &dyn Disk,
         engine: &dyn Engine,
         expected: ClusterId,
         release: &Release,
-    ) -> Result<(TwinFile<Self>, Self, bool), NodeError> {
+    ) -> Result<(TwinFile<Self>, Self), NodeError> {
         let names = disk.list().await?;
         let (mut file, saved) = TwinFile::<Self>::open(disk, "identity").await?;
         let is_saved = saved.is_some();
@@ -53,7 +52,6 @@ impl Identity {
             let node = NodeId(runtime.random());
             Self { cluster: expected, founding: None, node, cluster_state: None }
         });
-        let mut is_identified = !names.iter().any(|name| name == UNIDENTIFIED_FILE);
         let labels = Vec::from_iter(names.iter().filter_map(|name| parse_label(name)));
         match (identity.founding, &labels[..]) {
             (None, &[(cluster, founding)]) => {
@@ -85,17 +83,13 @@ impl Identity {
         if !is_saved {
             match former_id(&names, engine).await? {
                 // Saved with the next cluster state. Until then each start finds the identity lost.
-                Some(node) => {
-                    (identity.node, is_identified) = (node, false);
-                    // A full disk must not keep the node from starting.
-                    _ = disk.create(UNIDENTIFIED_FILE).await;
-                }
+                Some(node) => identity.node = node,
                 None => file.save(&identity).await?,
             }
         }
         // An older release keeps no label. A full disk must not keep the node from starting.
         _ = identity.replace_labels(disk, &names).await;
-        Ok((file, identity, is_identified))
+        Ok((file, identity))
     }
 
     pub(super) async fn save_label(&self, disk: &dyn Disk) -> io::Result<()> {

@@ -77,8 +77,7 @@ pub async fn run(
     let NodeOptions { cluster, address, machine, zone, class, settings } = options;
     let Hardware { runtime, listener, disk, engine, object_stores } = hardware;
     let release = Release::speaking(runtime.protocols());
-    let (file, identity, is_identified) =
-        Identity::load(&runtime, &*disk, &*engine, cluster.id, &release).await?;
+    let (file, identity) = Identity::load(&runtime, &*disk, &*engine, cluster.id, &release).await?;
     let (rpc, mut loopback) = Rpc::with_loopback(runtime.clone(), cluster.id, address.clone());
     identity.founding.inspect(|&founding| rpc.cluster_identity().join(founding));
     let has_lost_identity = file.is_empty();
@@ -96,14 +95,8 @@ pub async fn run(
         let coordinator =
             Coordinator::start(host.clone(), tasks.clone(), &*disk, has_lost_identity).await?;
         let database = Database::attach(host.rpc.clone(), host.view.clone());
-        let storage = Storage::start(
-            host.clone(),
-            tasks.clone(),
-            database.clone(),
-            engine,
-            disk.clone(),
-            is_identified,
-        );
+        let storage =
+            Storage::start(host.clone(), tasks.clone(), database.clone(), engine, disk.clone());
         let node = Rc::new(Node {
             coordinator,
             controller: Signal::default(),

@@ -3,6 +3,7 @@
 //! A range may be dropped only on the word of a map that is newer than its acquisition. That holds
 //! here by construction: ranges are acquired only because of an earlier reading, every reading is
 //! at a fresh read version, and the server acts only on the last one, whose stamp it reports.
+//! After a start or a gap in the readings that is not enough: see [`surplus`](super::surplus).
 
 use std::cell::{Ref, RefCell};
 use std::rc::Rc;
@@ -12,7 +13,7 @@ use futures::TryStreamExt;
 use ledgerline_client::{Database, Pending, Transaction};
 use ledgerline_protocol::shard_map::{self, Revision};
 use ledgerline_protocol::{KeyRange, NodeId, RangeList};
-use ledgerline_runtime::{Signal, probe};
+use ledgerline_runtime::{Instant, Signal, probe};
 
 use super::range_map::RangeSet;
 use super::shared::{Ending, Shared};
@@ -26,6 +27,8 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 pub struct Assignment {
     pub stamp: Revision,
     pub ranges: Rc<RangeSet>,
+    /// Whether all other ranges may be erased.
+    pub may_erase: bool,
 }
 
 pub fn is_founder(host: &Host) -> bool {
@@ -34,14 +37,26 @@ pub fn is_founder(host: &Host) -> bool {
     })
 }
 
-/// Keeps `latest` up to date.
-pub async fn track(host: Rc<Host>, database: Database, latest: Signal<Option<Assignment>>) {
+/// Keeps `latest` up to date. With `may_erase`, it ends at a reading that comes after a long gap, which may not erase.
+pub async fn track(
+    host: Rc<Host>,
+    database: Database,
+    latest: Signal<Option<Assignment>>,
+    may_erase: bool,
+) {
     host.wait_for_cluster_state(|cluster_state| cluster_state.generation.as_ref().map(drop)).await;
+    let mut last_read = host.runtime.now();
+    let is_late = |last_read: Instant| host.runtime.now() - last_read > 2 * WATCH_POLL;
     loop {
         let known = latest.get();
         let reading = database.run(|tx| read(tx, host.info.id, is_founder(&host), known.clone()));
         match reading.await {
-            Ok((assignment, stamp_changed)) => {
+            Ok((stamp, ranges, _)) if may_erase && is_late(last_read) => {
+                return latest.set(Some(Assignment { stamp, ranges, may_erase: false }));
+            }
+            Ok((stamp, ranges, stamp_changed)) => {
+                last_read = host.runtime.now();
+                let assignment = Assignment { stamp, ranges, may_erase };
                 if known.as_ref() != Some(&assignment) {
                     latest.set(Some(assignment));
                 }
@@ -63,7 +78,7 @@ async fn read(
     node: NodeId,
     is_founder: bool,
     known: Option<Assignment>,
-) -> ledgerline_client::Result<(Assignment, Pending<()>)> {
+) -> ledgerline_client::Result<(Revision, Rc<RangeSet>, Pending<()>)> {
     let stamp_key = shard_map::stamp_key(node);
     let (stamp, trim) = futures::try_join!(tx.get(&stamp_key), tx.get(shard_map::TRIM_KEY))?;
     let stamp = stamp.map_or(Ok(0), |stamp| shard_map::decode_number(&stamp));
@@ -80,7 +95,7 @@ async fn read(
             Rc::new(ranges.into_iter().collect())
         }
     };
-    Ok((Assignment { stamp, ranges }, tx.watch(&stamp_key)))
+    Ok((stamp, ranges, tx.watch(&stamp_key)))
 }
 
 /// Which ranges a server is to have.
@@ -136,7 +151,11 @@ impl Shards {
         loop {
             let is_news = |latest: &Assignment| self.assignment.borrow().as_ref() != Some(latest);
             let news = latest.wait_for(|latest| latest.clone().filter(is_news));
-            let is_empty = self.assignment.borrow().as_ref().is_some_and(|it| it.ranges.is_empty());
+            let is_empty = self
+                .assignment
+                .borrow()
+                .as_ref()
+                .is_some_and(|it| it.may_erase && it.ranges.is_empty());
             let assignment = match is_empty {
                 true => self.shared.host.runtime.timeout(linger, news).await,
                 false => Ok(news.await),
@@ -153,9 +172,13 @@ impl Shards {
     fn adopt(&self, assignment: Assignment) {
         let (assigned, mut store) = (assignment.ranges.clone(), self.shared.store.borrow_mut());
         tracing::debug!(stamp = assignment.stamp, "storage has a new assignment");
+        let mut kept = RangeSet::clone(&assigned);
+        if !assignment.may_erase {
+            store.held().ranges().for_each(|range| kept.insert(range.clone(), ()));
+        }
         self.assignment.replace(Some(assignment));
         store.cancel_copies(|range| assigned.max_over(range).is_none());
-        let surplus = store.held().without(assigned.ranges());
+        let surplus = store.held().without(kept.ranges());
         for range in surplus.ranges() {
             probe("storage: dropped a range");
             store.drop_range(range);
@@ -166,7 +189,7 @@ impl Shards {
             store.watches.wake_all();
         }
         drop(store);
-        let ranges = assigned.ranges().collect();
+        let ranges = kept.ranges().collect();
         if self.followed.read(|(_, followed)| *followed != ranges) {
             self.followed.update(|followed| *followed = (followed.0 + 1, ranges));
         }

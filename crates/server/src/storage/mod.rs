@@ -29,8 +29,8 @@ mod server;
 mod shared;
 mod size_sample;
 mod store;
+mod surplus;
 mod traffic;
-mod unidentified;
 mod unreadable;
 mod watches;
 mod window;
@@ -64,7 +64,6 @@ use self::server::Server;
 use self::shared::Ending;
 use self::size_sample::SizeSample;
 use self::store::Manifest;
-pub use self::unidentified::UNIDENTIFIED_FILE;
 use crate::cursor;
 use crate::host::Host;
 use crate::inherited::Slot;
@@ -96,13 +95,9 @@ impl Storage {
         database: Database,
         engine: Rc<dyn Engine>,
         disk: Arc<dyn Disk>,
-        is_identified: bool,
     ) -> Rc<Self> {
         let database = database.with_options(Options::system());
         let assignment = Signal::default();
-        if is_identified {
-            tasks.spawn(assignment::track(host.clone(), database.clone(), assignment.clone()));
-        }
         let share = host.settings.memory(Share::Cache) as u64;
         let cache = Cache::new(engine, share.min(host.settings.cache_bytes_max) as usize);
         tasks.spawn(cache.clone().keep_filling());
@@ -111,7 +106,7 @@ impl Storage {
             host.clone(),
             database.clone(),
             engine.clone(),
-            disk.clone(),
+            disk,
             assignment.clone(),
         );
         let storage = Rc::new(Self {
@@ -125,10 +120,7 @@ impl Storage {
             quarantine,
         });
         tasks.spawn(storage.clone().run());
-        if !is_identified {
-            let storage = storage.clone();
-            tasks.spawn(async move { storage.track_when_safe(&*disk).await });
-        }
+        tasks.spawn(storage.clone().track_assignment());
         storage
     }
 

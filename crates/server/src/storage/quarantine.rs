@@ -18,6 +18,7 @@
 //! - Each server takes memory and reads the logs, so with [`CROWD`] stores the word of two other servers
 //!   is sought whatever the room. Failing that, each further store waits twice as long for its turn.
 //!   A fixed limit would leave a damaged store live for ever, where it stops at its first bad block.
+//! - Neither rule applies before the node's [`surplus`](super::surplus) has been found elsewhere.
 //! - An old store never counts as a copy: the inventory tells only of the new store.
 //! - It holds back the trim point while it follows the stream, or it could not go on answering. So it
 //!   does while a disk error keeps it from opening, since that may pass.
@@ -118,8 +119,8 @@ impl Quarantine {
         self.states.borrow().iter().any(|state| matches!(state, State::Opening))
     }
 
-    pub fn has_unreadable(&self) -> bool {
-        self.states.borrow().iter().any(|state| matches!(state, State::Unreadable))
+    pub fn are_all_serving(&self) -> bool {
+        self.states.borrow().iter().all(|state| matches!(state, State::Serving(_)))
     }
 
     /// Whether some old store cannot say what it has, but may again.
@@ -206,7 +207,8 @@ impl Quarantine {
                     && durable.position >= present
                     && awaited.without(durable.held.ranges()).is_empty()
             };
-            if awaited.is_empty() || new().is_some_and(holds_all) {
+            let may_erase = self.assignment.get().is_some_and(|latest| latest.may_erase);
+            if may_erase && (awaited.is_empty() || new().is_some_and(holds_all)) {
                 return;
             }
             self.host.runtime.sleep(LOOK_EVERY).await;
@@ -230,7 +232,8 @@ impl Quarantine {
         loop {
             self.is_copying_halted.wait_until(|is_halted| *is_halted || stores >= CROWD).await;
             // Check the whole assignment, since the new store may itself be quarantined meanwhile.
-            let assignment = self.assignment.wait_for(Clone::clone).await;
+            let assignment =
+                self.assignment.wait_for(|it| it.clone().filter(|it| it.may_erase)).await;
             let ranges = futures::stream::iter(assignment.ranges.ranges());
             if ranges.all(|range| self.others_can_read(range.clone(), present)).await {
                 return probe("storage: had no room to rebuild, and relied on others");

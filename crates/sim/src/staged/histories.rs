@@ -2,6 +2,7 @@
 
 use std::{rc::Rc, sync::Arc, time::Duration};
 
+use futures::future::join_all;
 use ledgerline_backup::{
     Catalog, Repository,
     job::{self, Progress},
@@ -1358,5 +1359,129 @@ fn slices_of_a_dropped_batch_are_not_served_and_the_older_rows_in_them_are_not_e
             }
             stores.iter().for_each(|store| cluster.restore_power(store));
         }
+    });
+}
+
+/// A shard has moved in the history that is dropped, and the owners that the kept map names are lost.
+/// Its older rows are left only in a store to which that map gives nothing.
+#[test]
+fn a_store_is_not_erased_on_the_word_of_a_map_that_a_forced_recovery_has_set_back() {
+    let mut scenario = Scenario::calm(11);
+    scenario.machines[3..].fill(vec![NodeClass::Pipeline]);
+    play(scenario, async |cluster, story| {
+        let database = &story.operator.database;
+        set(database, "kept").await;
+        let add = || [(); 3].map(|()| cluster.add_machine(&[NodeClass::Storage]));
+        let owners = add();
+        cluster.sleep(15 * SECOND).await;
+        let spares = add();
+        let logs = logs(cluster, story).await;
+        while !database.view().get().unwrap().cluster_state.retired.is_empty() {
+            cluster.sleep(SECOND).await;
+        }
+        let holds = async |machine: &Machine| {
+            let get = Get { version: present(database).await, key: "k".into() };
+            database.rpc().call(&machine.nodes[0].address, &get).await.unwrap().is_ok()
+        };
+        assert_eq!(join_all(owners.iter().map(|it| holds(it))).await, [true; 3]);
+        let machines = cluster.machines();
+        let disks = Vec::from_iter(machines.iter().map(|machine| image(machine)));
+        owners[1..].iter().for_each(|owner| cluster.destroy(owner));
+        cluster.sleep(40 * SECOND).await;
+        let have_copies = join_all(spares.iter().map(|it| holds(it))).await;
+        let last = &spares[have_copies.iter().position(|has| *has).unwrap()];
+        cluster.destroy(&owners[0]);
+
+        machines.iter().for_each(|machine| cluster.cut_power(machine));
+        let others = || machines.iter().zip(&disks).filter(|(it, _)| it.id != last.id);
+        others().for_each(|(machine, disk)| put_in(machine, disk));
+        logs[..3].iter().for_each(|log| put_in(log, &DiskImage::default()));
+        others().for_each(|(machine, _)| cluster.restore_power(machine));
+        let database = force_recovery_without(cluster, story, last).await;
+
+        let drive = &last.nodes[0].drive;
+        for _ in 0..2 {
+            cluster.restore_power(last);
+            cluster.sleep(20 * SECOND).await;
+            cluster.cut_power(last);
+            let (live, mut found) = (drive.borrow().mount(&cluster.director).1, Vec::new());
+            for engine in live.quarantined().await.unwrap().into_iter().chain([live]) {
+                engine.open().await.unwrap();
+                found.extend(engine.get_urgently(vec![b"k".to_vec()]).await.unwrap());
+            }
+            assert!(found.contains(&Some("kept".into())), "erased a confirmed row");
+        }
+        cluster.restore_power(last);
+        let plan = WriteOff::plan(&database, &cluster.file()).await.unwrap().unwrap();
+        plan.carry_out(&database, &cluster.file()).await.unwrap();
+        cluster.sleep(20 * SECOND).await;
+        assert!(drive.borrow().quarantined_stores().is_empty());
+    });
+}
+
+/// Two replicas have forged slices, and crash again and again while they seal them. The third has none, and comes late.
+#[test]
+fn sealed_slices_outlive_crashes_and_are_discarded_once_a_sound_replica_is_back() {
+    let mut scenario = Scenario::calm(13);
+    scenario.machines[..10].fill(vec![NodeClass::Pipeline]);
+    scenario.machines[10..].fill(vec![NodeClass::Storage]);
+    play(scenario, async |cluster, story| {
+        let (database, logs) = (&story.operator.database, logs(cluster, story).await);
+        set(database, "kept").await;
+        cluster.sleep(60 * SECOND).await;
+        let heavy = present(database).await.plus(1_000_000);
+        let (machines, mut stores) = (cluster.machines(), cluster.machines().split_off(10));
+        let sound = stores.pop().unwrap();
+        machines.iter().for_each(|machine| cluster.cut_power(machine));
+        let engine_of = |store: &Machine| store.nodes[0].drive.borrow().mount(&cluster.director).1;
+        for engine in stores.iter().map(|store| engine_of(store)) {
+            let metadata = engine.open().await.unwrap().unwrap();
+            let mut manifest = decode_manifest(&metadata).unwrap().unwrap();
+            manifest.held.insert(KeyRange::new("j", "l"), heavy);
+            let rows = [("j".into(), Some("dropped".into()))].into();
+            let slice = SimpleBatch { rows, ..SimpleBatch::default() };
+            engine.write(Arc::new(slice), encode_manifest(&manifest)).await.unwrap();
+            engine.make_durable().await.unwrap();
+        }
+        logs[..3].iter().for_each(|log| put_in(log, &DiskImage::default()));
+        machines.iter().filter(|it| it.id != sound.id).for_each(|it| cluster.restore_power(it));
+        let database = force_recovery_without(cluster, story, &sound).await;
+
+        let crash = async {
+            for _ in 0..25 {
+                cluster.sleep(cluster.rng.millis(1.0, 6000.0)).await;
+                let node = &stores[cluster.rng.below(2)].nodes[0];
+                cluster.take_down(node);
+                cluster.bring_up(node);
+            }
+        };
+        let read = async {
+            loop {
+                // A founder may have rebuilt the range from logs that have yet to hear of the trim point.
+                for (key, value) in [("j", None), ("k", Some("kept".into()))] {
+                    let get = Get { version: present(&database).await, key: key.into() };
+                    for store in &stores {
+                        let answer = database.rpc().call(&store.nodes[0].address, &get).await;
+                        answer.into_iter().flatten().for_each(|it| assert_eq!(it, value));
+                    }
+                }
+                cluster.sleep(SECOND / 50).await;
+            }
+        };
+        race(crash, read).await;
+        for store in &stores {
+            cluster.cut_power(store);
+            let (live, mut found) = (engine_of(store), Vec::new());
+            for engine in live.quarantined().await.unwrap().into_iter().chain([live]) {
+                engine.open().await.unwrap();
+                found.extend(engine.get_urgently(vec![b"k".to_vec()]).await.unwrap());
+            }
+            assert!(found.contains(&Some("kept".into())), "erased a confirmed row");
+            cluster.restore_power(store);
+        }
+        cluster.restore_power(&sound);
+        cluster.sleep(40 * SECOND).await;
+        assert_eq!(get(&database).await, "kept");
+        assert!(stores.iter().all(|it| it.nodes[0].drive.borrow().quarantined_stores().is_empty()));
     });
 }

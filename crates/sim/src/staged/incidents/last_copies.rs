@@ -21,6 +21,7 @@ use crate::{
     scenario::Scenario,
     staged::inspect::{links_between, machine_at},
     story::Story,
+    world::DiskTrouble,
 };
 
 pub(super) async fn users_shard(story: &Story) -> Shard {
@@ -296,5 +297,87 @@ fn a_store_that_cannot_be_opened_in_a_bare_folder_is_never_deleted() {
             story.heal().await.unwrap();
             assert_eq!(node.drive.borrow().disowned_stores().len(), stores);
         }
+    });
+}
+
+/// The identity's files are there, so it takes no room to save the wrong id in them.
+#[test]
+fn a_node_with_a_wrong_label_does_not_erase_its_last_copy_after_a_start_on_a_full_disk() {
+    with_owners_and_spares(async |cluster, story, owners, spares| {
+        let (node, neighbour) = (&owners[0].nodes[0], &spares[0].nodes[0]);
+        let [own, copied] =
+            [node, neighbour].map(|it| it.drive.borrow().file_names("founding-").remove(0));
+        owners[1..].iter().chain(&spares[..1]).for_each(|machine| cluster.destroy(machine));
+        cluster.take_down(node);
+        let disk = node.drive.borrow().mount(&cluster.director).0;
+        for name in ["identity.0", "identity.1"] {
+            disk.open(name).await.unwrap().write(8, "rubbish".into()).await.unwrap();
+        }
+        node.drive.borrow().rename_file(&own, &copied);
+        for trouble in [Some(DiskTrouble::Full(0)), None] {
+            node.drive.borrow().set_trouble(trouble);
+            cluster.bring_up(node);
+            cluster.sleep(TIME_LIMIT / 2).await;
+            cluster.take_down(node);
+        }
+        node.drive.borrow().remove_files("identity.");
+        node.drive.borrow().rename_file(&copied, &own);
+        cluster.bring_up(node);
+        expect_row(story).await;
+        story.heal().await.unwrap();
+    });
+}
+
+/// Its store is older than the logs by then, and only a person can get the rows out.
+#[test]
+fn a_former_owner_keeps_its_store_if_those_that_have_replaced_it_are_lost() {
+    for is_restarted in [true, false] {
+        with_owners_and_spares(async move |cluster, story, owners, _| {
+            let (database, file, former) = (&story.operator.database, cluster.file(), &owners[0]);
+            let others = cluster.machines().into_iter().map(|it| it.id);
+            let links = links_between(former, others.filter(|id| *id != former.id));
+            cluster.network.cut(&links);
+            cluster.sleep(2 * TIME_LIMIT).await;
+            let shard = users_shard(story).await;
+            assert!(shard.assignees().all(|it| it.machine != former.name));
+            shard.assignees().for_each(|it| cluster.destroy(&machine_at(cluster, &it.address)));
+            if is_restarted {
+                cluster.take_down(&former.nodes[0]);
+                cluster.bring_up(&former.nodes[0]);
+            }
+            cluster.network.heal(&links);
+            cluster.sleep(TIME_LIMIT / 2).await;
+            let stores = || former.nodes[0].drive.borrow().quarantined_stores().len();
+            assert_eq!(stores(), 1, "erased the last copy, {is_restarted}");
+
+            let plan = WriteOff::plan(database, &file).await.unwrap().unwrap();
+            plan.carry_out(database, &file).await.unwrap();
+            story.heal().await.unwrap();
+            cluster.sleep(10 * SECOND).await;
+            assert_eq!(stores(), 0);
+        });
+    }
+}
+
+#[test]
+fn a_node_with_a_wrong_label_does_not_erase_its_last_copy_however_often_it_crashes() {
+    with_owners_and_spares(async |cluster, story, owners, spares| {
+        let (node, neighbour) = (&owners[0].nodes[0], &spares[0].nodes[0]);
+        let [own, copied] =
+            [node, neighbour].map(|it| it.drive.borrow().file_names("founding-").remove(0));
+        owners[1..].iter().chain(&spares[..1]).for_each(|machine| cluster.destroy(machine));
+        cluster.take_down(node);
+        node.drive.borrow().remove_files("identity.");
+        node.drive.borrow().rename_file(&own, &copied);
+        for _ in 0..40 {
+            cluster.bring_up(node);
+            cluster.sleep(cluster.rng.millis(1.0, 8000.0)).await;
+            cluster.take_down(node);
+        }
+        node.drive.borrow().remove_files("identity.");
+        node.drive.borrow().rename_file(&copied, &own);
+        cluster.bring_up(node);
+        expect_row(story).await;
+        story.heal().await.unwrap();
     });
 }

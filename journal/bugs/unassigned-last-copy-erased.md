@@ -1,0 +1,29 @@
+# unassigned-last-copy-erased
+
+**As it stands:** fixed. It erased the last copy of confirmed rows, and took the loss of all the owners that the shard map names.
+
+**How it showed.** It was found by going through [all that erases rows](../storage-damage.md#what-erases-rows), and then shown in the simulator in two ways.
+
+- A shard had moved in a history that `force-recover` dropped, and its earlier owners were lost. The map that was kept gave the new owner nothing, so it deleted its store as soon as it had quarantined it.
+- An owner was away, and was replaced. Then the three others were lost. When it came back, it deleted its store, which lacked only the last minutes.
+
+**Cause.** A server erased whatever the map did not give it. The map lets a server go only when others have their copies. But that may have been long ago, and a map of another history never did.
+
+**Fix.** After each start, and after 16 s without a reading of its assignment, a server drops, wipes and discards nothing until each shard that it has, and is not assigned, is served by a node that the map names (`storage/surplus.rs`).
+That node must have it in its live store, and answer at a fresh version. A store that cannot be read counts as having every key. After a wait, all shards are asked about again.
+Meanwhile the server takes shards, counts as a copy, and keeps the rest up with the stream. Its log names the keys. A write-off ends the wait.
+
+This replaces the guard of [guessed-id-erases-store](guessed-id-erases-store.md), and its file.
+
+**Options that lost.**
+- To ask before every drop. That costs a bulk load more writes, and the word of a map that is being watched is only seconds old.
+- To take no assignment meanwhile, as that guard did. One lost shard would keep such nodes from counting for all their others.
+
+**Wrong guess.** After a gap, the check first went by the assignment from before it, and so passed at once. The story of the former owner showed that on 8 of 20 seeds.
+
+**Tests.** `a_store_is_not_erased_on_the_word_of_a_map_that_a_forced_recovery_has_set_back` and `a_former_owner_keeps_its_store_if_those_that_have_replaced_it_are_lost` failed before. The mutants are `identity-guess-believed` and `shards-late-map-believed`.
+
+**Cost.** One look-up and two requests to each replica for every such shard, one shard after another. With a store that cannot be read, that is every shard of the cluster, which should take minutes at 100,000. That was not measured.
+While one of them has no sound replica that answers, the node frees no space by dropping shards or deleting its quarantine. No message or format changes.
+
+**What it does not reach.** The rows are only kept for a person to salvage. The cluster does not use them, and `force-recover` does not look for them before it writes the shard off.
