@@ -87,9 +87,13 @@ impl WriteOff {
         for (index, shards) in self.shards.chunks(SHARDS_PER_TRANSACTION).enumerate() {
             servers.add(&status(rpc, cluster).await?);
             let due = if index == 0 { &self.shards[..] } else { shards };
+            let has_kept = async |(shard, heir): &(Shard, Replica)| {
+                servers.holds(&heir.address, shard.range.clone()).await == Some(true)
+            };
+            let are_kept = &join_all(shards.iter().map(has_kept)).await;
             let left = servers.ask(due.iter().map(|(shard, _)| shard)).await;
             if left.iter().any(|left| *left != Left::Nothing)
-                || !database.run(|tx| hand_over(tx, shards)).await.map_err(rejected)?
+                || !database.run(|tx| hand_over(tx, shards, are_kept)).await.map_err(rejected)?
             {
                 return Err(overtaken(index * SHARDS_PER_TRANSACTION));
             }
@@ -209,7 +213,13 @@ fn ends_of(KeyRange { begin, end }: &KeyRange) -> [KeyRange; 2] {
 }
 
 /// Changes nothing, and says so, if some shard has got other owners or bounds since the plan was made.
-async fn hand_over(tx: Transaction, shards: &[(Shard, Replica)]) -> crate::Result<bool> {
+///
+/// A new owner that has kept the range from an earlier stay has nothing to start, and would leave its mark.
+async fn hand_over(
+    tx: Transaction,
+    shards: &[(Shard, Replica)],
+    are_kept: &[bool],
+) -> crate::Result<bool> {
     let now = join_all(shards.iter().map(|(old, _)| shard_at(&tx, &old.range.begin))).await;
     let now = now.into_iter().collect::<crate::Result<Vec<_>>>()?;
     let is_same = |(now, (old, _)): (&Shard, &(Shard, Replica))| {
@@ -222,7 +232,7 @@ async fn hand_over(tx: Transaction, shards: &[(Shard, Replica)]) -> crate::Resul
         tx.get(DISTRIBUTOR_LOCK_KEY).await?.and_then(|value| DistributorLock::decode(&value).ok());
     let revision = distributor_lock.ok_or(Error::CorruptShardMap)?.revision + 1;
     tx.set(DISTRIBUTOR_LOCK_KEY, DistributorLock { holder: 0, revision }.encode());
-    for (old, (_, heir)) in now.iter().zip(shards) {
+    for ((old, (_, heir)), is_kept) in now.iter().zip(shards).zip(are_kept) {
         let range = &old.range;
         let new = Shard { range: range.clone(), owners: vec![heir.clone()], moving: None };
         tx.set(shard_map::shard_key(&range.begin), new.encode());
@@ -231,7 +241,11 @@ async fn hand_over(tx: Transaction, shards: &[(Shard, Replica)]) -> crate::Resul
             tx.set(shard_map::stamp_key(server.node), shard_map::encode_number(revision));
         }
         tx.set(shard_map::assignment_key(heir.node, &range.begin), &range.end);
-        tx.set(shard_map::written_off_key(&range.begin), shard_map::encode_number(heir.node.0));
+        let mark = shard_map::written_off_key(&range.begin);
+        match is_kept {
+            true => tx.clear(mark),
+            false => tx.set(mark, shard_map::encode_number(heir.node.0)),
+        }
         tx.clear_range(&range.begin, &range.end);
     }
     Ok(true)

@@ -1,17 +1,18 @@
 //! The new owner of a shard that was written off must start it empty only once.
 
-use std::rc::Rc;
+use std::{rc::Rc, sync::Arc};
 
 use ledgerline_client::{Database, Transaction, admin::WriteOff};
-use ledgerline_engine::Fault;
+use ledgerline_engine::{Fault, SimpleBatch};
 use ledgerline_protocol::{
-    Version,
+    KeyRange, Version,
     messages::{
         control::Configure,
         storage::{Get, ReadError},
     },
 };
 use ledgerline_runtime::race;
+use ledgerline_server::storage::parts::{decode_manifest, encode_manifest};
 
 use super::{
     SECOND, TIME_LIMIT,
@@ -111,4 +112,26 @@ fn a_shard_can_be_written_off_again_wherever_its_new_owner_crashes() {
             expect_row(story).await;
         });
     }
+}
+
+/// The node has kept the range as what may be the last copy, so it has nothing to start. That is forged.
+#[test]
+fn a_shard_that_was_written_off_to_a_node_that_had_kept_it_is_not_cleared_again() {
+    with_owners_and_spares(async |cluster, story, owners, _| {
+        lose(cluster, story, owners).await;
+        for node in &cluster.nodes()[..3] {
+            cluster.take_down(node);
+            let engine = node.drive.borrow().mount(&cluster.director).1;
+            let metadata = engine.open().await.unwrap().unwrap();
+            let mut manifest = decode_manifest(&metadata).unwrap().unwrap();
+            manifest.held.insert(KeyRange::USER, Version(0));
+            let nothing = Arc::new(SimpleBatch::default());
+            engine.write(nothing, encode_manifest(&manifest)).await.unwrap();
+            engine.make_durable().await.unwrap();
+            cluster.bring_up(node);
+            cluster.sleep(5 * SECOND).await;
+        }
+        let node = &write_off(cluster, story).await.nodes[0];
+        assert_not_cleared_again(cluster, story, node).await;
+    });
 }
