@@ -21,7 +21,7 @@ use crate::Result;
 
 const LIVE: &str = "live";
 const QUARANTINE: &str = "quarantine";
-const UNKNOWN: &str = "unknown-";
+const UNKNOWN: &str = "unknown";
 
 /// The place of one store, which may be open.
 pub(super) struct Slot {
@@ -123,7 +123,8 @@ impl Slot {
     pub fn disown_all_quarantined(&self) -> Result<()> {
         self.empty_quarantine(|path| {
             let taken = self.folders_named(UNKNOWN)?;
-            let mut paths = (1..).map(|number: u64| self.folder.join(format!("{UNKNOWN}{number}")));
+            let mut paths =
+                (1..).map(|number: u64| self.folder.join(format!("{UNKNOWN}-{number}")));
             let free = paths.find(|path| !taken.contains(path)).expect("the names never end");
             std::fs::rename(path, free)?;
             Ok(sync_folder(&self.folder)?)
@@ -160,7 +161,7 @@ impl Slot {
         if self.folder.try_exists()? {
             for entry in std::fs::read_dir(&self.folder)? {
                 let name = entry?.file_name();
-                if name.as_encoded_bytes().starts_with(prefix.as_bytes()) {
+                if name.to_str().and_then(|it| it.strip_prefix(prefix)).is_some_and(is_own_suffix) {
                     paths.push(self.folder.join(name));
                 }
             }
@@ -185,6 +186,12 @@ impl Slot {
     fn trash(&self) -> PathBuf {
         self.folder.join("trash")
     }
+}
+
+/// Whether a folder's name ends in a small number at most. Any other is a copy that a person has made.
+fn is_own_suffix(suffix: &str) -> bool {
+    let number = suffix.strip_prefix(['.', '-']);
+    suffix.is_empty() || number.is_some_and(|it| it.parse::<u16>().is_ok())
 }
 
 fn quarantine_name(number: usize) -> String {

@@ -20,8 +20,8 @@ use super::usage::Usage;
 use super::values::ValueFiles;
 use crate::Result;
 
-/// The folders are named by this and a number.
-pub(super) const PREFIX: &str = "set-aside-";
+/// The folders are named by this, a hyphen and a number.
+pub(super) const PREFIX: &str = "set-aside";
 /// The last bytes of a table.
 const TABLE_MAGIC: u64 = 0x88e2_41b7_85f4_cff7;
 
@@ -71,7 +71,7 @@ fn is_whole(table: &Path) -> io::Result<bool> {
 }
 
 fn new_folder(parent: &Path) -> io::Result<PathBuf> {
-    let mut paths = (1..).map(|number: u64| parent.join(format!("{PREFIX}{number}")));
+    let mut paths = (1..).map(|number: u64| parent.join(format!("{PREFIX}-{number}")));
     let free = paths.find(|path| !path.exists()).expect("the names never end");
     fs::create_dir(&free)?;
     File::open(parent)?.sync_all()?;
