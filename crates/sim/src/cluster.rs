@@ -148,6 +148,15 @@ impl Cluster {
         Database::connect(process.runtime(&self.network, machine, trust), &self.file())
     }
 
+    /// From a machine of its own, with a release that speaks `protocols`.
+    #[cfg(test)]
+    pub fn connect_as_operator(&self, protocols: ProtocolRange) -> Database {
+        let (network, trust) = (&self.network, Trust::Operator);
+        let runtime =
+            self.director.runtime_speaking(network, network.add_machine(), trust, protocols);
+        Database::connect(runtime, &self.file())
+    }
+
     pub fn add_machine(self: &Rc<Self>, classes: &[NodeClass]) -> Rc<Machine> {
         let machine = self.install(classes);
         tracing::info!(?machine, ?classes, "a machine joins");

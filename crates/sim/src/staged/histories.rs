@@ -426,9 +426,12 @@ async fn logs(cluster: &Cluster, story: &Story) -> Vec<Rc<Machine>> {
     logs
 }
 
+/// With the command line of the oldest release that any node runs, since a newer one would refuse.
 async fn force_recovery(cluster: &Rc<Cluster>) -> Database {
-    let (operator, file) = (Operator::new(cluster), cluster.file());
-    let rpc = operator.database.rpc();
+    let releases = cluster.nodes().into_iter().map(|node| node.protocols.get());
+    let oldest = releases.min_by_key(|it| it.newest).unwrap();
+    let (database, file) = (cluster.connect_as_operator(oldest), cluster.file());
+    let rpc = database.rpc();
     Refounding::force(rpc, &file, &[]).await.unwrap().carry_out(rpc, &file).await.unwrap();
     Operator::new(cluster).database.clone()
 }
