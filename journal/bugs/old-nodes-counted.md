@@ -1,6 +1,6 @@
 # old-nodes-counted
 
-**As it stands:** fixed while the controller runs this release, but for damage that it has not yet read. Open while it runs 3cd6cf4, which no release can close. It is what is left of [status-at-version-9](status-at-version-9.md).
+**As it stands:** fixed once any coordinator runs this release, but for damage that the controller has not yet read. Open while none does, which no release can close. It is what is left of [status-at-version-9](status-at-version-9.md).
 
 **How it showed.** A node of 3cd6cf4 counted towards `failures_survivable` although its log was damaged, or its disk crawled while it was no log. For commits that only a hold needs, it also counted if it came back with an old or empty disk.
 
@@ -27,15 +27,33 @@ Also by reading, a gap just before all that is needed could hold chunks of a com
 The real pair, built before these two fixes, kept every promise in the scenario `upgrade`, and in `ledgerline-faults --held-feed` with upgrades, kills, power cuts, old logs, flipped bits and full disks: seed 229737881 on five machines, and 202709131 on seven.
 The mutants `status-counts-old-logs` and `status-counts-damaged-logs` were built together. `old_logs_that_come_back_*` catches the first, and `logs_without_room_to_mend_*` the second.
 
+## Keeping an old controller out of office
+
+**How it showed.** All the above needs a controller of this release. An old one stayed until its own machine's turn came, which could be the last, and any old coordinator could succeed it.
+After a forced recovery it would go on without a leap of versions, so that backups and feeds joined two histories ([history-goes-back](history-goes-back.md)).
+
+**Fix.** An upgraded coordinator that follows an old controller promises itself a higher ballot (`controller/old_controller.rs`). The controller resigns when a heartbeat tells of that, in 3cd6cf4 too.
+The challenger then stands at once, with no pre-vote, and with a ballot above any that the others would pick. It challenges only while it is no suspect, a quorum can vote and a read version can be had.
+Then it rests for four seconds, and twice as long each time, up to ten minutes.
+
+No read version can be had during a forced recovery, and old stores have flaws of their own there. So this release's `force-recover` gives up nothing while a node that answers is old. It names those nodes.
+
+**A wrong guess.** This was once rejected unbuilt, as needing many rounds of elections, since any coordinator might win. The challenger wins the first: it alone knows that one is coming.
+
+**Tests.** `a_spare_with_a_bad_disk_does_not_count_once_any_coordinator_is_upgraded`, `an_upgraded_coordinator_is_the_controller_until_the_last_step_of_a_rollback` and
+`nothing_is_given_up_until_every_node_that_runs_is_upgraded` fail with the mutants `status-old-controller-stays` and `history-forced-beside-old-nodes`. `an_upgraded_coordinator_that_keeps_freezing_does_not_stop_commits` guards the other side.
+
+**Cost.** One more election in an upgrade, and up to four in a rollback. They pause no commit. The checks of old nodes, with their costs, begin at the first coordinator's restart and last until the last one's.
+In mid-upgrade, `force-recover` needs every running node upgraded first. No message or format changes.
+
 ## What is left
 
-While a node of 3cd6cf4 is the controller, status is that release's own. It counts all of the above, and may forget a dead node that has no role and no shard.
+While no coordinator runs this release, status is that of 3cd6cf4. So it is in the moment before a challenge, and while every upgraded coordinator is down, is a suspect or rests, or nothing commits.
+It counts all of the above, and may forget a dead node that has no role and no shard.
 A node that it has forgotten, and that no controller of this release has ever heard of, is not listed later either. If `finalize` overlooks it, it exits when it is started with the old release.
-An old controller also forces a recovery with that release's flaws. A new one [does not believe an old log](old-log-believed.md).
+The old command line still forces a recovery beside old nodes, with that release's flaws. A new controller then [does not believe an old log](old-log-believed.md).
 
-**Why there is no whole fix.** Only a coordinator can be the controller. Until one has been upgraded, and again once the last has been rolled back, none of our code decides anything.
+**Why there is no whole fix.** Only a coordinator can be the controller. Until one has been upgraded, and again once the last has been rolled back, none of our code runs where the answer is made.
 `a_spare_with_a_bad_disk_does_not_count_before_any_coordinator_is_upgraded` is expected to fail.
 
-**An option that lost,** by reading; it was not built. An upgraded coordinator could take the office, which would shorten that time to the first coordinator's restart. Ballots make that safe for the data.
-But old coordinators refuse a candidate while they have a controller, so it would have to depose that one first, by promising itself a higher ballot. Any coordinator may win the election that follows, and the last two candidates are made to wait,
-so it could take many rounds, in which no failure is repaired. A new controller that has resigned for its broken links would depose its sound successor in the same way, which puts *Progress* at risk for the sake of `status`.
+**An option that lost.** The new command line could call every cluster with an old controller unhealthy. But `status --wait` would then allow no step of an upgrade that begins elsewhere than at a coordinator, nor the end of a rollback.

@@ -8,7 +8,7 @@ use std::{
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use ledgerline_protocol::{
-    Address, ClusterFile, ClusterState, Coordinators, Machine, View,
+    Address, ClusterFile, ClusterState, Coordinators, Machine, ProtocolVersion, View,
     limits::COPIES,
     messages::{
         Call,
@@ -24,6 +24,8 @@ use ledgerline_rpc::{Rpc, RpcError};
 
 use crate::founding;
 
+/// From this version on, nodes tell the history that a forced recovery has dropped from their own.
+const HISTORIES_SINCE: ProtocolVersion = 10;
 const TIME_LIMIT: Duration = Duration::from_secs(4);
 /// How long a first answer waits for a better one.
 const SECOND_OPINION: Duration = Duration::from_millis(300);
@@ -85,6 +87,25 @@ pub(super) fn appoint<'a>(
         count if count < COPIES => Err(AdminError::TooFewMachines(count)),
         _ => Ok(coordinators),
     }
+}
+
+/// Refuses to give up data while any of `nodes` runs protocol version 9. That release goes on as if
+/// nothing had been dropped, so that its stores, backups and feeds would mix two histories.
+pub(super) fn check_upgraded<'a>(
+    rpc: &Rpc,
+    nodes: impl Iterator<Item = &'a NodeInfo>,
+) -> Result<(), AdminError> {
+    let own = rpc.runtime().protocols().newest.min(HISTORIES_SINCE);
+    let old = nodes.filter(|node| node.release.protocols.newest < own);
+    let old = Vec::from_iter(old.map(|node| node.process.address.as_str()));
+    if old.is_empty() {
+        return Ok(());
+    }
+    Err(AdminError::Rejected(format!(
+        "nothing was changed, since the release before can lose more than it says here: \
+         restart {} with this release, and run this again",
+        old.join(", ")
+    )))
 }
 
 /// The controller's account, or if there is none, that of the best-informed node that answers.

@@ -28,7 +28,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_rpc::Rpc;
 
-use super::requests::{AdminError, POLL, call, status};
+use super::requests::{AdminError, POLL, call, check_upgraded, status};
 use crate::{Database, Error, Options, Scan, Transaction};
 
 /// The time limit for each transaction. Without the map's own servers, none can finish.
@@ -55,7 +55,12 @@ impl WriteOff {
         let heirs = status.nodes.iter().filter(|node| could_inherit(&status, node)).cycle();
         let heirs = heirs.map(|node| node.info.replica());
         let shards = Vec::from_iter(lost.map(|(shard, _)| shard).zip(heirs));
-        Ok((!shards.is_empty()).then_some(Self { shards }))
+        if shards.is_empty() {
+            return Ok(None);
+        }
+        let up = status.nodes.iter().filter(|node| node.down_for.is_none());
+        check_upgraded(database.rpc(), up.map(|node| &node.info))?;
+        Ok(Some(Self { shards }))
     }
 
     /// The nodes for whose sake a shard is not given up, although it has no whole copy: they have a

@@ -3,14 +3,17 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use ledgerline_protocol::{
     Ballot, ClusterState, Process,
     messages::coordinator::{CoordinatorReply, Question},
 };
 use ledgerline_runtime::{Instant, race};
 
-use super::paxos::{Deposed, Proposer};
+use super::{
+    old_controller::Challenger,
+    paxos::{Deposed, Proposer},
+};
 use crate::host::Host;
 
 /// Coordinators stand one after another, so that the first usually wins unopposed.
@@ -52,21 +55,25 @@ pub async fn win(
     host: &Host,
     mut highest: Ballot,
     backoff: &mut Backoff,
+    challenger: &mut Challenger<'_>,
 ) -> (Ballot, Arc<ClusterState>) {
     let mut timeout = TIMEOUT_MIN;
     loop {
-        host.controller.wait_until(Option::is_none).await;
+        let vacancy = || host.controller.wait_until(Option::is_none);
+        let has_challenged =
+            race(vacancy().map(|()| false), challenger.challenge().map(|()| true)).await;
+        vacancy().await;
         let place =
             host.wait_for_cluster_state(|cluster_state| place_in_line(host, cluster_state)).await;
         let before = own_promise(host).await;
-        if !passes_pre_vote(host).await {
+        if !has_challenged && !passes_pre_vote(host).await {
             host.runtime.sleep(RETRY_DELAY).await;
             continue;
         }
         let backed_off =
             backoff.delay(host.runtime.now()).mul_f64(0.5 + host.runtime.random_fraction());
         let delay = STAGGER * place + extra_wait(host) + backed_off;
-        if !delay.is_zero() {
+        if !has_challenged && !delay.is_zero() {
             host.runtime.sleep(delay).await;
         }
         // A promise made meanwhile means that somebody else is standing.
@@ -107,35 +114,36 @@ pub async fn win(
 /// its promise to itself would depose the controller when it came back. Nor must one that has too few
 /// voters: it would only keep giving the others a reason to wait.
 async fn passes_pre_vote(host: &Host) -> bool {
-    let Some(known) = host.cluster_state() else { return false };
-    let (voters, mut needed) = host.lost.read(|lost| lost.quorum(&known));
-    let pre_vote = host.ask_coordinator(known.clone(), Question::PreVote);
-    let ask = |voter: usize| host.rpc.call(&known.coordinators.members[voter].address, &pre_vote);
-    let mut replies: FuturesUnordered<_> = voters.into_iter().map(ask).collect();
-    let count = async {
-        while needed > 0 {
-            match replies.next().await {
-                Some(Ok(CoordinatorReply::Answer(answer))) => {
-                    needed -= usize::from(answer.caught_up)
-                }
-                Some(Ok(CoordinatorReply::Superseded(newer))) => {
-                    host.learn(newer);
-                    return false;
-                }
-                Some(Ok(CoordinatorReply::HasController)) | None => return false,
-                Some(Err(_)) => {}
-            }
-        }
-        true
-    };
     let needless = async {
         host.controller.wait_until(Option::is_some).await;
         false
     };
+    let count = has_voters(host, Question::PreVote);
     host.runtime.timeout(TIMEOUT_MAX, race(needless, count)).await.unwrap_or(false)
 }
 
-fn extra_wait(host: &Host) -> Duration {
+/// Whether enough coordinators for an election answer `question`, and can vote.
+pub(super) async fn has_voters(host: &Host, question: Question) -> bool {
+    let Some(known) = host.cluster_state() else { return false };
+    let (voters, mut needed) = host.lost.read(|lost| lost.quorum(&known));
+    let request = host.ask_coordinator(known.clone(), question);
+    let ask = |voter: usize| host.rpc.call(&known.coordinators.members[voter].address, &request);
+    let mut replies: FuturesUnordered<_> = voters.into_iter().map(ask).collect();
+    while needed > 0 {
+        match replies.next().await {
+            Some(Ok(CoordinatorReply::Answer(answer))) => needed -= usize::from(answer.caught_up),
+            Some(Ok(CoordinatorReply::Superseded(newer))) => {
+                host.learn(newer);
+                return false;
+            }
+            Some(Ok(CoordinatorReply::HasController)) | None => return false,
+            Some(Err(_)) => {}
+        }
+    }
+    true
+}
+
+pub(super) fn extra_wait(host: &Host) -> Duration {
     let suspects = host.directives.read(|directives| directives.suspects.clone());
     let is_suspect = |node: &Process| suspects.iter().any(|it| it.machine == node.machine);
     // Nobody reaches a machine that is missing, and its loss must not delay every election.

@@ -4,7 +4,7 @@
 //! that they are the controller; only the higher ballot can get a cluster state chosen ([`paxos`]),
 //! and nobody acts on a cluster state that is not chosen.
 //!
-//! Once it has won an [`election`], it keeps a [`roster`] from the nodes' heartbeats
+//! Once it has won an [`election`], perhaps against an [`old_controller`], it keeps a [`roster`] from the nodes' heartbeats
 //! ([`heartbeats`]), and runs two tasks:
 //!
 //! - One makes all [`changes`] to the cluster state. [`upkeep`] and [`complaints`] decide when, [`shape`] and
@@ -25,6 +25,7 @@ mod heartbeats;
 pub mod known_nodes;
 mod monitor;
 mod moved_logs;
+mod old_controller;
 mod old_findings;
 mod old_nodes;
 pub mod paxos;
@@ -53,20 +54,22 @@ use ledgerline_protocol::Ballot;
 use ledgerline_runtime::{Signal, Tasks, probe, race};
 
 pub use self::{roster::KnownNode, shape::pipeline_nodes_wanted, state::Controller};
-use crate::host::Host;
+use crate::{coordinator::Coordinator, host::Host};
 
 /// Stands for election whenever there is no controller. `current` holds the controller while this
 /// node is it. Ends once the node is `leaving` and has handed over what it can.
 pub async fn run(
     host: Rc<Host>,
     database: &Database,
+    coordinator: Rc<Coordinator>,
     current: Signal<Option<Rc<Controller>>>,
     leaving: Signal<bool>,
 ) {
     let (mut last_ballot, mut backoff) = (Ballot::default(), election::Backoff::default());
+    let mut challenger = old_controller::Challenger::new(&host, database, coordinator);
     loop {
         let left = leaving.wait_until(|leaving| *leaving).map(|()| None);
-        let won = election::win(&host, last_ballot, &mut backoff).map(Some);
+        let won = election::win(&host, last_ballot, &mut backoff, &mut challenger).map(Some);
         let Some((ballot, cluster_state)) = race(left, won).await else { return };
         last_ballot = ballot;
         probe("controller: elected");

@@ -99,6 +99,14 @@ impl Coordinator {
         Some((acceptor.coordinators().epoch, acceptor.register.promised))
     }
 
+    /// Promises `ballot` although this node has a controller, which then resigns. Like any change of
+    /// the register, that is saved before an answer shows it.
+    pub fn promise(&self, ballot: Ballot) {
+        if let Some(acceptor) = self.acceptor.borrow_mut().as_mut() {
+            acceptor.answer(&Question::Prepare(ballot));
+        }
+    }
+
     /// The register and its epoch, even if the cluster state places no coordinator at this address.
     pub fn inspect(&self) -> Option<(u64, Answer)> {
         let mut acceptor = self.acceptor.borrow_mut();

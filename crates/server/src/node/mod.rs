@@ -207,7 +207,14 @@ impl Node {
         let Host { runtime, view, info, .. } = &*self.host;
         let handed_over = async {
             let (current, leaving) = (self.controller.clone(), self.leaving.clone());
-            controller::run(self.host.clone(), &self.database, current, leaving).await;
+            controller::run(
+                self.host.clone(),
+                &self.database,
+                self.coordinator.clone(),
+                current,
+                leaving,
+            )
+            .await;
             let has_role = |cluster_state: &ClusterState| {
                 cluster_state.pipeline().any(|it| *it == info.process)
             };

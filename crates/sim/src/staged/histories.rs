@@ -10,11 +10,11 @@ use ledgerline_backup::{
 };
 use ledgerline_client::{
     ChangeFeedError, Database, Position, Transaction,
-    admin::{Refounding, WriteOff, configure, declare_lost, status},
+    admin::{AdminError, Refounding, WriteOff, configure, declare_lost, status},
 };
 use ledgerline_engine::{Fault, SimpleBatch};
 use ledgerline_protocol::{
-    KeyRange, ProtocolRange, Trust, Version,
+    Address, KeyRange, ProtocolRange, Trust, Version,
     messages::{
         control::{Configure, Identify},
         storage::{Fetch, Get},
@@ -30,7 +30,7 @@ use super::{
 };
 use crate::{
     backup::{BackupDrill, scratch},
-    cluster::{Cluster, Machine},
+    cluster::{Cluster, Machine, Node},
     dropped_history,
     model::History,
     operator::Operator,
@@ -520,6 +520,59 @@ fn a_recovery_is_forced_although_the_last_log_lacks_a_batch_that_another_team_kn
 
 /// A log of the release before says the same whether it lacks a batch or cannot read it. Here it lacks
 /// one, since the simulator has no other way to make it say so.
+#[test]
+fn nothing_is_given_up_until_every_node_that_runs_is_upgraded() {
+    let mut scenario = Scenario::calm(10);
+    scenario.machines[5..].fill(vec![NodeClass::Storage]);
+    scenario.machines[..5].fill(vec![NodeClass::Pipeline]);
+    let version_9 = ProtocolRange { oldest: 9, newest: 9 };
+    play_speaking(Some(version_9), scenario, async move |cluster, story| {
+        let (database, file) = (&story.operator.database, cluster.file());
+        let machines = cluster.machines();
+        let last = &machines[4].nodes[0];
+        let install = async |node: &Rc<Node>, protocols| {
+            cluster.take_down(node);
+            node.protocols.set(protocols);
+            cluster.bring_up(node);
+            cluster.sleep(5 * SECOND).await;
+        };
+        let names_the_last = |refusal: Option<AdminError>| {
+            let refusal = refusal.expect("would give up data beside the release before");
+            assert!(refusal.to_string().contains(&format!("restart {} with", last.address)));
+        };
+        set(database, "kept").await;
+        for node in cluster.nodes().iter().filter(|it| it.address != last.address) {
+            install(node, ProtocolRange::OWN).await;
+        }
+        for machine in &machines[..3] {
+            cluster.cut_power(machine);
+            put_in(machine, &DiskImage::default());
+        }
+        machines[..3].iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(15 * SECOND).await;
+        names_the_last(Refounding::force(database.rpc(), &file, &[]).await.err());
+        install(last, ProtocolRange::OWN).await;
+        let database = force_recovery(cluster).await;
+        assert_eq!(get(&database).await, "kept");
+
+        install(last, version_9).await;
+        let added = [(); 3].map(|()| cluster.add_machine(&[NodeClass::Storage]));
+        let is_added = |at: &Address| added.iter().any(|it| it.nodes[0].address == *at);
+        let owners = loop {
+            cluster.sleep(20 * SECOND).await;
+            let shards = database.run(|tx| tx.locations(KeyRange::USER)).await.unwrap();
+            if shards[0].addresses.iter().any(is_added) {
+                break shards[0].addresses.clone();
+            }
+        };
+        owners.iter().for_each(|at| cluster.cut_power(&cluster.machine_at(at).unwrap()));
+        cluster.sleep(5 * SECOND).await;
+        names_the_last(WriteOff::plan(&database, &file).await.err());
+        install(last, ProtocolRange::OWN).await;
+        assert!(WriteOff::plan(&database, &file).await.unwrap().is_some());
+    });
+}
+
 #[test]
 fn a_forced_recovery_drops_nothing_on_the_word_of_a_log_of_the_release_before() {
     let mut scenario = Scenario::calm(14);

@@ -24,6 +24,7 @@ use super::{
 };
 use crate::{
     cluster::{Cluster, Node},
+    faults::Misbehaviour,
     run::run,
     scenario::Scenario,
     staged::inspect::{controller, machine_at, status, view},
@@ -166,6 +167,57 @@ fn a_spare_with_a_bad_disk_does_not_count_once_it_is_upgraded() {
 #[test]
 fn a_spare_with_a_bad_disk_does_not_count_before_it_is_upgraded() {
     count_a_spare_with_a_bad_disk(OLD);
+}
+
+/// Upgrades one coordinator, which is not the controller.
+async fn upgrade_a_coordinator(cluster: &Cluster, story: &Story) -> Rc<Node> {
+    let (controller, mut others) = (controller(cluster, story), cluster.machines());
+    others.retain(|machine| machine.id != controller.id);
+    let node = others[cluster.rng.below(others.len())].nodes[0].clone();
+    install(cluster, &node, ProtocolRange::OWN).await;
+    node
+}
+
+#[test]
+fn a_spare_with_a_bad_disk_does_not_count_once_any_coordinator_is_upgraded() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        upgrade_a_coordinator(cluster, story).await;
+        assert!(has_new_controller(cluster, story), "left the office to the release before");
+        cluster.sleep(30 * SECOND).await;
+        let logs = logs(story);
+        let is_spare = |node: &Rc<Node>| logs.iter().all(|log| log.address != node.address);
+        let spare = cluster.nodes().into_iter().find(is_spare).unwrap();
+        assert_eq!(status(story).await.failures_survivable, 2);
+        spare.drive.borrow().set_trouble(Some(DiskTrouble::Slow(SECOND * 3 / 2)));
+        cluster.sleep(10 * SECOND).await;
+        assert_eq!(status(story).await.failures_survivable, 1);
+    });
+}
+
+#[test]
+fn an_upgraded_coordinator_is_the_controller_until_the_last_step_of_a_rollback() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        upgrade(cluster, story, None).await;
+        for _ in 0..4 {
+            cluster.sleep(30 * SECOND).await;
+            install(cluster, &controller(cluster, story).nodes[0], OLD).await;
+            assert!(has_new_controller(cluster, story), "left the office to the release before");
+        }
+    });
+}
+
+#[test]
+fn an_upgraded_coordinator_that_keeps_freezing_does_not_stop_commits() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let node = upgrade_a_coordinator(cluster, story).await;
+        let machine = machine_at(cluster, &node.address);
+        for _ in 0..40 {
+            let commit = story.within(10 * SECOND, "commit", story.commit());
+            let freeze = Misbehaviour::Pause.during(cluster, &machine, cluster.sleep(2 * SECOND));
+            futures::join!(freeze, commit).1.unwrap();
+            cluster.sleep(cluster.rng.millis(2000.0, 6000.0)).await;
+        }
+    });
 }
 
 /// Known issue: old-nodes-counted.
