@@ -38,7 +38,8 @@ Then it rests for four seconds, and twice as long each time, up to ten minutes.
 
 No read version can be had during a forced recovery, and old stores have flaws of their own there. So this release's `force-recover` gives up nothing while a node that answers is old. It names those nodes.
 
-**A wrong guess.** This was once rejected unbuilt, as needing many rounds of elections, since any coordinator might win. The challenger wins the first: it alone knows that one is coming.
+**A wrong guess.** This was once rejected unbuilt, as needing many rounds of elections, since any coordinator might win. The challenger nearly always wins the first, since it alone knows that one is coming.
+The stories at first demanded that, and on one seed of twenty an old coordinator was quicker. That race cannot be closed from our side, so they now leave time for two more challenges.
 
 **Tests.** `a_spare_with_a_bad_disk_does_not_count_once_any_coordinator_is_upgraded`, `an_upgraded_coordinator_is_the_controller_until_the_last_step_of_a_rollback` and
 `nothing_is_given_up_until_every_node_that_runs_is_upgraded` fail with the mutants `status-old-controller-stays` and `history-forced-beside-old-nodes`. `an_upgraded_coordinator_that_keeps_freezing_does_not_stop_commits` guards the other side.

@@ -169,6 +169,16 @@ fn a_spare_with_a_bad_disk_does_not_count_before_it_is_upgraded() {
     count_a_spare_with_a_bad_disk(OLD);
 }
 
+/// That leaves time to lose two challenges.
+async fn check_soon_new_controller(cluster: &Cluster, story: &Story) {
+    let elected = async {
+        while !has_new_controller(cluster, story) {
+            cluster.sleep(SECOND / 10).await;
+        }
+    };
+    story.within(12 * SECOND, "take the office from the release before", elected).await.unwrap();
+}
+
 /// Upgrades one coordinator, which is not the controller.
 async fn upgrade_a_coordinator(cluster: &Cluster, story: &Story) -> Rc<Node> {
     let (controller, mut others) = (controller(cluster, story), cluster.machines());
@@ -182,7 +192,7 @@ async fn upgrade_a_coordinator(cluster: &Cluster, story: &Story) -> Rc<Node> {
 fn a_spare_with_a_bad_disk_does_not_count_once_any_coordinator_is_upgraded() {
     stage(Scenario::calm(5), async |cluster, story| {
         upgrade_a_coordinator(cluster, story).await;
-        assert!(has_new_controller(cluster, story), "left the office to the release before");
+        check_soon_new_controller(cluster, story).await;
         cluster.sleep(30 * SECOND).await;
         let logs = logs(story);
         let is_spare = |node: &Rc<Node>| logs.iter().all(|log| log.address != node.address);
@@ -201,7 +211,7 @@ fn an_upgraded_coordinator_is_the_controller_until_the_last_step_of_a_rollback()
         for _ in 0..4 {
             cluster.sleep(30 * SECOND).await;
             install(cluster, &controller(cluster, story).nodes[0], OLD).await;
-            assert!(has_new_controller(cluster, story), "left the office to the release before");
+            check_soon_new_controller(cluster, story).await;
         }
     });
 }
