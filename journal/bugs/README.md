@@ -190,6 +190,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [wait-gives-up](wait-gives-up.md) | `status --wait` could fail, or print DEGRADED, after its wait had succeeded | fixed |
 | [watches-starve-gets](watches-starve-gets.md) | 300,000 watches held up their own client's reads for seconds | fixed |
 | [write-off-drops-commits](write-off-drops-commits.md) | Commits during a write-off were in feeds and backups, and not in the cluster | fixed |
+| [write-off-misses-middle](write-off-misses-middle.md) | A write-off erased rows that were served between the holes of a shard | fixed |
 | [write-off-of-healthy-shards](write-off-of-healthy-shards.md) | `force-recover` erased shards whose copies came back while it asked, and could leave them dead | fixed |
 | [written-off-shard-cleared-twice](written-off-shard-cleared-twice.md) | The new owner of a written-off shard cleared it again if its store was damaged before there were other copies | fixed |
 | [wrong-machine-blamed](wrong-machine-blamed.md) | A sound machine was blamed for a link, and lost its roles by a needless recovery | fixed |

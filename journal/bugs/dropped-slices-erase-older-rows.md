@@ -17,7 +17,7 @@ It is discarded by the usual rules, once its shards have been copied or written 
 **Cost.** Such a node copies all its shards again, and not one range, and does not count as a copy meanwhile. No message or format changes.
 
 **What it does not reach.** If every replica has sealed a range, its older rows are only kept for a person to salvage: the store cannot tell them from those that the dropped batch changed.
-A write-off of that shard ends the quarantine, so copy the folder first.
+That shard is [not written off](write-off-misses-middle.md) while they run. One that is started afterwards ends its quarantine, so copy the folder first.
 
 **Second reader,** by reading only. No flaw was found.
 

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use ledgerline_client::admin::{AdminError, Refounding, WriteOff};
 use ledgerline_protocol::Address;
@@ -68,27 +68,30 @@ impl ForceRecover {
             cluster = self.cluster.connect()?;
             _ = timeout(STORAGE_TIMEOUT, until_available(&cluster)).await;
         }
-        match WriteOff::plan(&cluster.database, &cluster.file).await? {
+        let outcome = match WriteOff::plan(&cluster.database, &cluster.file).await? {
             Some(plan) => {
                 describe_write_off(&plan)?;
                 self.confirm()?;
-                in_time(plan.carry_out(&cluster.database, &cluster.file)).await?;
+                in_time(plan.carry_out(&cluster.database, &cluster.file)).await
             }
-            None if is_quorum_lost => in_time(until_available(&cluster)).await?,
-            None => {
-                let obstacles = WriteOff::obstacles(&cluster.database, &cluster.file).await?;
-                let obstacles = Vec::from_iter(obstacles.iter().map(Address::as_str)).join(", ");
-                ensure!(
-                    obstacles.is_empty(),
-                    "some keys have no whole copy, but a part of them may be left on {obstacles}. \
-                     Save what can be read. To give up the rest, stop those nodes, and run this again"
-                );
-                bail!(
-                    "the cluster does not need a forced recovery, or none would help: \
-                     see `ledgerline status`"
-                )
-            }
+            None if is_quorum_lost => in_time(until_available(&cluster)).await,
+            None => Err(anyhow!(
+                "the cluster does not need a forced recovery, or none would help: \
+                 see `ledgerline status`"
+            )),
+        };
+        if outcome.is_err() {
+            let obstacles = WriteOff::obstacles(&cluster.database, &cluster.file).await;
+            let obstacles = Vec::from_iter(obstacles.iter().flatten().map(Address::as_str));
+            ensure!(
+                obstacles.is_empty(),
+                "some keys have no whole copy, but a part of them may be left on {}. Save what \
+                 can be read. To give up the rest, stop those nodes, and run this again. If they \
+                 have the last copies of other keys, first add machines and exclude theirs",
+                obstacles.join(", ")
+            );
         }
+        outcome?;
         say!("The cluster is available.")?;
         Ok(())
     }

@@ -18,7 +18,7 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use ledgerline_protocol::{
-    Address, ClusterFile, Key, KeyRange, NodeId, Version, key_after,
+    Address, ClusterFile, Key, KeyRange, NodeId, key_after,
     messages::{
         control::Identify,
         storage::{self, ReadError},
@@ -119,7 +119,7 @@ impl WriteOff {
 #[derive(PartialEq, Eq)]
 enum Left {
     Nothing,
-    /// The owner at this address has a part of it, or cannot say.
+    /// The server at this address has a part of it, or cannot say.
     Perhaps(Address),
     Whole,
 }
@@ -179,12 +179,15 @@ impl<'a> Servers<'a> {
 
     async fn left_of(&self, shard: &Shard) -> Left {
         let address = |server: &Replica| self.addresses.get(&server.node);
+        let mut left = Left::Nothing;
         for server in shard.assignees().filter_map(address) {
-            if self.holds(server, shard.range.clone()).await == Some(true) {
-                return Left::Whole;
+            match self.holds(server, shard.range.clone()).await {
+                Some(true) => return Left::Whole,
+                Some(false) => {}
+                None => left = Left::Perhaps(server.clone()),
             }
         }
-        // A copy that was cut short has got one end of the shard, or both.
+        // Earlier builds deny a range of which they have a part. A copy that was cut short has an end.
         for owner in shard.owners.iter().filter_map(address) {
             for end in ends_of(&shard.range) {
                 if self.holds(owner, end).await != Some(false) {
@@ -192,13 +195,12 @@ impl<'a> Servers<'a> {
                 }
             }
         }
-        Left::Nothing
+        left
     }
 
-    /// Whether either store of the server has all of `range`, if it can say. It is asked for a
-    /// version that never comes, so that neither its lag nor a bad block affects the answer.
+    /// Whether the server has all of `range` or nothing. `None` if it has a part, or cannot say.
     async fn holds(&self, server: &Address, range: KeyRange) -> Option<bool> {
-        let (version, reverse, is_bulk) = (Version(u64::MAX), true, true);
+        let (version, reverse, is_bulk) = (storage::Scan::NEVER, true, true);
         let scan = storage::Scan { version, range, reverse, rows_max: 1, bytes_max: 1, is_bulk };
         match call(self.rpc, server, &scan).await {
             Ok(Err(ReadError::Behind(_))) => Some(true),

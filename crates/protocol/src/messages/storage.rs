@@ -36,6 +36,12 @@ pub struct Scan {
     pub is_bulk: bool,
 }
 
+impl Scan {
+    /// A scan at this version asks what the server has of the range, whatever its lag or its bad blocks.
+    /// The answer is `Behind` for all, `NotHere` for nothing, and `Overloaded` for a part or if it cannot say.
+    pub const NEVER: Version = Version(u64::MAX);
+}
+
 /// Travels as the lengths of its keys and values, then all their bytes in one run, then `more`.
 /// So they are copied at once, into one allocation that lives as long as any of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -138,12 +138,31 @@ impl Storage {
     }
 
     fn on_read(&self, read: Read) {
+        if let Read::Scan(scan, _) = &read
+            && scan.version == Scan::NEVER
+            && self.has_only_parts_of(&scan.range)
+        {
+            return read.refuse(ReadError::Overloaded);
+        }
         let server = self.server();
         match (self.quarantine.offer(read, server.as_deref().ok()), server) {
             (Some(read), Ok(server)) => server.reads.on_read(read),
             (Some(read), Err(error)) => read.refuse(error),
             (None, _) => {}
         }
+    }
+
+    /// A sealed range is a part too: its older rows can be salvaged.
+    fn has_only_parts_of(&self, range: &KeyRange) -> bool {
+        let mut has_part = false;
+        for server in self.server().into_iter().chain(self.quarantine.servers()) {
+            let store = server.shared.store.borrow();
+            if store.check_range(range, Scan::NEVER) != Err(ReadError::NotHere) {
+                return false;
+            }
+            has_part |= !store.held().overlapping(&range.begin, &range.end).is_empty();
+        }
+        has_part
     }
 
     pub fn report(&self) -> StorageReport {

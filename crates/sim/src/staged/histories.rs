@@ -1357,6 +1357,56 @@ async fn commit(database: &Database) {
 
 /// Every replica has written a slice of a heavy batch, and a forced recovery ends just before that batch.
 /// The slices are forged. They span "k", which the batch did not touch.
+/// All replicas seal the two ends of a shard, and serve its middle.
+#[test]
+fn a_shard_is_not_written_off_while_rows_between_its_holes_are_served() {
+    let mut scenario = Scenario::calm(13);
+    scenario.machines[..10].fill(vec![NodeClass::Pipeline]);
+    scenario.machines[10..].fill(vec![NodeClass::Storage]);
+    play(scenario, async |cluster, story| {
+        let (database, logs) = (&story.operator.database, logs(cluster, story).await);
+        set(database, "kept").await;
+        cluster.sleep(60 * SECOND).await;
+        let heavy = present(database).await.plus(1_000_000);
+        let (machines, stores) = (cluster.machines(), cluster.machines().split_off(10));
+        machines.iter().for_each(|machine| cluster.cut_power(machine));
+        for store in &stores {
+            let engine = store.nodes[0].drive.borrow().mount(&cluster.director).1;
+            let metadata = engine.open().await.unwrap().unwrap();
+            let mut manifest = decode_manifest(&metadata).unwrap().unwrap();
+            manifest.held.insert(KeyRange::new("", "j"), heavy);
+            manifest.held.insert(KeyRange::new("l", KeyRange::USER.end), heavy);
+            engine
+                .write(Arc::new(SimpleBatch::default()), encode_manifest(&manifest))
+                .await
+                .unwrap();
+            engine.make_durable().await.unwrap();
+        }
+        logs[..3].iter().for_each(|log| put_in(log, &DiskImage::default()));
+        machines.iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(6 * SECOND).await;
+        let (database, file) = (force_recovery(cluster).await, cluster.file());
+        cluster.sleep(30 * SECOND).await;
+        assert_eq!(get(&database).await, "kept");
+        let plan = WriteOff::plan(&database, &file).await.unwrap();
+        assert!(plan.is_none(), "would give up a row that is served");
+        assert!(!WriteOff::obstacles(&database, &file).await.unwrap().is_empty());
+
+        // What the command then advises works, although these nodes have the shard map too.
+        (0..3).for_each(|_| drop(cluster.add_machine(&[NodeClass::Storage])));
+        cluster.sleep(5 * SECOND).await;
+        let names = stores.iter().map(|store| store.name.clone()).collect();
+        configure(database.rpc(), &file, Configure::Exclude(names)).await.unwrap();
+        cluster.sleep(60 * SECOND).await;
+        stores.iter().for_each(|store| cluster.cut_power(store));
+        cluster.sleep(10 * SECOND).await;
+        let plan = WriteOff::plan(&database, &file).await.unwrap().unwrap();
+        plan.carry_out(&database, &file).await.unwrap();
+        set(&database, "new").await;
+        assert_eq!(get(&database).await, "new");
+    });
+}
+
 #[test]
 fn slices_of_a_dropped_batch_are_not_served_and_the_older_rows_in_them_are_not_erased() {
     let mut scenario = Scenario::calm(13);
