@@ -57,13 +57,19 @@ pub fn claim() -> Result<()> {
     check_usable()
 }
 
+/// Whether no other process has the event loop. If one has, the handles here are left as they are:
+/// to end their work would take locks, and wake tasks that nothing runs.
+pub fn is_usable() -> bool {
+    let owner = SHARED.get().map_or(NOBODY, |shared| shared.owner.load(Relaxed));
+    owner == NOBODY || owner == OWN_NUMBER.load(Relaxed)
+}
+
 /// Fails if another process has the event loop, so that nothing would ever answer here.
 pub fn check_usable() -> Result<()> {
     static IS_EXPLAINED: AtomicBool = AtomicBool::new(false);
     const WHY: &str = "libfdb_c: this process cannot use the library, since it shares it with another \
                        by `fork`. Fork before `fdb_create_database` and `fdb_run_network`.\n";
-    let owner = SHARED.get().map_or(NOBODY, |shared| shared.owner.load(Relaxed));
-    if owner == NOBODY || owner == OWN_NUMBER.load(Relaxed) {
+    if is_usable() {
         return Ok(());
     }
     if !IS_EXPLAINED.swap(true, Relaxed) {

@@ -131,7 +131,7 @@ impl FDBFuture {
     }
 
     pub fn cancel(self: Arc<Self>) {
-        if !self.is_ready() {
+        if !self.is_ready() && fork::is_usable() {
             self.settle(&mut self.state.lock(), Err(Code::CANCELLED));
             ArcWake::wake(self);
         }

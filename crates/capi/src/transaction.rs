@@ -18,6 +18,7 @@ use crate::{
     attempt::{Attempt, Deadline, Membership, Tie},
     database::FDBDatabase,
     error::{Code, Result},
+    fork,
     future::FDBFuture,
     mapped_range::{self, Mapper},
     network::{Network, api_predates},
@@ -60,8 +61,8 @@ impl FDBTransaction {
         Self(Mutex::new(Session::new(database)))
     }
 
-    pub fn lock(&self) -> MutexGuard<'_, Session> {
-        self.0.lock()
+    pub fn lock(&self) -> Result<MutexGuard<'_, Session>> {
+        fork::check_usable().map(|()| self.0.lock())
     }
 }
 

@@ -9,7 +9,7 @@ use super::{
     fdb_error_t,
 };
 use crate::{
-    answer::Answer, database::FDBDatabase, future::FDBFuture, transaction::FDBTransaction,
+    answer::Answer, database::FDBDatabase, fork, future::FDBFuture, transaction::FDBTransaction,
 };
 
 /// Spells "Ledgerline", nearly, and is far from any of FoundationDB's.
@@ -42,7 +42,9 @@ pub unsafe extern "C" fn fdb_create_database_from_connection_string(
 /// Its transactions keep working.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn fdb_database_destroy(database: *mut FDBDatabase) {
-    unsafe { destroy(database) }
+    if fork::is_usable() {
+        unsafe { destroy(database) }
+    }
 }
 
 #[unsafe(no_mangle)]

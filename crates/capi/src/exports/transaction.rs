@@ -10,6 +10,7 @@ use super::{
 use crate::{
     answer::Answer,
     error::{Code, Result},
+    fork,
     future::FDBFuture,
     range::{Limits, RangeRead},
     transaction::{FDBTransaction, Session},
@@ -17,7 +18,7 @@ use crate::{
 
 /// The body of a function that returns nothing: the transaction remembers any error.
 unsafe fn deferring(tr: *mut FDBTransaction, call: impl FnOnce(&mut Session) -> Result<()>) {
-    status(|| unsafe { handle(tr) }.map(|tr| tr.lock().deferring(call)));
+    status(|| unsafe { handle(tr) }?.lock().map(|mut tr| tr.deferring(call)));
 }
 
 /// A key, its length, whether it counts itself, and an offset.
@@ -49,19 +50,21 @@ fn range(begin: &[u8], end: &[u8]) -> Result<KeyRange> {
 /// Its pending futures fail with error 1025, except watches and versionstamps once it has committed.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn fdb_transaction_destroy(tr: *mut FDBTransaction) {
-    unsafe { destroy(tr) }
+    if fork::is_usable() {
+        unsafe { destroy(tr) }
+    }
 }
 
 /// Pending and later calls fail with error 1025 until the transaction is reset.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn fdb_transaction_cancel(tr: *mut FDBTransaction) {
-    status(|| unsafe { handle(tr) }.map(|tr| tr.lock().cancel()));
+    status(|| unsafe { handle(tr) }?.lock().map(|tr| tr.cancel()));
 }
 
 /// Like destroying the transaction and creating another.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn fdb_transaction_reset(tr: *mut FDBTransaction) {
-    status(|| unsafe { handle(tr) }.map(|tr| tr.lock().reset()));
+    status(|| unsafe { handle(tr) }?.lock().map(|mut tr| tr.reset()));
 }
 
 /// An integer value is eight bytes, little-endian.
@@ -72,13 +75,13 @@ pub unsafe extern "C" fn fdb_transaction_set_option(
     value: *const u8,
     value_length: c_int,
 ) -> fdb_error_t {
-    status(|| unsafe { handle(tr)?.lock().set_option(option, bytes(value, value_length)?) })
+    status(|| unsafe { handle(tr)?.lock()?.set_option(option, bytes(value, value_length)?) })
 }
 
 /// Waits for reads in flight. Error 1021 means that the attempt has committed or never will.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn fdb_transaction_commit(tr: *mut FDBTransaction) -> *mut FDBFuture {
-    future(|| unsafe { handle(tr)?.lock().commit() })
+    future(|| unsafe { handle(tr)?.lock()?.commit() })
 }
 
 /// Waits for the right moment to retry and starts a new attempt, or fails if there must be none.
@@ -87,7 +90,7 @@ pub unsafe extern "C" fn fdb_transaction_on_error(
     tr: *mut FDBTransaction,
     error: fdb_error_t,
 ) -> *mut FDBFuture {
-    future(|| unsafe { handle(tr)?.lock().on_error(Code(error)) })
+    future(|| unsafe { handle(tr)?.lock()?.on_error(Code(error)) })
 }
 
 #[unsafe(no_mangle)]
@@ -97,7 +100,7 @@ pub unsafe extern "C" fn fdb_transaction_get(
     key_length: c_int,
     snapshot: fdb_bool_t,
 ) -> *mut FDBFuture {
-    future(|| unsafe { handle(tr)?.lock().get(bytes(key, key_length)?, snapshot != 0) })
+    future(|| unsafe { handle(tr)?.lock()?.get(bytes(key, key_length)?, snapshot != 0) })
 }
 
 #[unsafe(no_mangle)]
@@ -110,7 +113,7 @@ pub unsafe extern "C" fn fdb_transaction_get_key(
     snapshot: fdb_bool_t,
 ) -> *mut FDBFuture {
     future(|| unsafe {
-        handle(tr)?.lock().get_key(selector((key, key_length, or_equal, offset))?, snapshot != 0)
+        handle(tr)?.lock()?.get_key(selector((key, key_length, or_equal, offset))?, snapshot != 0)
     })
 }
 
@@ -137,7 +140,7 @@ pub unsafe extern "C" fn fdb_transaction_get_range(
         let begin = (begin, begin_length, begin_or_equal, begin_offset);
         let end = (end, end_length, end_or_equal, end_offset);
         let read = range_read(begin, end, [limit, target_bytes, mode, iteration], reverse)?;
-        handle(tr)?.lock().get_range(read, snapshot != 0)
+        handle(tr)?.lock()?.get_range(read, snapshot != 0)
     })
 }
 
@@ -169,7 +172,7 @@ pub unsafe extern "C" fn fdb_transaction_get_mapped_range(
         let begin = (begin, begin_length, begin_or_equal, begin_offset);
         let end = (end, end_length, end_or_equal, end_offset);
         let read = range_read(begin, end, [limit, target_bytes, mode, iteration], reverse)?;
-        handle(tr)?.lock().get_mapped_range(read, bytes(mapper, mapper_length)?, snapshot != 0)
+        handle(tr)?.lock()?.get_mapped_range(read, bytes(mapper, mapper_length)?, snapshot != 0)
     })
 }
 
@@ -180,7 +183,7 @@ pub unsafe extern "C" fn fdb_transaction_watch(
     key: *const u8,
     key_length: c_int,
 ) -> *mut FDBFuture {
-    future(|| unsafe { handle(tr)?.lock().watch(bytes(key, key_length)?) })
+    future(|| unsafe { handle(tr)?.lock()?.watch(bytes(key, key_length)?) })
 }
 
 #[unsafe(no_mangle)]
@@ -265,7 +268,7 @@ pub unsafe extern "C" fn fdb_transaction_add_conflict_range(
             1 => Session::add_write_conflict,
             _ => return Err(Code::INVALID_CALL),
         };
-        handle(tr).map(|tr| tr.lock().deferring(|tr| add(tr, begin, end)))
+        handle(tr)?.lock().map(|mut tr| tr.deferring(|tr| add(tr, begin, end)))
     })
 }
 
@@ -273,7 +276,7 @@ pub unsafe extern "C" fn fdb_transaction_add_conflict_range(
 pub unsafe extern "C" fn fdb_transaction_get_read_version(
     tr: *mut FDBTransaction,
 ) -> *mut FDBFuture {
-    future(|| unsafe { handle(tr)?.lock().read_version() })
+    future(|| unsafe { handle(tr)?.lock()?.read_version() })
 }
 
 #[unsafe(no_mangle)]
@@ -287,7 +290,7 @@ pub unsafe extern "C" fn fdb_transaction_get_committed_version(
     tr: *mut FDBTransaction,
     out_version: *mut i64,
 ) -> fdb_error_t {
-    status(|| unsafe { put(out_version, handle(tr)?.lock().committed_version()) })
+    status(|| unsafe { put(out_version, handle(tr)?.lock()?.committed_version()) })
 }
 
 /// Call it before the commit, and read it with `fdb_future_get_key` after.
@@ -295,14 +298,14 @@ pub unsafe extern "C" fn fdb_transaction_get_committed_version(
 pub unsafe extern "C" fn fdb_transaction_get_versionstamp(
     tr: *mut FDBTransaction,
 ) -> *mut FDBFuture {
-    future(|| unsafe { handle(tr)?.lock().versionstamp() })
+    future(|| unsafe { handle(tr)?.lock()?.versionstamp() })
 }
 
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn fdb_transaction_get_approximate_size(
     tr: *mut FDBTransaction,
 ) -> *mut FDBFuture {
-    future(|| unsafe { handle(tr)?.lock().approximate_size() })
+    future(|| unsafe { handle(tr)?.lock()?.approximate_size() })
 }
 
 #[unsafe(no_mangle)]
@@ -315,7 +318,7 @@ pub unsafe extern "C" fn fdb_transaction_get_estimated_range_size_bytes(
 ) -> *mut FDBFuture {
     future(|| unsafe {
         handle(tr)?
-            .lock()
+            .lock()?
             .estimated_size(range(bytes(begin, begin_length)?, bytes(end, end_length)?)?)
     })
 }
@@ -357,7 +360,7 @@ pub unsafe extern "C" fn fdb_transaction_get_range_split_points_with_limit(
     future(|| unsafe {
         let limit = limit.try_into().unwrap_or(usize::MAX);
         let range = range(bytes(begin, begin_length)?, bytes(end, end_length)?)?;
-        handle(tr)?.lock().split_points(range, chunk_bytes.max(1) as u64, limit)
+        handle(tr)?.lock()?.split_points(range, chunk_bytes.max(1) as u64, limit)
     })
 }
 
@@ -367,7 +370,7 @@ pub unsafe extern "C" fn fdb_transaction_get_addresses_for_key(
     key: *const u8,
     key_length: c_int,
 ) -> *mut FDBFuture {
-    future(|| unsafe { handle(tr)?.lock().addresses(bytes(key, key_length)?) })
+    future(|| unsafe { handle(tr)?.lock()?.addresses(bytes(key, key_length)?) })
 }
 
 /// Always zero: Ledgerline does not throttle by tag.

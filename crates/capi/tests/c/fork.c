@@ -11,7 +11,8 @@
 
 #define OK(call) assert((call) == 0)
 
-enum { WORKERS = 3, COMMITS = 20, DESCRIPTORS_MAX = 1024, SECONDS_MAX = 100, INVALID_CALL = 2000 };
+enum { WORKERS = 3, COMMITS = 20, DESCRIPTORS_MAX = 1024, SECONDS_MAX = 100 };
+enum { CANCELLED = 1025, INVALID_CALL = 2000 };
 
 static const char *cluster_file;
 
@@ -82,6 +83,29 @@ static void leave_database_to_child(void) {
   assert_refused(db, tr);
 }
 
+// As a binding's finalizers do when a child exits. The parent's futures must still end.
+static void clean_up_in_children(FDBDatabase *db) {
+  FDBTransaction *tr;
+  OK(fdb_database_create_transaction(db, &tr));
+  FDBFuture *watch = fdb_transaction_watch(tr, (const uint8_t *)"watched", 7);
+  FDBFuture *stamp = fdb_transaction_get_versionstamp(tr);
+  for (int first = 0; first < 4; first++) {
+    if (fork() == 0) {
+      alarm(SECONDS_MAX);
+      if (first == 1) fdb_transaction_cancel(tr);
+      if (first == 2) fdb_transaction_reset(tr);
+      if (first == 3) fdb_future_destroy(watch);
+      fdb_transaction_destroy(tr);
+      fdb_future_destroy(stamp);
+      fdb_database_destroy(db);
+      _exit(0);
+    }
+  }
+  await_children();
+  fdb_transaction_destroy(tr);
+  assert(error_of(watch) == CANCELLED && error_of(stamp) == CANCELLED);
+}
+
 int main(int argc, char **argv) {
   FDBDatabase *db;
   const int inherited = event_loops();
@@ -121,5 +145,6 @@ int main(int argc, char **argv) {
   }
   await_children();
   work(db);
+  clean_up_in_children(db);
   _exit(0);
 }
