@@ -85,6 +85,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [history-goes-back](history-goes-back.md) | After `force-recover`, versions were used again: the backup spliced two histories, feeds skipped, and nodes crashed in turn | fixed |
 | [holds-stop-trim](holds-stop-trim.md) | A client could stop the trim point, and its holds were never broken | fixed |
 | [hot-keys-at-two-resolvers](hot-keys-at-two-resolvers.md) | Transactions over hot keys at two resolvers hardly committed, and held up all others there | fixed |
+| [idempotency-ignored](idempotency-ignored.md) | With `AUTOMATIC_IDEMPOTENCY`, the retry loop could still apply a commit twice | fixed |
 | [idle-versions-lag](idle-versions-lag.md) | With a short window, an idle cluster's versions fell behind the clock, and holds were broken late | fixed |
 | [import-erases-source](import-erases-source.md) | `import --overwrite` could erase its own source | fixed |
 | [index-stale-after-change](index-stale-after-change.md) | After an index was added or changed, later saves and deletes left it wrong | fixed |

@@ -38,6 +38,7 @@ struct State {
     commit: Option<Waker>,
     /// Whether the commit succeeded, once it has ended.
     committed: Option<bool>,
+    commits_at_most_once: bool,
     /// Its key in [`ATTEMPTS`].
     listed: Option<usize>,
 }
@@ -113,6 +114,10 @@ impl Attempt {
         }
     }
 
+    pub fn commit_at_most_once(&self) {
+        self.0.lock().commits_at_most_once = true;
+    }
+
     pub fn end_commit(&self, has_succeeded: bool) {
         self.0.lock().committed = Some(has_succeeded);
     }
@@ -182,6 +187,13 @@ impl Membership {
             state.reads += usize::from(self.tie == Tie::Read);
         }
         Ok(state.deadline.clone().filter(|_| !has_outlived))
+    }
+
+    /// The error as the program gets it. Watches and the versionstamp share the commit's, and any of
+    /// them may be the one that reaches a retry loop.
+    pub fn reported(&self, error: Code) -> Code {
+        let is_fatal = error == Code::COMMIT_UNKNOWN && self.attempt.0.lock().commits_at_most_once;
+        if is_fatal { Code::COMMIT_UNKNOWN_FATAL } else { error }
     }
 
     pub fn finish(self, error: Option<Code>) {

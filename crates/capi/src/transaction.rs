@@ -103,6 +103,9 @@ impl Session {
     pub fn commit(&mut self) -> Started {
         self.admit()?;
         self.progress = Progress::CommitCalled;
+        if self.settings.commits_at_most_once {
+            self.attempt.commit_at_most_once();
+        }
         let (client, attempt) = (self.client.clone(), self.attempt.clone());
         let commit = async move {
             attempt.reads_finished().await?;

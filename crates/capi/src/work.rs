@@ -61,7 +61,7 @@ impl Work {
     pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Result<Answer>> {
         let polled = catch_unwind(AssertUnwindSafe(|| self.operation.poll(cx)));
         if let Poll::Ready(outcome) = polled.unwrap_or(Poll::Ready(Err(Code::INTERNAL))) {
-            return Poll::Ready(outcome);
+            return Poll::Ready(outcome.map_err(|error| self.membership.reported(error)));
         }
         while let Some(Deadline { runtime, at }) = self.membership.wait(cx.waker())? {
             self.timer.take_if(|timer| timer.0 != at);

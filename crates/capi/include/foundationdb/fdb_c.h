@@ -128,6 +128,7 @@ typedef enum {
   FDB_DB_OPTION_TRANSACTION_MAX_RETRY_DELAY = 502, // The longest wait between attempts, in milliseconds.
   FDB_DB_OPTION_TRANSACTION_SIZE_LIMIT = 503, // The most bytes that a commit may have.
   FDB_DB_OPTION_TRANSACTION_INCLUDE_PORT_IN_ADDRESS = 505, // Addresses come with their ports, as always from API version 630.
+  FDB_DB_OPTION_TRANSACTION_AUTOMATIC_IDEMPOTENCY = 506, // A forgotten commit fails with 1022, and is not retried.
   FDB_DB_OPTION_TRANSACTION_BYPASS_UNREADABLE = 700, // Reads see versionstamped writes as they were given.
   FDB_DB_OPTION_TRANSACTION_USED_DURING_COMMIT_PROTECTION_DISABLE = 701, // A call during the commit fails alone.
   FDB_DB_OPTION_TRANSACTION_REPORT_CONFLICTING_KEYS = 702, // After a conflict, special keys name a range that caused it.
@@ -136,7 +137,6 @@ typedef enum {
   FDB_DB_OPTION_MACHINE_ID = 21, // No effect.
   FDB_DB_OPTION_TRANSACTION_LOGGING_MAX_FIELD_LENGTH = 405, // No effect.
   FDB_DB_OPTION_TRANSACTION_CAUSAL_READ_RISKY = 504, // No effect.
-  FDB_DB_OPTION_TRANSACTION_AUTOMATIC_IDEMPOTENCY = 506, // No effect.
   FDB_DB_OPTION_TEST_CAUSAL_READ_RISKY = 900, // No effect.
 } FDBDatabaseOption;
 
@@ -152,6 +152,7 @@ typedef enum {
   FDB_TR_OPTION_RETRY_LIMIT = 501, // How many attempts may follow the first, or -1 for no limit.
   FDB_TR_OPTION_MAX_RETRY_DELAY = 502, // The longest wait between attempts, in milliseconds.
   FDB_TR_OPTION_SIZE_LIMIT = 503, // The most bytes that a commit may have.
+  FDB_TR_OPTION_AUTOMATIC_IDEMPOTENCY = 505, // A forgotten commit fails with 1022, and is not retried.
   FDB_TR_OPTION_SNAPSHOT_RYW_ENABLE = 600, // Snapshot reads see earlier writes.
   FDB_TR_OPTION_SNAPSHOT_RYW_DISABLE = 601, // Snapshot reads see no earlier writes.
   FDB_TR_OPTION_USED_DURING_COMMIT_PROTECTION_DISABLE = 701, // A call during the commit fails alone.
@@ -180,7 +181,6 @@ typedef enum {
   FDB_TR_OPTION_LOG_TRANSACTION = 404, // No effect.
   FDB_TR_OPTION_TRANSACTION_LOGGING_MAX_FIELD_LENGTH = 405, // No effect.
   FDB_TR_OPTION_SERVER_REQUEST_TRACING = 406, // No effect.
-  FDB_TR_OPTION_AUTOMATIC_IDEMPOTENCY = 505, // No effect.
   FDB_TR_OPTION_LOCK_AWARE = 700, // No effect.
   FDB_TR_OPTION_READ_LOCK_AWARE = 702, // No effect.
   FDB_TR_OPTION_USE_PROVISIONAL_PROXIES = 711, // No effect.

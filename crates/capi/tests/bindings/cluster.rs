@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use ledgerline_cli::local::{LocalCluster, Plan};
+use ledgerline_cli::local::{LocalCluster, Plan, Signal};
 use ledgerline_protocol::status::Role;
 use parking_lot::{Mutex, MutexGuard};
 use tempfile::TempDir;
@@ -75,6 +75,16 @@ impl Cluster {
         };
         let time_limit = Duration::from_secs(TIME_LIMIT_SECONDS);
         self.tokio.block_on(async { tokio::time::timeout(time_limit, crash).await }).unwrap();
+    }
+
+    /// Freezes all nodes while a client is made to `send`, and then kills them and starts them again.
+    pub fn lose_requests(&mut self, send: impl FnOnce()) {
+        let all = 0..self.nodes.nodes().len();
+        all.clone().for_each(|index| self.nodes.node(index).signal(Signal::STOP));
+        send();
+        std::thread::sleep(Duration::from_millis(500));
+        all.clone().for_each(|index| self.nodes.node(index).kill());
+        all.for_each(|index| self.tokio.block_on(self.nodes.restart(index)).unwrap());
     }
 
     /// A program that will find our library and this cluster.

@@ -55,6 +55,27 @@ fn the_standard_retry_loop_commits_exactly_once_through_crashes() {
 }
 
 #[test]
+fn with_automatic_idempotency_a_forgotten_commit_is_not_retried() {
+    let mut cluster = Cluster::start();
+    let mut outcomes = (0..10).map(|_| {
+        let mut client = python_script(&cluster, TESTS, "idempotency.py");
+        let mut client = client.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(client.stdout.take().unwrap()).lines();
+        let mut next_line = || lines.next().expect("idempotency.py goes on").unwrap();
+        next_line();
+        cluster.lose_requests(|| {
+            writeln!(client.stdin.as_mut().unwrap()).unwrap();
+            next_line();
+        });
+        assert!(client.wait().unwrap().success());
+        next_line()
+    });
+    // A commit that had not been sent yet is never in doubt.
+    let outcome = outcomes.find(|it| !it.contains("1020") && !it.contains("1009")).unwrap();
+    assert_eq!(outcome, "[(1021, 0), (1022, 1022), (1022, 1022)]");
+}
+
+#[test]
 fn the_client_status_of_a_dead_cluster_is_not_healthy() {
     let cluster = Cluster::start();
     let mut client = python_script(&cluster, TESTS, "health.py");
