@@ -125,6 +125,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [old-manifest-cut-short](old-manifest-cut-short.md) | A store of 3cd6cf4 whose MANIFEST is cut short has its later files deleted | fixed |
 | [order-too-large](order-too-large.md) | With seven resolvers, one legal transaction caused a recovery at every attempt | fixed |
 | [other-teams-are-no-spares](other-teams-are-no-spares.md) | Held commits were not copied again if every other node was a log of another team | fixed |
+| [outage-taken-for-wrong-clock](outage-taken-for-wrong-clock.md) | `restore --time` gave other data for a time in an outage, if a wrong clock had shown that time too | fixed |
 | [passing-read-error-loses-keys](passing-read-error-loses-keys.md) | Seconds of read errors on all three replicas lost a key for good | fixed |
 | [payloads-overflow-logs](payloads-overflow-logs.md) | Large commits through many proxies at once caused recoveries | fixed |
 | [power-cut-breaks-holds](power-cut-breaks-holds.md) | A power cut broke holds in a cluster that had made many batches in its life | fixed |

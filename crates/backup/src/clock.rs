@@ -74,6 +74,16 @@ impl Manifest {
     }
 }
 
+/// The stretches without a break, each as its last version and its length in microseconds. That time
+/// has surely passed, whatever the clock or the versions did at the breaks.
+fn steady(readings: &[ClockReading]) -> impl DoubleEndedIterator<Item = (Version, u64)> {
+    let pairs = readings.windows(2).filter(|pair| pair[0].disagreement(pair[1]) <= DOUBT_MAX);
+    pairs.map(|pair| {
+        let by_clock = pair[1].unix_micros.saturating_sub(pair[0].unix_micros);
+        (pair[1].version, by_clock.min(pair[1].version.since(pair[0].version)))
+    })
+}
+
 /// A backup's readings of the clock.
 #[derive(Default)]
 pub struct Clock {
@@ -134,14 +144,20 @@ impl Clock {
     }
 
     /// Whether the clock jumped over `time` after the reading at `index` only because it was wrong:
-    /// it came back later, or was itself coming back.
+    /// it came back later, or was itself coming back, and no outage can have been there at that time.
     fn is_detour(&self, index: usize, time: u64) -> bool {
         let (before, after) = self.readings.split_at(index + 1);
         let (from, to) = (before[index], after[0]);
         let time_of = |reading: &ClockReading| reading.unix_micros;
         let (latest, earliest) =
             (before.iter().map(time_of).max(), after.iter().map(time_of).min());
+        let run =
+            |readings| steady(readings).map(|(_, micros)| micros).fold(0, u64::saturating_add);
+        let not_before = self.readings[0].unix_micros.saturating_add(run(before));
+        let not_after = after[after.len() - 1].unix_micros.saturating_sub(run(after));
+        let outage = not_before.saturating_sub(DOUBT_MAX)..=not_after.saturating_add(DOUBT_MAX);
         from.disagreement(to) > DOUBT_MAX
+            && !outage.contains(&time)
             && (earliest.is_some_and(|it| from.unix_micros <= it && it < time)
                 || latest.is_some_and(|it| time < it && it <= to.unix_micros))
     }

@@ -78,3 +78,17 @@ fn a_time_in_an_outage_is_in_doubt_however_few_versions_lie_around_it() {
     assert_eq!(at(50 * SECOND + SECOND / 20).unwrap(), Version(50 * SECOND));
     assert_eq!(at(DAY + 60 * SECOND).unwrap(), Version(60 * SECOND));
 }
+
+#[test]
+fn a_time_in_an_outage_is_in_doubt_although_a_wrong_clock_has_shown_it_too() {
+    // The outage takes half an hour. For a while before it, or after it, the clock is wrong.
+    for (wrong, by) in [(10..40, 1810), (60..90, -30)] {
+        let catalog = backup(|at| {
+            let outage = if at > 50 * SECOND { 1800 * SECOND } else { 0 };
+            let error = if wrong.contains(&(at / SECOND)) { by * SECOND as i64 } else { 0 };
+            (at, (START + at + outage).saturating_add_signed(error))
+        });
+        let outcome = block_on(catalog.version_at(time(1840 * SECOND)));
+        assert!(matches!(outcome, Err(Error::TimeInDoubt { .. })), "{outcome:?}");
+    }
+}
