@@ -61,6 +61,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [example-stops-at-large-commit](example-stops-at-large-commit.md) | The example `search_index` ended at one large commit or one long key, and again at each restart | fixed |
 | [exclude-ignores-holds](exclude-ignores-holds.md) | "Safe to remove" was said of the only copies of held commits, and a feed whose logs were gone hung | fixed |
 | [exclude-never-ends](exclude-never-ends.md) | `exclude` waited for ever for a machine whose replacement had its address | fixed |
+| [expire-after-leap](expire-after-leap.md) | After a wrong clock and a leap of the versions, `expire --keep` could delete what it was asked to keep | fixed |
 | [expire-deletes-others](expire-deletes-others.md) | `expire` deleted files that were not its own, and a backup nested in its place | fixed |
 | [failed-disk-blocks-recovery](failed-disk-blocks-recovery.md) | After a power cut, one failed disk failed every recovery, and `declare-lost` did not help | fixed |
 | [false-payloads-memory](false-payloads-memory.md) | Without TLS, frames that passed for payloads could take 512 MiB of a node | fixed |

@@ -8,7 +8,7 @@
 **Cause.** The lookup took the first reading at or after the time, as if readings never fell. `expire` counted back from the last reading.
 
 **Not enough.** The command's own clock alone would not do, since it may run on the machine that is wrong. Versions rise with the sequencer's monotonic clock, so only a leap makes them outrun time.
-All three measures fail only together: a leap, and a wrong clock both in the worker and in the command.
+Leaps are left out of the count since [expire-after-leap](expire-after-leap.md).
 
 **Tests.** `crates/backup/tests/wrong_clock.rs`, and those of `clock.rs`. The simulator's clocks are wrong all the time, but its drill never named a time.
 

@@ -134,8 +134,7 @@ impl Catalog {
         let (clock, newest) = (self.clock(Version(0)).await?, self.newest()?);
         let start = clock.time_at(newest).and_then(|end| end.min(now).checked_sub(span));
         let by_clocks = start.and_then(|start| clock.versions_at(start));
-        // Only a leap makes versions outrun time, and they do not depend on the time of day.
-        let by_versions = newest.minus(span.as_micros().try_into().unwrap_or(u64::MAX));
+        let by_versions = clock.count_back(newest, span);
         Ok(by_clocks.map_or(Version(0), |versions| by_versions.min(*versions.start())))
     }
 

@@ -162,6 +162,18 @@ impl Clock {
                 || latest.is_some_and(|it| time < it && it <= to.unix_micros))
     }
 
+    /// A version from which it has surely taken `span` to get to `end`, or else zero.
+    pub(crate) fn count_back(&self, end: Version, span: Duration) -> Version {
+        let (mut start, mut left) = (end, micros(span));
+        let mut stretches = steady(&self.readings).rev();
+        while left > 0 {
+            let Some((last, length)) = stretches.next() else { return Version(0) };
+            let counted = length.saturating_sub(last.since(end)).min(left);
+            (start, left) = (last.min(end).minus(counted), left - counted);
+        }
+        start
+    }
+
     /// When a version was committed, since 1970. In doubt it errs late, so that the time names no
     /// earlier version.
     pub fn time_at(&self, version: Version) -> Option<Duration> {

@@ -10,6 +10,7 @@ use ledgerline_backup::{
     manifest::{ClockReading, Manifest},
 };
 use ledgerline_protocol::{Key, SYSTEM_BEGIN, Version};
+use proptest::{collection::vec, option, prelude::*};
 
 const SECOND: u64 = 1_000_000;
 const DAY: u64 = 24 * 3600 * SECOND;
@@ -48,7 +49,10 @@ fn an_expiry_keeps_its_days_whichever_clock_is_wrong() {
     assert_eq!(kept_from(&ahead, 14 * DAY, 100 * SECOND), 0);
     assert_eq!(kept_from(&ahead, 14 * DAY, 30 * DAY + 100 * SECOND), 0, "on that machine");
     let leapt = backup(|at| (at + late(at, 99 * DAY), START + at + late(at, 30 * DAY)));
-    assert_eq!(kept_from(&leapt, 30 * SECOND, 100 * SECOND), 70 * SECOND);
+    assert_eq!(kept_from(&leapt, 30 * SECOND, 100 * SECOND), 69 * SECOND, "a break is not counted");
+    let behind = |at| if at < 95 * SECOND { DAY } else { 0 };
+    let both = backup(|at| (at + late(at, 99 * DAY), START + at - behind(at)));
+    assert!(kept_from(&both, 30 * SECOND, 100 * SECOND) <= 70 * SECOND, "put right after a leap");
 }
 
 #[test]
@@ -90,5 +94,48 @@ fn a_time_in_an_outage_is_in_doubt_although_a_wrong_clock_has_shown_it_too() {
         });
         let outcome = block_on(catalog.version_at(time(1840 * SECOND)));
         assert!(matches!(outcome, Err(Error::TimeInDoubt { .. })), "{outcome:?}");
+    }
+}
+
+/// What happens before one second's reading: by how many seconds the versions stand still or leap,
+/// and by how many the clock is wrong from then on, if that changes.
+fn mishap() -> impl Strategy<Value = (u64, u64, Option<i64>)> {
+    let rarely = |seconds| prop_oneof![30 => Just(0), 1 => seconds];
+    (rarely(1..60u64), rarely(1000..2000), option::weighted(0.06, prop_oneof![Just(0), -80..80i64]))
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { failure_persistence: None, ..ProptestConfig::default() })]
+
+    #[test]
+    fn no_mixture_of_mishaps_spoils_a_time_at_which_the_clock_was_right(
+        mut mishaps in vec(mishap(), 101),
+        keep in 0..200u64,
+    ) {
+        // A clock that is wrong at either end looks just like one that is right there.
+        (mishaps[0].2, mishaps[100].2) = (Some(0), Some(0));
+        // The version, the true time and the clock's error, in seconds.
+        let moments = mishaps.iter().scan((0, 0, 0), |at, &(outage, leap, error)| {
+            *at = (at.0 + 1 + leap, at.1 + 1 + outage, error.unwrap_or(at.2));
+            Some(*at)
+        });
+        let moments = Vec::from_iter(moments);
+        let catalog = backup(|at| {
+            let (version, time, error) = moments[(at / SECOND) as usize];
+            (version * SECOND, (START + time * SECOND).saturating_add_signed(error * SECOND as i64))
+        });
+        for pair in moments.windows(2) {
+            let [(first, from, 0), (last, to, 0)] = *pair else { continue };
+            for at in (from..to).map(|second| second * SECOND + SECOND / 2) {
+                if let Ok(version) = block_on(catalog.version_at(time(at))) {
+                    prop_assert!((first * SECOND..=last * SECOND).contains(&version.0), "{at}");
+                }
+            }
+        }
+        let end = moments[100].1;
+        let start = catalog.start_of_last(Duration::from_secs(keep), time(end * SECOND));
+        let oldest = moments.iter().find(|moment| moment.1 + keep >= end);
+        let start = block_on(start).unwrap().0;
+        prop_assert!(oldest.is_none_or(|oldest| start <= oldest.0 * SECOND));
     }
 }

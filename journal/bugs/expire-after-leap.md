@@ -1,0 +1,15 @@
+# expire-after-leap
+
+**As it stands:** fixed. `expire --keep` counts only the versions of stretches in which they kept pace with the clock.
+
+**How it showed.** In random mixtures of outages, leaps and wrong clocks, `--keep` began too late, and so would have deleted versions that it was asked to keep. It took a worker's clock that had been behind, and a later leap of the versions,
+as in an import, a restore or a forced recovery. The command's own clock was right.
+
+**Cause.** [backup-wrong-clock](backup-wrong-clock.md) relied on three measures. But two of them turn a time into a version by the worker's readings, and the third counted a leap as time.
+
+**Fix.** The third counts back over the stretches without a break (`Clock::count_back`). Neither a leap nor a jump of the clock adds to it, unless both come between the same two readings and are of the same size.
+
+**Tests.** The last case of `an_expiry_keeps_its_days_whichever_clock_is_wrong`, which failed before, and `no_mixture_of_mishaps_spoils_a_time_at_which_the_clock_was_right`, which found it after 7,000 cases and has passed 300,000 since.
+The case before that one now keeps a second more.
+
+**Cost.** `--keep` keeps more: a quarter of a second for each break, and the whole time for which the backup was stopped, if there was a break meanwhile.
