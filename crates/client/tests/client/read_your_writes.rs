@@ -24,6 +24,7 @@ const STAMPED_VALUE: &[u8] = b"..........\0\0\0\0";
 enum Step {
     Write(MutationKind, Key, Value),
     ReadConflict(Key, Key),
+    BypassUnreadable(bool),
     /// A late read is not polled until all the other steps are over.
     Read {
         read: Read,
@@ -55,11 +56,13 @@ struct Model {
     unreadable: BTreeSet<Key>,
     read: BTreeSet<Key>,
     written: BTreeSet<Key>,
+    bypasses_unreadable: bool,
 }
 
-/// Every key that a step can name, the key after each, and one for all the versionstamped keys.
+/// Every key that a step can name, the key after each, one for all the versionstamped keys, and
+/// their template.
 fn universe() -> Vec<Key> {
-    let mut keys = BTreeSet::from([Key::new(), stamped_key()]);
+    let mut keys = BTreeSet::from([Key::new(), stamped_key(), STAMPED_KEY.into()]);
     for _ in 0..3 {
         let short = keys.iter().filter(|key| key.len() < 3);
         let longer: Vec<_> =
@@ -81,11 +84,13 @@ fn keys_in(begin: &Key, end: &Key) -> Vec<Key> {
 impl Model {
     fn write(&mut self, kind: MutationKind, key: &Key, operand: &Value) {
         if kind == SetVersionstampedKey {
-            self.unreadable.insert(stamped_key());
+            self.unreadable.extend([stamped_key(), key.clone()]);
+            self.data.insert(key.clone(), operand.clone());
             return;
         }
         let any_stamp = Versionstamp { version: Version(0), index: 0 };
-        apply(&mut self.data, Mutation::new(kind, key, operand), any_stamp);
+        let as_given = if kind == SetVersionstampedValue { Set } else { kind };
+        apply(&mut self.data, Mutation::new(as_given, key, operand), any_stamp);
         for key in if kind == ClearRange { keys_in(key, operand) } else { vec![key.clone()] } {
             match kind {
                 Clear | ClearRange => _ = self.unreadable.remove(&key),
@@ -100,7 +105,7 @@ impl Model {
     }
 
     fn look(&self, key: &Key, seen: &mut Vec<Key>) -> Result<Option<Value>, Error> {
-        if self.unreadable.contains(key) {
+        if self.unreadable.contains(key) && !self.bypasses_unreadable {
             return Err(Error::Unreadable);
         }
         seen.push(key.clone());
@@ -198,6 +203,10 @@ async fn check(stored: Vec<(Key, Value)>, steps: Vec<Step>, overwrites: bool) {
                 tx.add_read_conflict_range(begin, end);
                 model.note_read(keys_in(begin, end));
             }
+            &Step::BypassUnreadable(is_on) => {
+                tx.configure(|options| options.bypass_unreadable = is_on);
+                model.bypasses_unreadable = is_on;
+            }
             Step::Read { read, is_snapshot, is_late } => {
                 let mut seen = Vec::new();
                 let expected = model.read(read, &mut seen);
@@ -218,7 +227,9 @@ async fn check(stored: Vec<(Key, Value)>, steps: Vec<Step>, overwrites: bool) {
         assert_eq!(found.await, expected, "{step:?}");
     }
 
-    let read = keys_of(tx.read_conflict_ranges());
+    // Nothing is ever stored under the template, so a conflict over it does not matter.
+    let mut read = keys_of(tx.read_conflict_ranges());
+    [&mut read, &mut model.read].into_iter().for_each(|keys| _ = keys.remove(STAMPED_KEY));
     assert!(read.is_superset(&model.read), "missed {:?}", model.read.difference(&read));
     assert!(!reads_are_exact || read == model.read, "extra {:?}", read.difference(&model.read));
     assert_eq!(keys_of(tx.write_conflict_ranges()), model.written);
@@ -288,6 +299,7 @@ fn step() -> impl Strategy<Value = Step> {
         1 => key().prop_map(|key| Step::Write(SetVersionstampedValue, key, STAMPED_VALUE.into())),
         1 => value().prop_map(|value| Step::Write(SetVersionstampedKey, STAMPED_KEY.into(), value)),
         1 => range().prop_map(|(begin, end)| Step::ReadConflict(begin, end)),
+        2 => prop::bool::weighted(0.7).prop_map(Step::BypassUnreadable),
         30 => (read(), any::<bool>(), any::<bool>())
             .prop_map(|(read, is_snapshot, is_late)| Step::Read { read, is_snapshot, is_late }),
     ]

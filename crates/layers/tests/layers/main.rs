@@ -1,6 +1,7 @@
 //! The layers on the store in memory. The simulator runs the same cases on the real client.
 
 mod cases;
+mod interleavings;
 
 use std::{sync::mpsc, thread, time::Duration};
 
