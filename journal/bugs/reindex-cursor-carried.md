@@ -18,3 +18,7 @@ They run in one process, and tell the releases apart by type. No earlier test ch
 
 **Cost.** A program that keeps its cursor over a restart is refused, even if nothing has changed, and must read the store from the beginning. Nothing that is stored changes.
 One whole pass clears any entries that this bug has left.
+
+**Second reader.** `no_interleaving_leaves_a_stale_entry` interleaves two releases' saves, deletes and passes, with unknown outcomes and crashes, over records that have no list and stale entries. It passed 40,000 cases, on the store in memory.
+**One hole, fixed:** the hash was of the type's name, which two types can share, as those of two versions of one crate do. It is now of the type's id, so `reindex` asks for `R: 'static`.
+`a_cursor_is_refused_by_another_type_of_the_same_name` failed before.

@@ -7,7 +7,7 @@
 #![allow(clippy::disallowed_types, reason = "no two processes may make the same tag")]
 
 use std::{
-    any::type_name,
+    any::TypeId,
     hash::{BuildHasher, RandomState},
     sync::LazyLock,
 };
@@ -17,7 +17,7 @@ use bytes::Bytes;
 use super::RecordStore;
 use crate::{Error, Result};
 
-impl<R> RecordStore<R> {
+impl<R: 'static> RecordStore<R> {
     pub(super) fn encode_progress(&self, key: &[u8]) -> Bytes {
         [&self.progress_tag(), key].concat().into()
     }
@@ -31,6 +31,6 @@ impl<R> RecordStore<R> {
 
     fn progress_tag(&self) -> [u8; 8] {
         static PROCESS: LazyLock<RandomState> = LazyLock::new(RandomState::new);
-        PROCESS.hash_one((type_name::<R>(), self.space.bytes())).to_le_bytes()
+        PROCESS.hash_one((TypeId::of::<R>(), self.space.bytes())).to_le_bytes()
     }
 }

@@ -110,7 +110,10 @@ impl<R: Record> RecordStore<R> {
         transaction: &impl Transaction,
         cursor: Option<Bytes>,
         limit: usize,
-    ) -> Result<Option<Bytes>> {
+    ) -> Result<Option<Bytes>>
+    where
+        R: 'static,
+    {
         let epoch = transaction.epoch();
         // Backwards, so that a record gets its list only once no other entry of its own is left.
         let end = match cursor {

@@ -5,11 +5,42 @@ mod interleavings;
 
 use std::{sync::mpsc, thread, time::Duration};
 
+use bytes::Bytes;
 use futures::FutureExt;
-use ledgerline_layers::{Error, Store, Transaction, memory::MemoryStore};
+use ledgerline_layers::{
+    Error, Store, Transaction,
+    memory::MemoryStore,
+    records::{IndexEntries, Record, RecordStore},
+};
 
 fn run(case: impl AsyncFnOnce(MemoryStore) + 'static) {
     futures::executor::block_on(case(MemoryStore::default()));
+}
+
+/// As two versions of one crate have.
+#[test]
+fn a_cursor_is_refused_by_another_type_of_the_same_name() {
+    macro_rules! step {
+        ($store:expr, $cursor:expr) => {{
+            struct Note;
+            impl Record for Note {
+                fn encode(&self) -> Vec<u8> {
+                    Vec::new()
+                }
+                fn decode(_: Bytes) -> Option<Self> {
+                    Some(Self)
+                }
+                fn index(&self, _: &mut IndexEntries<'_>) {}
+            }
+            RecordStore::<Note>::new("texts".into()).reindex(&$store.begin(), $cursor, 1).await
+        }};
+    }
+    run(async |store| {
+        cases::Texts::with(&store, &["Milk"]).await;
+        let cursor = step!(store, None).unwrap();
+        let carried = step!(store, cursor);
+        assert!(matches!(carried, Err(Error::Refused(_))), "{carried:?}");
+    });
 }
 
 #[test]
