@@ -13,3 +13,5 @@
 **Cost.** One failed write of the manifest costs a new session, and so about a second of lag. Other objects are still retried.
 
 **Second reader.** Nothing found, by reading and in 400 seeds with a backup in each.
+
+**Another second reader** had writes to a folder fail, and workers die, on real processes ([unmounted-folder-takes-files](unmounted-folder-takes-files.md) has the run), and found nothing. No late write to S3 was tried.

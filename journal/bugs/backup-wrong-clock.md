@@ -15,3 +15,5 @@ Leaps are left out of the count since [expire-after-leap](expire-after-leap.md).
 **Cost.** `--keep` keeps more after an outage, by its length. An ambiguous time needs `--version`.
 
 **Second reader.** Nothing found by reading about wrong clocks. [restore-time-too-early](restore-time-too-early.md) has what stalls and outages showed.
+
+**Another second reader** ran random mixtures of outages, leaps and wrong clocks against the lookup, and found two bugs: [outage-taken-for-wrong-clock](outage-taken-for-wrong-clock.md) and [expire-after-leap](expire-after-leap.md). No real clock was changed.

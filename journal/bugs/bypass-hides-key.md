@@ -16,3 +16,5 @@ The queue and the change log stop short of such keys.
 **Second reader.** By reading only: the key shows in the index of writes alone, so it cannot be committed as a plain set, and the layers' scans end before it.
 By the source of FoundationDB 7.3.79, the key there has the read version in the stamp's place, or zeros until that has come. Ours keeps the given bytes, on which the layers rely. [The C API's page](../../docs/c-api.md#what-differs) says so.
 Another reader judged that to be no wrong answer. FoundationDB documents the option as showing "set operations that did not fill in the versionstamp", as ours does, and in neither is it the key that is committed.
+
+**A third reader** had `transactions_agree_with_the_model` turn the option on and off in mid-transaction, among versionstamped keys and values, clears, selectors and late reads. Answers, conflict ranges and what was committed agreed in 60,000 cases.

@@ -10,7 +10,7 @@ They also took locks, which a thread of the parent could have held at the fork.
 
 **Fix.** Every call on a transaction asks before it locks. `fdb_future_cancel` and the destruction of a transaction or a database ask too, and leave their handle alone (`capi/src/fork.rs`).
 
-**Test.** `clean_up_in_children`, in the program of `a_child_of_fork_shares_no_event_loop_and_no_database_with_its_parent`, aborted before. The earlier children left by `_exit`, and freed nothing.
+**Test.** `clean_up_in_children`, in the program of `a_child_of_fork_shares_no_event_loop_and_no_database_with_its_parent`, aborted before. In the first cases, all of 2,000 children now exit cleanly. The earlier children left by `_exit`, and freed nothing.
 
 **What is left.** By reading: creating a transaction, setting a database's option, and reading a future of the parent's each still take a lock, which another thread may have held for some nanoseconds.
 

@@ -17,3 +17,5 @@ By reading, those that shared a database also gave their commits the same ids. S
 **Second reader.** The first fix refused every child of a process that had opened a database. That broke programs which open theirs and then become daemons, and which had worked.
 By its source, FoundationDB allows that too: opening only queues work for the network thread. That was read in a release before 7.3.79, and not run. The test now has such a program, which failed with the first fix.
 A request must count as use, and not only `fdb_run_network`, since its work begins on the caller's thread.
+
+**Another second reader** ran the test's program, and forked 1,000 children beside a thread that was committing. No child harmed its parent, but those that cleaned up their handles could abort or hang: [fork-child-aborts](fork-child-aborts.md).

@@ -14,3 +14,6 @@ Random seeds leapt only at their end, and their checks allow a gap and `TooFarBe
 **Cost.** A small commit every five seconds, and a new system key, which 3cd6cf4 ignores. Holds that are there at the upgrade begin their hour again.
 
 **Second reader.** Read the ages for a first note, a stopped distributor and a version within a leap: each errs towards keeping more. Played its stories on 40 seeds. Found nothing.
+
+**Another second reader** played two leaps in a row, each of between 16 s and 140 years, while the store was away and a feed's reader had a hold. In half of the runs the distributor lost its power just before.
+On 100 seeds neither the backup nor the feed had a gap, and the hold was still broken once it was due.

@@ -11,3 +11,6 @@
 **Cost.** A `restore --time` that 3cd6cf4 began is resumed by `--version`, with the version that the error names. Those that this build begins with `--time` or `--version`, 3cd6cf4 cannot resume.
 
 **Second reader.** Nothing found. The story passed on 40 seeds.
+
+**Another second reader** killed `restore --time --overwrite` at random moments, again and again, on real processes, while the backup ran, lost its workers and was expired. Of 84 restores that ended, 81 had been resumed.
+Each had exactly the commits up to its version, atomic additions included, and that version was the time's. Six more were refused: three in doubt, two for an unmounted folder, and one past the backup's end.

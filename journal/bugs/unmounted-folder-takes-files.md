@@ -22,3 +22,6 @@ The earlier tests took the folder away for seconds, and left no empty one in its
 **Second reader.** Replaced the folder, behind a symbolic link, with a copy while the backup ran. The worker opened it anew, and `stop` and `verify` succeeded. By reading, no race is left but the one above.
 **One false refusal:** a folder on an overlay of two file systems, without `xino`, got another inode number once the kernel had dropped it from its cache. Some FUSE file systems may too. By reading, the worker then begins another session,
 and a command fails and must be run again. To hold the folder open would pin the number, but also keep it from being unmounted, so that was left. NFS and btrfs were not tried.
+
+**Another second reader** unmounted a bind mount 95 times in 215 s, for up to 0.3 s, under load, while the worker was killed 17 times and `expire` ran or was killed 51 times. 84 restores were exact, and `stop` and `verify` succeeded.
+One file was left under the mount point, which no restore missed.

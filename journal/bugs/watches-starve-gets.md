@@ -13,3 +13,5 @@
 **Cost.** Watches beyond 50,000 for each client and server are polled, which costs both ends work. With 330,000, on a busy machine, the longest get took 1.0 s, in the watching database and in another of its process alike.
 
 **Second reader.** Read the fix, and ran the first case again on an overbooked machine: the longest get took 0.8 s. No new attack was run.
+
+**Another second reader** placed 200,000 watches through the C API, on nodes of 16 GiB, changed half of the keys, killed a storage server, and changed the rest. Each watch ended when its key changed, and none before. The longest get took 0.4 s.
