@@ -18,6 +18,7 @@ use crate::{
     attempt::{Attempt, Deadline, Membership, Tie},
     database::FDBDatabase,
     error::{Code, Result},
+    fork,
     future::FDBFuture,
     mapped_range::{self, Mapper},
     network::{Network, api_predates},
@@ -60,8 +61,8 @@ impl FDBTransaction {
         Self(Mutex::new(Session::new(database)))
     }
 
-    pub fn lock(&self) -> MutexGuard<'_, Session> {
-        self.0.lock()
+    pub fn lock(&self) -> Result<MutexGuard<'_, Session>> {
+        fork::check_usable().map(|()| self.0.lock())
     }
 }
 
@@ -102,6 +103,9 @@ impl Session {
     pub fn commit(&mut self) -> Started {
         self.admit()?;
         self.progress = Progress::CommitCalled;
+        if self.settings.commits_at_most_once {
+            self.attempt.commit_at_most_once();
+        }
         let (client, attempt) = (self.client.clone(), self.attempt.clone());
         let commit = async move {
             attempt.reads_finished().await?;
