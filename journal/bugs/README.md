@@ -18,7 +18,6 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [payloads-pass-budget](payloads-pass-budget.md) | Logs and the sequencer held what all proxies had in flight, beyond their memory budget. Before `finalize` they still do | partly fixed |
 | [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | partly fixed |
 | [small-commits-slow-hot-key](small-commits-slow-hot-key.md) | A flood of commits that are just too small to be paced slows those who share a hot key | open |
-| [trim-point-set-back](trim-point-set-back.md) | After a power cut under a hold, status took trimmed batches for lost ones | partly fixed |
 | [wide-conflicts-starve-writers](wide-conflicts-starve-writers.md) | Blind writes of a conflict range over others' keys kept nearly all their commits from succeeding | partly fixed |
 | [aborted-commits-memory](aborted-commits-memory.md) | Commits that lost a conflict took all four logs far past their memory | fixed |
 | [ancient-resolves](ancient-resolves.md) | Resolving commits with an old read version starved the logs | fixed |
@@ -169,6 +168,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [thinning-stalls-storage](thinning-stalls-storage.md) | At half a terabyte, thinning the sample of keys held the thread for over half a second | fixed |
 | [trickling-controller](trickling-controller.md) | A recovery waited behind the payloads of the controller's own node, if its links trickled | fixed |
 | [trickling-sequencer](trickling-sequencer.md) | A sequencer whose links only trickled kept its role, since its complaints waited behind its payloads | fixed |
+| [trim-point-set-back](trim-point-set-back.md) | After a power cut under a hold, status took trimmed batches for lost ones, and lost copies were not made up | fixed |
 | [trim-starts-over](trim-starts-over.md) | The logs are never trimmed while the distributor is replaced more often than every 30 s | fixed |
 | [turn-idles-hot-key](turn-idles-hot-key.md) | A client's claims of two keys kept a hot key from everybody, at no charge | fixed |
 | [turn-over-any-range](turn-over-any-range.md) | Three requests a second kept any range from everybody | fixed |

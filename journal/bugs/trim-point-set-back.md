@@ -1,6 +1,6 @@
 # trim-point-set-back
 
-**As it stands:** partly fixed. Two cases are open, for a hold from before the upgrade or one that had just moved far. `status` errs on the safe side, but in one of them lost copies are not made up.
+**As it stands:** fixed. `status` erred on the safe side, but in one case lost copies of held commits were not made up.
 [power-cut-breaks-holds](power-cut-breaks-holds.md) had the same root.
 
 **How it showed.** In a story, a hold had stood for three minutes when every machine lost power. Commits resumed, but `status` said that no failure was survivable, although every log had all that was needed.
@@ -26,15 +26,20 @@ It was not tried on real processes.
 
 **Cost.** A few dozen reads of one batch each, when a distributor first sees a log with a gap. Each that no log can answer takes a second. A search that fails is repeated every ten seconds.
 
-**What is left.** Both need a new controller, and a distributor without samples from before the hold. Each has a test that is expected to fail.
+**The last two cases.** Both needed a new controller, and a distributor without samples from before the hold.
 
-- The search fails if the earlier sample is the very last batch that was trimmed, and no log serves it. In an idle cluster that is one hold in four or five, if the logs remember their trim point.
-  `status --json` then calls those that have restarted damaged, although the margin is right (`logs_that_have_trimmed_all_that_they_may_are_not_damaged`).
-  After a power cut of all, the batch is mostly still on some disk: 48 tries with segments of two batches did not show it.
-- No search begins if no log reports a gap. A node that has started since the controller then tries to copy batches that were trimmed, and never replaces a lost log (`held_commits_are_copied_although_the_trim_point_is_forgotten`).
-  Searching also once a node has been down for `replace_after` was tried. No samples were found, on the three seeds that were traced, and the test failed on all 20. Why is not known, and the code was left out.
+- The search failed if the earlier sample was the very last batch that was trimmed, since no log could give its version. In an idle cluster that is one hold in four or five. `status --json` then called sound logs damaged.
+  That version only served to show that no later commit has chunks there. So the distributor now reads the second of commits after the later sample, and sees that for itself (`cursor/seek.rs`).
+  It takes no log's word for what was trimmed, so this also works when all have forgotten.
+- No search began if no log reported a gap. A node that copied the team asked for trimmed batches for ever. Now the distributor asks the retired logs, once in `replace_after`, whether any remembers a later trim point. A yes only starts the search.
+
+An earlier attempt searched once a node had been down for that long, and found no samples. The story of the second case places its hold just so that the first case follows.
+
+`logs_that_have_trimmed_all_that_they_may_are_not_damaged` and `held_commits_are_copied_although_the_trim_point_is_forgotten` failed before. `lost_chunks_of_a_held_commit_do_not_pass_for_trimmed` fails without the look at the commits,
+which the mutant `trim-samples-skip-chunks` removes. A random story passed on 50 seeds: holds that move, chunked commits, segments down to one batch, up to three power cuts of some or all, and then the loss of all first logs.
+The cost is one small request to each retired log every 20 s. No message or format changes. Nobody else has read this part.
 
 **Second reader** of the first fix, by reading only. Nothing was found. A log that has trimmed more than the controller knows counts as having none of those batches, which cannot raise the margin.
 
-**Second reader** of the second. No way to trim too far was found: the samples that are read are true, and the rule is applied to them with the holds of the moment. The open cases are that reader's.
+**Second reader** of the second. No way to trim too far was found: the samples that are read are true, and the rule is applied to them with the holds of the moment. The last two cases are that reader's.
 A hold that was placed too late, on commits that were trimmed already, also makes the search fail. `status` says after a power cut that no failure is survivable, until the hold is released. That is no bug: its commits have no copy.

@@ -1,9 +1,14 @@
 //! Finding the batch at a version. Logs are addressed by batch number, and people know versions.
 
-use std::{future::pending, rc::Rc, time::Duration};
+use std::{collections::BTreeSet, future::pending, rc::Rc, time::Duration};
 
+use futures::future::join_all;
 use ledgerline_protocol::{
-    BatchId, BatchNumber, RangeList, Version, messages::sequencer::GetWatermark,
+    BatchId, BatchNumber, GenerationId, RangeList, Version,
+    messages::{
+        log::{ChunkedCommit, Subscribe, Unserved},
+        sequencer::GetWatermark,
+    },
 };
 use ledgerline_runtime::{Instant, probe};
 
@@ -76,10 +81,34 @@ pub async fn position_at(
     Ok(low)
 }
 
-/// The last batch at or below `version`, of those up to the committed batch `last`. `None` if the logs
-/// do not show it soon.
-pub async fn last_at(host: &Rc<Host>, version: Version, last: BatchNumber) -> Option<BatchId> {
-    // Invariant: batch `high` is beyond a bound. Batch `low` is `found`, or could not be read.
+/// Two batches for the distributor. The later is the last at or below `version`, of those up to the
+/// committed batch `last`. No commit after it has a chunk at or below the earlier. `None` if the logs do
+/// not show them soon.
+///
+/// The earlier may be the very last that was trimmed, so that no log can give its version. It then gets one
+/// that is a chunked commit's span before the later, if the commits after that bear this out.
+pub async fn trim_samples(
+    host: &Rc<Host>,
+    version: Version,
+    last: BatchNumber,
+) -> Option<[BatchId; 2]> {
+    let (number, found) = last_at(host, version, last).await;
+    let later = BatchId { number, version: found? };
+    let well_before = later.version.minus(host.settings.chunked_versions_max());
+    let (number, found) = last_at(host, well_before, later.number.previous()).await;
+    if found.is_none() && earliest_chunk_after(host, later).await? <= number {
+        return None;
+    }
+    Some([BatchId { number, version: found.unwrap_or(well_before) }, later])
+}
+
+/// The last batch up to `last` that is not known to be above `version`, and its own if the logs show it soon.
+async fn last_at(
+    host: &Rc<Host>,
+    version: Version,
+    last: BatchNumber,
+) -> (BatchNumber, Option<Version>) {
+    // Invariant: batch `high` is beyond a bound. Batch `low` has the version `found`, or could not be read.
     let (mut low, mut high) = (host.directives.read(|directives| directives.trim), last.next());
     let (reader, mut found, mut step) = (Unhurried::default(), None, 1u64);
     while low.next() < high {
@@ -89,10 +118,42 @@ pub async fn last_at(host: &Rc<Host>, version: Version, last: BatchNumber) -> Op
         let read = host.runtime.timeout(host.timeouts(LOOKUP_TIMEOUTS), read).await;
         match read.ok().and_then(Result::ok) {
             Some(read) if read > version => high = number,
-            read => (low, found) = (number, read.map(|version| BatchId { number, version })),
+            read => (low, found) = (number, read),
         }
     }
-    found
+    (high.previous(), found)
+}
+
+/// The first batch that the commits after `batch` need. `None` if the logs do not show it soon.
+async fn earliest_chunk_after(host: &Rc<Host>, batch: BatchId) -> Option<BatchNumber> {
+    let mut cursor = Cursor::after(host.clone(), batch.number, RangeList::default());
+    let (reader, mut earliest) = (Unhurried::default(), batch.number.next());
+    loop {
+        let entries = host.runtime.timeout(host.timeouts(LOOKUP_TIMEOUTS), cursor.next(&reader));
+        for entry in entries.await.ok()?.ok()? {
+            if entry.batch_id.version.since(batch.version) > host.settings.chunked_versions_max() {
+                return Some(earliest);
+            } else if let Some(ChunkedCommit::Delivery { first }) = entry.chunked_commit {
+                earliest = earliest.min(first.number);
+            }
+        }
+    }
+}
+
+/// Whether some retired log remembers being told to forget batch `number`.
+pub async fn was_trimmed(host: &Host, number: BatchNumber) -> bool {
+    let Some(cluster_state) = host.cluster_state() else { return false };
+    let logs = cluster_state.retired.iter().flat_map(|logs| logs.teams.iter().flatten());
+    // No log has this generation, so each only says why, and reads nothing.
+    let (generation, ranges) = (GenerationId { ordinal: 0, attempt: 0 }, RangeList::default());
+    let request = Subscribe { generation, team: 0, from: number, last: Some(number), ranges };
+    let ask = async |log| {
+        let mut replies = host.rpc.stream(log, &request);
+        let reply = host.runtime.timeout(host.timeouts(LOOKUP_TIMEOUTS), replies.next()).await;
+        matches!(reply, Ok(Ok(Err(Unserved::Trimmed))))
+    };
+    let logs = BTreeSet::from_iter(logs.map(|log| &log.address));
+    join_all(logs.into_iter().map(ask)).await.contains(&true)
 }
 
 /// Whether the committed batch with the number of `batch` is another.

@@ -17,7 +17,7 @@ pub(crate) mod plan;
 mod store;
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     rc::Rc,
@@ -42,7 +42,10 @@ use self::{
     plan::{CutRequest, Planner, Vacated},
     store::{Store, StoreError},
 };
-use crate::{cursor::last_at, host::Host};
+use crate::{
+    cursor::{trim_samples, was_trimmed},
+    host::Host,
+};
 
 /// The time between turns of the planner, and between inventories of a server that a move waits
 /// for.
@@ -113,6 +116,7 @@ async fn report(host: &Host, active: &RefCell<Option<Rc<Distributor>>>) {
             let trim = report.distribution.map(|distribution| told.max(distribution.trim));
             let lacked = membership.nodes.iter().filter_map(|it| it.report.log_lacks_through).max();
             distributor.is_any_log_lacking.set(trim.is_some() && lacked > trim);
+            distributor.known_trim.set(trim);
         }
         interval.await;
     }
@@ -137,6 +141,7 @@ async fn serve(
         asked,
         has_news,
         is_any_log_lacking,
+        known_trim: Cell::default(),
     });
     active.replace(Some(distributor.clone()));
     tasks.spawn(distributor.clone().take_inventories(tasks.clone()));
@@ -200,6 +205,8 @@ struct Distributor {
     has_news: Signal<bool>,
     /// Some log lacks a batch that it is not known to have been told to forget.
     is_any_log_lacking: Signal<bool>,
+    /// How far logs are known to have been told to forget.
+    known_trim: Cell<Option<BatchNumber>>,
 }
 
 impl Distributor {
@@ -211,19 +218,29 @@ impl Distributor {
     /// those batches pass for lost. It never went beyond the two that this finds, so once is enough.
     async fn find_samples(self: Rc<Self>) {
         let host = &self.host;
-        let search = async || {
-            let (trim, held_above) = self.planner.borrow().needed_above();
-            let later = last_at(host, held_above, trim).await?;
-            let well_before = later.version.minus(host.settings.chunked_versions_max());
-            Some([last_at(host, well_before, later.number.previous()).await?, later])
-        };
         loop {
-            self.is_any_log_lacking.wait_until(|is_lacking| *is_lacking).await;
-            if let Some(samples) = search().await {
+            let is_lacking = self.is_any_log_lacking.wait_until(|is_lacking| *is_lacking);
+            race(is_lacking, self.until_a_log_has_trimmed_further()).await;
+            let (trim, held_above) = self.planner.borrow().needed_above();
+            if let Some(samples) = trim_samples(host, held_above, trim).await {
                 tracing::info!(forgettable = %samples[0].number, "read samples from the logs");
                 return self.planner.borrow_mut().on_samples_found(samples);
             }
             host.runtime.sleep(SEARCH_INTERVAL).await;
+        }
+    }
+
+    /// A log that remembers how far it has trimmed reports no gap. But a node that copies a retired team
+    /// would ask it for those batches for ever. No such copy begins before `replace_after`.
+    async fn until_a_log_has_trimmed_further(&self) {
+        loop {
+            self.host.runtime.sleep(self.host.settings.replace_after.max(SEARCH_INTERVAL)).await;
+            if let Some(trim) = self.known_trim.get()
+                && was_trimmed(&self.host, trim.next()).await
+                && self.known_trim.get() == Some(trim)
+            {
+                return;
+            }
         }
     }
 

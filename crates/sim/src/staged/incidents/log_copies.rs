@@ -192,6 +192,49 @@ fn held_commits_are_copied_although_the_trim_point_is_forgotten() {
     });
 }
 
+/// A hold is placed between a commit's first chunks and its last, and every log loses the first.
+#[test]
+fn lost_chunks_of_a_held_commit_do_not_pass_for_trimmed() {
+    let mut scenario = storage_machines();
+    let settings = &mut scenario.settings;
+    (settings.log_segment_bytes, settings.batch_bytes) = (4 << 10, 8 << 10);
+    settings.chunked_bytes_min = 8 << 10;
+    stage_at_length(scenario, async |cluster, story| {
+        add_pipeline_machines(cluster, story, 5).await;
+        cluster.sleep(60 * SECOND).await;
+        let database = application(cluster);
+        let old = Vec::from_iter(logs(story).iter().map(|log| node_of(cluster, log)));
+        let large = async |transaction: Transaction| {
+            (0..100).for_each(|row| transaction.set([row], vec![1; 2000]));
+            Ok(())
+        };
+        let hold = async {
+            for _ in 0..10 {
+                story.commit().await;
+            }
+            let first = Vec::from_iter(old.iter().map(|it| it.drive.borrow().file_names("log-")));
+            story.commit().await;
+            let transaction = database.begin();
+            assert_eq!(transaction.get([0]).await, Ok(None), "the commit was over too soon");
+            let saved = transaction.read_version().await.unwrap();
+            database.hold_changes("reader", saved).await.unwrap();
+            first
+        };
+        story.commit().await;
+        let (first, committed) = futures::join!(hold, database.run(large));
+        committed.unwrap();
+        cluster.sleep(40 * SECOND).await;
+        forget_trim_samples(cluster).await;
+        cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
+        for (log, segments) in old.iter().zip(first) {
+            segments.iter().for_each(|name| log.drive.borrow().remove_files(name));
+        }
+        cluster.machines().iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(60 * SECOND).await;
+        assert_eq!(status(story).await.failures_survivable, 0, "lost chunks pass for trimmed");
+    });
+}
+
 #[test]
 fn logs_that_come_back_empty_fetch_the_held_commits() {
     stage_held_rows(async |cluster, story, old| {
