@@ -170,9 +170,8 @@ fn held_commits_outlive_all_their_first_logs() {
     });
 }
 
-/// Known issue: trim-point-set-back. Only the held logs remember how far they were trimmed, and they report no gap.
+/// Only the held logs remember how far they were trimmed, and they report no gap.
 #[test]
-#[should_panic(expected = "did not survive two failures again")]
 fn held_commits_are_copied_although_the_trim_point_is_forgotten() {
     stage_at_length(storage_machines(), async |cluster, story| {
         add_pipeline_machines(cluster, story, 10).await;

@@ -562,9 +562,8 @@ fn the_payloads_of_many_proxies_fit_in_a_small_node_before_the_upgrade_is_finali
     });
 }
 
-/// Known issue: trim-point-set-back. The hold is tried at every batch between two samples, several times over.
+/// The hold is tried at every batch between two samples, several times over.
 #[test]
-#[should_panic(expected = "trimmed batches count as damage")]
 fn logs_that_have_trimmed_all_that_they_may_are_not_damaged() {
     for phase in 0..20 {
         let mut scenario = storage_machines();
