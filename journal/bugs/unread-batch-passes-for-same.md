@@ -15,3 +15,5 @@
 **Cost.** After a forced recovery, a sound store is copied anew if no log has its own batch and a longer pause or a leap follows just that one. If it is a last copy, it is kept but waits. No message or format changes.
 
 **What it does not reach.** Two histories that have leapt to within those 15 s of each other, at the very batch that no log can give.
+
+**Second reader,** by running. The cost was wider than said: a forced recovery often ends at just such a batch, and then no store went on. See [forced-end-has-no-batch](forced-end-has-no-batch.md).

@@ -97,6 +97,8 @@ impl<'s> Follower<'s> {
     async fn check_position(&self, next: Version) -> Result<(), NoEntry> {
         let (host, applied) = (&self.shared.host, self.shared.store.borrow().applied());
         let was_forced = || host.cluster_state().is_some_and(|it| history::was_forced(&it));
+        let is_leap_from_it =
+            |it: Arc<ClusterState>| history::leap_after(applied, &it.founding).version == next;
         if !self.shared.is_position_checked.get() && was_forced() {
             match Box::pin(is_other_batch(host, applied)).await {
                 Ok(false) => {}
@@ -104,6 +106,8 @@ impl<'s> Follower<'s> {
                     tracing::warn!("storage has commits that a forced recovery has dropped");
                     return Err(NoEntry::Trimmed);
                 }
+                // A forced recovery has ended with the store's own batch.
+                Err(_) if host.cluster_state().is_some_and(is_leap_from_it) => {}
                 // The logs cannot tell, but another history would hardly come so close.
                 Err(_) if (1..=LEAP_MIN).contains(&next.since(applied.version)) => {}
                 Err(_) => {

@@ -978,6 +978,32 @@ fn a_store_does_not_serve_a_dropped_history_if_the_logs_cannot_give_its_own_batc
     });
 }
 
+/// The last log lacks the stores' own batches and those after them, as if it had skipped them. So the
+/// recovery ends just where the furthest store is, and the leap follows a batch that no log can give.
+#[test]
+fn stores_go_on_from_the_end_of_a_forced_recovery_although_no_log_has_that_batch() {
+    let mut scenario = Scenario::calm(13);
+    scenario.machines[..10].fill(vec![NodeClass::Pipeline]);
+    scenario.machines[10..].fill(vec![NodeClass::Storage]);
+    scenario.settings.log_segment_bytes = BLOCK_BYTES as u64;
+    play(scenario, async |cluster, story| {
+        let (database, logs) = (&story.operator.database, logs(cluster, story).await);
+        set(database, "kept").await;
+        cluster.sleep(60 * SECOND).await;
+        cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
+        logs[..3].iter().for_each(|log| put_in(log, &DiskImage::default()));
+        let last = &logs[3].nodes[0].drive;
+        let segments = last.borrow().file_names("log-");
+        segments.iter().rev().skip(3).for_each(|name| last.borrow().remove_files(name));
+        cluster.machines().iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(6 * SECOND).await;
+
+        let database = force_recovery(cluster).await;
+        let value = story.within(60 * SECOND, "serve again", get(&database)).await;
+        assert_eq!(value.unwrap(), "kept");
+    });
+}
+
 /// A store that is rebuilding has made a copy of "dropped" durable, and nothing of the stream since "kept".
 /// A recovery is then forced between the two. Returns that store's machine, which is off.
 async fn leave_a_copy_ahead(

@@ -1,0 +1,15 @@
+# forced-end-has-no-batch
+
+**As it stands:** fixed. `force-recover` never ended, and no key could be read again. Nothing was erased. It came with the fix of [unread-batch-passes-for-same](unread-batch-passes-for-same.md).
+
+**How it showed.** A second reader of that fix staged it. The last log of a team lacked the furthest store's own batch and the next, as a slow log does that skips some. So the recovery ended just where that store was.
+
+**Cause.** The store could not compare its batch with the logs', and the next was the recovery's leap, which is far more than 15 s on. So it waited for others to serve its shards, and they were all as far, or behind the gap.
+
+**Fix.** The leap follows from the end and the founding. If the next batch has the version that would follow from the store's own, the recovery ended with that very batch (`storage/follow.rs`).
+
+**Test.** `stores_go_on_from_the_end_of_a_forced_recovery_although_no_log_has_that_batch` fails without it, on five of five seeds.
+
+**Cost.** None. No message or format changes.
+
+**What it does not reach.** By reading: such a store that stays off until the cluster has been founded once more. It is kept, and waits or is copied anew, as before.
