@@ -71,6 +71,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [flush-behind-failed-compaction](flush-behind-failed-compaction.md) | A store with no room for a compaction could flush only while that had filled the disk, so no clear reached it | fixed |
 | [force-recover-refuses](force-recover-refuses.md) | `force-recover` refused with three logs gone, or while one owner was up with a useless store | fixed |
 | [forced-end-has-no-batch](forced-end-has-no-batch.md) | After a forced recovery that ended just where the stores were, they all waited for ever | fixed |
+| [forced-past-lost-chunks](forced-past-lost-chunks.md) | A forced recovery kept a commit whose first chunks no log had, and no store could pass it | fixed |
 | [fork-child-waits](fork-child-waits.md) | A child of `fork()` that used the C API waited for ever | fixed |
 | [fork-shares-event-loop](fork-shares-event-loop.md) | Children that were forked before `fdb_run_network` took each other's events, and could crash | fixed |
 | [full-disk-keeps-garbage](full-disk-keeps-garbage.md) | A node whose disk was almost at its last block kept spare log segments, and collected no garbage | fixed |

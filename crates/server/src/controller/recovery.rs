@@ -426,7 +426,8 @@ impl Controller {
     }
 
     /// The last log of a team may lack a batch that its teammates committed without it. No store can
-    /// pass that batch, so the generation must end before it. `None` if the logs must be sealed again.
+    /// pass that batch, or the commit of its chunks, so the generation must end before it. `None` if the logs
+    /// must be sealed again.
     async fn end_before_gap(
         &self,
         logs: &LogSet,
@@ -440,12 +441,12 @@ impl Controller {
         loop {
             let furthest = self.roster.read(|roster| roster.up().filter_map(applied).max());
             if let Some(furthest) = furthest.filter(|&it| it > BatchId::ORIGIN)
-                && let Some(end) = last_readable(&self.host, furthest, watermark.number).await
+                && let Some((end, wanted)) =
+                    last_readable(&self.host, furthest, watermark.number).await
             {
                 if !(logs.opening..watermark).contains(&end) {
                     return Some(ending);
                 }
-                let wanted = end.number.next();
                 // This is decided first, since the log may be upgraded just after it has answered.
                 let old = self.old_log_that_may_have(logs, teams, wanted);
                 let denials = self.denials(logs, teams, wanted).await?;

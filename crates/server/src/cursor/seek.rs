@@ -162,19 +162,35 @@ pub async fn is_other_batch(host: &Rc<Host>, batch: BatchId) -> Result<bool, NoE
         && version_of(host, batch.number, &Unhurried::default()).await? != batch.version)
 }
 
-/// How far the logs can be read without a gap, from `after` on to the committed batch `last`.
-/// `None` if they do not reach back that far.
-pub async fn last_readable(host: &Rc<Host>, after: BatchId, last: BatchNumber) -> Option<BatchId> {
+/// How far a store at `after` can follow the logs, up to the committed batch `last`, and which batch it then
+/// needs. That is the next, or one with chunks that the next commits. `None` if the logs do not reach back that far.
+pub async fn last_readable(
+    host: &Rc<Host>,
+    after: BatchId,
+    last: BatchNumber,
+) -> Option<(BatchId, BatchNumber)> {
     let mut cursor = Cursor::after(host.clone(), after.number, RangeList::default()).up_to(last);
     let (reader, mut reached) = (Unhurried::default(), after);
     while reached.number < last {
-        match cursor.next(&reader).await {
-            Ok(entries) => reached = entries.last()?.batch_id,
+        let entries = match cursor.next(&reader).await {
+            Ok(entries) => entries,
             Err(NoEntry::Lost) => break,
             Err(NoEntry::Trimmed) => return None,
+        };
+        for entry in entries {
+            if let Some(ChunkedCommit::Delivery { first }) = entry.chunked_commit {
+                for number in (first.number.0..=after.number.0).map(BatchNumber) {
+                    match version_of(host, number, &reader).await {
+                        Ok(_) => {}
+                        Err(NoEntry::Lost) => return Some((reached, number)),
+                        Err(NoEntry::Trimmed) => return None,
+                    }
+                }
+            }
+            reached = entry.batch_id;
         }
     }
-    Some(reached)
+    Some((reached, reached.number.next()))
 }
 
 #[derive(Default)]

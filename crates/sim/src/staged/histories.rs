@@ -16,6 +16,7 @@ use ledgerline_protocol::{
     KeyRange, ProtocolRange, Trust, Version,
     messages::{
         control::{Configure, Identify},
+        sequencer::GetWatermark,
         storage::{Fetch, Get},
     },
     status::NodeClass,
@@ -1001,6 +1002,63 @@ fn stores_go_on_from_the_end_of_a_forced_recovery_although_no_log_has_that_batch
         let database = force_recovery(cluster).await;
         let value = story.within(60 * SECOND, "serve again", get(&database)).await;
         assert_eq!(value.unwrap(), "kept");
+    });
+}
+
+/// The stores' positions are forged to lie in the middle of a chunked commit. The last log has every batch
+/// from there on, but not the first chunks.
+#[test]
+fn a_forced_recovery_ends_before_a_commit_whose_first_chunks_no_log_has() {
+    let mut scenario = Scenario::calm(13);
+    scenario.machines[..10].fill(vec![NodeClass::Pipeline]);
+    scenario.machines[10..].fill(vec![NodeClass::Storage]);
+    let settings = &mut scenario.settings;
+    (settings.log_segment_bytes, settings.batch_bytes) = (BLOCK_BYTES as u64, 2 << 10);
+    settings.chunked_bytes_min = 2 << 10;
+    play(scenario, async |cluster, story| {
+        let (database, logs) = (&story.operator.database, logs(cluster, story).await);
+        set(database, "kept").await;
+        cluster.sleep(20 * SECOND).await;
+        let generation = database.view().get().unwrap().cluster_state.generation.clone().unwrap();
+        let node = cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Node);
+        let last = &logs[3].nodes[0].drive;
+        let large = async |tx: Transaction| {
+            (0..200).for_each(|row| tx.set([row], vec![1; 500]));
+            Ok(())
+        };
+        let look = async {
+            for _ in 0..10 {
+                commit(database).await;
+            }
+            let segments = last.borrow().file_names("log-");
+            commit(database).await;
+            let request = GetWatermark { generation: generation.id() };
+            let middle = node.rpc().call(&generation.sequencer.address, &request).await.unwrap();
+            assert_eq!(database.run(|tx| tx.get([0])).await, Ok(None), "it was over too soon");
+            (segments, middle)
+        };
+        present(&node).await;
+        commit(database).await;
+        let ((segments, middle), committed) = futures::join!(look, database.run(large));
+        committed.unwrap();
+        cluster.sleep(SECOND).await;
+        cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
+        for store in cluster.machines().split_off(10) {
+            let (_, engine) = store.nodes[0].drive.borrow().mount(&cluster.director);
+            let metadata = engine.open().await.unwrap().unwrap();
+            let mut manifest = decode_manifest(&metadata).unwrap().unwrap();
+            manifest.position = middle;
+            let nothing = Arc::new(SimpleBatch::default());
+            engine.write(nothing, encode_manifest(&manifest)).await.unwrap();
+            engine.make_durable().await.unwrap();
+        }
+        segments.iter().for_each(|name| last.borrow().remove_files(name));
+        logs[..3].iter().for_each(|log| put_in(log, &DiskImage::default()));
+        cluster.machines().iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(6 * SECOND).await;
+
+        let serve = async { get(&force_recovery(cluster).await).await };
+        assert_eq!(story.within(90 * SECOND, "serve again", serve).await.unwrap(), "kept");
     });
 }
 
