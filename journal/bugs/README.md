@@ -34,6 +34,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [backup-wrong-clock](backup-wrong-clock.md) | One wrong clock made `expire --keep` delete new versions, and `restore --time` give old data | fixed |
 | [bad-sector](bad-sector.md) | A sector that answers EIO was never repaired or reported, and could stop the cluster | fixed |
 | [blamed-machine-keeps-role](blamed-machine-keeps-role.md) | With as many proxies or resolvers as nodes, a machine that stopped every generation kept its role | fixed |
+| [blank-reply-outruns-survey](blank-reply-outruns-survey.md) | A moved log kept a late member's place if an empty node answered at its own old address, and the last commit was dropped | fixed |
 | [bypass-hides-key](bypass-hides-key.md) | `BYPASS_UNREADABLE` hid a versionstamped key | fixed |
 | [catalog-memory](catalog-memory.md) | `restore`, `verify` and `expire` took memory in proportion to the backup's age | fixed |
 | [client-changes-route](client-changes-route.md) | Beside starved machines a client changed its route for ever, and committed nothing | fixed |

@@ -17,3 +17,5 @@ So while a member is late, some silent place stays open, and the recovery waits.
 
 **Second reader.** No way to lose a commit was found: the new order only leaves more silent places open. Both cases of the cost were played once.
 The cluster waits, `status` names the log's old address, and `declare-lost` of its machine ends the wait, although that machine is up. With no erased teammate, a log without a hint is still found.
+
+**Another reader,** by running 200 random moves of a team's disks. The rule could be outrun, and a commit lost: [blank-reply-outruns-survey](blank-reply-outruns-survey.md).

@@ -11,7 +11,7 @@ use std::{
 
 use futures::{StreamExt, stream};
 use ledgerline_protocol::{
-    ClusterState, LogSet, Process, limits::COPIES, messages::control::Survey,
+    Address, ClusterState, LogSet, Process, limits::COPIES, messages::control::Survey,
 };
 
 use super::{
@@ -74,6 +74,7 @@ impl Controller {
     /// The same logs, at the addresses where they are now.
     pub(super) fn relocated(&self, logs: &LogSet) -> LogSet {
         let (mut relocated, surveyed) = (logs.clone(), self.surveyed.borrow());
+        let is_blank = |at: &Address| surveyed.blank.contains(&(logs.generation, at.clone()));
         for (index, team) in logs.teams.iter().enumerate() {
             let found = surveyed.holders.get(&(logs.generation, index));
             let holders = team.iter().chain(found.into_iter().flat_map(BTreeMap::values));
@@ -89,7 +90,7 @@ impl Controller {
                 };
                 Vec::from_iter(up.filter(may_hold).map(|it| it.process().clone()))
             });
-            holders.extend(&unsurveyed);
+            holders.extend(unsurveyed.iter().filter(|it| !is_blank(&it.address)));
             // Copies of one data folder have one id. Only one counts: the member, if it is there.
             holders.sort_by_key(|holder| team.iter().all(|it| it.address != holder.address));
             let mut disks = BTreeSet::new();
@@ -97,7 +98,8 @@ impl Controller {
                 holders.retain(|it| disks.insert(roster.get(&it.address).map(|it| it.info.id)))
             });
             relocated.relocate(index, &holders, |address| {
-                self.roster.read(|roster| roster.get(address).is_some_and(|it| it.is_up()))
+                is_blank(address)
+                    || self.roster.read(|roster| roster.get(address).is_some_and(|it| it.is_up()))
             });
         }
         relocated

@@ -283,10 +283,12 @@ impl Controller {
             };
             let ending = race(gathered, race(moved, queued)).await;
             self.is_seal_queued.set(false);
-            if let Some(ending) = ending {
+            // The last reply may have shown that a log which has moved is in another's place.
+            if let Some(ending) = ending.filter(|_| self.relocated(named) == logs) {
                 break (logs, ending);
             }
         };
+        self.surveyed.borrow_mut().blank.clear();
         self.waiting_for.replace(waited_for);
         ending.map(|ending| (logs, ending)).ok_or_else(|| {
             self.are_logs_lost.set(true);
@@ -361,7 +363,13 @@ impl Controller {
         let answered = async {
             loop {
                 match self.host.rpc.call(&log.address, seal).await {
-                    Ok(seal_reply) => return seal_reply,
+                    Ok(seal_reply) => {
+                        if seal_reply.memory == Memory::Blank {
+                            let blank = (seal.generation, log.address.clone());
+                            self.surveyed.borrow_mut().blank.insert(blank);
+                        }
+                        return seal_reply;
+                    }
                     Err(_) => self.host.runtime.sleep(RESEAL_DELAY).await,
                 }
             }

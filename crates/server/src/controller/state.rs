@@ -93,6 +93,9 @@ pub(super) struct Surveyed {
     pub(super) boots: BTreeMap<Address, BootId>,
     /// For each team of a generation.
     pub(super) holders: BTreeMap<(GenerationId, usize), BTreeMap<Address, Process>>,
+    /// The addresses at which a node has answered the present seal without having that generation. A node may
+    /// do so before it is surveyed, or even heard.
+    pub(super) blank: BTreeSet<(GenerationId, Address)>,
 }
 
 /// One node's heartbeats.

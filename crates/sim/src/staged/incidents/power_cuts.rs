@@ -429,6 +429,47 @@ fn a_log_without_a_place_of_its_own_does_not_take_that_of_a_late_one_on_its_mach
     }
 }
 
+/// Likewise, but the moved log's old address is silent too at first. Then an empty node starts there, and
+/// answers the seal before the controller has asked what it holds.
+#[test]
+fn a_log_that_has_moved_gives_up_the_place_of_a_late_one_when_its_own_turns_out_blank() {
+    let mut scenario = Scenario::calm(5);
+    scenario.machines.fill(vec![NodeClass::Storage]);
+    stage(scenario, async |cluster, story| {
+        (0..5).for_each(|_| _ = cluster.add_machine(&[NodeClass::Pipeline; 2]));
+        cluster.sleep(10 * SECOND).await;
+        story.heal().await.unwrap();
+        let (database, all) = (application(cluster), cluster.nodes());
+        write(&database).await;
+        let team = view(story).cluster_state.generation.clone().unwrap().logs.teams.remove(0);
+        let node = |at: usize| all.iter().find(|it| it.address == team[at].address).unwrap();
+        let (moved, late, old) = (node(0), node(1), [node(2), node(3)]);
+        let host = machine_at(cluster, &late.address);
+        let neighbour = host.nodes.iter().find(|it| it.address != late.address).unwrap();
+        let before = [old[0], old[1], moved].map(|it| it.drive.borrow().image());
+        let transaction = database.begin();
+        transaction.set("last", "yes");
+        transaction.commit().await.unwrap();
+        all.iter().for_each(|node| cluster.take_down(node));
+
+        for (node, image) in [old[0], old[1], neighbour].iter().zip(&before) {
+            node.drive.borrow_mut().restore(image);
+        }
+        neighbour.drive.borrow().remove_files("identity");
+        moved.drive.borrow_mut().restore(&DiskImage::default());
+        let prompt =
+            all.iter().filter(|it| ![&late.address, &moved.address].contains(&&it.address));
+        prompt.for_each(|it| cluster.bring_up(it));
+        for node in [moved, late] {
+            // Between two surveys, which are a second apart.
+            cluster.sleep(5 * SECOND + SECOND / 3).await;
+            cluster.bring_up(node);
+        }
+        read_back_and_write(cluster, story).await;
+        assert_eq!(database.run(|tx: Transaction| tx.get("last")).await, Ok(Some("yes".into())));
+    });
+}
+
 /// That is one fault too many, so the cluster must wait for the log that has the last commit.
 #[test]
 fn an_old_copy_of_a_log_does_not_answer_for_it_beside_two_that_are_erased() {

@@ -1,0 +1,17 @@
+# blank-reply-outruns-survey
+
+**As it stands:** fixed. It is what the fix of [moved-log-displaces-neighbour](moved-log-displaces-neighbour.md) left. It lost an acknowledged commit, and took two old disks, a late log, and a moved one without its node id.
+
+**How it showed.** A second reader of that fix shuffled a team's disks over ten addresses in a power cut, and started the nodes in any order. It was one seed of 200.
+
+**Cause.** While two members' addresses are silent, a moved log without a hint may take either place. If an empty node then starts at the other, the log must go there instead, so that the late member is waited for.
+But the controller learned of that node by a survey, once a second. The node's blank reply to the seal came first, and completed the team.
+
+**Fix.** A blank reply counts at once as a survey's word that the address is taken. A seal ends only if the logs' places still stand after its last reply (`controller/recovery.rs`, `moved_logs.rs`).
+
+**Test.** `a_log_that_has_moved_gives_up_the_place_of_a_late_one_when_its_own_turns_out_blank` fails without it, and so does that seed. The mutant is `relocate-ignores-blank-reply`.
+
+**Cost.** None beyond that of the earlier fix, which no longer depends on timing. No message or format changes.
+
+**What it does not reach.** An empty node at a member's address counts as that member's erased disk, even if the real one is only late at another address. Beside two old disks that is a third fault.
+Two more of those 200 seeds lost their last commit so: the good disk was late at the address of an old one, which had moved on. The controller then sees just what it sees in [moved-log-beside-blank-one](moved-log-beside-blank-one.md).
