@@ -1,9 +1,10 @@
 //! Excluding machines, declaring them lost, and restarting them in turn.
 
-use std::process::Stdio;
+use std::{process::Stdio, time::Duration};
 
 use ledgerline_cli::local::Signal;
 use ledgerline_protocol::status::{NodeStatus, Role, Status};
+use tokio::{net::TcpStream, time::timeout};
 
 use crate::{Fixture, command, eventually, increment};
 
@@ -50,6 +51,26 @@ async fn a_frozen_machine_that_is_neither_a_coordinator_nor_a_log_cannot_be_decl
     fixture.run(&declare).await.fails_with(&["still running"]);
     fixture.cluster.node(added).kill();
     assert!(fixture.run(&declare).await.output().contains("is lost"));
+}
+
+/// Known issue: declare-lost-frozen. The other nodes fill that queue by themselves, in half an hour or so.
+#[tokio::test]
+#[should_panic(expected = "a frozen machine was declared lost")]
+async fn a_frozen_machine_whose_kernel_takes_no_more_connections_cannot_be_declared_lost() {
+    let mut fixture = Fixture::start(|plan| plan.nodes = 5).await;
+    let status = eventually(fixture.cluster.wait_for_full_strength()).await;
+    let index = status.nodes.iter().position(|it| !it.roles.contains(&Role::Controller)).unwrap();
+    let frozen = status.nodes[index].info.process.clone();
+    fixture.cluster.node(index).signal(Signal::STOP);
+    eventually(fixture.cluster.wait_for(|s| s.nodes.iter().any(|it| it.down_for.is_some()))).await;
+    let connect = || timeout(Duration::from_secs(5), TcpStream::connect(frozen.address.as_str()));
+    // A connection that is reset stays in the queue, and frees our port at once.
+    while let Ok(Ok(stream)) = connect().await {
+        stream.set_zero_linger().unwrap();
+    }
+    let outcome = fixture.run(&["declare-lost", "--yes", frozen.machine.as_str()]).await;
+    fixture.cluster.node(index).kill();
+    assert!(!outcome.success, "a frozen machine was declared lost");
 }
 
 #[tokio::test]
