@@ -17,3 +17,5 @@ Status names them, and the logs that have reported a gap which they may need.
 A feed takes nothing for lost while the cluster is unavailable, so one whose logs are gone gets its gap only once such a lag has ended.
 
 **Second reader,** by reading. They found that cost to feeds, and no other false "unavailable". A new controller, or a copy that has restarted, shows "available" for its first two seconds.
+
+**Another reader,** by running on 20 seeds. Two or three owners of a key were held back, cut off from the logs or off. From ten seconds on, `available` agreed with whether the key could be read.

@@ -28,3 +28,6 @@ Earlier stories left a store ahead by 15 s, and none was copying.
 By reading, every snapshot has the version of a batch or the one before, so none of the kept history is dropped, and a drop is written with the position that passes it.
 The cost is wider than copies. All replicas slice a heavy batch, so if a forced recovery ends just before one, each erases the same slices, with the older rows between their keys. Had it ended any earlier, those stores would all be in quarantine. That was not run.
 The check of a store's own position had a hole: [unread-batch-passes-for-same](unread-batch-passes-for-same.md).
+
+**Another reader,** by running a random story on 30 seeds. A store was rebuilt or drained under load, a forced recovery dropped up to four seconds, either history might leap, and stores restarted afterwards.
+All replicas that answered agreed, and every row could be read in the end.

@@ -17,3 +17,6 @@ With the fix, it stood through four such kills.
 
 **Second reader.** A hold was still broken if the samples were from an earlier upgrade that had been taken back, since 3cd6cf4 trims and leaves them as they are.
 Samples that the trim point has passed are now ignored, as if there were none. `samples_from_an_earlier_upgrade_break_no_hold` failed before.
+
+**Another reader,** by running a random story on 50 seeds: holds that stood or had moved, up to three power cuts of some machines or all, staggered starts, and samples kept or lost.
+In about three of ten, the cluster had made more batches than the limit. No hold was broken, and each feed had every commit.

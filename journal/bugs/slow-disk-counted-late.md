@@ -14,3 +14,6 @@ if the failure timeout had grown. That takes the rarest lengths of all three, wh
 **Cost.** A disk that has two slow writes in a row leaves the margin a moment sooner.
 
 **Second reader,** by reading. The verdict is one that the end of that test would give anyway, so it only comes sooner.
+
+**Another reader,** by running. The test does fail with the fix undone. With writes of 0.8 to 4.8 s from a random moment on, the margin was down after 7.2 s and stayed so, on 19 seeds of 20.
+On the other they took 0.86 s, which the simulator varies by half, so that some were within the limit.

@@ -9,3 +9,5 @@
 **Cost.** A script must expect `null` there, as it must for `shards` and `copies_min`.
 
 **Second reader.** The test fails without the fix.
+
+**Another reader,** on real processes. It was `null` without a quorum, with no node up, and in a new controller's first moment. It was empty only beside a margin of one or two.

@@ -14,3 +14,5 @@ The empty range first had the clear's own version. That lost the commits which f
 **Cost.** One more commit for each lost shard.
 
 **Second reader.** Read the clear against a late commit and a stale mark: it reads the mark in its own transaction, and a mark counts only while the shard has that one owner. Played its story on 40 seeds. Found nothing.
+
+**Another reader,** by running on 20 seeds, with machines restarting in the seconds after the write-off began, and the old owners coming back. The feed, the cluster and its replicas agreed.
