@@ -8,6 +8,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [busy-queues-slow-hot-key](busy-queues-slow-hot-key.md) | A hot key is hardly served while thousands of transactions wait for a saturated client or cluster | open |
 | [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | A clear of older rows does not help storage that has no room for the rows before it | open |
 | [containers-take-no-turns](containers-take-no-turns.md) | Stores in containers that share a disk below its reserve, but no folder of it, could free nothing after a clear. Without `fallocate` they still can | partly fixed |
+| [declare-lost-frozen](declare-lost-frozen.md) | `declare-lost` took a frozen machine that held only shards. It still takes one that has been frozen for long | partly fixed |
 | [every-node-starved](every-node-starved.md) | Nothing commits while every node gets a processor only once in a second or two | open |
 | [hidden-crowd](hidden-crowd.md) | Many nodes that cannot see that they share cores may keep losing their controller | open |
 | [large-commits-outrun-storage](large-commits-outrun-storage.md) | Many writers of large commits kept storage so far behind that no read was served. A sudden flood still can, and so can smaller commits | partly fixed |
@@ -18,7 +19,6 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [payloads-pass-budget](payloads-pass-budget.md) | Logs and the sequencer held what all proxies had in flight, beyond their memory budget. Before `finalize` they still do | partly fixed |
 | [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | partly fixed |
 | [small-commits-slow-hot-key](small-commits-slow-hot-key.md) | A flood of commits that are just too small to be paced slows those who share a hot key | open |
-| [trim-point-set-back](trim-point-set-back.md) | After a power cut under a hold, status took trimmed batches for lost ones | partly fixed |
 | [wide-conflicts-starve-writers](wide-conflicts-starve-writers.md) | Blind writes of a conflict range over others' keys kept nearly all their commits from succeeding | partly fixed |
 | [aborted-commits-memory](aborted-commits-memory.md) | Commits that lost a conflict took all four logs far past their memory | fixed |
 | [ancient-resolves](ancient-resolves.md) | Resolving commits with an old read version starved the logs | fixed |
@@ -35,6 +35,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [backup-wrong-clock](backup-wrong-clock.md) | One wrong clock made `expire --keep` delete new versions, and `restore --time` give old data | fixed |
 | [bad-sector](bad-sector.md) | A sector that answers EIO was never repaired or reported, and could stop the cluster | fixed |
 | [blamed-machine-keeps-role](blamed-machine-keeps-role.md) | With as many proxies or resolvers as nodes, a machine that stopped every generation kept its role | fixed |
+| [blank-reply-outruns-survey](blank-reply-outruns-survey.md) | A moved log kept a late member's place if an empty node answered at its own old address, and the last commit was dropped | fixed |
 | [bypass-hides-key](bypass-hides-key.md) | `BYPASS_UNREADABLE` hid a versionstamped key | fixed |
 | [catalog-memory](catalog-memory.md) | `restore`, `verify` and `expire` took memory in proportion to the backup's age | fixed |
 | [client-changes-route](client-changes-route.md) | Beside starved machines a client changed its route for ever, and committed nothing | fixed |
@@ -52,7 +53,6 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [damaged-store-deleted](damaged-store-deleted.md) | Opening a store with a damaged MANIFEST, or without CURRENT, deleted its data | fixed |
 | [dead-machine-counted](dead-machine-counted.md) | While the failure timeout has grown, `failures_survivable` counts a dead machine for several seconds | fixed |
 | [declaration-covers-another-owner](declaration-covers-another-owner.md) | After `declare-lost`, a full fallback server also drops copies of shards that the lost machine never had | fixed |
-| [declare-lost-frozen](declare-lost-frozen.md) | `declare-lost` took a frozen machine that held only shards | fixed |
 | [degraded-under-a-hold](degraded-under-a-hold.md) | Under a hold, one crash of a log left status DEGRADED until the hold moved | fixed |
 | [destination-erases-last-copy](destination-erases-last-copy.md) | A destination with the last copy of a shard was replaced for being away, and erased it | fixed |
 | [discard-on-word-of-memory](discard-on-word-of-memory.md) | Rebuilding nodes discarded their old stores on the word of replicas that had the rows only in memory | fixed |
@@ -73,6 +73,8 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [flush-behind-failed-compaction](flush-behind-failed-compaction.md) | A store with no room for a compaction could flush only while that had filled the disk, so no clear reached it | fixed |
 | [force-recover-refuses](force-recover-refuses.md) | `force-recover` refused with three logs gone, or while one owner was up with a useless store | fixed |
 | [fork-child-aborts](fork-child-aborts.md) | A child of `fork()` that destroyed or reset the handles that it had inherited could abort or hang | fixed |
+| [forced-end-has-no-batch](forced-end-has-no-batch.md) | After a forced recovery that ended just where the stores were, they all waited for ever | fixed |
+| [forced-past-lost-chunks](forced-past-lost-chunks.md) | A forced recovery kept a commit whose first chunks no log had, and no store could pass it | fixed |
 | [fork-child-waits](fork-child-waits.md) | A child of `fork()` that used the C API waited for ever | fixed |
 | [fork-shares-event-loop](fork-shares-event-loop.md) | Children that were forked before `fdb_run_network` took each other's events, and could crash | fixed |
 | [full-disk-keeps-garbage](full-disk-keeps-garbage.md) | A node whose disk was almost at its last block kept spare log segments, and collected no garbage | fixed |
@@ -174,6 +176,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [thinning-stalls-storage](thinning-stalls-storage.md) | At half a terabyte, thinning the sample of keys held the thread for over half a second | fixed |
 | [trickling-controller](trickling-controller.md) | A recovery waited behind the payloads of the controller's own node, if its links trickled | fixed |
 | [trickling-sequencer](trickling-sequencer.md) | A sequencer whose links only trickled kept its role, since its complaints waited behind its payloads | fixed |
+| [trim-point-set-back](trim-point-set-back.md) | After a power cut under a hold, status took trimmed batches for lost ones, and lost copies were not made up | fixed |
 | [trim-starts-over](trim-starts-over.md) | The logs are never trimmed while the distributor is replaced more often than every 30 s | fixed |
 | [turn-idles-hot-key](turn-idles-hot-key.md) | A client's claims of two keys kept a hot key from everybody, at no charge | fixed |
 | [turn-over-any-range](turn-over-any-range.md) | Three requests a second kept any range from everybody | fixed |

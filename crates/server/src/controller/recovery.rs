@@ -283,10 +283,12 @@ impl Controller {
             };
             let ending = race(gathered, race(moved, queued)).await;
             self.is_seal_queued.set(false);
-            if let Some(ending) = ending {
+            // The last reply may have shown that a log which has moved is in another's place.
+            if let Some(ending) = ending.filter(|_| self.relocated(named) == logs) {
                 break (logs, ending);
             }
         };
+        self.surveyed.borrow_mut().blank.clear();
         self.waiting_for.replace(waited_for);
         ending.map(|ending| (logs, ending)).ok_or_else(|| {
             self.are_logs_lost.set(true);
@@ -361,7 +363,13 @@ impl Controller {
         let answered = async {
             loop {
                 match self.host.rpc.call(&log.address, seal).await {
-                    Ok(seal_reply) => return seal_reply,
+                    Ok(seal_reply) => {
+                        if seal_reply.memory == Memory::Blank {
+                            let blank = (seal.generation, log.address.clone());
+                            self.surveyed.borrow_mut().blank.insert(blank);
+                        }
+                        return seal_reply;
+                    }
                     Err(_) => self.host.runtime.sleep(RESEAL_DELAY).await,
                 }
             }
@@ -426,7 +434,8 @@ impl Controller {
     }
 
     /// The last log of a team may lack a batch that its teammates committed without it. No store can
-    /// pass that batch, so the generation must end before it. `None` if the logs must be sealed again.
+    /// pass that batch, or the commit of its chunks, so the generation must end before it. `None` if the logs
+    /// must be sealed again.
     async fn end_before_gap(
         &self,
         logs: &LogSet,
@@ -440,12 +449,12 @@ impl Controller {
         loop {
             let furthest = self.roster.read(|roster| roster.up().filter_map(applied).max());
             if let Some(furthest) = furthest.filter(|&it| it > BatchId::ORIGIN)
-                && let Some(end) = last_readable(&self.host, furthest, watermark.number).await
+                && let Some((end, wanted)) =
+                    last_readable(&self.host, furthest, watermark.number).await
             {
                 if !(logs.opening..watermark).contains(&end) {
                     return Some(ending);
                 }
-                let wanted = end.number.next();
                 // This is decided first, since the log may be upgraded just after it has answered.
                 let old = self.old_log_that_may_have(logs, teams, wanted);
                 let denials = self.denials(logs, teams, wanted).await?;
