@@ -31,15 +31,16 @@ async fn use_six_proxies(cluster: &Cluster, story: &Story) {
     cluster.sleep(6 * SECOND).await;
 }
 
-/// Ten clients commit so many of the largest values, with a pause between. `on_commit` is told how long each took.
+/// Ten clients commit so many bytes, in values as large as may be, with a pause between. `on_commit` is told how long each took.
 async fn write_forever(
     cluster: &Cluster,
-    (values, pause): (u32, Duration),
+    (bytes, pause): (usize, Duration),
     on_commit: impl Fn(Duration),
 ) {
     let write = async |client: u32| {
         let fill = async |transaction: Transaction| {
-            let value = vec![0; VALUE_BYTES_MAX];
+            let value = vec![0; bytes.min(VALUE_BYTES_MAX)];
+            let values = bytes / value.len();
             (0..values).for_each(|key| transaction.set(format!("{client}/{key}"), value.clone()));
             Ok(())
         };
@@ -56,7 +57,7 @@ async fn write_forever(
 }
 
 /// The writers make far fewer transactions than may always start.
-fn check_reads_beside_writers(values: u32, pause: Duration, storage_megabytes_per_second: u32) {
+fn check_reads_beside_writers(bytes: usize, pause: Duration, storage_megabytes_per_second: u32) {
     let mut scenario = with_storage_apart();
     let cpu = CpuCosts::default();
     scenario.hardware.costs = Some(Costs { cpu, bytes_per_second: 1_250_000_000 });
@@ -74,27 +75,27 @@ fn check_reads_beside_writers(values: u32, pause: Duration, storage_megabytes_pe
                 cluster.sleep(SECOND / 10).await;
             }
         };
-        race(read, write_forever(cluster, (values, pause), |_| commits.update(|it| it + 1))).await;
-        let bytes = commits.get() * values as usize * VALUE_BYTES_MAX;
+        race(read, write_forever(cluster, (bytes, pause), |_| commits.update(|it| it + 1))).await;
+        let bytes = commits.get() * bytes;
         assert!(bytes > 70_000_000, "only {bytes} bytes were written");
     });
 }
 
 #[test]
 fn reads_go_on_beside_large_commits_that_outrun_storage() {
-    check_reads_beside_writers(15, SECOND, 10);
+    check_reads_beside_writers(15 * VALUE_BYTES_MAX, SECOND, 10);
 }
 
 #[test]
 fn reads_go_on_beside_commits_of_100_kilobytes_that_outrun_storage() {
-    check_reads_beside_writers(1, SECOND / 15, 10);
+    check_reads_beside_writers(VALUE_BYTES_MAX, SECOND / 15, 10);
 }
 
 /// Known issue: large-commits-outrun-storage. What is let in before the backlog is known takes storage 20 s.
 #[test]
 #[should_panic(expected = "did not read within 10s")]
 fn reads_go_on_beside_large_commits_that_are_ten_times_too_many_for_storage() {
-    check_reads_beside_writers(14, SECOND, 1);
+    check_reads_beside_writers(14 * VALUE_BYTES_MAX, SECOND, 1);
 }
 
 /// The logs' caches hold less than a second of these commits, and their disks read 20 MB a second.
@@ -123,7 +124,7 @@ fn commits_in_doubt_are_soon_resolved_beside_large_ones() {
             sequencer.pause();
         };
         let doubts = async { _ = join(join_all((0..10).map(commit)), freeze).await };
-        race(doubts, write_forever(cluster, (10, SECOND / 2), drop)).await;
+        race(doubts, write_forever(cluster, (10 * VALUE_BYTES_MAX, SECOND / 2), drop)).await;
     });
 }
 
