@@ -32,14 +32,31 @@ One whose address differs from proxy to proxy can still be refused, in up to hal
 So is a client of an earlier build at its second resolver, where it has no turn and cannot be told from a pretender: in one seed of [hot-keys-at-two-resolvers](hot-keys-at-two-resolvers.md), such clients went from 41 commits a second to 19.
 
 **Slow transactions.** An attempt of over 0.6 s did not fit in the time for which blind writes give way, or of over 0.2 s if they covered only a part of its range.
-A turn whose last attempt took over 0.1 s may now be *extended*, and then refuses them until it ends. A client's extensions take at most a 32nd of the time at a resolver, only two clients at a time have them at one range, and none reaches the last 0.6 s of each 4.8 s.
-`a_slow_job_commits_beside_blind_writes_of_its_key` and `a_slow_job_commits_beside_blind_writes_of_a_part_of_its_range` failed before. So a job of 0.9 s commits about twice a minute beside constant blind writes, which then wait for a second or so.
-A squatter that mixes quick turns over all keys with extended ones leaves blind writers about 73% (`slow_turns_among_quick_ones_leave_blind_writers_most_of_their_commits`). With a 16th of the time that was 70%, which left no margin.
+The first fix let a client have a slow turn *extended* now and then, at any time. That made a new bug: the extensions came on top of the half, and the guide was weakened to fit.
+Beside squatters with quick and slow turns, 57% of blind writes were refused, and 22% of those that covered a part of the range.
+
+Now the time is taken out of the half. In one period of twelve, the *slow period*, blind writes give way to slow turns for all of its 1.2 s. In the others they give way for 540 ms, or 105 ms for a part.
+That makes 49.6% and 16.4% of each 14.4 s. A claim is slow if its last attempt took over 52 ms. If its transaction has been losing for 2.4 s, and blind writes have lately spoiled a slow turn at that resolver,
+it waits up to 3.5 s for the slow period, outside of its line. The oldest is called first. The extensions and their accounts are gone, and the guide has its old words again.
+
+Paying an extension back afterwards was not tried. Each resolver would keep its own account, so a write that meets turns at several could still be refused for more than half of the time.
+
+| test | before | now |
+|---|---|---|
+| `slow_turns_among_quick_ones_refuse_blind_writes_for_half_of_the_time_at_most` | 57% refused | 49.5% |
+| `slow_turns_among_quick_ones_refuse_writes_of_a_part_for_a_sixth_of_the_time_at_most` | 22% | 16.3% |
+| `slow_turns_among_quick_ones_leave_blind_writers_most_of_their_commits` | they kept 73% | 83% |
+
+`a_slow_job_commits_beside_blind_writes_of_its_key` and `..._of_a_part_of_its_range` failed before either fix, and still pass. In `slow_jobs_of_several_clients_all_commit_beside_blind_writes`, six jobs of 0.9 s take the slow periods in turn.
+While each claim woke by a timer of its own, one of them had no commit in 130 s on three seeds of four. None of this has been tried on real processes.
+
+**What that costs.** Beside constant blind writes, all slow jobs at one range share 1.2 s in every 14.4, so a job of 0.9 s commits four times a minute, and one of 0.3 s no oftener. Jobs of 0.1 to 0.2 s no longer fit in the other periods, if the writes cover only a part.
+Blind writes may be refused for 1.7 s on end. Quick transactions have 45% of the time and not 50%, and beside hostile blind writers keep 29 to 37% of their commits, where they kept 30 to 40%.
 
 With both fixes, at a load average of about 50, the users kept 84% and 72% beside `wide-conflicts`, and 66% and 59% beside `many-wide-conflicts`, in one run with 200 connections.
 
 **What is left.** A turn lasts a second at most, so a longer attempt can starve beside constant writes of any kind. `a_job_of_two_seconds_commits_beside_constant_writes` is expected to fail.
-Longer turns were not tried: any client could then stop a range for as long. Where more than two clients want extensions at one range, they are not served in order, so one can starve as before.
+It can commit only if all writers of its keys stop for as long as it takes. Longer turns were not tried: any client could then stop a range for as long. At most 64 claims wait for a slow period at one resolver, 16 of them from one client, and a client can claim to be the oldest. So beside blind writes, a hostile client can leave a slow job only its luck, or nothing.
 
 **Wrong guess.** At 39c3c95 the scenario left the users about half, so we suspected the fix of [turn-idles-hot-key](turn-idles-hot-key.md). With that undone, one run left 17 to 26%, which fails too.
 The share depended much on latency, and so on what else the machine was doing.
@@ -55,10 +72,8 @@ The reader showed what is left by the two tests above, and counts the hostile us
 Each fix had brought a new bug for honest clients, and both are fixed above:
 
 - A relayed job at a busy key fell from 242 commits in ten seconds to 45. It now makes 228 (`a_job_whose_commits_are_relayed_keeps_its_turns`). The users beside a pretender keep what they did.
-- Each client had a 32nd for itself. So forty clients with jobs of 0.15 s left the blind writers of a part of their range 23% of their commits, and kept some waiting for nearly 5 s.
+- Each client had a 32nd of the time for its extensions, which have since been replaced. So forty clients with jobs of 0.15 s left the blind writers of a part of their range 23% of their commits, and kept some waiting for nearly 5 s.
   They now keep 72% (`slow_jobs_of_many_clients_leave_blind_writers_most_of_their_commits`). In a longer run they made 6,327 commits, against 6,904 with no extensions at all, and the jobs 48, against 32.
-
-By reading, a hostile client with dozens of addresses can still begin each extension at a range of its own, and leave blind writers only the end of each cycle. With so many it could already stop all who read and write.
 
 **One run of `hostile connections=200` broke A4** after those fixes: beside `many-wide-conflicts` the users kept 20% and 19%, at a load average of about 50, with the pipeline's processor saturated.
 Three later runs, at about 30, left them 60 to 67%. At that load 9d21692 left 69 to 79% in two runs, and the build before the second reader's fixes 69% in one.

@@ -129,6 +129,7 @@ impl Resolver {
             let Some((indexes, transactions)) = unpack(&batch) else { return };
             let version = batch.batch_id.version;
             self.reservations.note_senders(&transactions, version);
+            self.reservations.call_starving(version);
             let range_taken =
                 |it: &Footprint| self.reservations.range_taken(&self.lines, it, version);
             let verdicts = state.checker.check_unless(version, &transactions, range_taken);

@@ -15,16 +15,18 @@
 //! [`PERIOD`], and pass in the rest. Periods go by version, which makes them the same at all
 //! resolvers: a write that must pass several finds them open together.
 //!
-//! A slow transaction does not fit in that part. So a client may now and then have one slow turn
-//! *extended*, which keeps blind writes out until it ends. Only a few clients at a time may do so at
-//! one range. No extension reaches the end of a [`CYCLE`], where they pass whoever takes turns.
+//! A slow transaction does not fit in that part. So in the first period of each [`CYCLE`], the *slow
+//! period*, they give way to slow turns throughout. The other periods pay for that. One that is starving
+//! waits for the slow period before it takes its turn. Since this schedule is fixed, no number of
+//! clients, ranges or resolvers can refuse a blind write for more than half of a cycle.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     collections::{BTreeMap, VecDeque},
     time::Duration,
 };
 
+use futures::channel::oneshot;
 use ledgerline_protocol::{
     ConflictRange, KeyRange, SYSTEM_BEGIN, Version,
     messages::{
@@ -34,23 +36,26 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::{ClientId, probe};
 
-use super::lines::{Lines, Rank, Reservation};
+use super::lines::{Lines, Reservation};
 
-/// In versions, which are microseconds.
+/// In versions, which are microseconds. A little more than the longest turn.
 const PERIOD: u64 = 1_200_000;
+const CYCLE_PERIODS: u64 = 12;
+const CYCLE: u64 = CYCLE_PERIODS * PERIOD;
 /// A write of a whole reserved range contends for it as an equal, and gives way for half the time.
-const WHOLE_REFUSED: u64 = PERIOD / 2;
+const WHOLE_REFUSED: u64 = 540_000;
 /// Writes of some part may have nothing to do with each other, and give way for only a sixth.
-const PART_REFUSED: u64 = PERIOD / 6;
+const PART_REFUSED: u64 = 105_000;
+const _: () = assert!(PERIOD + (CYCLE_PERIODS - 1) * WHOLE_REFUSED < CYCLE / 2);
+const _: () = assert!(PERIOD + (CYCLE_PERIODS - 1) * PART_REFUSED < CYCLE / 6);
 pub(super) const SLOW_ATTEMPT: Duration = Duration::from_micros(PART_REFUSED / 2);
-const CYCLE: u64 = 4 * PERIOD;
-/// A little more than the longest turn.
-const EXTENSION_MAX: u64 = PERIOD;
-const EXTENSIONS_BEGIN_BEFORE: u64 = CYCLE - (PERIOD - WHOLE_REFUSED) - EXTENSION_MAX;
-/// A client's extensions take at most one in so many parts of the time, at all keys together.
-const EXTENSION_DIVISOR: u64 = 32;
-/// Nor does one begin at a range where so many are still unpaid.
-const EXTENSIONS_MAX: usize = 2;
+/// A slow transaction that has kept losing for two periods is starving.
+const STARVING: Duration = Duration::from_micros(2 * PERIOD);
+/// Longer than a slow attempt and its back-off, and less than a client waits for a turn.
+const SLOW_PERIOD_WAIT_MAX: u64 = 3_500_000;
+/// Any more do not wait, and meet the slow period only by chance.
+const STARVING_CLAIMS_MAX: usize = 64;
+const STARVING_CLAIMS_OF_A_CLIENT_MAX: usize = STARVING_CLAIMS_MAX / 4;
 /// Of a holder's own ranges that are examined for its transaction, and of the recent ones, whose
 /// oldest is forgotten early. Each may cost a pass over the transaction's ranges.
 const RANGES_MAX: usize = 8;
@@ -64,26 +69,12 @@ pub(super) const RETRY_AFTER: Duration = Duration::from_millis(50);
 pub struct Reservations {
     /// The last few ranges that a turn has written after it had a blind write refused, and when.
     recent: RefCell<VecDeque<(KeyRange, Version)>>,
-    /// Each client's last, until it may have another.
-    extensions: RefCell<BTreeMap<ClientId, Extension>>,
+    /// When a write last spoiled a slow turn, to which it would have given way in the slow period.
+    spoiled: Cell<Option<Version>>,
+    /// The claims that wait for the slow period, each with its seniority.
+    starving: RefCell<Vec<(Version, ClientId, oneshot::Sender<()>)>>,
     /// Who has lately sent a commit that held a turn, and when.
     senders: RefCell<BTreeMap<ClientId, Version>>,
-}
-
-struct Extension {
-    turn: Rank,
-    /// Where it first refused a write.
-    range: KeyRange,
-    /// The versions at which it first and last refused a write.
-    first: u64,
-    last: u64,
-}
-
-impl Extension {
-    fn is_paid_at(&self, now: u64) -> bool {
-        let cost = self.last - self.first + RETRY_AFTER.as_micros() as u64;
-        now >= self.first + EXTENSION_MAX.max(cost * EXTENSION_DIVISOR)
-    }
 }
 
 impl Reservations {
@@ -98,6 +89,35 @@ impl Reservations {
 
     pub fn forget_senders(&self, now: Version) {
         self.senders.borrow_mut().retain(|_, at| now.time_since(*at) < SENDERS_REMEMBERED);
+    }
+
+    /// Ends when the slow period begins, if a slow claim should wait for that. Its transaction first lost at `seniority`.
+    pub fn slow_period(
+        &self,
+        client: ClientId,
+        seniority: Version,
+        now: Version,
+    ) -> Option<oneshot::Receiver<()>> {
+        let is_needed = self.spoiled.get().is_some_and(|at| now.since(at) < CYCLE);
+        if !is_needed || !is_slow_period_near(now) || now.time_since(seniority) < STARVING {
+            return None;
+        }
+        let (starving, (call, called)) = (&mut *self.starving.borrow_mut(), oneshot::channel());
+        starving.retain(|(.., call)| !call.is_canceled());
+        let own = starving.iter().filter(|(_, it, _)| *it == client).count();
+        (starving.len() < STARVING_CLAIMS_MAX && own < STARVING_CLAIMS_OF_A_CLIENT_MAX).then(|| {
+            starving.push((seniority, client, call));
+            called
+        })
+    }
+
+    /// Wakes the oldest first, since the first in an empty line has its turn at once.
+    pub fn call_starving(&self, now: Version) {
+        if !is_slow_period_near(now) {
+            let mut starving = self.starving.take();
+            starving.sort_by_key(|(seniority, ..)| *seniority);
+            starving.into_iter().for_each(|(.., call)| _ = call.send(()));
+        }
     }
 
     /// Keeps blind writes out of `range` for a moment after `version`, which never falls.
@@ -161,7 +181,7 @@ impl Reservations {
                         return false;
                     }
                 }
-                gives_way || self.extend(met, version)
+                gives_way || self.yields_to_slow_turn(version)
             };
             if let Some(met) = lines.find_reserved(write, &mut lines_left, is_taken) {
                 if transaction.holds_turn || read_in(transaction, &met.range).is_none() {
@@ -177,31 +197,17 @@ impl Reservations {
         None
     }
 
-    /// Whether a slow turn may refuse a write that would otherwise pass.
-    fn extend(
-        &self,
-        Reservation { range, holder, turn }: &Reservation,
-        Version(now): Version,
-    ) -> bool {
-        let extensions = &mut *self.extensions.borrow_mut();
-        if let Some(latest) = extensions.get_mut(&holder.client).filter(|it| !it.is_paid_at(now)) {
-            let goes_on = latest.turn == *turn && now < latest.first + EXTENSION_MAX;
-            if goes_on {
-                latest.last = now;
-            }
-            return goes_on;
-        } else if now % CYCLE >= EXTENSIONS_BEGIN_BEFORE {
-            return false;
+    fn yields_to_slow_turn(&self, version: Version) -> bool {
+        let is_slow_period = version.0 % CYCLE < PERIOD;
+        if !is_slow_period {
+            self.spoiled.set(Some(version));
         }
-        extensions.retain(|_, extension| !extension.is_paid_at(now));
-        if extensions.values().filter(|it| it.range.intersects(range)).count() >= EXTENSIONS_MAX {
-            return false;
-        }
-        probe("resolver: extended a slow turn");
-        let extension = Extension { turn: *turn, range: range.clone(), first: now, last: now };
-        extensions.insert(holder.client, extension);
-        true
+        is_slow_period
     }
+}
+
+fn is_slow_period_near(now: Version) -> bool {
+    now.0 % CYCLE >= CYCLE - SLOW_PERIOD_WAIT_MAX
 }
 
 fn read_and_written(lines: &Lines, transaction: &Footprint) -> Option<KeyRange> {
@@ -322,31 +328,29 @@ mod tests {
         assert!(!is_refused(&[], 51));
     }
 
+    /// Each write meets a new client's slow turn, at a resolver that knows of no other.
     #[test]
-    fn slow_turns_of_any_number_of_clients_leave_blind_writes_the_end_of_each_cycle() {
-        let (lines, reservations) = (Lines::default(), Reservations::default());
-        let write_of = |key: &[u8]| Footprint {
-            read_version: Some(Version(1)),
-            holds_turn: false,
-            sender: None,
-            reads: ConflictRanges::default(),
-            writes: ConflictRanges::from_iter([Key(key)]).into(),
+    fn slow_turns_of_any_number_of_clients_and_resolvers_fit_in_the_half_or_the_sixth() {
+        let millis_refused = |write: ConflictRange| {
+            let transaction = Footprint {
+                read_version: Some(Version(1)),
+                holds_turn: false,
+                sender: None,
+                reads: ConflictRanges::default(),
+                writes: ConflictRanges::from_iter([write]).into(),
+            };
+            let is_refused = |&millis: &u64| {
+                let claimant = Claimant { is_slow: true, ..claimant(millis, true) };
+                let (lines, version) = (Lines::default(), Version(millis * 1000 + 500));
+                let _turn = lines.join(&[KeyRange::new("b", "e")], Version(1), claimant);
+                Reservations::default().range_taken(&lines, &transaction, version).is_some()
+            };
+            (0..72_000).filter(is_refused).count()
         };
-        let (mut turn, mut passed) = (None, Vec::new());
-        for tenth in 0..96 {
-            // Each turn has a range of its own, where no extension is unpaid.
-            let part = (tenth / 10) as u8;
-            if tenth % 10 == 0 {
-                drop(turn.take());
-                let claimant = Claimant { is_slow: true, ..claimant(tenth, true) };
-                turn =
-                    lines.join(&[KeyRange::new(vec![part], vec![part + 1])], Version(1), claimant);
-            }
-            let transaction = write_of(&[part, b'c']);
-            let taken = reservations.range_taken(&lines, &transaction, Version(tenth * 100_000));
-            passed.extend(taken.is_none().then_some(tenth));
-        }
-        assert_eq!(passed, Vec::from_iter((30..36).chain(38..48).chain(80..84).chain(86..96)));
+        let whole = millis_refused(ConflictRange::Span { begin: b"a", end: b"z" });
+        let part = millis_refused(Key(b"c"));
+        assert!((35_000..=36_000).contains(&whole), "{whole} ms of 72 s");
+        assert!((11_000..=12_000).contains(&part), "{part} ms of 72 s");
     }
 
     #[test]

@@ -76,8 +76,18 @@ impl Resolver {
         if !(1..=AwaitTurn::RANGES_MAX).contains(&ranges.len()) || ranges.iter().any(is_odd) {
             return None;
         }
+        let asked = self.state.borrow().checked.version;
+        let last_took = asked.time_since(*lost_with);
+        // It waits outside of its lines, so others go on, and it pays off its penalty meanwhile.
+        if request.is_exclusive
+            && last_took > SLOW_ATTEMPT
+            && let Some(slow_period) =
+                self.reservations.slow_period(caller.client, request.seniority, asked)
+        {
+            probe("resolver: a starving claim waited for the slow period");
+            feed.while_open(slow_period).await.ok()?.ok()?;
+        }
         credit(ranges)?;
-        let last_took = self.state.borrow().checked.version.time_since(*lost_with);
         let place = self.wait_in_lines(&request, last_took, feed).await?;
         let held = place.held_with(ranges);
         let credit = credit(&held)?;

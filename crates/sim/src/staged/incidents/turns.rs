@@ -2,7 +2,10 @@
 
 use std::{cell::Cell, convert::Infallible, rc::Rc, time::Duration};
 
-use futures::{TryStreamExt, future::join_all};
+use futures::{
+    TryStreamExt,
+    future::{join, join_all},
+};
 use ledgerline_client::{Database, Error, Scan, Transaction};
 use ledgerline_protocol::{
     CommitId, ConflictRange, KEYSPACE_END, KeyRange, Mutations, SYSTEM_BEGIN, Trust, Version,
@@ -14,7 +17,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::race;
 
-use super::{SECOND, application, stage};
+use super::{SECOND, application, margins::stage_at_length, stage};
 use crate::{
     cluster::Cluster,
     scenario::Scenario,
@@ -745,4 +748,106 @@ fn a_key_that_nobody_else_wants_at_another_resolver_does_not_slow_a_hot_key() {
 fn a_client_that_is_refused_turns_at_one_resolver_still_takes_them_at_another() {
     let (commits, slowest) = commits_at_a_hot_key_and_one_of(30, 4, Duration::ZERO);
     assert!(commits >= 1000 && slowest < 2 * SECOND, "{commits} commits, and one took {slowest:?}");
+}
+
+/// Of blind writes of `written` that come at a steady rate, how many in a thousand are refused. Squatters take
+/// turns at a prefix: two take quick ones that end in a write, and two say that they are slow, and keep theirs.
+fn assert_refusals_at_most(per_thousand: usize, written: [&'static str; 2]) {
+    stage(Scenario::calm(3), async move |cluster, story| {
+        let state = story.operator.database.view().get().unwrap().cluster_state.clone();
+        let generation = state.generation.as_ref().unwrap();
+        let (attempts, own) = (Cell::new(0), [ConflictRange::Key(b"notes/x")]);
+        let squat = async |is_slow: bool| {
+            let (squatter, mut lost_with) = (application(cluster), Version(0));
+            loop {
+                let claim = AwaitTurn {
+                    ordinal: state.ordinal(),
+                    ranges: vec![KeyRange::new("notes/", "notes0")],
+                    seniority: lost_with,
+                    is_exclusive: true,
+                    lost_with,
+                };
+                let mut turn =
+                    squatter.rpc().stream(&generation.resolvers[0].process.address, &claim);
+                let Ok(read_version) = turn.next().await else {
+                    cluster.sleep(SECOND / 100).await;
+                    continue;
+                };
+                if is_slow {
+                    _ = turn.next().await;
+                    continue;
+                }
+                lost_with = read_version;
+                let commit = Commit {
+                    ordinal: state.ordinal(),
+                    priority: Priority::Normal,
+                    holds_turn: true,
+                    id: CommitId { client: 1, attempt: attempts.replace(attempts.get() + 1) },
+                    read_version,
+                    reads: own.into_iter().collect(),
+                    writes: own.into_iter().collect(),
+                    mutations: Mutations::default(),
+                };
+                _ = squatter.rpc().call(&generation.proxies[0].address, &commit).await;
+            }
+        };
+        let writer = application(cluster);
+        // Two whole cycles of the resolvers' schedule.
+        let (writes, pause) = (5760, SECOND / 200);
+        let is_refused = async |number: u32| {
+            cluster.sleep(SECOND + pause * number).await;
+            let transaction = writer.begin();
+            transaction.add_write_conflict_range(written[0], written[1]);
+            transaction.commit().await == Err(Error::Overloaded)
+        };
+        let measure = async {
+            let outcomes = join_all((0..writes).map(is_refused)).await;
+            let refused = outcomes.iter().filter(|it| **it).count() * 1000 / outcomes.len();
+            assert!((per_thousand / 2..=per_thousand).contains(&refused), "{refused} were refused");
+        };
+        race(measure, async { _ = join_all([false, false, true, true].map(squat)).await }).await;
+    });
+}
+
+#[test]
+fn slow_turns_among_quick_ones_refuse_blind_writes_for_half_of_the_time_at_most() {
+    assert_refusals_at_most(500, ["notes/", "notes0"]);
+}
+
+#[test]
+fn slow_turns_among_quick_ones_refuse_writes_of_a_part_for_a_sixth_of_the_time_at_most() {
+    assert_refusals_at_most(166, ["notes/a", "notes/b"]);
+}
+
+/// Only one of these jobs fits in a slow period.
+#[test]
+fn slow_jobs_of_several_clients_all_commit_beside_blind_writes() {
+    stage_at_length(Scenario::calm(3), async |cluster, _| {
+        let (writer, commits) = (application(cluster), [(); 6].map(|()| Cell::new(0)));
+        let summarize = async |transaction: Transaction| {
+            let _: Vec<_> = transaction.scan(Scan::prefix("notes/")).try_collect().await?;
+            cluster.sleep(SECOND * 9 / 10).await;
+            transaction.set("notes/summary", "value");
+            Ok(())
+        };
+        let job = async |commits: &Cell<u32>| {
+            let database = application(cluster);
+            cluster.sleep(SECOND).await;
+            loop {
+                database.run(summarize).await.unwrap();
+                commits.update(|count| count + 1);
+            }
+        };
+        let add = async |transaction: Transaction| {
+            transaction.add("notes/count", 1);
+            Ok(())
+        };
+        let work = async |_| loop {
+            writer.run(add).await.unwrap();
+            cluster.sleep(SECOND / 50).await;
+        };
+        let load = join(join_all(commits.iter().map(job)), join_all((0..5).map(work)));
+        race(cluster.sleep(130 * SECOND), async { _ = load.await }).await;
+        assert!(commits.iter().all(|it| it.get() > 0), "a job starved: {commits:?}");
+    });
 }
