@@ -74,6 +74,12 @@ impl Controller {
         }
         // The change may end an exclusion that has only just begun.
         self.give_up_nodes();
+        if matches!(change, Configure::Proxies(None))
+            && cluster_state.configuration.proxies.is_some()
+        {
+            let now = self.host.runtime.now();
+            self.roster.update(|roster| roster.proxies_given_back = Some(now));
+        }
         match self
             .roster
             .read(|roster| upkeep::configured(roster, &cluster_state.configuration, change))

@@ -30,6 +30,8 @@ const FULL_REMEMBERED: Duration = Duration::from_secs(30);
 const LAG_UNREADABLE: Duration = Duration::from_secs(5);
 /// Versions leap at a recovery, so a lag proves nothing until it has lasted for this long.
 const LAG_PROVEN_AFTER: Duration = Duration::from_secs(2);
+/// Long enough for the load to be known, and for a recovery that is optional.
+const AUTOMATIC_AFRESH: Duration = Duration::from_secs(60);
 const LOAD_PERIOD: Duration = Duration::from_secs(10);
 /// A node's recent load is averaged over about this long, so a pause in commits hardly shows in it.
 const LOAD_RECENT: Duration = Duration::from_secs(3);
@@ -55,6 +57,8 @@ pub struct Roster {
     last_change: Instant,
     /// A log with less than this free stops all but clears and system transactions.
     pub disk_reserve_bytes: u64,
+    /// When the number of proxies became automatic, if that was lately, and the operator's number still serves.
+    pub proxies_given_back: Option<Instant>,
 }
 
 pub type KnownNodes = BTreeMap<Address, KnownNode>;
@@ -192,6 +196,7 @@ impl Roster {
 
     /// Takes in a heartbeat, and says whether it brought news that somebody should act on.
     pub fn hear(&mut self, heartbeat: Heartbeat, now: Instant) -> bool {
+        self.proxies_given_back.take_if(|at| now - *at > AUTOMATIC_AFRESH);
         let Heartbeat { mut info, report, leaving, hold, .. } = heartbeat;
         let address = info.process.address.clone();
         let was_known = self.members.contains_key(&address) || self.absent.contains(&address);
@@ -331,6 +336,7 @@ impl Roster {
 
     /// What was measured under one placement says little about the next.
     pub fn forget_load(&mut self) {
+        self.proxies_given_back = None;
         self.members.values_mut().for_each(|member| member.load = LoadAverage::default());
     }
 

@@ -58,6 +58,10 @@ impl Shape {
         let staying = || roster.up().filter(|member| !member.is_draining(configuration));
         let (nodes, generation) = (size(staying()), cluster_state.generation.as_ref());
         let mut shape = generation.map_or(Self::for_size(nodes), |it| Self::following(it, nodes));
+        // Thresholds that are far apart keep a number which size or load has chosen, not an operator's.
+        if roster.proxies_given_back.is_some() {
+            shape.proxies = Self::for_size(nodes).proxies;
+        }
         if let Some(generation) = generation.filter(|_| nodes == staying().count()) {
             let employed: BTreeSet<_> = generation.processes().collect();
             let free = || staying().filter(|member| !employed.contains(member.process()));
@@ -137,6 +141,9 @@ impl Load<'_> {
         let (now, recent) = (proxies.len(), members.map(|it| it.recent_load).sum::<f32>());
         if recent < LOAD_HIGH * now as f32 {
             let total = self.total(proxies.iter()).map(|average| average.max(recent));
+            if self.roster.proxies_given_back.is_some() && total.is_some_and(|it| it < LOAD_HIGH) {
+                return 1;
+            }
             // The last two may have parted for their networks' sake, so they join only when idle.
             let fewer = |total| nodes_for(total).max(if total < LOAD_LOW { 1 } else { 2 });
             return total.filter(|&it| it < LOAD_LOW * now as f32).map_or(now, fewer);

@@ -11,13 +11,14 @@ use ledgerline_protocol::{
     KeyRange,
     MutationKind::{AppendIfFits, ByteMax, ByteMin, CompareAndClear},
     Trust, Version,
-    messages::changes::FollowChanges,
+    messages::{changes::FollowChanges, control::Configure},
 };
 use ledgerline_runtime::race;
 
 use super::{SECOND, application, margins::stage_at_length, stage};
 use crate::{
     scenario::{Costs, Scenario},
+    staged::inspect::view,
     world::{Barrier, CpuCosts, Link},
 };
 
@@ -300,4 +301,37 @@ fn rival_commits_of_very_many_paced_operations_all_get_through() {
         };
         story.demand_progress(join_all((0..3).map(commits))).await.unwrap();
     });
+}
+
+/// The nodes are so slow that two proxies are far from idle, though one would be far from full.
+#[test]
+fn a_busy_cluster_that_had_one_proxy_has_one_again_once_their_number_is_automatic() {
+    for configured in [3, 2] {
+        let mut scenario = Scenario::calm(12);
+        let cpu = CpuCosts { wake_up: Duration::from_micros(300), ..CpuCosts::default() };
+        scenario.hardware.costs = Some(Costs { cpu, bytes_per_second: 1_250_000_000 });
+        stage_at_length(scenario, async move |cluster, story| {
+            let database = application(cluster);
+            let work = async |worker: u8| loop {
+                let change = async |tx: Transaction| {
+                    tx.set([worker], "value");
+                    Ok(())
+                };
+                database.run(change).await.unwrap();
+                cluster.sleep(SECOND / 50).await;
+            };
+            let proxies_after = async |time| {
+                cluster.sleep(time).await;
+                view(story).cluster_state.generation.as_ref().unwrap().proxies.len()
+            };
+            let measure = async {
+                assert_eq!(proxies_after(10 * SECOND).await, 1);
+                assert!(story.operator.configure(Configure::Proxies(Some(configured))).await);
+                assert_eq!(proxies_after(5 * SECOND).await, configured as usize);
+                assert!(story.operator.configure(Configure::Proxies(None)).await);
+                assert_eq!(proxies_after(30 * SECOND).await, 1, "proxies were kept");
+            };
+            race(measure, async { _ = join_all((0..4).map(work)).await }).await;
+        });
+    }
 }
