@@ -2,7 +2,7 @@
 
 **As it stands:** partly fixed. Many writers of large commits could keep storage seconds behind for as long as they wrote, so that no read was served, which breaks G14. No answer was wrong.
 Now commits of over 64 kB are stopped after about two seconds. If in that time they get in more than storage applies in ten, reads still wait that long.
-If smaller commits, or the trickle below, are more than storage takes, reads still wait for as long as that lasts.
+If the trickles below, of 2 or 3 MB a second in all, are more than storage takes, reads still wait for as long as that lasts.
 
 **How it showed.** On real processes, beside ten writers of 9.9 MB through six proxies, a client had no read for 16.6 s in one run, and 11.0 s in another ([payloads-pass-budget](payloads-pass-budget.md)).
 In a new run on four cores, replicas fell up to 13 s behind, and `status` said so all along, while the large commits went on.
@@ -29,8 +29,12 @@ A load of 500 MB by `bench bulk`, into an empty cluster of seven nodes, took 9.9
 **What a full fix needs.** A proxy learns of the backlog only once storage is a second behind. To stop sooner, it would have to know how many bytes storage has yet to apply, which no message tells it.
 
 **Second reader.** Smaller commits do the same harm, with the fix or without: each proxy still lets fifty start in a second. Ten clients with commits of 50 kB, beside storage that takes 10 MB a second, kept a read waiting for 17 s, until the story ended.
-The known issue now says so. In the test that is expected to fail, the trickle alone is all that storage takes. A read waited for over 30 s there on each of 11 seeds, so it does not fail by chance.
+See *Smaller commits* below. In the test that is expected to fail, the trickle alone is all that storage takes. A read waited for over 30 s there on each of 11 seeds, so it does not fail by chance.
 
 Nothing was starved. In lasting backlogs from 10 to 30 writers, some of them bulky, a commit of 2 MB and one of 1,000 clears each got through within 7 s. Who gets the trickle is chance, though, so more bulky writers mean a longer wait.
 By reading: the distributor's commits and fences have system priority, and pass the gate by. A restore's do not, and are refused and retried like any others. Random seeds did not close the gate in 400 runs, so only its own tests do.
 The scenario `huge` held on real processes, with no recovery.
+
+**Smaller commits.** While the gate is closed, and a proxy's rate limiter can go no lower, commits of 4 to 64 kB now get a trickle of their own, of 1 MB a second in the cluster. Until then they are left to the limiter, so an ordinary overload does not meet this rule.
+Yet smaller ones come to at most 200 kB a second at each proxy. `reads_go_on_beside_commits_of_50_kilobytes_that_outrun_storage` is the second reader's case, and failed before. It has not been tried on real processes.
+The cost is in throughput, since the gate opens and closes in turn: with commits of 30 kB and storage that takes 6 MB a second, reads went on, but only 66 MB were written in 20 s. In a backlog of another cause, such commits are slowed too.

@@ -120,6 +120,11 @@ impl<T> RateLimiter<T> {
         !self.waiting.is_empty() && self.limit.is_some_and(|limit| limit > 4.0 * RATE_MIN)
     }
 
+    /// Whether it can slow transactions no further.
+    pub fn is_at_minimum(&self) -> bool {
+        self.limit.is_some_and(|limit| limit <= RATE_MIN)
+    }
+
     /// Queues a request on behalf of so many transactions, or gives it back.
     pub fn push(&mut self, transactions: u32, request: T) -> Result<(), T> {
         let room = self.limit.map_or(f64::MAX, |limit| limit * WAIT_MAX.as_secs_f64());

@@ -167,6 +167,12 @@ impl Proxy {
             probe("proxy: refused a bulky commit for a serious backlog");
             return transaction.answer(&self.host, refused(FAR_BEHIND));
         }
+        if queues.rate_limiters.read(|it| it[Priority::Normal as usize].is_at_minimum())
+            && !queues.bulk_gate.borrow_mut().admits_middling(work, proxies, now)
+        {
+            probe("proxy: refused a middling commit for a serious backlog");
+            return transaction.answer(&self.host, refused(FAR_BEHIND));
+        }
         let at_worst = queues.worst_case_heavy_hitter.borrow_mut().weight_of(caller, now);
         let pacing = if at_worst == Weight::Heavy && unbounded > 0 {
             probe("proxy: paced a heavy hitter's unbounded operations");

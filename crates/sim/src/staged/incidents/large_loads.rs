@@ -91,6 +91,11 @@ fn reads_go_on_beside_commits_of_100_kilobytes_that_outrun_storage() {
     check_reads_beside_writers(VALUE_BYTES_MAX, SECOND / 15, 10);
 }
 
+#[test]
+fn reads_go_on_beside_commits_of_50_kilobytes_that_outrun_storage() {
+    check_reads_beside_writers(50_000, SECOND / 30, 10);
+}
+
 /// Known issue: large-commits-outrun-storage. What is let in before the backlog is known takes storage 20 s.
 #[test]
 #[should_panic(expected = "did not read within 10s")]
