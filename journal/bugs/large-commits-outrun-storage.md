@@ -38,3 +38,5 @@ The scenario `huge` held on real processes, with no recovery.
 **Smaller commits.** While the gate is closed, and a proxy's rate limiter can go no lower, commits of 4 to 64 kB now get a trickle of their own, of 1 MB a second in the cluster. Until then they are left to the limiter, so an ordinary overload does not meet this rule.
 Yet smaller ones come to at most 200 kB a second at each proxy. `reads_go_on_beside_commits_of_50_kilobytes_that_outrun_storage` is the second reader's case, and failed before. It has not been tried on real processes.
 The cost is in throughput, since the gate opens and closes in turn: with commits of 30 kB and storage that takes 6 MB a second, reads went on, but only 66 MB were written in 20 s. In a backlog of another cause, such commits are slowed too.
+
+**Undone.** With the gate always open, `reads_go_on_beside_large_commits_that_outrun_storage` and its twin for 100 kB, as they now are, failed on each of seeds 1 to 3: no read within 10 s.

@@ -36,3 +36,6 @@ The two stories `on_a_narrow_network_payloads_...` show it. A payload that commi
 No wrong answer was found: a payload is given up only before `Order` is sent, and a commit whose chunk is given up goes again whole. Random seeds did not reach a recall in 400 runs, so only the stories test it.
 On real processes, three clusters mixed this fix with 9d21692, with a sequencer of either kind, and two proxies on links of 100 Mbit/s. Five clients committed 9.9 MB at a time, and every promise that was checked held.
 Those runs do not show that a loan was recalled. The two older stories lost nothing but their expectation of failure.
+
+**Undone.** Each of these is from seeds 1 to 3, with the stories as they now are. With no recalls, the two older stories and `a_slow_proxy_keeps_its_loan_until_it_is_recalled_and_the_logs_then_drop_its_payload` failed on each: no commit within 1 s.
+With recalls, but without the timing of lesser payloads, both stories `on_a_narrow_network_payloads_...` failed on each: no commit within 20 s.

@@ -23,3 +23,5 @@ With the caches turned off, 400 seeds and 40 wide ones passed, and each of 60,50
 The ids never passed their eighth, by the log's own count. They are not given up for staged payloads or kept runs, so while those fill the share, the log passes it by up to that eighth.
 
 The story above passed on three seeds with every kept list of ids emptied, which is a wrong answer. `a_search_tells_which_commits_happened_after_their_batches_have_left_the_cache` now fails then, and the mutant `log-keeps-no-ids` makes that change.
+
+**Undone.** With searches that ignore the kept ids, `commits_in_doubt_are_soon_resolved_beside_large_ones`, as it now is, failed on each of seeds 1 to 3: a commit was not resolved within 5 s.
