@@ -26,3 +26,6 @@ At first the fix took a turn at *every* resolver with one of the ranges, and wen
   It now takes about 0.5 s, and they make 3% fewer commits than before (`a_client_that_is_refused_turns_at_one_resolver_still_takes_them_at_another`).
 
 Where one worker in five also thought for 0.15 s, those with thirty keys made 694 commits, against about 1,100 before the fix. Those with keys of their own made about 450 either way. All that is one seed each, but for the 3 to 7 s.
+
+**A long tail.** That last story allows the slowest transaction 2 s, and fails on about one of the seeds 1 to 100: on seed 93 at de3fcf1, with 2.5 s, and on seed 9 since slow turns have a fixed schedule, with 2.003 s.
+Both made nearly 4,000 commits. The cause was not found. By reading, a client that is refused turns backs off by chance, for up to a second each time.

@@ -32,7 +32,7 @@ In the story that is 64 reads of 6 ms. A real node reads far faster, and ends a 
 Now [all clients share a slice](../../crates/rpc/src/time_slice.rs) of 4 ms or 256 kB. Once it is used up, four clients are served in each round of the event loop, in a fair line.
 Without TLS, a connection counts as a client's until it has made a request that only nodes make. No detector and no timeout has changed.
 
-`a_resolver_that_is_behind_causes_no_recovery_on_five_machines` failed on every seed before. Now 200 seeds of 200 pass, with 64 clients and with eight. It plays four.
+`a_resolver_that_is_behind_causes_no_recovery_on_five_machines` failed on every seed before. It plays seeds 1 to 400, with 64 clients and with eight, and all pass. That takes about 1,500 s of a core, in ten tests.
 `rpc/tests/event_loop.rs` counts on the real event loop how many requests a ping waits for, with TLS's identities and without. Both failed before.
 
 **Another wrong guess.** That the complaint came from the proxy's watch on its orders. The one on read versions has the same words.
@@ -41,6 +41,6 @@ Without TLS, a connection counts as a client's until it has made a request that 
 A proxy complains of a sequencer that answers but commits nothing after 3 s, and not 1.5 s. The sequencer's own complaints come sooner.
 A busy node goes once more round its event loop for each common slice. While its own tasks are busy too, clients get less of it than before.
 
-**Second reader,** of the common slice. With the slice switched off, the story failed on each of four seeds tried. It now plays seeds 1 to 14, in about a minute of one core. Seeds 15 to 400, which the
-expected failure never reached, are not played. No way was found for one client to starve others: with TLS it has one place in the line, however many connections it has. Beside a task that never rests,
+**Second reader,** of the common slice. With the slice switched off, the story failed on each of four seeds tried. For a while it played only seeds 1 to 4, and then 1 to 14, which was
+less strict than the search that it replaced. No way was found for one client to starve others: with TLS it has one place in the line, however many connections it has. Beside a task that never rests,
 400 light clients took as many rounds with the slice as without.
