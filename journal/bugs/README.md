@@ -7,7 +7,6 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 |---|---|---|
 | [busy-queues-slow-hot-key](busy-queues-slow-hot-key.md) | A hot key is hardly served while thousands of transactions wait for a saturated client or cluster | open |
 | [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | A clear of older rows does not help storage that has no room for the rows before it | open |
-| [containers-take-no-turns](containers-take-no-turns.md) | Stores in containers that share a disk below its reserve, but no folder of it, could free nothing after a clear. Without `fallocate` they still can | partly fixed |
 | [every-node-starved](every-node-starved.md) | Nothing commits while every node gets a processor only once in a second or two | open |
 | [hidden-crowd](hidden-crowd.md) | Many nodes that cannot see that they share cores may keep losing their controller | open |
 | [large-commits-outrun-storage](large-commits-outrun-storage.md) | Many writers of large commits kept storage so far behind that no read was served. A sudden flood still can, and so can smaller commits | partly fixed |
@@ -44,6 +43,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [collector-fills-disk](collector-fills-disk.md) | One range clear made the collector fill the disk, and then it could free nothing | fixed |
 | [collectors-stop-each-other](collectors-stop-each-other.md) | Stores that share a disk below its reserve can, rarely, free nothing after a small clear | fixed |
 | [commit-in-doubt-hangs](commit-in-doubt-hangs.md) | A commit in doubt never ended once the cluster refused its client | fixed |
+| [containers-take-no-turns](containers-take-no-turns.md) | Stores in containers that share a disk below its reserve, but no folder of it, could free nothing after a clear | fixed |
 | [copied-label-erases-store](copied-label-erases-store.md) | A node that was given the label of another ran under that id, and erased its store | fixed |
 | [copied-range-outlives-dropped-history](copied-range-outlives-dropped-history.md) | After a forced recovery, a replica kept dropped commits in a range that it had just copied | fixed |
 | [copies-fill-narrow-link](copies-fill-narrow-link.md) | On a narrow network with long queues, shard moves made heartbeats late | fixed |

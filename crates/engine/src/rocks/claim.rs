@@ -1,19 +1,22 @@
 //! Setting aside the room that a store needs to finish emptying a file, on a disk that is full.
 //!
 //! It is for stores whose [turns](super::turn) others may not see. All that those have in common is
-//! the free space, so a claim is a file with no name, whose blocks are allocated and never written.
+//! the free space, so a claim is a file with no name, which only takes up blocks.
 //! The others then begin only what they can finish beside it. It shrinks as values are moved, and
 //! ends with its process.
 //!
 //! A claim takes early what the last step would have taken anyway, and no more. Nothing but progress
-//! rests on it, so a store whose file system cannot make one goes on without.
+//! rests on it, so a store that fails to make one goes on without.
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
 use rustix::fs::{FallocateFlags, Mode, OFlags};
+use rustix::io::Errno;
+use twox_hash::XxHash3_64;
 
 use super::room::Room;
 use crate::Result;
@@ -21,6 +24,9 @@ use crate::Result;
 /// A claim grows in this many parts, with a look at the disk after each. Whole claims that were made
 /// at the same moment could fill it.
 const PARTS: u64 = 32;
+/// Without `O_TMPFILE`, the file has this name for a moment. A crash then leaves it behind, empty.
+const BRIEF_NAME: &str = "claim";
+const WRITE_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub(super) struct Claim {
@@ -68,16 +74,41 @@ impl Claim {
     }
 
     fn resize(&mut self, folder: &Path, len: u64) -> io::Result<()> {
-        let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
         let file = match &mut self.file {
             Some(file) => file,
-            none => none.insert(rustix::fs::open(folder, flags, Mode::WUSR)?.into()),
+            none => none.insert(create_without_name(folder)?),
         };
         match len > self.len {
-            true => rustix::fs::fallocate(file, FallocateFlags::empty(), self.len, len - self.len)?,
+            true => take_blocks(file, self.len..len)?,
             false => file.set_len(len)?,
         }
         self.len = len;
         Ok(())
     }
+}
+
+fn create_without_name(folder: &Path) -> io::Result<File> {
+    let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
+    rustix::fs::openat(rustix::fs::CWD, folder, flags, Mode::WUSR).map(File::from).or_else(|_| {
+        let path = folder.join(BRIEF_NAME);
+        File::create(&path).and_then(|file| std::fs::remove_file(&path).map(|()| file))
+    })
+}
+
+/// Some file systems have no `fallocate`, and some only pretend to. There the blocks are written.
+fn take_blocks(file: &File, Range { start, end }: Range<u64>) -> io::Result<()> {
+    match rustix::fs::fallocate(file, FallocateFlags::empty(), start, end - start) {
+        Ok(()) if file.metadata()?.blocks() * 512 >= end => return Ok(()),
+        Ok(()) | Err(Errno::OPNOTSUPP) => {}
+        Err(error) => return Err(error.into()),
+    }
+    // Noise, which can be neither compressed nor shared.
+    let seed = file.metadata()?.ino();
+    let word = |at: u64| XxHash3_64::oneshot_with_seed(seed, &at.to_le_bytes()).to_le_bytes();
+    for offset in (start..end).step_by(WRITE_BYTES) {
+        let len = WRITE_BYTES.min((end - offset) as usize);
+        let noise = Vec::from_iter((offset..).step_by(8).flat_map(word).take(len));
+        file.write_all_at(&noise, offset)?;
+    }
+    file.sync_data()
 }
