@@ -137,13 +137,40 @@ mod tests {
         check_that_a_file_is_freed([tops[0].path(), tops[1].path()], true);
     }
 
-    /// Known issue: containers-take-no-turns. A claim fails in a folder that is missing, as it does on
-    /// a file system without `fallocate`.
+    /// From now on, the kernel answers this thread as if no file system had `fallocate` or `O_TMPFILE`.
+    #[allow(unsafe_code, reason = "a seccomp filter")]
+    fn refuse_fallocate_and_unnamed_files() {
+        use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_JSET, BPF_LD, BPF_RET, BPF_W};
+        let step = |code: u32, k, jt, jf| libc::sock_filter { code: code as u16, jt, jf, k };
+        // The offsets of the call's number and of its third argument.
+        let [number, flags] = [0, 32].map(|offset| step(BPF_LD | BPF_W | BPF_ABS, offset, 0, 0));
+        let mut steps = [
+            number,
+            step(BPF_JMP | BPF_JEQ, libc::SYS_fallocate as u32, 3, 0),
+            step(BPF_JMP | BPF_JEQ, libc::SYS_openat as u32, 0, 3),
+            flags,
+            step(BPF_JMP | BPF_JSET, (libc::O_TMPFILE & !libc::O_DIRECTORY) as u32, 0, 1),
+            step(BPF_RET, libc::SECCOMP_RET_ERRNO | libc::EOPNOTSUPP as u32, 0, 0),
+            step(BPF_RET, libc::SECCOMP_RET_ALLOW, 0, 0),
+        ];
+        let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
+        // SAFETY: the kernel only copies the program, which outlives the call.
+        unsafe {
+            assert_eq!(libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1u64, 0u64, 0u64, 0u64), 0);
+            let mode = u64::from(libc::SECCOMP_MODE_FILTER);
+            assert_eq!(libc::prctl(libc::PR_SET_SECCOMP, mode, &program), 0);
+        }
+    }
+
     #[test]
-    #[should_panic(expected = "the stores have stopped each other")]
-    fn of_two_stores_that_can_make_no_claims_one_frees_a_file() {
-        let top = tempfile::tempdir().unwrap();
-        check_that_a_file_is_freed([&top.path().join("a"), &top.path().join("b")], true);
+    fn of_two_stores_on_a_disk_without_fallocate_or_unnamed_files_one_frees_a_file() {
+        let tops = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let check = || {
+            refuse_fallocate_and_unnamed_files();
+            check_that_a_file_is_freed([tops[0].path(), tops[1].path()], true);
+        };
+        std::thread::scope(|scope| _ = scope.spawn(check));
+        assert!(tops.iter().all(|top| top.path().read_dir().unwrap().next().is_none()));
     }
 
     /// The rival's claim grows exactly as this one does.
