@@ -18,6 +18,6 @@
 
 **Tests.** The last three stories of `large_commits.rs`, and the last of `version_9.rs`. The first is the original, and passes by pieces alone. Each of the others fails without its half of the fix.
 
-**Cost.** A log or a sequencer could pass its memory budget by what the proxies have in flight, which for the largest commits is 10 to 20 MB each. That was already so once the frames had arrived, and is [payloads-pass-budget](payloads-pass-budget.md), which is fixed from cluster version 10.
+**Cost.** A log or a sequencer could pass its memory budget by what the proxies have in flight, which for the largest commits is 10 to 20 MB each. That was already so once the frames had arrived, and is [payloads-pass-budget](payloads-pass-budget.md), which is fixed on nodes of this release.
 
 **Second reader,** by reading. Only a caller that is trusted as a node gets the extra room. An audit that hangs up on such a caller still counts its room, so it may free too little until the next.

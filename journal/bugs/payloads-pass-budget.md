@@ -1,6 +1,6 @@
 # payloads-pass-budget
 
-**As it stands:** fixed from cluster version 10, and open before `upgrade finalize`, since version 9 has no loans. With commits of megabytes through many proxies at once, a log or the sequencer could pass its memory budget. No answer was wrong.
+**As it stands:** fixed once the proxies and the sequencer run this release. It is open while one of them runs 3cd6cf4, which neither asks for room nor lends it. With commits of megabytes through many proxies at once, a log or the sequencer could pass its memory budget. No answer was wrong.
 
 **How it showed.** By reading, and then in the simulator: with commits of 9.5 MB through sixteen proxies, a log of 256 MiB held 143 MB of payloads. Under a container's limit the logs could have been killed together.
 
@@ -9,6 +9,8 @@
 **Fix.** With several proxies, a payload needs room before any of it is sent ([`payload_room.rs`](../../crates/server/src/payload_room.rs)). The room is half of the log's share on the pipeline's smallest node, and 16 MiB at least. A log's cache gives way to it.
 Half is divided among the proxies. The sequencer lends the other half, and no proxy borrows more than a third of that. A larger payload counts as a third, so three of the largest can be in flight.
 A payload that has waited for 1.25 s is refused as overloaded. When one that had a loan is settled, its logs are told, since one that missed the batch would keep it.
+
+Loans at first waited for `upgrade finalize`. But nothing of them is stored or passed on, so a proxy now borrows from any sequencer that speaks version 10, and tells the logs that do.
 
 | other way | why not |
 |---|---|
@@ -19,7 +21,7 @@ A payload that has waited for 1.25 s is refused as overloaded. When one that had
 
 **Tests.** `the_payloads_of_many_proxies_fit_in_a_small_node`: a log now holds 28 MB on nodes of 256 MiB, and 9.5 MB on those of 128. The two stories after it have slow proxies, and a line for room that never ends.
 The first test fed one log by hand, so it could not see this fix. No test measures the sequencer's memory: it is bounded by the same count of bytes.
-`the_payloads_of_many_proxies_fit_in_a_small_node_before_the_upgrade_is_finalized` is expected to fail.
+`the_payloads_of_many_proxies_fit_in_a_small_node_before_the_upgrade_is_finalized`, whose nodes all speak only version 9, is expected to fail. `..._once_all_nodes_are_upgraded` is the same on upgraded nodes, and failed before.
 
 **Cost.** Two requests and two fields in protocol 10. A lone proxy takes no room. With several:
 
@@ -27,12 +29,14 @@ The first test fed one log by hand, so it could not see this fix. No test measur
 - Up to 2 GiB, only three commits of 10 MB are in flight in the whole cluster, however many teams of logs it has. In the simulator, eight proxies at 1 Gbit/s served 154 commits of 5 MB in 8 s, and 188 before.
 - If a node of the pipeline has under 200 MiB or so, only one is.
 - A payload that needs a loan can wait for other clients' proxies, and slow ones could have it refused. That was a new bug, [large-commits-wait-for-room](large-commits-wait-for-room.md).
+- Before `finalize` there are no pieces, so a recalled loan is not given up. Behind three slow proxies, a large commit then waits for the recovery that their payloads [cause](large-commit-narrow-network.md), a second later. Without loans it went ahead.
+  A controller of 3cd6cf4 does not tell the size of the room, so under it one of the largest commits is in flight at a time.
 
 **What it does not cover.** A log that is behind its team can hold payloads for a moment after their room has been lent again. A loan ends after 10 s, or with its connection, even if its payload is still held.
 
 **Second reader.** By reading, no wrong outcome, leak of room, deadlock or panic was found. A payload is refused only before any of it is sent, and `settled_below` does not pass one that waits.
 `Settled` may take a payload from a log that is behind, which then skips that batch, as it may anyway. A new controller gives the room as unknown until it has heard the whole pipeline, so for that moment only one of the largest is lent room.
-The wait for other proxies is wider than was first written, and became a bug of its own. A known issue is the time before `finalize`, which the guide had listed as an exception. The new tests allow less than the one they replace, but rest on the log's own count.
+The wait for other proxies is wider than was first written, and became a bug of its own. The time before `finalize` became a known issue, which the guide had listed as an exception. The new tests allow less than the one they replace, but rest on the log's own count.
 
 On real processes, ten clients sent commits of 9.9 MB through six proxies on nine nodes of 256 MiB, on an overbooked machine: 14 runs with the fix and 14 without. In most, a proxy was frozen for 8 s.
 No answer was wrong, no recovery came without a fault, and about as many commits were served. **These runs do not show that the fix saves memory:** the largest node peaked at 226 to 271 MiB with it, and at 214 to 260 without.

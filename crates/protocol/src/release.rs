@@ -9,6 +9,7 @@
 //! - Nothing that is newer than the cluster version is stored, or relied on. So until an upgrade is
 //!   finalized, the release before can take over any node's disk. The exception is a system key that
 //!   the release before never reads, and that may be missing or stale without harm.
+//!   Likewise, a newer request that leaves no trace may go to a peer that is known to speak it.
 //! - A request is encoded in the cluster version, and a reply in the newest that both ends speak. So
 //!   is a report to the controller, which must not give a worse status than it can.
 //! - The cluster version changes only with the generation. So whoever takes part in a generation

@@ -562,6 +562,29 @@ fn the_payloads_of_many_proxies_fit_in_a_small_node_before_the_upgrade_is_finali
     });
 }
 
+/// Likewise, but the upgrade is only waiting to be finalized.
+#[test]
+fn the_payloads_of_many_proxies_fit_in_a_small_node_once_all_nodes_are_upgraded() {
+    let mut scenario = small_machines(20);
+    // What the roles share of 256 MiB.
+    scenario.settings.memory_bytes = 155 << 20;
+    stage(scenario, async |cluster, story| {
+        upgrade(cluster, story, None).await;
+        assert!(story.operator.configure(Configure::Proxies(Some(16))).await);
+        cluster.sleep(6 * SECOND).await;
+        for log in &logs(story)[..2] {
+            let to = machine_at(cluster, &log.address).id;
+            let links = cluster.machines().into_iter().map(|from| Link { from: from.id, to });
+            cluster.network.trickle(&Vec::from_iter(links), 1_000_000);
+        }
+        let (load, commit) = ((16, 16, 1_250_000_000), (95, 0, 100_000));
+        let commits = commit_through_many_proxies(cluster, story, load, commit);
+        // The commits begin after six seconds.
+        let most = most_staged_during(cluster, race(commits, cluster.sleep(7 * SECOND))).await;
+        assert!(most < 40_000_000, "a log held {most} bytes, which is more than its room");
+    });
+}
+
 /// Known issue: trim-point-set-back. The hold is tried at every batch between two samples, several times over.
 #[test]
 #[should_panic(expected = "trimmed batches count as damage")]
