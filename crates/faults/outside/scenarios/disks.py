@@ -135,6 +135,57 @@ def loaded(folder, ways=("clear", "free", "add"), value=8000, apart=True, writer
     return rig
 
 
+@scenario
+def unwritten(folder, restart=False):
+    """Something else fills one storage disk, which then has no room for new rows. Older ones are cleared (D15)."""
+    classes = {m: "pipeline" if m < 5 else "storage" for m in range(8)}
+    rig = Rig(folder, 8, 0, "--shard-size 8MiB --disk-reserve 64MiB --replace-after 10m", "1g", classes, 1, "1024MiB")
+    db, value_of = rig.database(), lambda key: hashlib.shake_128(key).digest(8000)
+    import fdb
+
+    disk_error = lambda: rig.node(7).get("disk_error")
+
+    def write(prefix, count):
+        keys = [b"%s/%05d" % (prefix, n) for n in range(count)]
+        for first in range(0, count, 100):
+            tr = db.create_transaction()
+            while True:
+                try:
+                    for key in keys[first : first + 100]:
+                        tr[key] = value_of(key)
+                    tr.commit().wait()
+                    break
+                except fdb.FDBError as error:
+                    tr.on_error(error).wait()
+        return keys
+
+    write(b"old", 12_000)
+    sleep(20)
+    rig.leave_free(7, 8 << 20)
+    keys = write(b"new", 4000)
+    assert rig.wait("a full disk", disk_error, 60)
+    sleep(10)
+    del db[b"old/":b"old0"]
+    began = now()
+    for _ in range(8 if restart else 0):
+        sleep(random.uniform(1, 3))
+        if now() > began + 8:
+            rig.kill(7)
+            rig.start(7)
+    version = rig.status()["version"]
+    is_durable = lambda: (rig.node(7).get("storage") or {}).get("durable_version", 0) > version
+    rig.demand("D15", rig.wait("the engine", is_durable, 60), f"the clear did not help: {disk_error()}")
+    rig.say(f"{now() - began:.0f} s after the clear, {shutil.disk_usage(rig.disk(7)).free >> 20} MiB are free")
+    rig.leave_free(7, None)
+    rig.kill(5, 6, 7)
+    rig.start(7)
+    rig.demand("P2", not list(db[b"old/":b"old0"]), "cleared rows are back")
+    rig.demand("P1", all(db[key] == value_of(key) for key in keys), "acknowledged rows are missing")
+    rig.start(5, 6)
+    rig.settle("D1")
+    return rig
+
+
 def damage_row(store, kind, key, value):
     """Damages one stored row, or the file that has it. engine/src/rocks/values/mod.rs gives the layout."""
     if kind == "index":

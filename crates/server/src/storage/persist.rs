@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::io;
+use std::mem::take;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,12 +13,14 @@ use ledgerline_protocol::BatchId;
 use ledgerline_protocol::stored::{self, FormatError};
 use ledgerline_runtime::{probe, provoke, yield_now};
 
+use super::range_map::RangeSet;
 use super::shared::{Ending, Shared};
-use super::store::{Manifest, Source, Unwritten, merged};
+use super::store::{Manifest, Source, Unwritten, early_clears, merged};
 use super::window::Segment;
 use crate::halt::{Halt, Unreadable};
 
 pub const DISK_RETRY_AFTER: Duration = Duration::from_secs(1);
+const COLLECTING_TIME: Duration = Duration::from_secs(3);
 const ROWS_COUNTED_IN_A_STEP: usize = 1024;
 const STORE: &str = "a store in the folder `storage`";
 
@@ -127,26 +130,56 @@ impl Persister {
                 && !self.can_share_next_sync(&unwritten);
             let mut segments = vec![unwritten];
             // How many later segments were due when it was last considered to merge them in.
-            let mut considered = 0;
+            let mut considered = None;
+            // The ranges that are to be cleared early, and those that have been.
+            let (mut to_clear, mut cleared) = (RangeSet::default(), RangeSet::default());
             let mut is_full = provoke("storage: took its disk for full");
             let metadata = loop {
                 let later = is_full.then(|| self.shared.store.borrow().due_after(&segments));
-                if let Some(later) = later.filter(|later| later.len() != considered) {
-                    considered = later.len();
-                    if saves_room(&segments, &later).await {
+                if let Some(later) = later.filter(|later| Some(later.len()) != considered) {
+                    considered = Some(later.len());
+                    // A quarantined store collects no garbage, so it would gain no room.
+                    if on_disk.is_some() && !self.shared.is_quarantined {
+                        let whole = merged(&[&segments[..], &later].concat());
+                        to_clear = early_clears::choose(&*whole, &cleared).await;
+                    }
+                    if !later.is_empty()
+                        && (!to_clear.is_empty() || saves_room(&segments, &later).await)
+                    {
                         probe("storage: merged segments that it had no room for");
                         for unwritten in later {
                             self.shared.store.borrow_mut().add_to_write(&unwritten);
                             written.advance(&unwritten.source);
                             segments.push(unwritten);
                         }
-                        (must_sync, considered) = (true, 0);
+                        (must_sync, considered) = (true, Some(0));
                     }
                 }
-                let metadata = encode_manifest(&written);
-                let Err(error) = self.write(merged(&segments), metadata.clone(), must_sync).await
-                else {
-                    break metadata;
+                let is_whole = to_clear.is_empty();
+                let (batch, manifest) = match on_disk.as_deref().filter(|_| !is_whole) {
+                    None => (merged(&segments), written.clone()),
+                    Some(metadata) => {
+                        let found = decode_manifest(metadata).ok().flatten();
+                        let found = found.expect("it has been loaded or written");
+                        early_clears::write(merged(&segments), &to_clear, (found, &written))
+                    }
+                };
+                let metadata = encode_manifest(&manifest);
+                let attempt = async {
+                    if is_whole && !cleared.is_empty() {
+                        self.let_engine_collect().await?;
+                    }
+                    self.write(batch, metadata.clone(), must_sync || !is_whole).await
+                };
+                let error = match attempt.await {
+                    Ok(()) if is_whole => break metadata,
+                    Ok(()) => {
+                        probe("storage: wrote a clear before the rows ahead of it");
+                        on_disk = Some(metadata);
+                        take(&mut to_clear).ranges().for_each(|it| cleared.insert(it.clone(), ()));
+                        continue;
+                    }
+                    Err(error) => error,
                 };
                 is_full = error == EngineError::DiskFull;
                 match self.reopen(error).await {
@@ -197,6 +230,14 @@ impl Persister {
             if must_sync { self.shared.engine.make_durable().await } else { Ok(()) }
         };
         self.shared.host.timed(&self.shared.host.metrics.stages.engine_write, write).await
+    }
+
+    /// A failed write stops the engine's collector, and undoes its steps that are not durable.
+    async fn let_engine_collect(&self) -> Result<(), EngineError> {
+        if self.disk_error.borrow().is_some() {
+            self.shared.host.runtime.sleep(COLLECTING_TIME).await;
+        }
+        self.shared.engine.make_durable().await
     }
 
     /// Opens the engine again after a failed write. Reads go on between the attempts, and the

@@ -13,6 +13,7 @@ mod commit_chunks;
 mod copies;
 mod deferred;
 mod drops;
+pub mod early_clears;
 mod heavy;
 mod merged;
 #[cfg(test)]
