@@ -2,8 +2,10 @@
 
 use std::rc::Rc;
 
+use futures::future::try_join_all;
 use ledgerline_client::{Options, Transaction};
 use ledgerline_engine::Fault;
+use ledgerline_protocol::MutationKind;
 use ledgerline_runtime::race;
 
 use super::{SECOND, application, stage};
@@ -157,9 +159,7 @@ fn a_clear_frees_storage_that_has_no_room_for_the_rows_before_it() {
     });
 }
 
-/// Known issue: clear-behind-unwritten-rows.
 #[test]
-#[should_panic(expected = "storage still has no room, although older rows were cleared")]
 fn a_clear_of_older_rows_makes_room_for_those_that_wait() {
     stage(Scenario::calm(3), async |cluster, story| {
         let database = application(cluster);
@@ -189,5 +189,62 @@ fn a_clear_of_older_rows_makes_room_for_those_that_wait() {
             Some(true),
             "storage still has no room, although older rows were cleared"
         );
+    });
+}
+
+async fn write(cluster: &Cluster, body: impl Fn(&Transaction)) {
+    let body = async |transaction| {
+        body(&transaction);
+        Ok(())
+    };
+    application(cluster).run(body).await.unwrap();
+}
+
+/// The clear is written, but the rows before it still have no room when the power goes.
+#[test]
+fn a_power_cut_after_an_early_clear_loses_nothing_and_repeats_nothing() {
+    stage(Scenario::calm(3), async |cluster, _| {
+        let add = |tx: &Transaction| {
+            ["counter", "old/counter"].iter().for_each(|key| tx.atomic(MutationKind::Add, key, [1]))
+        };
+        for node in cluster.nodes() {
+            node.drive.borrow().corrupt_engine(Fault::RoomInAll(80_000));
+        }
+        for (key, bytes) in [("old/row", 50_000), ("new", 90_000)] {
+            write(cluster, |tx| _ = (add(tx), tx.set(key, vec![7; bytes]))).await;
+            cluster.sleep(12 * SECOND).await;
+        }
+        write(cluster, |tx| _ = (add(tx), tx.clear_range("old/", "old0"), add(tx))).await;
+        cluster.sleep(18 * SECOND).await;
+        cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
+        cluster.nodes().iter().for_each(|node| node.drive.borrow().set_trouble(None));
+        cluster.machines().iter().for_each(|machine| cluster.restore_power(machine));
+        let read = async |tx: Transaction| {
+            try_join_all(["counter", "old/counter", "old/row", "new"].map(|key| tx.get(key))).await
+        };
+        let rows = application(cluster).run(read).await.unwrap();
+        let rows = Vec::from_iter(rows.iter().map(|row| row.as_ref().map(|value| value[0])));
+        assert_eq!(rows, [Some(4), Some(1), None, Some(7)]);
+    });
+}
+
+/// Known issue: clear-behind-unwritten-rows. A server whose window is full applies nothing more.
+#[test]
+#[should_panic(expected = "storage has not come to the clear")]
+fn a_clear_frees_storage_whose_window_is_full() {
+    let mut scenario = Scenario::calm(3);
+    scenario.settings.memory_bytes = 4 << 20;
+    stage(scenario, async |cluster, story| {
+        cluster.nodes()[0].drive.borrow().corrupt_engine(Fault::RoomInAll(80_000));
+        for row in 0..40 {
+            write(cluster, |tx| tx.set(format!("row/{row}"), vec![7; 50_000])).await;
+        }
+        write(cluster, |tx| tx.clear_range("row/", "row0")).await;
+        cluster.sleep(30 * SECOND).await;
+        story.operator.look_again().await;
+        let is_well = story
+            .operator
+            .with_status(|status| status.nodes.iter().all(|it| it.report.disk_error.is_none()));
+        assert_eq!(is_well, Some(true), "storage has not come to the clear");
     });
 }
