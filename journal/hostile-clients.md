@@ -128,6 +128,9 @@ Half of the seeds of `scripts/fuzz-cost` keep up one of the shapes that have fil
 seeds 0..25 at 256 MiB peaked at 229 MiB, and seeds 0..10 at 2 GiB at 1,436 MiB. That is three runs of each shape at the one size and one at the other, on a busy machine, where a flood is weaker.
 Its range clears meet a store that has not been restarted. `many_clears_of_keys_that_are_not_in_memory` has the other case.
 
+A second reader ran it again after de3fcf10, on an overbooked machine. None was killed in seeds 0 to 9 at 256 MiB, where the largest node had 238 MiB, nor in seeds 0, 2, 3 and 4 at 2 GiB, where it had 1,630.
+Seed 1, the appends, needs more disk at 2 GiB than was at hand. Seed 0 at 2 GiB held a thread for 58 ms, where the search allows 50. That was not looked into.
+
 ## What is left
 
 - The resolver checks a batch in one step, which has taken 45 ms on a busy machine.

@@ -12,3 +12,5 @@ when such bases leave the window mid-entry. A segment now counts the unused ends
 **Tests.** `one_batch_of_appends_to_values_in_the_window_does_not_overrun_the_budget`, which failed before. The older tests of heavy batches wrote their values to the engine first.
 
 **Cost.** One more search of the window for each atomic operation on a key that it has, not measured. Such a batch is now applied in slices, which refuse older reads of their keys.
+
+**Second reader.** Read how bases are counted, and ran the search's appends [under a hard limit](../hostile-clients.md#under-a-hard-limit) of 256 MiB. The largest node had 220 MiB. Nothing was found.

@@ -23,3 +23,4 @@ Now more free space never allows less. `a_large_clear_frees_a_disk_that_is_just_
 The cost is that clears may be refused while one such file is emptied. It has at most three sixteenths of the reserve to move.
 
 **Another reader,** by reading. The new limit never falls as free space grows, and never exceeds it. Nothing found.
+With [early clears](clear-behind-unwritten-rows.md), `loaded` came back in all three ways, once with `apart=False` and once without.

@@ -36,3 +36,5 @@ The two stories `on_a_narrow_network_payloads_...` show it. A payload that commi
 No wrong answer was found: a payload is given up only before `Order` is sent, and a commit whose chunk is given up goes again whole. Random seeds did not reach a recall in 400 runs, so only the stories test it.
 On real processes, three clusters mixed this fix with 9d21692, with a sequencer of either kind, and two proxies on links of 100 Mbit/s. Five clients committed 9.9 MB at a time, and every promise that was checked held.
 Those runs do not show that a loan was recalled. The two older stories lost nothing but their expectation of failure.
+
+**Another reader** ran the stories on six new seeds, and found nothing. Before `upgrade finalize` no loan is given up, at [a small cost](payloads-pass-budget.md).

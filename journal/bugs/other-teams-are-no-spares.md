@@ -25,3 +25,5 @@ It would free a segment by the last stripe in it, so a second stripe begins a ne
 Of 400 wide seeds, changed to have two teams and a hold, none gave a wrong answer, and 91 second stripes were begun. Two made too little progress, on hardware that stalls for over a second. Neither had a second stripe, and they were not compared with 9d21692.
 
 By reading, a node reports at most 128 whole stripes, so with two of each it is not counted as whole beyond 64 retired generations. That can only lower the margin.
+
+**Another reader** ran the stories of two stripes on six new seeds, and read whether the archive, which picks frames by generation alone, could serve the other stripe's batch. It cannot, since stripes share no number.

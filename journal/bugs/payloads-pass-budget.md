@@ -43,3 +43,5 @@ No answer was wrong, no recovery came without a fault, and about as many commits
 So a node may still pass its budget by some percent. One likely cause was [logs-keep-what-they-read](logs-keep-what-they-read.md). They also showed [large-commits-outrun-storage](large-commits-outrun-storage.md) and [searches-read-large-commits](searches-read-large-commits.md). Mixed releases were not run.
 
 With logs that had no other role, the fix does show. On 26 nodes of 256 MiB, 32 clients sent such commits through 16 proxies, in two runs each. The logs peaked at 235 to 294 MiB before it, and at 119 to 144 MiB with it.
+
+Nine real nodes with four proxies were upgraded from 3cd6cf4 one by one, under commits of 3 MB. That mixed new proxies with an old sequencer, and a new sequencer with old proxies and logs. Every promise that was checked held. That run does not show that it saves memory.
