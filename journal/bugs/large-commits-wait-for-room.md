@@ -39,3 +39,4 @@ Those runs do not show that a loan was recalled. The two older stories lost noth
 
 **Undone.** Each of these is from seeds 1 to 3, with the stories as they now are. With no recalls, the two older stories and `a_slow_proxy_keeps_its_loan_until_it_is_recalled_and_the_logs_then_drop_its_payload` failed on each: no commit within 1 s.
 With recalls, but without the timing of lesser payloads, both stories `on_a_narrow_network_payloads_...` failed on each: no commit within 20 s.
+**Another reader** ran the stories on six new seeds, and found nothing. Before `upgrade finalize` no loan is given up, at [a small cost](payloads-pass-budget.md).
