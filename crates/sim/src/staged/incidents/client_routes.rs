@@ -1,6 +1,6 @@
 //! A client's own link to the proxy is bad, while the cluster is well.
 
-use std::{cell::Cell, time::Duration};
+use std::{cell::Cell, ops::Range, time::Duration};
 
 use futures::future::{join, join_all};
 use ledgerline_client::{Database, Error, Transaction};
@@ -306,16 +306,33 @@ fn shard_moves_cause_no_recovery_on_a_narrow_network_with_long_queues() {
     }
 }
 
-/// With a megabyte or two only some seeds failed, by what logs send. With four all did, by what the client does.
+/// Only some seeds failed, and any change draws them anew.
+fn serve_large_commits_with_long_queues(seeds: Range<u64>, megabytes: usize) {
+    let mut scenario = Scenario::calm(9);
+    scenario.hardware.socket_buffer_bytes = megabytes << 20;
+    play_in_parallel(seeds, |seed| serve_a_large_commit_on(seed, scenario.clone(), 1, false));
+}
+
 #[test]
-fn a_large_commit_causes_no_recovery_on_nine_machines_with_long_queues() {
-    // The next test plays seed 616, which still fails.
-    for seed in (0..36).map(|it| seed() * 600 + it).filter(|&seed| seed != 616) {
-        for megabytes in [1, 2, 4] {
-            let mut scenario = Scenario::calm(9);
-            scenario.hardware.socket_buffer_bytes = megabytes << 20;
-            serve_a_large_commit_on(seed, scenario, 1, false);
-        }
+fn a_large_commit_causes_no_recovery_on_nine_machines_with_long_queues_of_one_megabyte() {
+    serve_large_commits_with_long_queues(seed() * 600..(seed() + 1) * 600, 1);
+}
+
+#[test]
+fn a_large_commit_causes_no_recovery_on_nine_machines_with_long_queues_of_two_megabytes() {
+    serve_large_commits_with_long_queues(seed() * 600..(seed() + 1) * 600, 2);
+}
+
+/// With these every seed failed, by what the client sends.
+#[test]
+fn a_large_commit_causes_no_recovery_on_nine_machines_with_long_queues_of_four_megabytes() {
+    serve_large_commits_with_long_queues(seed() * 600..(seed() + 1) * 600, 4);
+}
+
+#[test]
+fn a_large_commit_causes_no_recovery_on_nine_machines_with_long_queues_of_any_size() {
+    for megabytes in [1, 2, 4] {
+        serve_large_commits_with_long_queues(seed() * 40..(seed() + 1) * 40, megabytes);
     }
 }
 
