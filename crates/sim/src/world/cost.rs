@@ -131,11 +131,20 @@ impl Core {
 pub(super) struct Interfaces {
     /// Each way. `None` is no limit.
     pub bytes_per_second: Option<u64>,
+    /// A card drops some packets while its queue is longer than this.
+    pub queue_max: Option<Duration>,
     /// By machine, until when it is busy sending, and receiving.
     busy_until: Vec<[Duration; 2]>,
 }
 
 impl Interfaces {
+    /// Whether what is sent `now` would meet a full queue.
+    pub fn is_full(&self, [from, to]: [usize; 2], now: Duration) -> bool {
+        let busy_until = |machine: usize, way: usize| Some(self.busy_until.get(machine)?[way]);
+        let busy_until = busy_until(from, 0).max(busy_until(to, 1)).unwrap_or_default();
+        from != to && self.queue_max.is_some_and(|queue_max| busy_until > now + queue_max)
+    }
+
     /// Returns when the bytes have passed both cards, their journey aside.
     pub fn carry(&mut self, [from, to]: [usize; 2], bytes: usize, now: Duration) -> Duration {
         let Some(rate) = self.bytes_per_second.filter(|_| from != to) else { return now };
