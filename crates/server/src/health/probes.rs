@@ -133,15 +133,18 @@ async fn probe_link(host: Rc<Host>, prober: Rc<RefCell<Prober>>, peer: Address) 
     let prober = &mut *prober.borrow_mut();
     let (Some((took, theirs)), Some(link)) = (answer, prober.links.get_mut(&peer)) else { return };
     (link.is_probe_pending, link.round_trip) = (false, Some(took / 2));
+    let now = runtime.now();
+    let delay = link.quickest.compare(took, prober.loss.is_under_load(now), now);
+    prober.loss.on_probe(delay, now);
     let packets = [runtime.packets_to(&peer), theirs];
     let before = std::mem::replace(&mut link.packets, packets);
     match link.works.replace(was_prompt || took < limit) {
-        Some(true) => prober.loss.add(&link.peer.machine, before, packets, runtime.now()),
+        Some(true) => prober.loss.add(&link.peer.machine, before, packets, now),
         // This node may have been cut off, and what all its links lost meanwhile proves nothing.
         Some(false) => prober.loss.forget(),
         None => {}
     }
-    host.links.replace(prober.report(runtime.now()));
+    host.links.replace(prober.report(now));
 }
 
 impl Prober {
@@ -165,6 +168,7 @@ impl Prober {
                 is_probe_pending: false,
                 works: None,
                 round_trip: None,
+                quickest: Default::default(),
                 packets: Default::default(),
             });
         }

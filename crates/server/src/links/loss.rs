@@ -2,6 +2,9 @@
 //!
 //! A bad peer spoils only its own link. So a node blames itself only if it loses packets even without
 //! its two worst peers, and over some time, which rules out a brief outage.
+//!
+//! A sound link drops packets too, when its queue is full, and any other node's would under that load.
+//! Then the probes of all peers wait in that queue, and nothing counts until one is prompt again.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -10,6 +13,8 @@ use std::{
 
 use ledgerline_protocol::{Machine, limits::COPIES, status::Packets};
 use ledgerline_runtime::{Instant, probe};
+
+use super::queueing::Delay;
 
 /// How long samples and verdicts last. A node probes at most 200 times a second, which bounds
 /// the samples.
@@ -56,9 +61,25 @@ pub struct PacketLoss {
     loaded_until: Instant,
     last_losses: BTreeMap<Machine, Instant>,
     lossy_until: Instant,
+    last_prompt_probe: Instant,
+    /// How many have met a queue since.
+    queued_probes: usize,
 }
 
 impl PacketLoss {
+    /// Takes a probe's delay, before its counts.
+    pub fn on_probe(&mut self, delay: Delay, now: Instant) {
+        match delay {
+            Delay::Prompt => (self.last_prompt_probe, self.queued_probes) = (now, 0),
+            Delay::Queued => self.queued_probes += 1,
+            Delay::Long => {}
+        }
+    }
+
+    fn is_congested(&self) -> bool {
+        self.queued_probes >= COPIES
+    }
+
     /// Takes the counts of this node's connection and of the peer's, at two probes in a row.
     pub fn add(&mut self, peer: &Machine, before: [Packets; 2], after: [Packets; 2], now: Instant) {
         let traffic = [0, 1].map(|way| Traffic::between(before[way], after[way]));
@@ -70,6 +91,10 @@ impl PacketLoss {
             self.last_losses.insert(peer.clone(), now);
         }
         while self.samples.pop_front_if(|old| now - old.at > WINDOW).is_some() {}
+        if self.is_congested() {
+            while self.samples.pop_back_if(|it| it.at > self.last_prompt_probe).is_some() {}
+            return;
+        }
         if self.is_suspected(now) {
             self.samples.push_back(Sample { at: now, peer: peer.clone(), traffic });
         }

@@ -1,6 +1,7 @@
 //! What a node has learned about its links. `health::probes` finds it out, and complaints quote it.
 
 mod loss;
+mod queueing;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -8,6 +9,7 @@ use ledgerline_protocol::{Address, Process, status::Packets};
 use ledgerline_runtime::{Instant, Runtime};
 
 use self::loss::PacketLoss;
+pub use self::queueing::Quickest;
 
 #[derive(Default)]
 pub struct Prober {
@@ -23,6 +25,7 @@ pub struct Link {
     /// `None` until it has been found to work, or not to.
     pub works: Option<bool>,
     pub round_trip: Option<Duration>,
+    pub quickest: Quickest,
     /// Of this node's connection and of the peer's, at the last probe.
     pub packets: [Packets; 2],
 }

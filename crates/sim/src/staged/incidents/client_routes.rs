@@ -11,7 +11,7 @@ use super::{SECOND, application, play_in_parallel, seed, stage, stage_on};
 use crate::{
     cluster::Cluster,
     scenario::Scenario,
-    staged::inspect::{machine_at, status, view},
+    staged::inspect::{machine_at, problems, status, view},
     story::Story,
     world::{Barrier, Link, SimRng},
 };
@@ -246,6 +246,28 @@ fn a_large_commit_is_served_on_a_narrow_network_beside_small_ones() {
     for (machines, proxies) in [(3, 1), (5, 1), (9, 1), (9, 2)] {
         serve_a_large_commit(machines, proxies, true);
     }
+}
+
+/// Sound links drop what does not fit their queues.
+#[test]
+fn large_commits_get_no_node_taken_for_lossy_on_a_narrow_network_with_short_queues() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        assert!(story.operator.configure(Configure::Proxies(Some(1))).await);
+        cluster.sleep(3 * SECOND).await;
+        let (database, before) = (application(cluster), story.operator.generation());
+        cluster.network.limit_bandwidth(12_500_000);
+        cluster.network.limit_queues(SECOND / 50);
+        let large = async {
+            for _ in 0..3 {
+                let transaction = database.begin();
+                (0..190).for_each(|part| transaction.set(part.to_string(), [0; 50_000]));
+                _ = transaction.commit().await;
+                assert_eq!(problems(story).await, [], "a sound node has a problem");
+            }
+        };
+        work_during(cluster, &application(cluster), large).await;
+        assert_eq!(story.operator.generation(), before, "{:?}", status(story).await.recoveries);
+    });
 }
 
 #[test]
