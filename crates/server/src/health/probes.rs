@@ -15,6 +15,7 @@
 //!
 //! With each probe, both ends also read their kernel's count of lost packets. Round-trip times would
 //! not do: a stall looks like a loss, and a busy connection repairs a loss too quickly to show it.
+//! Only dialled connections are counted, on which a log sends little else. So pings add to the count.
 
 use std::{cell::RefCell, collections::BTreeMap, pin::pin, rc::Rc, time::Duration};
 
@@ -24,7 +25,7 @@ use ledgerline_protocol::{
     messages::control::Probe,
     status::{Links, Packets},
 };
-use ledgerline_rpc::PendingReply;
+use ledgerline_rpc::{PendingReply, Rpc};
 use ledgerline_runtime::{Instant, Tasks, probe, race};
 
 use super::timing::{INTERVAL, INTERVAL_IDLE, TIMEOUTS_NONCRITICAL};
@@ -37,6 +38,9 @@ use crate::{
 const INTERVAL_UNDER_LOAD: Duration = Duration::from_millis(12);
 /// Between probes for a second after a lost packet, and while some peer is new.
 const INTERVAL_ALERT: Duration = Duration::from_millis(5);
+/// With each probe while two links or more lose packets. That makes a thousand packets a second, which tell a
+/// loss of 2% from one of 1% within a second or two.
+const PINGS_IN_DOUBT: usize = 4;
 /// With more probes than this under way, the machines are short of time, and probing slows down.
 const PENDING_MAX: u32 = 8;
 
@@ -48,6 +52,7 @@ const ROUND_CORE_WAITS: u32 = 3;
 pub async fn run(host: Rc<Host>, tasks: Tasks) {
     let (prober, runtime) = (&host.prober, &host.runtime);
     let (mut next_choice, mut last_probe) = (Instant::default(), Instant::default());
+    let spare_rpc = host.rpc.separate();
     host.view.wait_until(Option::is_some).await;
     loop {
         let now = runtime.now();
@@ -66,13 +71,34 @@ pub async fn run(host: Rc<Host>, tasks: Tasks) {
         }
         let links = prober.borrow().links.len() as u32;
         let is_resting = (now - last_probe) * links < host.core_wait() * ROUND_CORE_WAITS;
-        if !is_resting && let Some(peer) = prober.borrow_mut().next_peer(runtime.now()) {
+        let peer = if is_resting { None } else { prober.borrow_mut().next_peer(runtime.now()) };
+        if let Some(peer) = peer {
             last_probe = now;
             tasks.spawn(probe_link(host.clone(), prober.clone(), peer));
+            add_pings(&host, &spare_rpc, now);
         }
         let interval = prober.borrow().interval(now);
         runtime.sleep(interval.mul_f64(0.5 + runtime.random_fraction())).await;
     }
+}
+
+/// Sends packets that are only there to be counted, each on another link so that no two share a write.
+fn add_pings(host: &Host, spare_rpc: &Rpc, now: Instant) {
+    let Prober { links, is_bystander, loss } = &*host.prober.borrow();
+    if *is_bystander || loss.is_congested() || !host.core_wait().is_zero() {
+        return;
+    }
+    let (count, rpc) = if loss.lossy_peers(now) > 1 {
+        // Each that is lost holds up its connection, so the roles' are spared.
+        (PINGS_IN_DOUBT, spare_rpc)
+    } else if loss.is_under_load(now) || loss.is_suspected(now) {
+        (1, &host.rpc)
+    } else {
+        return;
+    };
+    let mut working = Vec::from_iter(links.values().filter(|link| link.works == Some(true)));
+    working.sort_by_key(|link| link.last_probed);
+    working.iter().take(count).for_each(|link| drop(rpc.peer(&link.peer.address).ping()));
 }
 
 /// The peer's part. `None` if it cannot ping the asker.

@@ -76,7 +76,7 @@ impl PacketLoss {
         }
     }
 
-    fn is_congested(&self) -> bool {
+    pub fn is_congested(&self) -> bool {
         self.queued_probes >= COPIES
     }
 
