@@ -61,9 +61,8 @@ fn a_lossy_machine_loses_its_roles_once_and_status_names_it() {
     }
 }
 
-/// Known issue: lossy-verdict-is-late. With the 3% of the story above, about one seed in 500 shows it.
+/// The verdict was late on one seed in twenty, and with the 3% of the story above on one in 500.
 #[test]
-#[should_panic(expected = "the lossy log still has its role")]
 fn a_log_that_loses_two_packets_in_a_hundred_loses_its_role_within_five_seconds() {
     for seed in seed() * 100..(seed() + 1) * 100 {
         stage_on(seed, twelve_machines(), async |cluster, story| {
