@@ -267,16 +267,30 @@ impl Peer {
 
     /// Likewise, for replies in bulk. From now on, the connection is paced, so that it fills no queue.
     pub fn paced_stream<R: messages::Stream>(&self, request: &R) -> Replies<R::Reply> {
+        let (connection, id) = self.send_for_paced_replies(Kind::OpenStream, request);
+        Replies::new(connection, id)
+    }
+
+    /// Like [`Self::call`], and paces the connection as [`Self::paced_stream`] does.
+    pub fn call_for_paced_reply<R: messages::Call>(&self, request: &R) -> PendingReply<R::Reply> {
+        let (connection, id) = self.send_for_paced_replies(Kind::Call, request);
+        PendingReply::new(connection, id)
+    }
+
+    fn send_for_paced_replies<R: Request>(
+        &self,
+        kind: Kind,
+        request: &R,
+    ) -> (Arc<Connection>, u64) {
         let is_remote =
             self.0.route.dialer.loopback.as_ref().is_none_or(|it| it.address != *self.address());
-        let (connection, id) = self.send_by(|connection, id| {
+        self.send_by(|connection, id| {
             if is_remote && let Some(read) = connection.calls.lock().reporter.begin() {
                 connection.pacing.lock().set_suspended(true);
                 connection.outbox.push(Header::new(Kind::Credit, 0), &read);
             }
-            connection.outbox.push(Header { kind: Kind::OpenStream, tag: R::TAG, id }, request);
-        });
-        Replies::new(connection, id)
+            connection.outbox.push(Header { kind, tag: R::TAG, id }, request);
+        })
     }
 
     fn send<R: Request>(&self, kind: Kind, request: &R) -> (Arc<Connection>, u64) {

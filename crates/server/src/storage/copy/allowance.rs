@@ -3,6 +3,9 @@
 //! Sources limit only their own rates. Together they could fill the queue of a narrow link, through
 //! which the destination's heartbeats pass too. So a ping goes ahead of each request, and shows that
 //! queue without the time that the source takes over the chunk.
+//!
+//! One source can have many destinations, which know nothing of each other. So its connections are also
+//! paced. The ping then waits behind the chunks that are held back, which keeps those from timing out.
 
 use std::{cell::Cell, time::Duration};
 

@@ -18,7 +18,7 @@ use ledgerline_protocol::shard_map::{self, Replica, Shard};
 use ledgerline_protocol::{
     Address, KEYSPACE_END, Key, KeyRange, NodeId, SYSTEM_BEGIN, Version, key_after,
 };
-use ledgerline_rpc::RpcError;
+use ledgerline_rpc::{Rpc, RpcError};
 use ledgerline_runtime::{Signal, probe};
 
 use self::allowance::Allowance;
@@ -92,6 +92,8 @@ pub struct Copier {
     claims: RefCell<Claims>,
     silent: Silent,
     allowance: Allowance,
+    /// Its connections are paced, so no commit may wait on them.
+    rpc: Rpc,
     /// Nothing is copied while this is set.
     is_halted: Signal<bool>,
 }
@@ -104,7 +106,8 @@ impl Copier {
         is_halted: Signal<bool>,
     ) -> Self {
         let (claims, silent, allowance) = Default::default();
-        Self { shared, shards, persister, claims, silent, allowance, is_halted }
+        let rpc = shared.host.rpc.separate();
+        Self { shared, shards, persister, claims, silent, allowance, rpc, is_halted }
     }
 
     pub async fn run(self, database: Database) {
@@ -284,7 +287,7 @@ impl Copier {
         let host = &self.shared.host;
         let asked = host.runtime.now();
         let ping = async {
-            _ = host.rpc.peer(source).ping().await;
+            _ = self.rpc.peer(source).ping().await;
             host.runtime.now() - asked > host.timeouts(QUEUEING_TIMEOUTS)
         };
         let answers = join(ping, self.fetch_when_ready(source, request));
@@ -311,7 +314,7 @@ impl Copier {
         let runtime = &self.shared.host.runtime;
         let deadline = runtime.now() + SOURCE_LAG_MAX;
         loop {
-            let reply = self.shared.host.rpc.call(source, request).await?;
+            let reply = self.rpc.peer(source).call_for_paced_reply(request).await?;
             let Err(ReadError::Behind(applied)) = reply else { return Ok(reply) };
             if runtime.now() + request.version.time_since(applied) > deadline {
                 return Ok(reply);
