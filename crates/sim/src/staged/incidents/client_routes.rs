@@ -7,7 +7,7 @@ use ledgerline_client::{Database, Error, Transaction};
 use ledgerline_protocol::messages::{control::Configure, storage::Get};
 use ledgerline_runtime::race;
 
-use super::{SECOND, application, play_in_parallel, seed, stage, stage_on};
+use super::{SECOND, application, chosen_seed, play_in_parallel, seed, stage, stage_on};
 use crate::{
     cluster::Cluster,
     scenario::Scenario,
@@ -358,13 +358,20 @@ fn a_large_commit_causes_no_recovery_on_nine_machines_with_long_queues_of_any_si
     }
 }
 
-/// Known issue: long-queues-delay-heartbeats. About one seed in a thousand fails, and any change draws them anew.
+/// About one seed in a thousand failed, by the copies that one source sent. The seeds are the same for every `STORY_SEED`,
+/// so they are played only if that is not set.
 #[test]
-#[should_panic(expected = "there were recoveries")]
 fn what_follows_a_large_commit_never_causes_a_recovery_with_long_queues() {
-    let mut scenario = Scenario::calm(9);
-    scenario.hardware.socket_buffer_bytes = 2 << 20;
-    play_in_parallel(616..10_000, |seed| serve_a_large_commit_on(seed, scenario.clone(), 1, false));
+    if chosen_seed().is_none() {
+        serve_large_commits_with_long_queues(616..5000, 2);
+    }
+}
+
+#[test]
+fn what_follows_a_large_commit_never_causes_a_recovery_with_long_queues_on_later_seeds() {
+    if chosen_seed().is_none() {
+        serve_large_commits_with_long_queues(5000..10_000, 2);
+    }
 }
 
 /// Only some seeds failed, and any change draws them anew.
