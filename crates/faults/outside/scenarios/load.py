@@ -7,7 +7,7 @@ import sys
 from time import monotonic as now
 from time import sleep
 
-from rig import BIN, HERE, Rig
+from rig import BIN, HERE, Rig, sh
 
 from .common import bench, bench_ends, problems, scenario
 
@@ -97,6 +97,26 @@ def huge(
                 rig.demand("T9" if "WRONG" in text else "T10", process.wait() == 0, text[-300:])
             sleep(3)
         rig.settle()
+    return rig
+
+
+@scenario
+def short_queues(folder, rate="100mbit", queue="20ms", seconds=20):
+    """The largest commits on narrow links, which drop what passes their queue. They cause no recovery (G14, G21)."""
+    rig = Rig(folder, tuning="", clients=1)
+    for m in rig.machines:
+        for namespace, device in (f"m{m}", "eth0"), ("router", f"m{m}"):
+            sh(f"tc -n {namespace} qdisc add dev {device} root tbf rate {rate} burst 64kb latency {queue}")
+    sleep(3)
+    with rig.window("large commits", gap={"G14": 10}, recoveries={"G14": 0}):
+        process = rig.background("huge", sys.executable, f"{HERE}/huge.py", rig.file, "bytes", str(seconds))
+        rig.wait("huge", lambda: process.poll() is not None, seconds + 100)
+        process.kill()
+        text = open(f"{folder}/huge.log").read().strip()
+        rig.say(text)
+        rig.demand("T10", process.wait() == 0, text[-300:])
+        sleep(3)
+    rig.settle()
     return rig
 
 
