@@ -248,10 +248,21 @@ fn a_large_commit_is_served_on_a_narrow_network_beside_small_ones() {
     }
 }
 
-/// Sound links drop what does not fit their queues.
 #[test]
 fn large_commits_get_no_node_taken_for_lossy_on_a_narrow_network_with_short_queues() {
-    stage(Scenario::calm(5), async |cluster, story| {
+    overflow_queues(seed());
+}
+
+/// Known issue: full-queue-taken-for-loss. About one seed in seventy fails, and any change draws them anew.
+#[test]
+#[should_panic(expected = "a sound node has a problem")]
+fn queues_that_overflow_never_get_a_node_taken_for_lossy() {
+    play_in_parallel(1..3000, overflow_queues);
+}
+
+/// Sound links drop what does not fit their queues.
+fn overflow_queues(seed: u64) {
+    stage_on(seed, Scenario::calm(5), async |cluster, story| {
         assert!(story.operator.configure(Configure::Proxies(Some(1))).await);
         cluster.sleep(3 * SECOND).await;
         let (database, before) = (application(cluster), story.operator.generation());
