@@ -5,14 +5,14 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 
 | bug | what happened | now |
 |---|---|---|
+| [busy-node-taken-for-dead](busy-node-taken-for-dead.md) | On overbooked cores, a node that works on a large commit can be taken for dead | open |
 | [busy-queues-slow-hot-key](busy-queues-slow-hot-key.md) | A hot key is hardly served while thousands of transactions wait for a saturated client or cluster | open |
 | [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | A clear of older rows does not help storage that has no room for the rows before it | open |
 | [containers-take-no-turns](containers-take-no-turns.md) | Stores in containers that share a disk below its reserve, but no folder of it, could free nothing after a clear. Without `fallocate` they still can | partly fixed |
 | [every-node-starved](every-node-starved.md) | Nothing commits while every node gets a processor only once in a second or two | open |
+| [full-queue-taken-for-loss](full-queue-taken-for-loss.md) | On narrow links with short queues, large commits got a sound node taken for lossy. Rarely, they still do | partly fixed |
 | [hidden-crowd](hidden-crowd.md) | Many nodes that cannot see that they share cores may keep losing their controller | open |
 | [large-commits-outrun-storage](large-commits-outrun-storage.md) | Many writers of large commits kept storage so far behind that no read was served. A sudden flood still can, and so can smaller commits | partly fixed |
-| [long-queues-delay-heartbeats](long-queues-delay-heartbeats.md) | On a narrow network with long queues, a commit of megabytes can cause a needless recovery | partly fixed |
-| [lossy-verdict-is-late](lossy-verdict-is-late.md) | A log that loses packets can keep its role for over five seconds | open |
 | [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |
 | [old-nodes-counted](old-nodes-counted.md) | Status counts damaged logs and bad disks while the controller still runs 3cd6cf4 | open |
 | [payloads-pass-budget](payloads-pass-budget.md) | Logs and the sequencer held what all proxies had in flight, beyond their memory budget. Before `finalize` they still do | partly fixed |
@@ -106,6 +106,8 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [logs-keep-what-they-read](logs-keep-what-they-read.md) | A log kept large batches that it had read back, beyond its memory budget | fixed |
 | [long-bounds-swell-map](long-bounds-swell-map.md) | With long keys and terabytes of data, the shard map grew too large to read or keep | fixed |
 | [long-keys-memory](long-keys-memory.md) | With long keys, memory grew with the data, even after a restart | fixed |
+| [long-queues-delay-heartbeats](long-queues-delay-heartbeats.md) | On a narrow network with long queues, a commit of megabytes could cause a needless recovery | fixed |
+| [lossy-verdict-is-late](lossy-verdict-is-late.md) | A log that lost packets could keep its role for over five seconds | fixed |
 | [lost-coordinator-hides-advice](lost-coordinator-hides-advice.md) | A coordinator that was back after it was declared lost kept `status` from naming a missing one | fixed |
 | [manifest-grows](manifest-grows.md) | RocksDB's MANIFEST grew with uptime, and so did the next start | fixed |
 | [mapped-range-tuples](mapped-range-tuples.md) | A stored value killed the application that read it by a mapped range, and the id 2^64 - 1 was missed | fixed |

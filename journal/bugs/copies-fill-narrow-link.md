@@ -1,6 +1,6 @@
 # copies-fill-narrow-link
 
-**As it stands:** fixed. A destination asks for only as much at once as meets no long queue. Other senders could still fill such a link: [long-queues-delay-heartbeats](long-queues-delay-heartbeats.md).
+**As it stands:** fixed. A destination asks for only as much at once as meets no long queue. Other senders, and a source with many destinations, could still fill such a link: [long-queues-delay-heartbeats](long-queues-delay-heartbeats.md).
 
 **How it showed.** In the simulator, with links of 100 Mbit/s and a megabyte of buffer for each connection. After a commit of 9.5 MB, shards moved to the sequencer's node, whose heartbeat was then late:
 one recovery, and one more to bring its roles back. We have not seen it on real nodes.

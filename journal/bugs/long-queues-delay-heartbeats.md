@@ -1,6 +1,6 @@
 # long-queues-delay-heartbeats
 
-**As it stands:** partly fixed. What logs send to storage, and a client's large commit, are paced too. On a narrow network with long queues, a commit of megabytes is still followed by a needless recovery in about one run of a thousand.
+**As it stands:** fixed. What logs send to storage, a client's large commit, and copies of shards are all paced. Before, on a narrow network with long queues, a commit of megabytes could cause a needless recovery.
 
 **How it showed.** In the simulator, on nine machines with links of 100 Mbit/s and a megabyte of buffer for each connection, once [copies-fill-narrow-link](copies-fill-narrow-link.md) was fixed.
 A commit of 9.5 MB led to a recovery in 4 of 60 runs, and small commits waited for over 2 s in another. With buffers of 256 kB, 60 runs of 60 passed. We have not seen it on real nodes.
@@ -19,7 +19,7 @@ a commit of over 1 MB in the same way. It asks for reports by a ping with a tag.
 
 **Not chosen.** One allowance for all that a node sends or asks for. Senders that each go by the delay meet at a link without knowing of each other. And a longer timeout, which every freeze would pay for.
 
-**Test.** `a_large_commit_causes_no_recovery_on_nine_machines_with_long_queues` plays buffers of 1, 2 and 4 MB, and failed before. Each size passed 400 seeds of 400, half of them beside small commits.
+**Test.** The stories `a_large_commit_causes_no_recovery_on_nine_machines_with_long_queues_of_…` play buffers of 1, 2 and 4 MB, and failed before. Each size passed 400 seeds of 400, half of them beside small commits.
 
 **Cost.** A commit of 10 MB takes up to seven more round trips from the client. On four real nodes with TLS on loopback, those of `bench large` took 186 and 166 ms at the median,
 against 175 and 149 before both fixes, on a loaded machine.
@@ -27,12 +27,15 @@ against 175 and 149 before both fixes, on a loaded machine.
 **Limits.** No connection is paced both ways, since each end's reports would wait behind its own window. So a commit is sent as before if the client has followed a feed over the same connection, and from a relay to the proxy.
 Replies to reads are not paced either.
 
-**Second reader of the fix.** The story fails without the pacing of logs, and without that of commits. It had left the seeds that first showed the bug, 600 to 1199. Now it plays 600 to 635, but for 616,
-with each size, in about a minute of one core. The others are not played.
+**Second reader of the fix.** The story fails without the pacing of logs, and without that of commits. It had left the seeds that first showed the bug, 600 to 1199. It plays them all again, with each size.
 
-**Still open.** Seed 616 fails with 1 MB and with 2, with the second reader's changes and without. A node is taken for dead about a second after the commit, while 23 shards move. Those copies are replies to reads, which are
-not paced; that they are the cause is a guess, and no fix was tried. `what_follows_a_large_commit_never_causes_a_recovery_with_long_queues` searches from that seed, and is expected to fail.
+**Copies.** About one seed in a thousand still failed, such as 616. Its trace shows the resolver's node serving copies of shards to six others at once, and taken for dead. Each destination's [allowance](copies-fill-narrow-link.md) is 512 kB at least,
+and none knows of the others. Now copies have connections of their own, which are paced like those of the logs. Over 100 seeds, the longest queue of any link fell from 263 ms to 135.
+`what_follows_a_large_commit_never_causes_a_recovery_with_long_queues` and its twin play the seeds from 616 to 10,000.
 
-On a long link the window grows by less than double, and shrinks when the delay varies. On real nodes 200 ms apart, `bench large` took 10 s and 2.5 attempts at the median, against 2.7 s before the fix.
+That costs one more connection from a destination to each source, and a round trip for each doubling of its window. Where delays vary by over 30 ms, a source may send a destination only 64 kB in a round trip,
+so repairs are slower there. We did not measure that.
+
+**Long links.** On a long link the window grows by less than double, and shrinks when the delay varies. On real nodes 200 ms apart, `bench large` took 10 s and 2.5 attempts at the median, against 2.7 s before the fix.
 In the simulator such commits never succeeded. Now a client that took over 30 ms to connect is not paced, and no commit is for more than 1.5 s. So those can still fill a long queue, as before.
 The test is `the_largest_commits_of_a_distant_client_are_in_time`.

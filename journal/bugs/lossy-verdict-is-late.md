@@ -1,6 +1,6 @@
 # lossy-verdict-is-late
 
-**As it stands:** open. A log that loses a few percent of its packets sometimes keeps its role for over five seconds. Commits go on meanwhile, and no answer is wrong.
+**As it stands:** fixed. A node that may be losing packets sends enough of them to tell. Before, a log that lost a few percent sometimes kept its role for over five seconds.
 
 **How it showed.** At 9d21692, the lossy machine's story failed on seed 27, and on no other of 223. With 3% loss we then timed 700 seeds: 2.3 s on average, over 4 s on four, and 5.2 s at worst.
 
@@ -10,6 +10,21 @@ So it goes by some 160 packets a second, and by chance those can show too little
 **An attempt that failed.** We doubled the probes while three links had just lost a packet. The mean fell to 2.27 s, and the worst of 700 seeds still took 4.8 s, so that was left out.
 Our guess is that each loss holds up its link's probes, so that more of them mostly wait.
 
-**What a fix needs.** A node would have to count the connections that it has accepted too, which carry a log's traffic. The runtime does not know which peer each of those is from. That has not been tried.
+**What the traces showed.** That guess was wrong: probes were hardly held up. Load is noticed only after a second or so. From then on the log sent 130 packets a second, and 260 after its first loss.
+Two links' losses are set aside, and what was left of 2% stayed under 1% for up to ten seconds.
 
-**Test.** `a_log_that_loses_two_packets_in_a_hundred_loses_its_role_within_five_seconds` is expected to fail. It has less loss than the story, so that one seed in ten or twenty shows the delay. It plays up to a hundred.
+**Fix.** Under load or suspicion, each probe brings one ping on another link. While two links or more lose packets it brings four, on spare connections, where a loss holds up no role. The rule for the verdict is as it was.
+Bystanders, crowds and nodes behind a full queue add none. With 2% lost, over 200 seeds:
+
+| | median | worst | over 5 s |
+|---|---|---|---|
+| before | 2.6 s | 10.3 s | 9 |
+| four pings only | 2.2 s | 4.7 s | 0 |
+| and one under load | 2.2 s | 3.7 s | 0 |
+
+**Not chosen.** Counting accepted connections too. It would about double the packets, since much of a log's own traffic goes to the two links that are set aside, and it needs the runtime to learn who has dialled.
+
+**Test.** `a_log_that_loses_two_packets_in_a_hundred_loses_its_role_within_five_seconds` plays a hundred seeds, and failed before.
+
+**Cost.** Under load, up to 80 pings a second from each role holder, and 200 just after a loss. A node with two lossy links sends 800, and opens a connection to each peer that it probes. No message has changed.
+The verdict is still a matter of chance, and the nearer a loss is to 1%, the later it comes.
