@@ -1,17 +1,17 @@
 //! A client's own link to the proxy is bad, while the cluster is well.
 
-use std::{cell::Cell, time::Duration};
+use std::{cell::Cell, ops::Range, time::Duration};
 
 use futures::future::{join, join_all};
 use ledgerline_client::{Database, Error, Transaction};
 use ledgerline_protocol::messages::{control::Configure, storage::Get};
 use ledgerline_runtime::race;
 
-use super::{SECOND, application, play_in_parallel, seed, stage, stage_on};
+use super::{SECOND, application, chosen_seed, play_in_parallel, seed, stage, stage_on};
 use crate::{
     cluster::Cluster,
     scenario::Scenario,
-    staged::inspect::{machine_at, status, view},
+    staged::inspect::{machine_at, problems, status, view},
     story::Story,
     world::{Barrier, Link, SimRng},
 };
@@ -249,6 +249,39 @@ fn a_large_commit_is_served_on_a_narrow_network_beside_small_ones() {
 }
 
 #[test]
+fn large_commits_get_no_node_taken_for_lossy_on_a_narrow_network_with_short_queues() {
+    overflow_queues(seed());
+}
+
+/// Known issue: full-queue-taken-for-loss. About one seed in seventy fails, and any change draws them anew.
+#[test]
+#[should_panic(expected = "a sound node has a problem")]
+fn queues_that_overflow_never_get_a_node_taken_for_lossy() {
+    play_in_parallel(1..3000, overflow_queues);
+}
+
+/// Sound links drop what does not fit their queues.
+fn overflow_queues(seed: u64) {
+    stage_on(seed, Scenario::calm(5), async |cluster, story| {
+        assert!(story.operator.configure(Configure::Proxies(Some(1))).await);
+        cluster.sleep(3 * SECOND).await;
+        let (database, before) = (application(cluster), story.operator.generation());
+        cluster.network.limit_bandwidth(12_500_000);
+        cluster.network.limit_queues(SECOND / 50);
+        let large = async {
+            for _ in 0..3 {
+                let transaction = database.begin();
+                (0..190).for_each(|part| transaction.set(part.to_string(), [0; 50_000]));
+                _ = transaction.commit().await;
+                assert_eq!(problems(story).await, [], "a sound node has a problem");
+            }
+        };
+        work_during(cluster, &application(cluster), large).await;
+        assert_eq!(story.operator.generation(), before, "{:?}", status(story).await.recoveries);
+    });
+}
+
+#[test]
 fn a_commit_that_the_network_cannot_carry_in_time_is_too_old_and_causes_no_recovery() {
     stage(Scenario::calm(5), async |cluster, story| {
         let (database, before) = (application(cluster), story.operator.generation());
@@ -306,26 +339,50 @@ fn shard_moves_cause_no_recovery_on_a_narrow_network_with_long_queues() {
     }
 }
 
-/// With a megabyte or two only some seeds failed, by what logs send. With four all did, by what the client does.
+/// Only some seeds failed, and any change draws them anew.
+fn serve_large_commits_with_long_queues(seeds: Range<u64>, megabytes: usize) {
+    let mut scenario = Scenario::calm(9);
+    scenario.hardware.socket_buffer_bytes = megabytes << 20;
+    play_in_parallel(seeds, |seed| serve_a_large_commit_on(seed, scenario.clone(), 1, false));
+}
+
 #[test]
-fn a_large_commit_causes_no_recovery_on_nine_machines_with_long_queues() {
-    // The next test plays seed 616, which still fails.
-    for seed in (0..36).map(|it| seed() * 600 + it).filter(|&seed| seed != 616) {
-        for megabytes in [1, 2, 4] {
-            let mut scenario = Scenario::calm(9);
-            scenario.hardware.socket_buffer_bytes = megabytes << 20;
-            serve_a_large_commit_on(seed, scenario, 1, false);
-        }
+fn a_large_commit_causes_no_recovery_on_nine_machines_with_long_queues_of_one_megabyte() {
+    serve_large_commits_with_long_queues(seed() * 600..(seed() + 1) * 600, 1);
+}
+
+#[test]
+fn a_large_commit_causes_no_recovery_on_nine_machines_with_long_queues_of_two_megabytes() {
+    serve_large_commits_with_long_queues(seed() * 600..(seed() + 1) * 600, 2);
+}
+
+/// With these every seed failed, by what the client sends.
+#[test]
+fn a_large_commit_causes_no_recovery_on_nine_machines_with_long_queues_of_four_megabytes() {
+    serve_large_commits_with_long_queues(seed() * 600..(seed() + 1) * 600, 4);
+}
+
+#[test]
+fn a_large_commit_causes_no_recovery_on_nine_machines_with_long_queues_of_any_size() {
+    for megabytes in [1, 2, 4] {
+        serve_large_commits_with_long_queues(seed() * 40..(seed() + 1) * 40, megabytes);
     }
 }
 
-/// Known issue: long-queues-delay-heartbeats. About one seed in a thousand fails, and any change draws them anew.
+/// About one seed in a thousand failed, by the copies that one source sent. The seeds are the same for every `STORY_SEED`,
+/// so they are played only if that is not set.
 #[test]
-#[should_panic(expected = "there were recoveries")]
 fn what_follows_a_large_commit_never_causes_a_recovery_with_long_queues() {
-    let mut scenario = Scenario::calm(9);
-    scenario.hardware.socket_buffer_bytes = 2 << 20;
-    play_in_parallel(616..10_000, |seed| serve_a_large_commit_on(seed, scenario.clone(), 1, false));
+    if chosen_seed().is_none() {
+        serve_large_commits_with_long_queues(616..5000, 2);
+    }
+}
+
+#[test]
+fn what_follows_a_large_commit_never_causes_a_recovery_with_long_queues_on_later_seeds() {
+    if chosen_seed().is_none() {
+        serve_large_commits_with_long_queues(5000..10_000, 2);
+    }
 }
 
 /// Only some seeds failed, and any change draws them anew.
