@@ -13,14 +13,15 @@ So rows that have been cleared since, or whose shard has moved away, need no roo
 
 A range clear of older rows is written early ([`early_clears.rs`](../../crates/server/src/storage/store/early_clears.rs)). The segments that are due are merged, and a first write has only the cleared ranges, exactly as the whole write will leave them.
 Its manifest keeps the position, and makes each range a snapshot at the last segment's version, like a copied chunk. So after a crash, older reads of it are refused and older mutations skipped. Dropped ranges go the same way.
-Before each attempt at the whole write, the engine then has three seconds to collect, and what it has done is made durable. No format changes.
+Ranges that have been given over 16 kB since their clear come last, since those rows go along. Before each later attempt, the engine then has three seconds to collect, and what it has done is made durable. No format changes.
 
 **Cost.** While it is stuck, storage counts the rows of its window each time that another segment is due. A merged write may have all the deletes of the window at once.
 After an early clear, all that was due must fit in one write, which is a window at most. That is tried every four seconds, and not every second.
 
-**What is left to try.** Neither has been tried.
+**What is left to try.** None of these has been tried.
 - A server whose window is full applies nothing, so it never comes to the clear. A second cursor would have to look ahead in the logs, and the window forget rows that it has.
 - Clears of single keys are not written early, since the manifest would have to list each. Nor are the clears of a disk that has no room even for them.
+- Only 64 ranges are taken for each segment that falls due, in key order. By reading, a steady stream of small clears at lower keys keeps a large one waiting. Those that free most should go first.
 
 **Tests.** `a_clear_frees_storage_that_has_no_room_for_the_rows_before_it` failed before. `merged_segments_leave_the_engine_as_they_would_one_by_one` is new, and the simulator provokes merging. All that is on the model engine.
 `merged_segments_leave_rocksdb_as_they_leave_the_model_one_by_one` has merged writes on the real one, with value files and restarts, though not on a full disk.
@@ -29,3 +30,12 @@ On real processes, the scenario `unwritten` leaves 8 MiB to a storage disk with 
 `a_clear_frees_storage_whose_window_is_full` is expected to fail.
 
 **Second reader,** of merging. Read only: a chunk that takes over a drop while segments are being merged, a failed write that had reached the disk, and what RocksDB's writer does with a merged batch. Nothing was found.
+
+**Second reader,** of early clears. No wrong read or lost row was found. The fix had a gap: if the rows that waited had themselves followed a clear of their range, they were part of the early write, which then never fitted.
+`a_clear_of_older_rows_makes_room_for_those_that_replace_a_range` failed before such ranges came last. Only its author has read that change.
+- The simulator was patched for a while to let segments pile up, fail writes before and after they reached the disk, and restart storage between the two writes. 1,500 seeds and 40 wide ones passed, 640 of them with that change.
+  The 1,500 had 5,950 early writes and 2,548 such restarts, beside their usual faults. With the rows left out of the early write, 4 of 59 seeds failed.
+  But 400 seeds did not notice the mutant, so reads at the versions between rest on its unit test.
+- On real processes, a server was killed between the two writes and went back to 3cd6cf4, with the other replicas down. It served the right rows and counters, inside the range and outside.
+- By reading: a forced recovery that ends before such a snapshot seals its range, as it does a copied chunk.
+- The story that lost its expectation of failure is otherwise unchanged. The one with the power cut does reach an early clear, though it does not assert that.

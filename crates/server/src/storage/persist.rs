@@ -166,7 +166,7 @@ impl Persister {
                 };
                 let metadata = encode_manifest(&manifest);
                 let attempt = async {
-                    if is_whole && !cleared.is_empty() {
+                    if !cleared.is_empty() {
                         self.let_engine_collect().await?;
                     }
                     self.write(batch, metadata.clone(), must_sync || !is_whole).await

@@ -23,15 +23,31 @@ use crate::storage::size_sample;
 /// The manifest lists each. The others wait until another segment is due.
 const RANGES_MAX: usize = 64;
 const CLEARS_IN_A_STEP: usize = 64;
+const ROWS_IN_A_STEP: usize = 1024;
+/// A range that has been given more since its clear is *refilled*.
+const ROW_BYTES_MAX: usize = 16 << 10;
 
 /// Some clears of `whole` that are not `done`. One that took no row from the sample frees too little.
+/// Refilled ranges come last, since their rows may be the very ones that have no room.
 pub async fn choose(whole: &dyn Batch, done: &RangeSet) -> RangeSet {
-    let mut chosen = RangeSet::default();
+    let (mut chosen, mut refilled) = (RangeSet::default(), RangeSet::default());
+    let mut rows = whole.rows().enumerate().peekable();
     for (index, Range { start, end }) in whole.clears().enumerate() {
         let range = KeyRange::new(Key::copy_from_slice(start), Key::copy_from_slice(end));
         let samples = size_sample::stored_for(&range);
         if done.max_over(&range).is_none() && whole.touches(&samples.begin..&samples.end) {
-            chosen.insert(range, ());
+            let mut bytes = 0;
+            while let Some((count, (key, value))) = rows.next_if(|(_, (key, _))| *key < end) {
+                bytes += value.filter(|_| start <= key).map_or(0, |it| key.len() + it.len());
+                if count % ROWS_IN_A_STEP == 0 {
+                    yield_now().await;
+                }
+            }
+            if bytes <= ROW_BYTES_MAX {
+                chosen.insert(range, ());
+            } else if refilled.entries().len() < RANGES_MAX {
+                refilled.insert(range, ());
+            }
         }
         if chosen.entries().len() == RANGES_MAX {
             break;
@@ -39,7 +55,7 @@ pub async fn choose(whole: &dyn Batch, done: &RangeSet) -> RangeSet {
             yield_now().await;
         }
     }
-    chosen
+    if chosen.is_empty() { refilled } else { chosen }
 }
 
 /// The first of the two writes. `whole` clears all of `ranges`, and leads from `on_disk` to `last`.

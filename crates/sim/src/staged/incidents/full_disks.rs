@@ -228,6 +228,31 @@ fn a_power_cut_after_an_early_clear_loses_nothing_and_repeats_nothing() {
     });
 }
 
+/// An early clear takes along the rows that its range has been given since, and here those do not fit.
+#[test]
+fn a_clear_of_older_rows_makes_room_for_those_that_replace_a_range() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        for node in cluster.nodes() {
+            node.drive.borrow().corrupt_engine(Fault::RoomInAll(80_000));
+        }
+        for name in ["old", "new"] {
+            write(cluster, |tx| {
+                tx.clear_range(format!("{name}/"), format!("{name}0"));
+                tx.set(format!("{name}/row"), vec![7; 50_000]);
+            })
+            .await;
+            cluster.sleep(12 * SECOND).await;
+        }
+        write(cluster, |tx| tx.clear_range("old/", "old0")).await;
+        cluster.sleep(30 * SECOND).await;
+        story.operator.look_again().await;
+        let is_well = story
+            .operator
+            .with_status(|status| status.nodes.iter().all(|it| it.report.disk_error.is_none()));
+        assert_eq!(is_well, Some(true), "the clear waits for the rows that replace a range");
+    });
+}
+
 /// Known issue: clear-behind-unwritten-rows. A server whose window is full applies nothing more.
 #[test]
 #[should_panic(expected = "storage has not come to the clear")]
