@@ -19,8 +19,13 @@ Without `O_TMPFILE`, the file is created with a name and unlinked at once. Where
 
 **Cost.** No format changes. In a container, a full disk is as low from the start of a file's collection as it used to be at the end, which leaves compactions less room for longer.
 A frozen store keeps its claim until it runs again or dies, and so may keep others from emptying a large file. One that froze at its last step always did.
-Without `fallocate`, a claim writes as much as it is about to move, 256 MiB at most, and the store's own writes wait for that. A crash can leave an empty file `claim`, which nothing reads.
+Without `fallocate`, a claim writes as much as it is about to move, which for one file is 256 MiB at most, and the store's own writes wait for that. A crash can leave an empty file `claim`, which nothing reads.
 
 **Second reader,** by reading. No claim outlives its use: an error or a stop drops the writer, and the collector is idle only after a step that has released it. `Room::allows` accepts all that the sweep keeps, so no victim is refused for ever.
 A claim does not protect its holder from a store that has drawn a lower limit. The first then gives up its victim, and the second can finish. Near the last quarter of the reserve, clears can now be refused for all of a file's collection, and not only at its end.
 The changed test is as strict as it was. No test would surely have failed if the writer stopped making claims, so one was added. File systems that could not make one were a known issue for a while.
+
+**Another reader,** of written claims. A claim handed back a 64th of the reserve for each step, however little that moved, and took the rest again at the next. Without `fallocate` that was up to 8 MiB of noise and a sync for every step.
+It now hands back only what the step moves. `a_claim_hands_back_no_more_than_its_step_moves` failed before, with 16 MB claimed again to move 6. Only its author has read that change.
+With both calls made to fail, the three real stores on one ext4 disk passed three runs of three. Nodes of this release and of 3cd6cf4 start and serve with a leftover file `claim`.
+The new test has the same check as the one it replaces, and fails without either half of the fix. No file system that really lacks those calls was tried, nor one that only pretends to allocate.

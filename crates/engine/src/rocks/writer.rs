@@ -234,14 +234,14 @@ impl Writer {
         Ok(self.usage.files.values().any(FileUsage::is_victim))
     }
 
-    /// Says whether the next step may go ahead. Above the reserve, any store can still finish a file.
-    fn claim_room(&mut self, disk: &Disk, room: Room) -> Result<bool> {
+    /// Says whether the next step may move `rows`. Above the reserve, any store can still finish a file.
+    fn claim_room(&mut self, disk: &Disk, room: Room, rows: &Rows) -> Result<bool> {
         if self.turn.is_seen_by_all || !room.is_full() {
             self.claim.release();
             return Ok(true);
         }
         let victims = self.usage.files.values().filter(|file| file.is_victim());
-        let (to_move, step) = (victims.map(FileUsage::live_bytes).sum(), room.for_one_step());
+        let (to_move, step) = (victims.map(FileUsage::live_bytes).sum(), rows.data().len());
         self.claim.cover(disk.folder(), to_move, step as u64, |_| Ok(disk.room()?.limited_as(room)))
     }
 
@@ -258,7 +258,12 @@ impl Writer {
         // Measured again, since another store may have taken a step before the turn came.
         let room = disk.room()?.with_claim(self.claim.bytes());
         let room = self.last_room.take().map_or(room, |last| room.limited_as(last));
-        if !self.choose_victims(disk, room, &mut changes)? || !self.claim_room(disk, room)? {
+        let has_victims = self.choose_victims(disk, room, &mut changes)?;
+        let (rows, next, passed_bytes) = match has_victims {
+            true => disk.read(|| self.read_ahead(disk, room))?,
+            false => Default::default(),
+        };
+        if !has_victims || !self.claim_room(disk, room, &rows)? {
             // The index must hear of released victims before the sweep passes them by.
             if !changes.batch.is_empty() {
                 self.apply(disk, changes)?;
@@ -267,7 +272,6 @@ impl Writer {
             self.claim.release();
             return Ok(None);
         }
-        let (rows, next, passed_bytes) = disk.read(|| self.read_ahead(disk, room))?;
         for (key, value) in rows.iter() {
             self.usage.on_change(key, &mut changes);
             self.append(disk, Origin::Moved, key, value, &mut changes)?;
@@ -477,5 +481,36 @@ mod tests {
         }
         assert!(steps_with_claim >= 5, "only {steps_with_claim} steps had a claim");
         assert_eq!(writer.claim.bytes(), 0);
+    }
+
+    /// Without `fallocate`, all that is claimed again is written again.
+    #[test]
+    fn a_claim_hands_back_no_more_than_its_step_moves() {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut disk, mut writer) = open(folder.path());
+        let keys = || (0..12_000u32).map(|key| Vec::from(key.to_be_bytes()));
+        let sets = keys().map(|key| (key, Some(vec![7; 1000]))).collect();
+        let clears = keys().step_by(2).map(|key| (key, None)).collect();
+        for rows in [sets, clears] {
+            writer.write(&disk, &SimpleBatch { clears: Vec::new(), rows }, &[]).unwrap();
+        }
+        writer.turn = Turn::at(folder.path());
+        disk.budget.disk_reserve_bytes = 64 << 20;
+        let (mut steps, mut claimed_again) = (0, 0);
+        loop {
+            disk.promised_bytes.store(u64::MAX, Relaxed);
+            if writer.collect(&disk).unwrap().is_none() {
+                break;
+            }
+            let victims = writer.usage.files.values().filter(|file| file.is_victim());
+            let left = victims.map(FileUsage::live_bytes).sum::<u64>();
+            (steps, claimed_again) =
+                (steps + 1, claimed_again + left.saturating_sub(writer.claim.bytes()));
+        }
+        assert!(steps >= 10, "only {steps} steps");
+        assert!(
+            claimed_again < 3_000_000,
+            "{claimed_again} bytes were claimed again, to move 6 MB"
+        );
     }
 }
