@@ -30,7 +30,7 @@ The first test fed one log by hand, so it could not see this fix. No test measur
 - If a node of the pipeline has under 200 MiB or so, only one is.
 - A payload that needs a loan can wait for other clients' proxies, and slow ones could have it refused. That was a new bug, [large-commits-wait-for-room](large-commits-wait-for-room.md).
 - Before `finalize` there are no pieces, so a recalled loan is not given up. Behind three slow proxies, a large commit then waits for the recovery that their payloads [cause](large-commit-narrow-network.md), a second later. Without loans it went ahead.
-  A controller of 3cd6cf4 does not tell the size of the room, so under it one of the largest commits is in flight at a time.
+  While the controller or any node of the pipeline runs 3cd6cf4, the size of the room is not known. One of the largest commits is then in flight at a time, so one slow proxy is enough.
 
 **What it does not cover.** A log that is behind its team can hold payloads for a moment after their room has been lent again. A loan ends after 10 s, or with its connection, even if its payload is still held.
 
@@ -45,3 +45,9 @@ So a node may still pass its budget by some percent. One likely cause was [logs-
 With logs that had no other role, the fix does show. On 26 nodes of 256 MiB, 32 clients sent such commits through 16 proxies, in two runs each. The logs peaked at 235 to 294 MiB before it, and at 119 to 144 MiB with it.
 
 Nine real nodes with four proxies were upgraded from 3cd6cf4 one by one, under commits of 3 MB. That mixed new proxies with an old sequencer, and a new sequencer with old proxies and logs. Every promise that was checked held. That run does not show that it saves memory.
+
+**Another reader,** of loans before `finalize`. Seven real nodes with four proxies went from 3cd6cf4 to this release and back, one by one, while four clients committed 9 MB at the same moment every 4 s.
+Every promise that was checked held, each commit counted once, and the slowest took 1.3 s. By reading, a log of 3cd6cf4 does not mind that a payload which waited is overtaken.
+In the simulator, three proxies with slow links sent large commits without pause, and a fourth sent 9.5 MB, which takes 60 ms without loans. At 5 to 30 MB a second and with no recovery, it took 0.13 to 0.55 s.
+Where the slow payloads caused a recovery, it ended in doubt after 1.07 s, and the next committed. There were as many recoveries without loans, and one slow proxy made no difference.
+So that is [large-commits-wait-for-room](large-commits-wait-for-room.md) again until `finalize`. It was kept as a cost, since logs that are killed together are worse. That was one seed for each case.
