@@ -37,7 +37,7 @@ Beside squatters with quick and slow turns, 57% of blind writes were refused, an
 
 Now the time is taken out of the half. In one period of twelve, the *slow period*, blind writes give way to slow turns for all of its 1.2 s. In the others they give way for 540 ms, or 105 ms for a part.
 That makes 49.6% and 16.4% of each 14.4 s. A claim is slow if its last attempt took over 52 ms. If its transaction has been losing for 2.4 s, and blind writes have lately spoiled a slow turn at that resolver,
-it waits up to 3.5 s for the slow period, outside of its line. The oldest is called first. The extensions and their accounts are gone, and the guide has its old words again.
+it waits up to 3.5 s for the slow period, outside of its line. The extensions and their accounts are gone, and the guide has its old words again.
 
 Paying an extension back afterwards was not tried. Each resolver would keep its own account, so a write that meets turns at several could still be refused for more than half of the time.
 
@@ -48,7 +48,7 @@ Paying an extension back afterwards was not tried. Each resolver would keep its 
 | `slow_turns_among_quick_ones_leave_blind_writers_most_of_their_commits` | they kept 73% | 83% |
 
 `a_slow_job_commits_beside_blind_writes_of_its_key` and `..._of_a_part_of_its_range` failed before either fix, and still pass. In `slow_jobs_of_several_clients_all_commit_beside_blind_writes`, six jobs of 0.9 s take the slow periods in turn.
-While each claim woke by a timer of its own, one of them had no commit in 130 s on three seeds of four. None of this has been tried on real processes.
+While each claim woke by a timer of its own, one of them had no commit in 130 s on three seeds of four. No slow job has been tried on real processes.
 
 **What that costs.** Beside constant blind writes, all slow jobs at one range share 1.2 s in every 14.4, so a job of 0.9 s commits four times a minute, and one of 0.3 s no oftener. Jobs of 0.1 to 0.2 s no longer fit in the other periods, if the writes cover only a part.
 Blind writes may be refused for 1.7 s on end. Quick transactions have 45% of the time and not 50%, and beside hostile blind writers keep 29 to 37% of their commits, where they kept 30 to 40%.
@@ -56,7 +56,7 @@ Blind writes may be refused for 1.7 s on end. Quick transactions have 45% of the
 With both fixes, at a load average of about 50, the users kept 84% and 72% beside `wide-conflicts`, and 66% and 59% beside `many-wide-conflicts`, in one run with 200 connections.
 
 **What is left.** A turn lasts a second at most, so a longer attempt can starve beside constant writes of any kind. `a_job_of_two_seconds_commits_beside_constant_writes` is expected to fail.
-It can commit only if all writers of its keys stop for as long as it takes. Longer turns were not tried: any client could then stop a range for as long. At most 64 claims wait for a slow period at one resolver, 16 of them from one client, and a client can claim to be the oldest. So beside blind writes, a hostile client can leave a slow job only its luck, or nothing.
+It can commit only if all writers of its keys stop for as long as it takes. Longer turns were not tried: any client could then stop a range for as long. At most 64 claims wait for a slow period at one resolver, 16 of them from one client, so four hostile clients can leave a slow job only its luck.
 
 **Wrong guess.** At 39c3c95 the scenario left the users about half, so we suspected the fix of [turn-idles-hot-key](turn-idles-hot-key.md). With that undone, one run left 17 to 26%, which fails too.
 The share depended much on latency, and so on what else the machine was doing.
@@ -78,3 +78,12 @@ Each fix had brought a new bug for honest clients, and both are fixed above:
 **One run of `hostile connections=200` broke A4** after those fixes: beside `many-wide-conflicts` the users kept 20% and 19%, at a load average of about 50, with the pipeline's processor saturated.
 Three later runs, at about 30, left them 60 to 67%. At that load 9d21692 left 69 to 79% in two runs, and the build before the second reader's fixes 69% in one.
 So overbooked cores are the likely cause, which has not been shown, and the fixes may cost a few points. Beside `wide-conflicts` the users kept 69 to 76%, and beside `slow-turns` all.
+
+**Second reader,** of the fixed schedule. It had brought a new bug. One client that wrote blindly, and took one turn in each cycle, could have every slow period. A job of 0.9 s then had no commit in 105 s on three seeds of three. With the extensions, one of 0.7 s committed every 10 to 25 s.
+
+- It said that it was the oldest. Now clients that wait at the same keys go first by rotation, and ahead of all who have not waited. The job has every second slow period (`a_client_that_says_it_is_the_oldest_does_not_get_every_slow_period`).
+- Or it began its turn just before. Now a turn ends when the slow period begins, or after 0.1 s, if another client waits for that period there (`a_turn_that_begins_just_before_the_slow_period_does_not_take_it`).
+
+Both stories failed without these rules. The cost is that an honest turn too may be cut short, once in a cycle. No message has changed.
+By reading, the new unit test is as strict as the promise, and 1.7 s of refusals on end is no more than an extension could add up to.
+Before these two rules, `turn-wait`, `hot`, and four attacks of `hostile` with one connection for 15 s each, held on real processes at a load average of 35 to 60. The users kept 93% or more.

@@ -19,6 +19,9 @@
 //! period*, they give way to slow turns throughout. The other periods pay for that. One that is starving
 //! waits for the slow period before it takes its turn. Since this schedule is fixed, no number of
 //! clients, ranges or resolvers can refuse a blind write for more than half of a cycle.
+//!
+//! One turn can fill the slow period, and any claim can say that it is the oldest. So clients that wait
+//! for it at the same keys go first by rotation, ahead of all who have not waited.
 
 use std::{
     cell::{Cell, RefCell},
@@ -56,6 +59,8 @@ const SLOW_PERIOD_WAIT_MAX: u64 = 3_500_000;
 /// Any more do not wait, and meet the slow period only by chance.
 const STARVING_CLAIMS_MAX: usize = 64;
 const STARVING_CLAIMS_OF_A_CLIENT_MAX: usize = STARVING_CLAIMS_MAX / 4;
+/// Any less is kept for the claims that have waited for the slow period.
+pub(super) const SENIORITY_MIN: Version = Version(STARVING_CLAIMS_MAX as u64);
 /// Of a holder's own ranges that are examined for its transaction, and of the recent ones, whose
 /// oldest is forgotten early. Each may cost a pass over the transaction's ranges.
 const RANGES_MAX: usize = 8;
@@ -71,10 +76,20 @@ pub struct Reservations {
     recent: RefCell<VecDeque<(KeyRange, Version)>>,
     /// When a write last spoiled a slow turn, to which it would have given way in the slow period.
     spoiled: Cell<Option<Version>>,
-    /// The claims that wait for the slow period, each with its seniority.
-    starving: RefCell<Vec<(Version, ClientId, oneshot::Sender<()>)>>,
+    starving: RefCell<Vec<Starving>>,
+    /// The clients that have gone ahead of others in a slow period, the latest last. The earliest is forgotten.
+    went_first: RefCell<VecDeque<ClientId>>,
     /// Who has lately sent a commit that held a turn, and when.
     senders: RefCell<BTreeMap<ClientId, Version>>,
+}
+
+/// A claim that waits for the slow period.
+struct Starving {
+    client: ClientId,
+    seniority: Version,
+    /// From the first of its keys to the last.
+    span: KeyRange,
+    call: oneshot::Sender<Version>,
 }
 
 impl Reservations {
@@ -91,33 +106,59 @@ impl Reservations {
         self.senders.borrow_mut().retain(|_, at| now.time_since(*at) < SENDERS_REMEMBERED);
     }
 
-    /// Ends when the slow period begins, if a slow claim should wait for that. Its transaction first lost at `seniority`.
+    /// If a slow claim should wait for the slow period: the seniority that it gets when that begins.
     pub fn slow_period(
         &self,
         client: ClientId,
-        seniority: Version,
+        &AwaitTurn { ref ranges, seniority, .. }: &AwaitTurn,
         now: Version,
-    ) -> Option<oneshot::Receiver<()>> {
+    ) -> Option<oneshot::Receiver<Version>> {
         let is_needed = self.spoiled.get().is_some_and(|at| now.since(at) < CYCLE);
         if !is_needed || !is_slow_period_near(now) || now.time_since(seniority) < STARVING {
             return None;
         }
+        let begin = ranges.iter().map(|it| &it.begin).min()?;
+        let span = KeyRange::new(begin.clone(), ranges.iter().map(|it| &it.end).max()?.clone());
         let (starving, (call, called)) = (&mut *self.starving.borrow_mut(), oneshot::channel());
-        starving.retain(|(.., call)| !call.is_canceled());
-        let own = starving.iter().filter(|(_, it, _)| *it == client).count();
+        starving.retain(|it| !it.call.is_canceled());
+        let own = starving.iter().filter(|it| it.client == client).count();
         (starving.len() < STARVING_CLAIMS_MAX && own < STARVING_CLAIMS_OF_A_CLIENT_MAX).then(|| {
-            starving.push((seniority, client, call));
+            starving.push(Starving { client, seniority, span, call });
             called
         })
     }
 
-    /// Wakes the oldest first, since the first in an empty line has its turn at once.
+    /// How soon the slow period begins, if another client waits for it at `ranges`.
+    pub fn time_left(
+        &self,
+        client: ClientId,
+        ranges: &[KeyRange],
+        now: Version,
+    ) -> Option<Duration> {
+        let waits = |it: &Starving| {
+            it.client != client && ranges.iter().any(|range| range.intersects(&it.span))
+        };
+        let is_awaited = self.starving.borrow().iter().any(waits);
+        is_awaited.then(|| Duration::from_micros(CYCLE - now.0 % CYCLE))
+    }
+
+    /// Wakes them in order, since the first in an empty line has its turn at once.
     pub fn call_starving(&self, now: Version) {
-        if !is_slow_period_near(now) {
-            let mut starving = self.starving.take();
-            starving.sort_by_key(|(seniority, ..)| *seniority);
-            starving.into_iter().for_each(|(.., call)| _ = call.send(()));
+        if is_slow_period_near(now) {
+            return;
         }
+        let (mut starving, went_first) = (self.starving.take(), &mut *self.went_first.borrow_mut());
+        starving.retain(|it| !it.call.is_canceled());
+        starving.sort_by_key(|it| (went_first.iter().position(|c| *c == it.client), it.seniority));
+        for claim in &starving {
+            let first = starving.iter().find(|it| it.span.intersects(&claim.span));
+            if let Some(first) = first.filter(|it| it.client != claim.client) {
+                went_first.retain(|client| *client != first.client);
+                went_first.push_back(first.client);
+            }
+        }
+        went_first.drain(..went_first.len().saturating_sub(STARVING_CLAIMS_MAX));
+        (0..).zip(starving).for_each(|(place, claim)| _ = claim.call.send(Version(place)));
     }
 
     /// Keeps blind writes out of `range` for a moment after `version`, which never falls.

@@ -33,7 +33,7 @@ use ledgerline_runtime::{Instant, Signal, probe, race};
 use super::{
     Resolver,
     lines::{Claimant, Place},
-    reservations::{RETRY_AFTER, SLOW_ATTEMPT},
+    reservations::{RETRY_AFTER, SENIORITY_MIN, SLOW_ATTEMPT},
 };
 
 /// A turn lasts at most this many times as long as its holder's last attempt, within the bounds. So
@@ -78,22 +78,24 @@ impl Resolver {
         }
         let asked = self.state.borrow().checked.version;
         let last_took = asked.time_since(*lost_with);
+        let mut seniority = request.seniority.max(SENIORITY_MIN);
         // It waits outside of its lines, so others go on, and it pays off its penalty meanwhile.
         if request.is_exclusive
             && last_took > SLOW_ATTEMPT
-            && let Some(slow_period) =
-                self.reservations.slow_period(caller.client, request.seniority, asked)
+            && let Some(slow_period) = self.reservations.slow_period(caller.client, &request, asked)
         {
             probe("resolver: a starving claim waited for the slow period");
-            feed.while_open(slow_period).await.ok()?.ok()?;
+            seniority = feed.while_open(slow_period).await.ok()?.ok()?;
         }
         credit(ranges)?;
-        let place = self.wait_in_lines(&request, last_took, feed).await?;
+        let place = self.wait_in_lines(&request, seniority, last_took, feed).await?;
         let held = place.held_with(ranges);
         let credit = credit(&held)?;
-        let length =
-            last_took.saturating_mul(TURN_ATTEMPTS).min(credit).clamp(TURN_BOUNDS.0, TURN_BOUNDS.1);
         let (called, checked) = (runtime.now(), self.state.borrow().checked.version);
+        let left = self.reservations.time_left(caller.client, &held, checked);
+        let limit = left.map_or(credit, |left| left.min(credit));
+        let length =
+            last_took.saturating_mul(TURN_ATTEMPTS).min(limit).clamp(TURN_BOUNDS.0, TURN_BOUNDS.1);
         let outcome = self.give_turn(&place, ranges, &held, feed, length).await;
         if place.is_in_several_lines() {
             let mut idle = place.lines_held_up();
@@ -123,10 +125,11 @@ impl Resolver {
     async fn wait_in_lines(
         &self,
         request: &AwaitTurn,
+        seniority: Version,
         last_took: Duration,
         feed: &Feed<AwaitTurn>,
     ) -> Option<Place> {
-        let AwaitTurn { ranges, seniority, is_exclusive, lost_with, .. } = request;
+        let AwaitTurn { ranges, is_exclusive, lost_with, .. } = request;
         let (runtime, client) = (&self.host.runtime, feed.caller().client);
         let claimant = Claimant {
             client,
@@ -134,7 +137,7 @@ impl Resolver {
             is_slow: last_took > SLOW_ATTEMPT,
             is_known: self.reservations.has_sent_since(client, *lost_with),
         };
-        let mut place = self.lines.join(ranges, *seniority, claimant)?;
+        let mut place = self.lines.join(ranges, seniority, claimant)?;
         loop {
             let in_the_way = place.is_in_the_way.wait_until(|it| *it).map(|()| None);
             let call = race((&mut place.called).map(Some), in_the_way);

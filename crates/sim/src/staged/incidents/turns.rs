@@ -747,6 +747,7 @@ fn a_key_that_nobody_else_wants_at_another_resolver_does_not_slow_a_hot_key() {
 #[test]
 fn a_client_that_is_refused_turns_at_one_resolver_still_takes_them_at_another() {
     let (commits, slowest) = commits_at_a_hot_key_and_one_of(30, 4, Duration::ZERO);
+    eprintln!("RES {commits} {}", slowest.as_millis());
     assert!(commits >= 1000 && slowest < 2 * SECOND, "{commits} commits, and one took {slowest:?}");
 }
 
@@ -850,4 +851,74 @@ fn slow_jobs_of_several_clients_all_commit_beside_blind_writes() {
         race(cluster.sleep(130 * SECOND), async { _ = load.await }).await;
         assert!(commits.iter().all(|it| it.get() > 0), "a job starved: {commits:?}");
     });
+}
+
+/// A job of 0.9 s runs beside a squatter whose claims say that they are the oldest. It makes one so long before each
+/// slow period, and keeps that turn to its end. At all other times it writes the job's keys without reading them.
+fn assert_job_commits_beside_a_squatter(lead: Duration, is_exclusive: bool, times: usize) {
+    const CYCLE: u64 = 14_400_000;
+    stage_at_length(Scenario::calm(3), async move |cluster, story| {
+        let state = story.operator.database.view().get().unwrap().cluster_state.clone();
+        let resolver = &state.generation.as_ref().unwrap().resolvers[0].process.address;
+        let (job, squatter) = (application(cluster), application(cluster));
+        let has_turn = Cell::new(false);
+        let claim = AwaitTurn {
+            ordinal: state.ordinal(),
+            ranges: vec![KeyRange::new("notes/", "notes0")],
+            seniority: Version(0),
+            is_exclusive,
+            lost_with: Version(0),
+        };
+        let squat = async {
+            loop {
+                let Version(now) = squatter.begin().read_version().await.unwrap();
+                let left = CYCLE - (now + lead.as_micros() as u64) % CYCLE;
+                cluster.sleep(Duration::from_micros(left)).await;
+                let mut turn = squatter.rpc().stream(resolver, &claim);
+                while turn.next().await.is_ok() {
+                    has_turn.set(true);
+                }
+                has_turn.set(false);
+                cluster.sleep(SECOND).await;
+            }
+        };
+        let add = async |transaction: Transaction| {
+            transaction.add("notes/count", 1);
+            Ok(())
+        };
+        let work = async |_| loop {
+            if !has_turn.get() {
+                squatter.run(add).await.unwrap();
+            }
+            cluster.sleep(SECOND / 50).await;
+        };
+        let summarize = async |transaction: Transaction| {
+            let _: Vec<_> = transaction.scan(Scan::prefix("notes/")).try_collect().await?;
+            cluster.sleep(SECOND * 9 / 10).await;
+            transaction.set("notes/summary", "value");
+            Ok(())
+        };
+        let jobs = async {
+            cluster.sleep(15 * SECOND).await;
+            for _ in 0..times {
+                job.run(summarize).await.unwrap();
+            }
+        };
+        let starved = async {
+            let load = join(squat, join_all((0..5).map(work)));
+            race(cluster.sleep(120 * SECOND), async { _ = load.await }).await;
+            panic!("the job starved");
+        };
+        race(jobs, starved).await;
+    });
+}
+
+#[test]
+fn a_client_that_says_it_is_the_oldest_does_not_get_every_slow_period() {
+    assert_job_commits_beside_a_squatter(2 * SECOND, true, 3);
+}
+
+#[test]
+fn a_turn_that_begins_just_before_the_slow_period_does_not_take_it() {
+    assert_job_commits_beside_a_squatter(SECOND / 5, false, 6);
 }
