@@ -27,5 +27,10 @@ At first the fix took a turn at *every* resolver with one of the ranges, and wen
 
 Where one worker in five also thought for 0.15 s, those with thirty keys made 694 commits, against about 1,100 before the fix. Those with keys of their own made about 450 either way. All that is one seed each, but for the 3 to 7 s.
 
-**A long tail.** That last story allows the slowest transaction 2 s, and fails on about one of the seeds 1 to 100: on seed 93 at de3fcf1, with 2.5 s, and on seed 9 since slow turns have a fixed schedule, with 2.003 s.
-Both made nearly 4,000 commits. The cause was not found. By reading, a client that is refused turns backs off by chance, for up to a second each time.
+**A long tail,** found and fixed by another second reader. That last story allows the slowest transaction 2 s, and failed on about one seed in a hundred: 93 at de3fcf1, and 9 since slow turns have a fixed schedule. There were two causes.
+
+- A conflict names only the first resolver at which it was lost. A transaction that was refused turns there kept losing at both, never asked the second, and doubled its back-off ten times. Now one that is refused also asks the next resolver.
+- With ten keys instead of thirty, the slowest took 4 s on 8 seeds of 20. A first turn was asked of one resolver for all ranges, even those of others. Such a claim stands in several lines, and by reading it then lost its seniority, and waited until it gave up. Now each resolver is asked only for its own.
+
+With ten keys the slowest now takes 0.4 to 0.9 s on seeds 1 to 10. With only the first change it took 4 s on 12 seeds of 20, and with only the second 1 to 3.6 s.
+`a_transaction_that_loses_at_two_resolvers_soon_has_a_turn_at_the_second` plays that. The number of commits is the same or higher in the five loads tried. Both changes are in the client, and have not been tried on real processes.

@@ -10,7 +10,11 @@
 //! A turn at one resolver is no help against those who write at another. So an exclusive turn is
 //! taken at each resolver at which the transaction has lost, in the order of their keys, so that no
 //! two transactions wait for each other. It asks no others, since it pays for each turn that it holds
-//! while it waits.
+//! while it waits, unless one has refused it. A conflict names only the first resolver at which it was
+//! lost, so without a turn there, it might never learn of a later one.
+//!
+//! Each resolver is asked only for its own ranges. A line for others protects nothing, and those who keep
+//! it idle lose their seniority.
 
 use std::{sync::Arc, time::Duration};
 
@@ -46,7 +50,13 @@ pub(super) async fn await_turn(
 ) -> Option<(Version, Turn)> {
     let proxies = pipeline.proxies().await.ok()?;
     let (mut version, mut streams) = (Version(0), Vec::new());
-    for (resolver, ranges) in claims(&proxies, turn_wait)? {
+    let lost_at = turn_wait.lost_at.iter().filter_map(|key| proxies.resolver_for(key));
+    let mut was_refused = false;
+    for (resolver, ranges) in claims(&proxies, &turn_wait.request)? {
+        let is_contested = lost_at.clone().any(|it| Arc::ptr_eq(it, resolver));
+        if !(is_contested || (was_refused && streams.is_empty())) {
+            continue;
+        }
         if !resolver.is_cut_off() {
             let request = AwaitTurn { ordinal: proxies.ordinal, ranges, ..turn_wait.request };
             let mut stream = resolver.peer.stream(&request);
@@ -60,20 +70,18 @@ pub(super) async fn await_turn(
             }
         }
         streams.clear();
+        was_refused = true;
         pipeline.runtime().sleep(turn_wait.backoff).await;
     }
     (!streams.is_empty()).then(|| (version, streams.into()))
 }
 
-/// Whom to ask for which ranges, in order.
+/// Whom it may ask for which ranges, in order.
 fn claims<'a>(
     proxies: &'a Proxies,
-    TurnWait { request, lost_at, .. }: &TurnWait,
+    request: &AwaitTurn,
 ) -> Option<Vec<(&'a Arc<Server>, Vec<KeyRange>)>> {
     let mut ranges = request.ranges.clone();
-    if !request.is_exclusive {
-        return Some(vec![(proxies.resolver_for(&ranges[0].begin)?, ranges)]);
-    }
     ranges.sort_by(|a, b| a.begin.cmp(&b.begin));
     let mut claims = Vec::<(&Arc<Server>, Vec<_>)>::new();
     for range in ranges {
@@ -83,7 +91,5 @@ fn claims<'a>(
             None => claims.push((resolver, vec![range])),
         }
     }
-    let contested = Vec::from_iter(lost_at.iter().filter_map(|key| proxies.resolver_for(key)));
-    claims.retain(|(resolver, _)| contested.iter().any(|it| Arc::ptr_eq(it, resolver)));
     Some(claims)
 }

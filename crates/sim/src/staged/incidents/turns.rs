@@ -922,3 +922,10 @@ fn a_client_that_says_it_is_the_oldest_does_not_get_every_slow_period() {
 fn a_turn_that_begins_just_before_the_slow_period_does_not_take_it() {
     assert_job_commits_beside_a_squatter(SECOND / 5, false, 6);
 }
+
+/// With so few keys, clients are often refused turns at the first resolver, and lose at both.
+#[test]
+fn a_transaction_that_loses_at_two_resolvers_soon_has_a_turn_at_the_second() {
+    let (commits, slowest) = commits_at_a_hot_key_and_one_of(10, 4, Duration::ZERO);
+    assert!(commits >= 1000 && slowest < 2 * SECOND, "{commits} commits, and one took {slowest:?}");
+}
