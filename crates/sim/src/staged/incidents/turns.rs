@@ -923,6 +923,56 @@ fn a_turn_that_begins_just_before_the_slow_period_does_not_take_it() {
     assert_job_commits_beside_a_squatter(SECOND / 5, false, 6);
 }
 
+/// Known issue: oldest-claims-keep-hot-key. Each turn is quick and writes the hot key, so it is free.
+#[test]
+#[should_panic(expected = "the hot key was kept from its user")]
+fn claims_that_say_they_are_the_oldest_leave_others_turns_at_a_hot_key() {
+    stage(Scenario::calm(3), async move |cluster, story| {
+        let state = story.operator.database.view().get().unwrap().cluster_state.clone();
+        let generation = state.generation.as_ref().unwrap();
+        let (squatter, user) = (application(cluster), application(cluster));
+        let (attempts, hot) = (Cell::new(0), [ConflictRange::Key(HOT.as_bytes())]);
+        let claim = AwaitTurn {
+            ordinal: state.ordinal(),
+            ranges: vec![KeyRange::single(HOT.as_bytes())],
+            seniority: Version(0),
+            is_exclusive: true,
+            lost_with: Version(0),
+        };
+        let squat = async |_| loop {
+            let mut turn = squatter.rpc().stream(&generation.resolvers[0].process.address, &claim);
+            let Ok(read_version) = turn.next().await else { continue };
+            let commit = Commit {
+                ordinal: state.ordinal(),
+                priority: Priority::Normal,
+                holds_turn: true,
+                id: CommitId { client: 1, attempt: attempts.replace(attempts.get() + 1) },
+                read_version,
+                reads: hot.into_iter().collect(),
+                writes: hot.into_iter().collect(),
+                mutations: Mutations::default(),
+            };
+            _ = squatter.rpc().call(&generation.proxies[0].address, &commit).await;
+        };
+        let change = async |transaction: Transaction| {
+            transaction.get(HOT).await?;
+            transaction.set(HOT, "value");
+            Ok(())
+        };
+        let changes = async {
+            cluster.sleep(SECOND).await;
+            for _ in 0..10 {
+                user.run(change).await.unwrap();
+            }
+        };
+        let starved = async {
+            race(cluster.sleep(11 * SECOND), async { _ = join_all((0..4).map(squat)).await }).await;
+            panic!("the hot key was kept from its user");
+        };
+        race(changes, starved).await;
+    });
+}
+
 /// With so few keys, clients are often refused turns at the first resolver, and lose at both.
 #[test]
 fn a_transaction_that_loses_at_two_resolvers_soon_has_a_turn_at_the_second() {
