@@ -2,7 +2,7 @@
 
 **As it stands:** partly fixed. Many writers of large commits could keep storage seconds behind for as long as they wrote, so that no read was served, which breaks G14. No answer was wrong.
 Now commits of over 64 kB are stopped after about two seconds. If in that time they get in more than storage applies in ten, reads still wait that long.
-If the trickles below, of 2 or 3 MB a second in all, are more than storage takes, reads still wait for as long as that lasts.
+So they can beside smaller commits. If storage takes only a few MB a second, reads may wait for as long as the writers go on.
 
 **How it showed.** On real processes, beside ten writers of 9.9 MB through six proxies, a client had no read for 16.6 s in one run, and 11.0 s in another ([payloads-pass-budget](payloads-pass-budget.md)).
 In a new run on four cores, replicas fell up to 13 s behind, and `status` said so all along, while the large commits went on.
@@ -40,3 +40,16 @@ Yet smaller ones come to at most 200 kB a second at each proxy. `reads_go_on_bes
 The cost is in throughput, since the gate opens and closes in turn: with commits of 30 kB and storage that takes 6 MB a second, reads went on, but only 66 MB were written in 20 s. In a backlog of another cause, such commits are slowed too.
 
 **Undone.** With the gate always open, `reads_go_on_beside_large_commits_that_outrun_storage` and its twin for 100 kB, as they now are, failed on each of seeds 1 to 3: no read within 10 s.
+
+**Second reader,** of that rule, with ten writers for 40 s on one seed. Beside them one client read, and two made commits of 8 kB.
+
+| commits | storage takes | proxies | longest wait of a read, before | now | MB committed, before | now |
+|---|---|---|---|---|---|---|
+| 50 kB | 10 MB/s | 6 | to the end | 4.8 s | 398 | 314 |
+| 30 kB | 6 MB/s | 6 | to the end | 7.9 s | 240 | 114 |
+| 30 kB | 6 MB/s | 1 | 11 s | 12.5 s | 120 | 123 |
+| 8 kB | 4 MB/s | 6 | to the end | 21 s | 82 | 54 |
+| 60 kB | 3 MB/s | 6 | to the end | to the end | 545 | 66 |
+
+So the rule helps, but reaches less far than the known issue said. That now has wider words, and `reads_go_on_beside_commits_of_8_kilobytes_that_outrun_slow_storage` is expected to fail.
+A blind commit of 8 kB waited for up to 2.3 s, and in the last case 10.5 s, where it had waited for 0.6 s at most. No rate is promised in a backlog: the stories' 70 MB is about a third of what their storage takes, and the 66 MB above is over half.

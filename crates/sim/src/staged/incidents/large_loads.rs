@@ -103,6 +103,13 @@ fn reads_go_on_beside_large_commits_that_are_ten_times_too_many_for_storage() {
     check_reads_beside_writers(14 * VALUE_BYTES_MAX, SECOND, 1);
 }
 
+/// Known issue: large-commits-outrun-storage. Small commits too can be more than slow storage takes.
+#[test]
+#[should_panic(expected = "did not read within 10s")]
+fn reads_go_on_beside_commits_of_8_kilobytes_that_outrun_slow_storage() {
+    check_reads_beside_writers(8000, SECOND / 200, 4);
+}
+
 /// The logs' caches hold less than a second of these commits, and their disks read 20 MB a second.
 #[test]
 fn commits_in_doubt_are_soon_resolved_beside_large_ones() {
