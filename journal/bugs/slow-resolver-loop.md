@@ -44,3 +44,5 @@ A busy node goes once more round its event loop for each common slice. While its
 **Second reader,** of the common slice. With the slice switched off, the story failed on each of four seeds tried. For a while it played only seeds 1 to 4, and then 1 to 14, which was
 less strict than the search that it replaced. No way was found for one client to starve others: with TLS it has one place in the line, however many connections it has. Beside a task that never rests,
 400 light clients took as many rounds with the slice as without.
+
+Another second reader compared the ten tests with the search that they replace: they play the same 400 seeds, with the same two loads and checks.
