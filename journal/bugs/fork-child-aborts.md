@@ -12,6 +12,7 @@ They also took locks, which a thread of the parent could have held at the fork.
 
 **Test.** `clean_up_in_children`, in the program of `a_child_of_fork_shares_no_event_loop_and_no_database_with_its_parent`, aborted before. In the first cases, all of 2,000 children now exit cleanly. The earlier children left by `_exit`, and freed nothing.
 
-**What is left.** By reading: creating a transaction, setting a database's option, and reading a future of the parent's each still take a lock, which another thread may have held for some nanoseconds.
+**Cost.** Such a process never frees its transactions and databases. Every call on one that can fail gives it error 2000, `fdb_database_create_transaction` among them.
 
-**Cost.** Such a process never frees its transactions and databases. `fdb_transaction_set_option` and `fdb_transaction_add_conflict_range` give it error 2000.
+**Second reader. More hangs, fixed.** Calls on a database, and those that read a future of the parent's, still took locks. Beside a thread that made such calls, a child hung in each of three runs of `fork_beside_a_busy_thread`.
+A database now asks first. A future that is ready can still be read, unless its lock is held, which gives 2000. So does a callback for one that is not ready, which would never have run.

@@ -25,7 +25,7 @@ use std::{
 };
 
 use futures::task::{ArcWake, waker_ref};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use smallvec::SmallVec;
 
 use crate::{
@@ -142,9 +142,10 @@ impl FDBFuture {
     }
 
     pub fn block_until_ready(&self) -> Result<()> {
-        if !self.is_ready() {
-            fork::check_usable()?;
+        if self.is_ready() {
+            return Ok(());
         }
+        fork::check_usable()?;
         let mut state = self.state.lock();
         if state.outcome.is_none() && network::is_current_thread() {
             return Err(Code::BLOCKED_NETWORK_THREAD);
@@ -153,12 +154,15 @@ impl FDBFuture {
         Ok(())
     }
 
-    pub fn add_callback(self: Arc<Self>, callback: Callback) {
-        let mut state = self.state.lock();
-        if state.outcome.is_none() {
-            return state.callbacks.push(callback);
+    pub fn add_callback(self: Arc<Self>, callback: Callback) -> Result<()> {
+        if !self.is_ready() {
+            fork::check_usable()?;
+            let mut state = self.state.lock();
+            if state.outcome.is_none() {
+                state.callbacks.push(callback);
+                return Ok(());
+            }
         }
-        drop(state);
         let nesting = NESTING.get();
         if let Ok(network) = Network::get()
             && nesting >= NESTING_MAX
@@ -171,16 +175,25 @@ impl FDBFuture {
             callback.run(&self);
             NESTING.set(nesting);
         }
+        Ok(())
+    }
+
+    /// After a `fork`, the lock may be held by a thread that is gone.
+    fn lock(&self) -> Result<MutexGuard<'_, State>> {
+        match self.state.try_lock() {
+            Some(state) => Ok(state),
+            None => fork::check_usable().map(|()| self.state.lock()),
+        }
     }
 
     pub fn error(&self) -> Result<()> {
-        self.state.lock().answer().map(|_| ())
+        self.lock()?.answer().map(|_| ())
     }
 
     /// Pointers that `pick` takes from the answer hold until the memory is released.
     /// It returns `None` if the answer is of another type than it expects.
     pub fn read<T>(&self, pick: impl FnOnce(&Answer) -> Option<T>) -> Result<T> {
-        let mut state = self.state.lock();
+        let mut state = self.lock()?;
         let picked = pick(state.answer()?).ok_or(Code::INVALID_CALL)?;
         state.readers = state.readers.saturating_add(1);
         Ok(picked)
@@ -188,7 +201,7 @@ impl FDBFuture {
 
     /// Frees the answer once every reader has let go, so that threads can share a future.
     pub fn release_memory(&self) {
-        let mut state = self.state.lock();
+        let Ok(mut state) = self.lock() else { return };
         state.readers = state.readers.saturating_sub(1);
         if state.readers == 0 && state.answer().is_ok() {
             state.outcome = Some(Err(Code::RELEASED));

@@ -1,6 +1,7 @@
 use std::{
     ffi::{OsStr, c_char, c_int},
     os::unix::ffi::OsStrExt,
+    sync::Arc,
 };
 
 use super::{
@@ -9,11 +10,17 @@ use super::{
     fdb_error_t,
 };
 use crate::{
-    answer::Answer, database::FDBDatabase, fork, future::FDBFuture, transaction::FDBTransaction,
+    answer::Answer, database::FDBDatabase, error::Result, fork, future::FDBFuture,
+    transaction::FDBTransaction,
 };
 
 /// Spells "Ledgerline", nearly, and is far from any of FoundationDB's.
 const SERVER_PROTOCOL: u64 = 0x1_ed6e_711e;
+
+/// After a `fork`, a database's locks may be held by a thread that is gone.
+unsafe fn usable(database: *mut FDBDatabase) -> Result<Arc<FDBDatabase>> {
+    fork::check_usable().and_then(|()| unsafe { share(database) })
+}
 
 /// Without a path, tries $FDB_CLUSTER_FILE, ./ledgerline.cluster, ./fdb.cluster and
 /// /etc/foundationdb/fdb.cluster. It does not wait for the cluster.
@@ -54,7 +61,7 @@ pub unsafe extern "C" fn fdb_database_set_option(
     value: *const u8,
     value_length: c_int,
 ) -> fdb_error_t {
-    status(|| unsafe { handle(database)?.set_option(option, bytes(value, value_length)?) })
+    status(|| unsafe { usable(database)?.set_option(option, bytes(value, value_length)?) })
 }
 
 #[unsafe(no_mangle)]
@@ -62,13 +69,13 @@ pub unsafe extern "C" fn fdb_database_create_transaction(
     database: *mut FDBDatabase,
     out_transaction: *mut *mut FDBTransaction,
 ) -> fdb_error_t {
-    status(|| unsafe { put_handle(out_transaction, FDBTransaction::new(share(database)?)) })
+    status(|| unsafe { put_handle(out_transaction, FDBTransaction::new(usable(database)?)) })
 }
 
 /// From 0, idle, to 1, saturated.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn fdb_database_get_main_thread_busyness(database: *mut FDBDatabase) -> f64 {
-    guarded(|| Ok(unsafe { handle(database) }?.busyness())).unwrap_or(0.0)
+    guarded(|| Ok(unsafe { usable(database) }?.busyness())).unwrap_or(0.0)
 }
 
 /// JSON, to be read with `fdb_future_get_key`.

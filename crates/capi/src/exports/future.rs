@@ -55,7 +55,7 @@ pub unsafe extern "C" fn fdb_future_set_callback(
 ) -> fdb_error_t {
     status(|| unsafe {
         let callback = Callback { function: callback.ok_or(Code::INVALID_CALL)?, parameter };
-        share(future).map(|future| future.add_callback(callback))
+        share(future)?.add_callback(callback)
     })
 }
 

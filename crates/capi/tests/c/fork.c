@@ -12,7 +12,7 @@
 #define OK(call) assert((call) == 0)
 
 enum { WORKERS = 3, COMMITS = 20, DESCRIPTORS_MAX = 1024, SECONDS_MAX = 100 };
-enum { CANCELLED = 1025, INVALID_CALL = 2000 };
+enum { FORKS = 300, CANCELLED = 1025, INVALID_CALL = 2000 };
 
 static const char *cluster_file;
 
@@ -25,6 +25,8 @@ static fdb_error_t error_of(FDBFuture *future) {
   OK(fdb_future_block_until_ready(future));
   return fdb_future_get_error(future);
 }
+
+static void ignore(FDBFuture *future, void *unused) {}
 
 static void work(FDBDatabase *db) {
   pthread_t network;
@@ -64,8 +66,7 @@ static void assert_refused(FDBDatabase *db, FDBTransaction *older) {
   assert(fdb_create_database(cluster_file, &other) == INVALID_CALL);
   assert(error_of(fdb_transaction_commit(older)) == INVALID_CALL);
   FDBTransaction *tr;
-  OK(fdb_database_create_transaction(db, &tr));
-  assert(error_of(fdb_transaction_commit(tr)) == INVALID_CALL);
+  assert(fdb_database_create_transaction(db, &tr) == INVALID_CALL);
 }
 
 // As a daemon does. The parent's commits would have the same ids as the child's.
@@ -106,6 +107,52 @@ static void clean_up_in_children(FDBDatabase *db) {
   assert(error_of(watch) == CANCELLED && error_of(stamp) == CANCELLED);
 }
 
+struct handles {
+  FDBDatabase *db;
+  FDBFuture *future;
+};
+
+static void *take_locks(void *argument) {
+  const struct handles *handles = argument;
+  const int64_t retries = -1;
+  int64_t version;
+  FDBTransaction *tr;
+  fdb_database_set_option(handles->db, FDB_DB_OPTION_TRANSACTION_RETRY_LIMIT, (const uint8_t *)&retries, 8);
+  fdb_database_get_main_thread_busyness(handles->db);
+  if (fdb_database_create_transaction(handles->db, &tr) == 0) fdb_transaction_destroy(tr);
+  fdb_future_block_until_ready(handles->future);
+  fdb_future_get_error(handles->future);
+  fdb_future_get_int64(handles->future, &version);
+  fdb_future_set_callback(handles->future, ignore, NULL);
+  return NULL;
+}
+
+static void *keep_taking_locks(void *handles) {
+  for (;;) take_locks(handles);
+  return NULL;
+}
+
+// Some of the children are made while the thread holds a lock, which then nobody will release.
+static void fork_beside_a_busy_thread(FDBDatabase *db) {
+  static struct handles handles;
+  FDBTransaction *tr;
+  pthread_t thread;
+  OK(fdb_database_create_transaction(db, &tr));
+  handles = (struct handles){db, fdb_transaction_get_read_version(tr)};
+  OK(error_of(handles.future));
+  OK(pthread_create(&thread, NULL, keep_taking_locks, &handles));
+  for (int count = 0; count < FORKS; count++) {
+    if (fork() == 0) {
+      alarm(SECONDS_MAX);
+      close(STDERR_FILENO);
+      take_locks(&handles);
+      fdb_future_release_memory(handles.future);
+      _exit(0);
+    }
+    await_children();
+  }
+}
+
 int main(int argc, char **argv) {
   FDBDatabase *db;
   const int inherited = event_loops();
@@ -140,11 +187,13 @@ int main(int argc, char **argv) {
   if (fork() == 0) {
     alarm(SECONDS_MAX);
     assert(fdb_future_block_until_ready(pending) == INVALID_CALL);
+    assert(fdb_future_set_callback(pending, ignore, NULL) == INVALID_CALL);
     assert_refused(db, tr);
     _exit(0);
   }
   await_children();
   work(db);
   clean_up_in_children(db);
+  fork_beside_a_busy_thread(db);
   _exit(0);
 }
