@@ -16,4 +16,4 @@
 
 **Another second reader** ran real nodes against an S3 server on loopback that failed 37 writes of the manifest and 43 other writes or deletes, by 504 or by hanging up, and carried each out up to 20 s later.
 Meanwhile the worker was killed 15 times, and `expire` ran or was killed 43 times. 54 restores were exact, and so was the last, after `stop` and the last late write.
-By reading only: if a late manifest that completes a snapshot lands between the next worker's read and its first write, and an `expire` in that moment keeps only that snapshot, nothing can be restored until the worker has completed one again.
+Reading led to [expire-between-workers](expire-between-workers.md).

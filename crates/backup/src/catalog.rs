@@ -27,9 +27,13 @@ pub struct Catalog {
 impl Catalog {
     pub async fn load(repository: Repository) -> Result<Self> {
         let id = repository.id().await?;
-        let (_, manifest) = repository.manifest().await?.ok_or_else(|| {
+        let (_, mut manifest) = repository.manifest().await?.ok_or_else(|| {
             Error::damaged("manifests/", "is empty: no worker has begun, or the manifest is lost")
         })?;
+        // An expiry may have kept only a snapshot from a late manifest, which the next worker never saw.
+        if manifest.windows().is_empty() {
+            manifest = repository.kept_by_expiry().await?.unwrap_or(manifest);
+        }
         Ok(Self { repository, id, manifest })
     }
 
@@ -204,7 +208,7 @@ impl Catalog {
         let needed = needed.or_else(|| usable().find(|it| it.last > version));
         let floor = needed.expect("the newest version has a snapshot").first;
         self.manifest.expire_below(floor);
-        self.repository.expire_below(floor).await
+        self.repository.expire(&self.manifest).await
     }
 
     pub(crate) fn not_restorable(&self, wanted: String) -> Error {

@@ -5,7 +5,7 @@
 //! | `backup` | The backup's id, so that two are never mixed |
 //! | `manifests/EPOCH` | The [`Manifest`] of the worker with that epoch. The highest one counts |
 //! | `ranges/`, `logs/`, `pages/` `VERSION-EPOCH-SERIAL` | Written once, and listed in the manifest |
-//! | `expired/VERSION` | Empty. What matters only below the highest of these may be deleted |
+//! | `expired/VERSION` | What matters only below the highest of these may be deleted. It has the manifest that the expiry went by, or nothing |
 //!
 //! A store has no locks, and a write that timed out may land at any time. So every name has just one
 //! writer, which uses it for nothing else: each worker has a new *epoch* from the cluster, and takes
@@ -95,6 +95,13 @@ impl Repository {
         Ok(Version(self.highest(EXPIRED).await?.map_or(0, |(version, _)| version)))
     }
 
+    /// What the latest expiry has left of the manifest that it went by. Earlier builds did not store that.
+    pub(crate) async fn kept_by_expiry(&self) -> Result<Option<Manifest>> {
+        let Some((_, name)) = self.highest(EXPIRED).await? else { return Ok(None) };
+        let bytes = self.store.get(&name).await?.filter(|bytes| !bytes.is_empty());
+        bytes.map(|bytes| decode(&name, &bytes)).transpose()
+    }
+
     pub(crate) async fn read_page(&self, page: &Object) -> Result<Vec<Entry>> {
         decode(&page.name, &self.read(page).await?).map(|Page(entries)| entries)
     }
@@ -116,10 +123,11 @@ impl Repository {
         Err(Error::damaged(name, fault))
     }
 
-    /// Deletes all that matters only below `floor`, listed or not, and says how many objects. The
-    /// mark goes first, so that an expiry that is cut short leaves nothing that seems restorable.
-    pub(crate) async fn expire_below(&self, floor: Version) -> Result<usize> {
-        self.store.put(&format!("{EXPIRED}/{:020}", floor.0), Bytes::new()).await?;
+    /// Deletes all that has expired in `kept`, listed or not, and says how many objects. The mark
+    /// goes first, so that an expiry that is cut short leaves nothing that seems restorable.
+    pub(crate) async fn expire(&self, kept: &Manifest) -> Result<usize> {
+        let floor = kept.expired_below;
+        self.store.put(&format!("{EXPIRED}/{:020}", floor.0), encode(kept)).await?;
         self.delete_below(EXPIRED, floor.0).await?;
         let mut deleted = 0;
         for folder in [RANGES, LOGS, PAGES] {
