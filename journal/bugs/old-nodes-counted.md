@@ -47,6 +47,13 @@ The stories at first demanded that, and on one seed of twenty an old coordinator
 **Cost.** One more election in an upgrade, and up to four in a rollback. They pause no commit. The checks of old nodes, with their costs, begin at the first coordinator's restart and last until the last one's.
 In mid-upgrade, `force-recover` needs every running node upgraded first. No message or format changes.
 
+**Second reader. One hole, fixed.** A coordinator that had been cut off during elections challenged with a ballot below the controller's. Nobody resigned, and it waited for that for good.
+It now outbids the ballot in its view too, and tries again if nothing has happened in ten seconds. `an_upgraded_coordinator_that_has_missed_elections_takes_the_office_again` failed before on 6 seeds of 20.
+With one to four challengers and random faults of one machine at a time, 150 seeds had no lost progress and no loop of elections. By reading, the promise is safe unsaved: it only makes the coordinator refuse more.
+Before that fix, the real 3cd6cf4 gave way within three seconds of each of four upgrades of one or two coordinators, and again after the new controller was frozen. The real pair kept every promise in the scenario `upgrade` (seed 695046287),
+and in `ledgerline-faults` with upgrades, kills, freezes, partitions, power cuts and old logs (seed 573013). The harness forces recoveries with the old command line, so it meets no refusal.
+The two changes to stories ask as much as is promised: no time is promised for the takeover, and what old nodes must do after a forced recovery is checked as before.
+
 ## What is left
 
 While no coordinator runs this release, status is that of 3cd6cf4. So it is in the moment before a challenge, and while every upgraded coordinator is down, is a suspect or rests, or nothing commits.

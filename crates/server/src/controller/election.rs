@@ -62,7 +62,10 @@ pub async fn win(
         let vacancy = || host.controller.wait_until(Option::is_none);
         let has_challenged =
             race(vacancy().map(|()| false), challenger.challenge().map(|()| true)).await;
-        vacancy().await;
+        // The controller may have outbid the challenge, or replaced the coordinators.
+        if host.runtime.timeout(TIMEOUT_MAX, vacancy()).await.is_err() {
+            continue;
+        }
         let place =
             host.wait_for_cluster_state(|cluster_state| place_in_line(host, cluster_state)).await;
         let before = own_promise(host).await;

@@ -71,6 +71,8 @@ impl<'a> Challenger<'a> {
         self.rests_until = runtime.now() + self.rest;
         self.rest = REST_MAX.min(2 * self.rest);
         let boot = host.info.process.boot;
-        self.coordinator.promise(Ballot { round: promised.round + 1, boot });
+        // This node may have missed the controller's election.
+        let highest = host.view.get().map_or(promised, |view| promised.max(view.edition.0));
+        self.coordinator.promise(Ballot { round: highest.round + 1, boot });
     }
 }

@@ -230,6 +230,34 @@ fn an_upgraded_coordinator_that_keeps_freezing_does_not_stop_commits() {
     });
 }
 
+/// Its own promise is rounds below the controller's ballot. It gets no role, so no recovery raises that.
+#[test]
+fn an_upgraded_coordinator_that_has_missed_elections_takes_the_office_again() {
+    stage(storage_machines(), async |cluster, story| {
+        upgrade_a_coordinator(cluster, story).await;
+        check_soon_new_controller(cluster, story).await;
+        let node = upgrade_a_coordinator(cluster, story).await;
+        for _ in 0..5 {
+            let added = cluster.add_machine(&[NodeClass::Pipeline]);
+            install(cluster, &added.nodes[0], OLD).await;
+        }
+        cluster.sleep(30 * SECOND).await;
+        let from = machine_at(cluster, &node.address).id;
+        let links = cluster.network.machines().into_iter().map(|to| Link { from, to });
+        let links = Vec::from_iter(links.filter(|it| it.to != from).flat_map(Link::both_ways));
+        cluster.network.cut(&links);
+        cluster.sleep(2 * SECOND).await;
+        for _ in 0..2 {
+            install(cluster, &controller(cluster, story).nodes[0], OLD).await;
+        }
+        cluster.sleep(6 * SECOND).await;
+        cluster.network.reset_connections(from, 1.0);
+        cluster.network.heal(&links);
+        cluster.sleep(60 * SECOND).await;
+        assert!(has_new_controller(cluster, story), "left the office to the release before");
+    });
+}
+
 /// Known issue: old-nodes-counted.
 #[test]
 #[should_panic(expected = "under an old controller")]
