@@ -89,6 +89,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [hidden-proxy](hidden-proxy.md) | A log with any problem hid an unreachable proxy, for up to 48 s | fixed |
 | [history-goes-back](history-goes-back.md) | After `force-recover`, versions were used again: the backup spliced two histories, feeds skipped, and nodes crashed in turn | fixed |
 | [holds-stop-trim](holds-stop-trim.md) | A client could stop the trim point, and its holds were never broken | fixed |
+| [holed-shard-blocks-repairs](holed-shard-blocks-repairs.md) | Whole shards were neither repaired nor moved while an earlier shard of their team had no whole copy | fixed |
 | [hot-keys-at-two-resolvers](hot-keys-at-two-resolvers.md) | Transactions over hot keys at two resolvers hardly committed, and held up all others there | fixed |
 | [idempotency-ignored](idempotency-ignored.md) | With `AUTOMATIC_IDEMPOTENCY`, the retry loop could still apply a commit twice | fixed |
 | [idle-versions-lag](idle-versions-lag.md) | With a short window, an idle cluster's versions fell behind the clock, and holds were broken late | fixed |

@@ -519,8 +519,6 @@ fn a_recovery_is_forced_although_the_last_log_lacks_a_batch_that_another_team_kn
     });
 }
 
-/// A log of the release before says the same whether it lacks a batch or cannot read it. Here it lacks
-/// one, since the simulator has no other way to make it say so.
 #[test]
 fn nothing_is_given_up_until_every_node_that_runs_is_upgraded() {
     let mut scenario = Scenario::calm(10);
@@ -574,6 +572,8 @@ fn nothing_is_given_up_until_every_node_that_runs_is_upgraded() {
     });
 }
 
+/// A log of the release before says the same whether it lacks a batch or cannot read it. Here it lacks
+/// one, since the simulator has no other way to make it say so.
 #[test]
 fn a_forced_recovery_drops_nothing_on_the_word_of_a_log_of_the_release_before() {
     let mut scenario = Scenario::calm(14);
@@ -1439,8 +1439,6 @@ async fn commit(database: &Database) {
     database.run(write).await.unwrap()
 }
 
-/// Every replica has written a slice of a heavy batch, and a forced recovery ends just before that batch.
-/// The slices are forged. They span "k", which the batch did not touch.
 /// All replicas seal the two ends of a shard, and serve its middle.
 #[test]
 fn a_shard_is_not_written_off_while_rows_between_its_holes_are_served() {
@@ -1491,6 +1489,58 @@ fn a_shard_is_not_written_off_while_rows_between_its_holes_are_served() {
     });
 }
 
+/// All replicas seal the start of their first shard. The operator does as `force-recover` advises.
+#[test]
+fn whole_shards_leave_excluded_machines_although_an_earlier_one_has_no_whole_copy() {
+    let mut scenario = Scenario::calm(13);
+    scenario.machines[..10].fill(vec![NodeClass::Pipeline]);
+    scenario.machines[10..].fill(vec![NodeClass::Storage]);
+    scenario.settings.shard_bytes_max = 16 << 10;
+    play(scenario, async |cluster, story| {
+        let (database, logs) = (&story.operator.database, logs(cluster, story).await);
+        for row in 0..100 {
+            let write = async |tx: Transaction| {
+                tx.set(format!("b{row:03}"), vec![0; 1000]);
+                Ok(())
+            };
+            database.run(write).await.unwrap();
+        }
+        set(database, "kept").await;
+        cluster.sleep(60 * SECOND).await;
+        let heavy = present(database).await.plus(1_000_000);
+        let (machines, stores) = (cluster.machines(), cluster.machines().split_off(10));
+        machines.iter().for_each(|machine| cluster.cut_power(machine));
+        for store in &stores {
+            let engine = store.nodes[0].drive.borrow().mount(&cluster.director).1;
+            let metadata = engine.open().await.unwrap().unwrap();
+            let mut manifest = decode_manifest(&metadata).unwrap().unwrap();
+            manifest.held.insert(KeyRange::new("", "a"), heavy);
+            engine
+                .write(Arc::new(SimpleBatch::default()), encode_manifest(&manifest))
+                .await
+                .unwrap();
+            engine.make_durable().await.unwrap();
+        }
+        logs[..3].iter().for_each(|log| put_in(log, &DiskImage::default()));
+        machines.iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(6 * SECOND).await;
+        let (database, file) = (force_recovery(cluster).await, cluster.file());
+        (0..3).for_each(|_| drop(cluster.add_machine(&[NodeClass::Storage])));
+        cluster.sleep(30 * SECOND).await;
+        let names = stores.iter().map(|store| store.name.clone()).collect();
+        configure(database.rpc(), &file, Configure::Exclude(names)).await.unwrap();
+        cluster.sleep(60 * SECOND).await;
+        stores.iter().for_each(|store| cluster.cut_power(store));
+        cluster.sleep(10 * SECOND).await;
+        let plan = WriteOff::plan(&database, &file).await.unwrap().unwrap();
+        assert_eq!(plan.ranges().count(), 1, "left whole shards on the excluded machines");
+        plan.carry_out(&database, &file).await.unwrap();
+        assert_eq!(get(&database).await, "kept");
+    });
+}
+
+/// Every replica has written a slice of a heavy batch, and a forced recovery ends just before that batch.
+/// The slices are forged. They span "k", which the batch did not touch.
 #[test]
 fn slices_of_a_dropped_batch_are_not_served_and_the_older_rows_in_them_are_not_erased() {
     let mut scenario = Scenario::calm(13);

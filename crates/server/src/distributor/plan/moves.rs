@@ -119,13 +119,16 @@ impl Planner {
         self.roster.server(assignee.node).holds(&shard.range, assigned_by, self.map.trim())
     }
 
+    pub(super) fn can_be_copied_from(&self, owner: &Replica, shard: &Shard) -> bool {
+        self.holds(owner, shard) || self.roster.server(owner.node).is_disabled_with(&shard.range)
+    }
+
     /// Whether a move of this shard could start now, given a destination with room.
     pub(super) fn can_leave(&self, entry: &Entry, urgency: Urgency) -> bool {
         let shard = &entry.shard;
         let is_source = |owner: &Replica| {
             let outbound = self.map.shares()[&owner.node].outbound;
-            (self.holds(owner, shard)
-                || self.roster.server(owner.node).is_disabled_with(&shard.range))
+            self.can_be_copied_from(owner, shard)
                 && outbound.bytes < OUTBOUND_FACTOR * self.flow_bytes_max(urgency)
         };
         !self.map.edit_is_full()

@@ -62,7 +62,7 @@ impl Planner {
         teams.sort_by_cached_key(|team| self.current_copies(team));
         while !teams.is_empty() {
             teams.retain(|team| {
-                self.first_at_rest(team).is_some_and(|begin| self.repair_shard(&begin))
+                self.next_to_repair(team).is_some_and(|begin| self.repair_shard(&begin))
             });
             repaired |= !teams.is_empty();
         }
@@ -76,6 +76,17 @@ impl Planner {
     pub(super) fn first_at_rest(&self, team: &Team) -> Option<Key> {
         let shards = self.map.teams().get(team)?;
         shards.iter().find(|begin| !self.map.moving().contains(*begin)).cloned()
+    }
+
+    /// A shard that has no whole copy cannot move, and must not hold up the others of its team.
+    fn next_to_repair(&self, team: &Team) -> Option<Key> {
+        let shards = self.map.teams().get(team)?.iter();
+        let mut at_rest = shards.filter(|begin| !self.map.moving().contains(*begin));
+        let whole = at_rest.find(|begin| {
+            let shard = &self.map.entry(begin).shard;
+            shard.owners.iter().any(|owner| self.can_be_copied_from(owner, shard))
+        });
+        whole.cloned().or_else(|| self.first_at_rest(team))
     }
 
     pub(super) fn is_fit(&self, team: &[Replica]) -> bool {
