@@ -59,6 +59,8 @@ The two changes to stories ask as much as is promised: no time is promised for t
 While no coordinator runs this release, status is that of 3cd6cf4. So it is in the moment before a challenge, and while every upgraded coordinator is down, is a suspect or rests, or nothing commits.
 It counts all of the above, and may forget a dead node that has no role and no shard.
 A node that it has forgotten, and that no controller of this release has ever heard of, is not listed later either. If `finalize` overlooks it, it exits when it is started with the old release.
+The new `force-recover` refuses only for the old nodes that it finds. Without a controller, those are the seeds, the coordinators, the pipeline and those that the operator names: nothing that is left lists the others.
+On real processes, it named two old coordinators, and not three old storage nodes. `no_recovery_is_forced_beside_an_old_node_that_is_neither_a_seed_nor_has_a_role` is expected to fail.
 The old command line still forces a recovery beside old nodes, with that release's flaws. A new controller then [does not believe an old log](old-log-believed.md).
 
 **Why there is no whole fix.** Only a coordinator can be the controller. Until one has been upgraded, and again once the last has been rolled back, none of our code runs where the answer is made.

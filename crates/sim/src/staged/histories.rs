@@ -572,6 +572,41 @@ fn nothing_is_given_up_until_every_node_that_runs_is_upgraded() {
     });
 }
 
+/// Known issue: old-nodes-counted.
+#[test]
+#[should_panic(expected = "overlooked an old storage node")]
+fn no_recovery_is_forced_beside_an_old_node_that_is_neither_a_seed_nor_has_a_role() {
+    let mut scenario = Scenario::calm(8);
+    scenario.machines[5..].fill(vec![NodeClass::Storage]);
+    scenario.machines[..5].fill(vec![NodeClass::Pipeline]);
+    play_speaking(
+        Some(ProtocolRange { oldest: 9, newest: 9 }),
+        scenario,
+        async |cluster, story| {
+            let (database, machines) = (&story.operator.database, cluster.machines());
+            set(database, "kept").await;
+            for node in machines[..7].iter().map(|machine| &machine.nodes[0]) {
+                cluster.take_down(node);
+                node.protocols.set(ProtocolRange::OWN);
+                cluster.bring_up(node);
+                cluster.sleep(5 * SECOND).await;
+            }
+            machines.iter().for_each(|machine| cluster.cut_power(machine));
+            machines[..3].iter().for_each(|machine| put_in(machine, &DiskImage::default()));
+            machines.iter().for_each(|machine| cluster.restore_power(machine));
+            cluster.sleep(15 * SECOND).await;
+            let (rpc, file) = (database.rpc(), cluster.file());
+            let named =
+                Refounding::force(rpc, &file, &[machines[7].nodes[0].address.clone()]).await;
+            assert!(named.err().unwrap().to_string().contains("with this release"));
+            assert!(
+                Refounding::force(rpc, &file, &[]).await.is_err(),
+                "overlooked an old storage node"
+            );
+        },
+    );
+}
+
 /// A log of the release before says the same whether it lacks a batch or cannot read it. Here it lacks
 /// one, since the simulator has no other way to make it say so.
 #[test]
