@@ -13,3 +13,5 @@ as in an import, a restore or a forced recovery. The command's own clock was rig
 The case before that one now keeps a second more.
 
 **Cost.** `--keep` keeps more: a quarter of a second for each break, and the whole time for which the backup was stopped, if there was a break meanwhile.
+
+**Second reader.** Read the fix, and ran the random mixtures for 200,000 more cases. Found nothing.

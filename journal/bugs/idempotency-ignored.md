@@ -13,3 +13,5 @@ By its source, FoundationDB 7.3.79 gives 1022 there (`determineCommitStatus`). A
 **Test.** `with_automatic_idempotency_a_forgotten_commit_is_not_retried`, which got 1021 and a retry before. The first case now ends with 32 errors, and a counter that is 32 ahead. The earlier test of the retry loop never cut its client off for long.
 
 **Cost.** Such a program gets an error where it got a retry. That takes half a minute of being cut off, and on FoundationDB a week. No message or format changes.
+
+**Second reader.** By reading only, found nothing. Set on a transaction, the option ends at `on_error`, like all but those that govern retries.

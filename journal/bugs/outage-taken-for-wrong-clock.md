@@ -15,3 +15,5 @@ gave the wrong clock's version and no error. So `restore --time` could be early 
 To dismiss no jump at all would refuse a month of times after a clock had been a month ahead for a second.
 
 **Cost.** Only more refusals: near a jump of the clock, for as long as all of the backup's outages took together. No format changes.
+
+**Second reader.** Read the fix, and ran the random mixtures for 200,000 more cases. Found nothing.

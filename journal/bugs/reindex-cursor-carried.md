@@ -22,3 +22,5 @@ One whole pass clears any entries that this bug has left.
 **Second reader.** `no_interleaving_leaves_a_stale_entry` interleaves two releases' saves, deletes and passes, with unknown outcomes and crashes, over records that have no list and stale entries. It passed 40,000 cases, on the store in memory.
 **One hole, fixed:** the hash was of the type's name, which two types can share, as those of two versions of one crate do. It is now of the type's id, so `reindex` asks for `R: 'static`.
 `a_cursor_is_refused_by_another_type_of_the_same_name` failed before.
+
+**Another second reader** read that fix, and found nothing.
