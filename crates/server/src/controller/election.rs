@@ -3,14 +3,15 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use futures::FutureExt;
 use ledgerline_protocol::{
-    Ballot, ClusterState, Process,
+    Ballot, ClusterState,
     messages::coordinator::{CoordinatorReply, Question},
 };
 use ledgerline_runtime::{Instant, race};
 
 use super::{
+    candidacy::{extra_wait, has_voters},
     old_controller::Challenger,
     paxos::{Deposed, Proposer},
 };
@@ -18,8 +19,6 @@ use crate::host::Host;
 
 /// Coordinators stand one after another, so that the first usually wins unopposed.
 const STAGGER: Duration = Duration::from_millis(8);
-/// A candidate waits this much longer for each of up to two broken links, and if it is a suspect.
-const EXTRA_WAIT: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_millis(40);
 const TIMEOUT_MIN: Duration = Duration::from_millis(600);
 pub const TIMEOUT_MAX: Duration = Duration::from_secs(10);
@@ -123,36 +122,6 @@ async fn passes_pre_vote(host: &Host) -> bool {
     };
     let count = has_voters(host, Question::PreVote);
     host.runtime.timeout(TIMEOUT_MAX, race(needless, count)).await.unwrap_or(false)
-}
-
-/// Whether enough coordinators for an election answer `question`, and can vote.
-pub(super) async fn has_voters(host: &Host, question: Question) -> bool {
-    let Some(known) = host.cluster_state() else { return false };
-    let (voters, mut needed) = host.lost.read(|lost| lost.quorum(&known));
-    let request = host.ask_coordinator(known.clone(), question);
-    let ask = |voter: usize| host.rpc.call(&known.coordinators.members[voter].address, &request);
-    let mut replies: FuturesUnordered<_> = voters.into_iter().map(ask).collect();
-    while needed > 0 {
-        match replies.next().await {
-            Some(Ok(CoordinatorReply::Answer(answer))) => needed -= usize::from(answer.caught_up),
-            Some(Ok(CoordinatorReply::Superseded(newer))) => {
-                host.learn(newer);
-                return false;
-            }
-            Some(Ok(CoordinatorReply::HasController)) | None => return false,
-            Some(Err(_)) => {}
-        }
-    }
-    true
-}
-
-pub(super) fn extra_wait(host: &Host) -> Duration {
-    let suspects = host.directives.read(|directives| directives.suspects.clone());
-    let is_suspect = |node: &Process| suspects.iter().any(|it| it.machine == node.machine);
-    // Nobody reaches a machine that is missing, and its loss must not delay every election.
-    let links = host.links.borrow();
-    let unexplained = links.broken.iter().filter(|peer| !is_suspect(peer)).count().min(2);
-    EXTRA_WAIT * (unexplained as u32 + u32::from(is_suspect(&host.info.process)))
 }
 
 /// `None` if this node is no coordinator.

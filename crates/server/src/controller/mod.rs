@@ -17,6 +17,7 @@
 //! [`requests`] feed too. [`crate::health`] explains failure detection as a whole.
 
 mod assessment;
+mod candidacy;
 mod changes;
 mod complaints;
 mod election;

@@ -15,7 +15,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::{Instant, probe};
 
-use super::election::{extra_wait, has_voters};
+use super::candidacy::{extra_wait, has_voters};
 use crate::{coordinator::Coordinator, host::Host, redundancy::FULL_REPORTS_SINCE};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(400);
