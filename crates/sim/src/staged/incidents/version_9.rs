@@ -36,7 +36,15 @@ const OLD: ProtocolRange = ProtocolRange { oldest: 9, newest: 9 };
 
 /// Plays `incident` on a cluster whose nodes all run the release before.
 fn stage(scenario: Scenario, incident: impl AsyncFnOnce(&Rc<Cluster>, &Story) + 'static) {
-    let report = run(seed(), scenario, async |cluster, history| {
+    stage_on(seed(), scenario, incident);
+}
+
+fn stage_on(
+    seed: u64,
+    scenario: Scenario,
+    incident: impl AsyncFnOnce(&Rc<Cluster>, &Story) + 'static,
+) {
+    let report = run(seed, scenario, async |cluster, history| {
         for node in cluster.nodes() {
             cluster.take_down(&node);
             node.protocols.set(OLD);
@@ -233,7 +241,7 @@ fn an_upgraded_coordinator_that_keeps_freezing_does_not_stop_commits() {
 /// Its own promise is rounds below the controller's ballot. It gets no role, so no recovery raises that.
 #[test]
 fn an_upgraded_coordinator_that_has_missed_elections_takes_the_office_again() {
-    stage(storage_machines(), async |cluster, story| {
+    let incident = async |cluster: &Rc<Cluster>, story: &Story| {
         upgrade_a_coordinator(cluster, story).await;
         check_soon_new_controller(cluster, story).await;
         let node = upgrade_a_coordinator(cluster, story).await;
@@ -255,7 +263,9 @@ fn an_upgraded_coordinator_that_has_missed_elections_takes_the_office_again() {
         cluster.network.heal(&links);
         cluster.sleep(60 * SECOND).await;
         assert!(has_new_controller(cluster, story), "left the office to the release before");
-    });
+    };
+    // On most seeds, something else raises the promise first.
+    (0..8).for_each(|index| stage_on(8 * seed() + index, storage_machines(), incident));
 }
 
 /// Known issue: old-nodes-counted.
