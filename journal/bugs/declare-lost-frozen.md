@@ -1,6 +1,6 @@
 # declare-lost-frozen
 
-**As it stands:** partly fixed. A machine that has been frozen for half an hour or so is taken for dead. The command dials every address of the machine that status knows, and nodes also look for it among the controller's suspects.
+**As it stands:** partly fixed. A machine that has been frozen for half an hour or so is taken for dead if a firewall drops datagrams. The command dials every address of the machine that status knows, and nodes also look for it among the controller's suspects.
 
 **Cause.** Both looked only where the cluster state has a coordinator or a log.
 
@@ -15,8 +15,20 @@
 
 **Another reader,** on real processes. A frozen machine with only shards was refused at once, after a minute, and across two changes of controller. Without a controller it could not be named.
 
-**What is left** is that reader's. A frozen process is known by its kernel taking connections. The other nodes leave about two a second in that queue (194 in 80 s, and 48 in 30 s for a coordinator), which holds 4,096.
-Once it is full, the kernel says nothing, as if the machine were off. With the queue filled by hand, the command took the machine.
-`a_frozen_machine_whose_kernel_takes_no_more_connections_cannot_be_declared_lost` is expected to fail.
+**Frozen for long.** That reader found this. A frozen process is known by its kernel taking connections. The other nodes leave about two a second in that queue (194 in 80 s, and 48 in 30 s for a coordinator), which holds 4,096.
+Once it is full, the kernel says nothing, as if the machine were off, and the command took the machine.
 
-No fix was tried. A refusal at another port would show that the host is up. But a dead node behind a firewall or a forwarded port looks the same, and could then never be declared lost.
+**Its fix,** by a **second reader.** A running kernel refuses connections to a process that is gone. So if the port is silent, the command sends datagrams to it, which a running kernel refuses too.
+If they are refused and the port is still silent, the machine counts as running. It keeps no state, and changes no message.
+
+`a_frozen_machine_whose_kernel_takes_no_more_connections_cannot_be_declared_lost` was expected to fail, and passes. With `somaxconn` at 16, the nodes filled the queues of two frozen ones by themselves in 40 s.
+The old command took the one that it was tried on, and the new one refused both. It took a machine for which all packets were dropped. Nobody else has read this fix.
+
+**Its cost.** The command takes 2 s longer for a machine that is off. A dead node looks frozen if only its TCP port is filtered, or forwarded by a gateway. `--behind-gateway` skips this one check.
+
+**What is left.** If a firewall drops the datagrams or their refusals, nothing that the command sends is answered: `a_machine_that_is_frozen_for_long_behind_a_firewall_cannot_be_declared_lost` is expected to fail.
+Three more ways were weighed, and none was built:
+
+- Remember that a node was frozen until its port refuses. One that is then switched off could never be declared lost.
+- Use a waiting connection again, and do not dial anew. That changes how every node reconnects, in code that the simulator does not run. Commands and older clients would still fill the queue, only more slowly.
+- Have each node keep one connection to a frozen peer, with TCP's keepalive, and answer `Seek` by it. That passes any firewall, until those nodes restart. It is the one to try next.

@@ -4,6 +4,7 @@
 use std::{
     collections::BTreeSet,
     io::{self, IsTerminal},
+    net::SocketAddr,
     time::Duration,
 };
 
@@ -15,10 +16,19 @@ use ledgerline_protocol::{
     Address, Machine,
     status::{NodeStatus, Status},
 };
-use tokio::{io::AsyncReadExt, net::TcpStream, time::timeout};
+use tokio::{
+    io::AsyncReadExt,
+    net::{TcpStream, UdpSocket, lookup_host},
+    time::{sleep, timeout},
+};
 
 use super::{Cluster, ClusterArgs};
 use crate::terminal::say;
+
+/// For each step of the search for a frozen process.
+const LIMIT: Duration = Duration::from_secs(2);
+/// So many are sent to a host within that time, in case some are lost.
+const DATAGRAMS: u32 = 4;
 
 #[derive(Args)]
 pub struct DeclareLost {
@@ -29,6 +39,9 @@ pub struct DeclareLost {
     /// Do not ask for confirmation, which is asked for only at a terminal
     #[arg(long, short)]
     yes: bool,
+    /// Go on although its host answers and its port does not, as when a gateway speaks for it
+    #[arg(long)]
+    behind_gateway: bool,
 }
 
 impl DeclareLost {
@@ -47,7 +60,7 @@ impl DeclareLost {
         }
         let (life, freeze) = futures::join!(
             admin::sign_of_life(cluster.database.rpc(), &cluster.file, &machine),
-            sign_of_freeze(&cluster, &status, &machine),
+            sign_of_freeze(&cluster, &status, &machine, self.behind_gateway),
         );
         if let Some(sign) = life.or(freeze) {
             bail!(
@@ -62,12 +75,28 @@ impl DeclareLost {
 }
 
 /// Looks for a frozen process on `machine`. One answers nobody, but its kernel still takes
-/// connections for it.
-async fn sign_of_freeze(cluster: &Cluster, status: &Status, machine: &Machine) -> Option<String> {
-    const LIMIT: Duration = Duration::from_secs(2);
+/// connections for it. Once thousands are waiting, the kernel ignores further ones, whereas it
+/// would refuse them if the process were gone.
+async fn sign_of_freeze(
+    cluster: &Cluster,
+    status: &Status,
+    machine: &Machine,
+    is_behind_gateway: bool,
+) -> Option<String> {
     let is_mute = async |address: &Address| {
-        let connecting = timeout(LIMIT, TcpStream::connect(address.as_str()));
-        let mut stream = connecting.await.ok()?.ok()?;
+        let connect = || timeout(LIMIT, TcpStream::connect(address.as_str()));
+        let mut connected = connect().await;
+        if connected.is_err() && !is_behind_gateway && is_host_up(address).await {
+            // The host may have only just started, or a packet have been lost.
+            connected = connect().await;
+            if connected.is_err() {
+                return Some(format!(
+                    "the host of {address} is up and does not refuse connections there (if a \
+                     gateway or firewall only makes it seem so, add --behind-gateway)"
+                ));
+            }
+        }
+        let mut stream = connected.ok()?.ok()?;
         let silence = timeout(LIMIT, stream.read_u8()).await.err();
         silence.map(|_| format!("it takes connections at {address}, although it says nothing"))
     };
@@ -83,6 +112,23 @@ async fn sign_of_freeze(cluster: &Cluster, status: &Status, machine: &Machine) -
     up.for_each(|node| _ = addresses.remove(&node.info.process.address));
     let signs = join_all(addresses.into_iter().map(is_mute)).await;
     signs.into_iter().flatten().next()
+}
+
+/// No node listens for datagrams, so a kernel that runs refuses them.
+async fn is_host_up(address: &Address) -> bool {
+    let send = async |to: SocketAddr| {
+        let socket = UdpSocket::bind(if to.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" }).await?;
+        socket.connect(to).await?;
+        for _ in 0..DATAGRAMS {
+            socket.send(&[0]).await?;
+            sleep(LIMIT / DATAGRAMS).await;
+            socket.take_error()?.map_or(Ok(()), Err)?;
+        }
+        io::Result::Ok(())
+    };
+    let Ok(Ok(hosts)) = timeout(LIMIT, lookup_host(address.as_str())).await else { return false };
+    let mut errors = join_all(hosts.map(send)).await.into_iter().filter_map(Result::err);
+    errors.any(|error| error.kind() == io::ErrorKind::ConnectionRefused)
 }
 
 fn confirm(machine: &Machine) -> Result<()> {
