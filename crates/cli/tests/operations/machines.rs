@@ -3,8 +3,14 @@
 use std::{process::Stdio, time::Duration};
 
 use ledgerline_cli::local::Signal;
-use ledgerline_protocol::status::{NodeStatus, Role, Status};
-use tokio::{net::TcpStream, time::timeout};
+use ledgerline_protocol::{
+    Address,
+    status::{NodeStatus, Role, Status},
+};
+use tokio::{
+    net::{TcpStream, UdpSocket},
+    time::timeout,
+};
 
 use crate::{Fixture, command, eventually, increment};
 
@@ -53,23 +59,48 @@ async fn a_frozen_machine_that_is_neither_a_coordinator_nor_a_log_cannot_be_decl
     assert!(fixture.run(&declare).await.output().contains("is lost"));
 }
 
-/// Known issue: declare-lost-frozen. The other nodes fill that queue by themselves, in half an hour or so.
+/// Freezes `node-4`, and fills its kernel's queue of connections. The other nodes do that by themselves
+/// in half an hour or so. It is a coordinator, so the command finds it whoever is the controller.
+async fn freeze_for_long(fixture: &mut Fixture) -> Address {
+    eventually(fixture.cluster.wait_for_full_strength()).await;
+    let address = fixture.cluster.plan().address(4);
+    fixture.cluster.node(4).signal(Signal::STOP);
+    let is_up = |it: &NodeStatus| it.info.process.address == address && it.down_for.is_none();
+    eventually(fixture.cluster.wait_for(|s| s.available && !s.nodes.iter().any(is_up))).await;
+    let connect = || timeout(Duration::from_secs(2), TcpStream::connect(address.as_str()));
+    // One attempt may run out of time only because this process was held up.
+    let mut unanswered = 0;
+    while unanswered < 3 {
+        match connect().await {
+            // A connection that is reset stays in the queue, and frees our port at once.
+            Ok(stream) => (_, unanswered) = (stream.unwrap().set_zero_linger(), 0),
+            Err(_) => unanswered += 1,
+        }
+    }
+    address
+}
+
 #[tokio::test]
-#[should_panic(expected = "a frozen machine was declared lost")]
 async fn a_frozen_machine_whose_kernel_takes_no_more_connections_cannot_be_declared_lost() {
     let mut fixture = Fixture::start(|plan| plan.nodes = 5).await;
-    let status = eventually(fixture.cluster.wait_for_full_strength()).await;
-    let index = status.nodes.iter().position(|it| !it.roles.contains(&Role::Controller)).unwrap();
-    let frozen = status.nodes[index].info.process.clone();
-    fixture.cluster.node(index).signal(Signal::STOP);
-    eventually(fixture.cluster.wait_for(|s| s.nodes.iter().any(|it| it.down_for.is_some()))).await;
-    let connect = || timeout(Duration::from_secs(5), TcpStream::connect(frozen.address.as_str()));
-    // A connection that is reset stays in the queue, and frees our port at once.
-    while let Ok(Ok(stream)) = connect().await {
-        stream.set_zero_linger().unwrap();
-    }
-    let outcome = fixture.run(&["declare-lost", "--yes", frozen.machine.as_str()]).await;
-    fixture.cluster.node(index).kill();
+    freeze_for_long(&mut fixture).await;
+    let declare = ["declare-lost", "--yes", "node-4"];
+    fixture.run(&declare).await.fails_with(&["still running", "--behind-gateway"]);
+    // A dead machine can look just so.
+    let insist = ["declare-lost", "--yes", "--behind-gateway", "node-4"];
+    assert!(fixture.run(&insist).await.output().contains("is lost"));
+    fixture.cluster.node(4).kill();
+}
+
+/// Known issue: declare-lost-frozen. The socket stands for a firewall that drops datagrams.
+#[tokio::test]
+#[should_panic(expected = "a frozen machine was declared lost")]
+async fn a_machine_that_is_frozen_for_long_behind_a_firewall_cannot_be_declared_lost() {
+    let mut fixture = Fixture::start(|plan| plan.nodes = 5).await;
+    let address = freeze_for_long(&mut fixture).await;
+    let _firewall = UdpSocket::bind(address.as_str()).await.unwrap();
+    let outcome = fixture.run(&["declare-lost", "--yes", "node-4"]).await;
+    fixture.cluster.node(4).kill();
     assert!(!outcome.success, "a frozen machine was declared lost");
 }
 
