@@ -15,3 +15,9 @@ But the controller learned of that node by a survey, once a second. The node's b
 
 **What it does not reach.** An empty node at a member's address counts as that member's erased disk, even if the real one is only late at another address. Beside two old disks that is a third fault.
 Two more of those 200 seeds lost their last commit so: the good disk was late at the address of an old one, which had moved on. The controller then sees just what it sees in [moved-log-beside-blank-one](moved-log-beside-blank-one.md).
+
+**Second reader,** by running 200 other shuffles: two disks old or erased, nodes late or restarting during the seal, and no other node at the good disk's address. None lost a commit, and 39 failed when blank replies were ignored.
+18 waited either way, and with the fix all of them after the good disk had moved too. That is the cost of the earlier fix.
+
+The two seeds above were played again, and break no promise. In both, all three addresses that had acknowledged the commit were answered for by an old or an empty disk, and the good one was off. The promise is for two.
+To wait there would undo moved-log-beside-blank-one. The guide now says that an empty node at a moving one's address counts as a lost disk.

@@ -13,3 +13,5 @@
 **Cost.** None. No message or format changes.
 
 **What it does not reach.** By reading: such a store that stays off until the cluster has been founded once more. It is kept, and waits or is copied anew, as before.
+
+**Second reader,** by reading only. The new case needs the number and the version of the store's batch to be those of the recovery's end. That is all that a log's answer would have shown, so it admits no dropped history that the comparison would refuse.

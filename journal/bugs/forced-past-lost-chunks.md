@@ -13,3 +13,7 @@
 **Cost.** That commit and all later ones are dropped, as the guide says of a commit that the last log has missed. No message or format changes.
 
 **What it does not reach.** By reading: a commit above the highest watermark that any log knows. That takes a last log which both ends within a second of the store, and has a gap just before it.
+
+**Second reader,** by running that story on 42 seeds, with one team or two. Nothing was dropped that could be kept: not if the first chunks were on bad sectors for a while, if the last log's reads failed,
+if it or the other team came and went during the recovery, or if the stores had the commit. With the chunks gone, the commit was dropped whole, with the one after it.
+Three seeds lost the last log just as the command began, and got no further. In the one that was traced, no new founding had begun.

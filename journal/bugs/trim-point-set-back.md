@@ -37,9 +37,13 @@ An earlier attempt searched once a node had been down for that long, and found n
 
 `logs_that_have_trimmed_all_that_they_may_are_not_damaged` and `held_commits_are_copied_although_the_trim_point_is_forgotten` failed before. `lost_chunks_of_a_held_commit_do_not_pass_for_trimmed` fails without the look at the commits,
 which the mutant `trim-samples-skip-chunks` removes. A random story passed on 50 seeds: holds that move, chunked commits, segments down to one batch, up to three power cuts of some or all, and then the loss of all first logs.
-The cost is one small request to each retired log every 20 s. No message or format changes. Nobody else has read this part.
+The cost is one small request to each retired log every 20 s. No message or format changes.
 
 **Second reader** of the first fix, by reading only. Nothing was found. A log that has trimmed more than the controller knows counts as having none of those batches, which cannot raise the margin.
 
 **Second reader** of the second. No way to trim too far was found: the samples that are read are true, and the rule is applied to them with the holds of the moment. The last two cases are that reader's.
 A hold that was placed too late, on commits that were trimmed already, also makes the search fail. `status` says after a power cut that no failure is survivable, until the hold is released. That is no bug: its commits have no copy.
+
+**Second reader** of the last two cases, by running. A lookup that only runs out of time also counts as a batch that no log gives, so logs may be trimmed up to a second closer to a hold than before.
+That was forced: 15 to 50% of the lookups for the earlier sample failed, and mostly every distributor searched. The random story passed on 74 runs, with 152 such samples. Each feed had every held row after all first logs were lost.
+By reading, a later search may then stop short of that point, and `status` err on the safe side again. No run showed it. Giving up the search if the batch can be read after all was tried, and left out: under the same failures, at least 7 of 14 seeds did not heal in time.
