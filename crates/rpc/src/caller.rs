@@ -6,7 +6,7 @@ use std::{
     panic::{AssertUnwindSafe, resume_unwind},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     task::Waker,
     time::Duration,
@@ -61,6 +61,7 @@ struct Dialer {
     cluster_identity: ClusterIdentity,
     protocols: ProtocolRange,
     loopback: Option<Loopback>,
+    received_bytes: AtomicUsize,
 }
 
 struct Loopback {
@@ -87,7 +88,8 @@ impl Rpc {
 
     fn with(runtime: Runtime, cluster: ClusterId, loopback: Option<Loopback>) -> Self {
         let (cluster_identity, protocols) = (ClusterIdentity::new(cluster), runtime.protocols());
-        let dialer = Dialer { runtime, cluster_identity, protocols, loopback };
+        let dialer =
+            Dialer { runtime, cluster_identity, protocols, loopback, received_bytes: 0.into() };
         Self { dialer: Arc::new(dialer), peers: Arc::default() }
     }
 
@@ -97,6 +99,11 @@ impl Rpc {
 
     pub fn cluster_identity(&self) -> &ClusterIdentity {
         &self.dialer.cluster_identity
+    }
+
+    /// All that has arrived on these connections and on [separate](Self::separate) ones. It wraps.
+    pub fn received_bytes(&self) -> usize {
+        self.dialer.received_bytes.load(Relaxed)
     }
 
     /// The founding that this process has joined, if any.
@@ -569,6 +576,7 @@ impl Connection {
             if frame_bytes > SMALL_FRAME_BYTES_MAX {
                 peer.large_reply_bytes.fetch_add(bytes, Relaxed);
             }
+            peer.dialer.received_bytes.fetch_add(arrived - before, Relaxed);
             peer.signs_of_life.fetch_add(1, Relaxed);
             while let Some((Header { kind, tag, id }, body)) = reader.next(FRAME_BYTES_MAX)? {
                 if id > last_answered || kind == Kind::Pong {

@@ -160,8 +160,8 @@ async fn probe_link(host: Rc<Host>, prober: Rc<RefCell<Prober>>, peer: Address) 
     let (Some((took, theirs)), Some(link)) = (answer, prober.links.get_mut(&peer)) else { return };
     (link.is_probe_pending, link.round_trip) = (false, Some(took / 2));
     let now = runtime.now();
-    let delay = link.quickest.compare(took, prober.loss.is_under_load(now), now);
-    prober.loss.on_probe(delay, now);
+    let carried_bytes = host.intake.carried_bytes().wrapping_add(host.rpc.received_bytes());
+    prober.loss.on_probe(link.quickest.compare(took, now), carried_bytes, now);
     let packets = [runtime.packets_to(&peer), theirs];
     let before = std::mem::replace(&mut link.packets, packets);
     match link.works.replace(was_prompt || took < limit) {

@@ -5,6 +5,7 @@
 //!
 //! A sound link drops packets too, when its queue is full, and any other node's would under that load.
 //! Then the probes of all peers wait in that queue, and nothing counts until one is prompt again.
+//! A bad link can be slow as well, so a delay is taken for a queue only while the node moves bulk.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -23,6 +24,8 @@ const WINDOW: Duration = Duration::from_secs(5);
 const PACKETS_PER_LOSS: i64 = 100;
 /// A verdict takes this many lost packets, in as many different tenths of the window.
 const LOSSES_MIN: i64 = 3;
+/// A node moves bulk if it carries this much within a second: a sixth of what a link of 100 Mbit/s can.
+const BULK_BYTES: usize = 2 << 20;
 
 /// What a connection has carried since its last probe.
 #[derive(Clone, Copy, Default)]
@@ -61,18 +64,31 @@ pub struct PacketLoss {
     loaded_until: Instant,
     last_losses: BTreeMap<Machine, Instant>,
     lossy_until: Instant,
+    /// What the node had carried when the present count began, and when that was.
+    carried: (usize, Instant),
+    /// It lasts for a window, since what the node passes on as a caller is not counted.
+    bulk_until: Instant,
     last_prompt_probe: Instant,
     /// How many have met a queue since.
     queued_probes: usize,
 }
 
 impl PacketLoss {
-    /// Takes a probe's delay, before its counts.
-    pub fn on_probe(&mut self, delay: Delay, now: Instant) {
+    /// Takes a probe's delay, before its counts, and a wrapping total of the node's traffic.
+    pub fn on_probe(&mut self, delay: Delay, carried_bytes: usize, now: Instant) {
+        let (bytes, seconds) =
+            (carried_bytes.wrapping_sub(self.carried.0), (now - self.carried.1).as_secs_f64());
+        let is_bulk = bytes as f64 >= BULK_BYTES as f64 * seconds.max(1.0);
+        if is_bulk {
+            self.bulk_until = now + WINDOW;
+        }
+        if is_bulk || seconds >= 1.0 {
+            self.carried = (carried_bytes, now);
+        }
         match delay {
-            Delay::Prompt => (self.last_prompt_probe, self.queued_probes) = (now, 0),
-            Delay::Queued => self.queued_probes += 1,
-            Delay::Long => {}
+            Delay::Queued if now < self.bulk_until => self.queued_probes += 1,
+            Delay::Long if now < self.bulk_until => {}
+            _ => (self.last_prompt_probe, self.queued_probes) = (now, 0),
         }
     }
 

@@ -8,8 +8,8 @@ use ledgerline_runtime::Instant;
 const QUEUEING_MAX: Duration = Duration::from_millis(10);
 /// Linux's least retransmission timeout. A probe that is so late may have been lost itself.
 const RETRANSMISSION: Duration = Duration::from_millis(200);
-/// A delay that lasts for this long without load counts as distance, or a link that has become slow could hide its losses.
-const QUEUE_TIME_MAX: Duration = Duration::from_secs(10);
+/// A delay that lasts for this long counts as distance, or a link that has become slow could hide its losses.
+const QUEUE_TIME_MAX: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Delay {
@@ -23,15 +23,12 @@ pub enum Delay {
 #[derive(Default)]
 pub struct Quickest {
     took: Option<Duration>,
-    /// When a probe was last prompt, or load explained that it was not.
+    /// When a probe was last prompt.
     confirmed: Instant,
 }
 
 impl Quickest {
-    pub fn compare(&mut self, took: Duration, is_under_load: bool, now: Instant) -> Delay {
-        if is_under_load {
-            self.confirmed = now;
-        }
+    pub fn compare(&mut self, took: Duration, now: Instant) -> Delay {
         let known = self.took.filter(|_| now - self.confirmed < QUEUE_TIME_MAX);
         let quickest = *self.took.insert(known.map_or(took, |it| it.min(took)));
         if took <= quickest + quickest / 4 + QUEUEING_MAX {
@@ -50,13 +47,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_delay_that_lasts_without_load_counts_as_distance() {
+    fn a_delay_that_lasts_counts_as_distance() {
         let (mut quickest, millis) = (Quickest::default(), Duration::from_millis);
-        let probes = [(1, 0), (40, 1), (300, 2), (40, 9), (40, 10), (1, 11), (40, 12)];
-        let delays = probes
-            .map(|(took, at)| quickest.compare(millis(took), false, Instant(millis(at * 1000))));
+        let probes = [(1, 0), (40, 1), (300, 2), (40, 29), (40, 30), (1, 31), (40, 32)];
+        let delays =
+            probes.map(|(took, at)| quickest.compare(millis(took), Instant(millis(at * 1000))));
         use Delay::*;
         assert_eq!(delays, [Prompt, Queued, Long, Queued, Prompt, Prompt, Queued]);
-        assert_eq!(quickest.compare(millis(40), true, Instant(millis(60_000))), Queued);
     }
 }

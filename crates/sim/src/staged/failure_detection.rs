@@ -82,6 +82,31 @@ fn a_log_that_loses_two_packets_in_a_hundred_loses_its_role_within_five_seconds(
     }
 }
 
+/// Its probes are as late as behind a full queue.
+#[test]
+fn a_sequencer_whose_link_becomes_both_lossy_and_slow_loses_its_role() {
+    stage(twelve_machines(), async |cluster, story| {
+        let sequencer = view(story).cluster_state.generation.clone().unwrap().sequencer;
+        let lossy = machine_at(cluster, &sequencer.address);
+        let links = cluster.network.machines().into_iter().map(|to| Link { from: lossy.id, to });
+        let links = Vec::from_iter(links);
+        let work = async {
+            loop {
+                story.commit().await;
+            }
+        };
+        let trouble = async {
+            cluster.sleep(3 * SECOND).await;
+            cluster.network.lose_packets(&links, 3);
+            cluster.network.slow_down(&links, Duration::from_millis(15));
+            cluster.sleep(5 * SECOND).await;
+        };
+        race(trouble, work).await;
+        assert!(!has_pipeline_role(story, &lossy), "the lossy sequencer still has its role");
+        assert_eq!(problems(story).await, [(sequencer.address, Problem::PacketLoss)]);
+    });
+}
+
 /// It took some luck, so the loss is heavy and the seeds are many.
 #[test]
 fn a_lossy_sequencer_blames_no_sound_log() {
