@@ -57,7 +57,6 @@ These have no name and no test. Later changes have drawn most of their seeds ane
 - Wide seed 1574 once failed to found its cluster, and the lossy machine's story once failed on seed 49.
 - Of 1,600 seeds of `--progress --wide`, six failed. Not all were traced to a known issue.
 - On real processes, beside ten writers of 9.9 MB, a node of 256 MiB peaked at 271. [logs-keep-what-they-read](bugs/logs-keep-what-they-read.md) is a likely cause, but no later run passed the budget, with that fix or without.
-- On links of 100 Mbit/s and overbooked cores, a commit of 9.9 MB was too old for a minute, in two runs of `short-queues`. Its four copies alone take 3.3 s of its five.
 - Two of 400 wide seeds, patched for two log teams and a hold, failed on progress where hardware stalls for over a second. They were not traced.
 
 ## Not run

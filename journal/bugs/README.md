@@ -13,6 +13,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [full-queue-taken-for-loss](full-queue-taken-for-loss.md) | On narrow links with short queues, large commits got a sound node taken for lossy. Rarely, they still do | partly fixed |
 | [hidden-crowd](hidden-crowd.md) | Many nodes that cannot see that they share cores may keep losing their controller | open |
 | [large-commits-outrun-storage](large-commits-outrun-storage.md) | Many writers of large commits kept storage so far behind that no read was served. A sudden flood still can, and so can smaller commits | partly fixed |
+| [largest-commit-has-no-margin](largest-commit-has-no-margin.md) | On a narrow network with overbooked cores, the largest commit can be too old on every attempt | open |
 | [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |
 | [old-nodes-counted](old-nodes-counted.md) | Status counts damaged logs and bad disks while the controller still runs 3cd6cf4 | open |
 | [payloads-pass-budget](payloads-pass-budget.md) | Logs and the sequencer held what all proxies had in flight, beyond their memory budget. Before `finalize` they still do | partly fixed |

@@ -22,7 +22,7 @@ and delays none. The scenario `short-queues` has real queues, and four runs of f
 **Cost.** A node that does lose packets is not named while it moves bulk and all its probes are 10 to 200 ms late, whether for a queue or for its own work. If its link has become that much slower too,
 the verdict waits until the bulk has ended for 5 s, or for up to 30 s.
 
-**Limits.** A queue of under 5 ms is not seen. And 100 Mbit/s is barely enough for 10 MB: on overbooked cores such a commit can be too old again and again, with no recovery. One run of three had that before the fix, and one of four after.
+**Limits.** A queue of under 5 ms is not seen. And 100 Mbit/s is barely enough for 10 MB: on overbooked cores such a commit can be [too old again and again](largest-commit-has-no-margin.md), with no recovery. One run of three had that before the fix, and one of four after.
 
 **Second reader.** The first fix took any load for an excuse, with no end. A sequencer whose link became both lossy and 15 ms slower then kept its role for 28 s on one seed, and for all 30 s on two, while `status` named no loss. Before, it took 1.4 s.
 So now only bulk excuses a delay, and the verdict on a sequencer or a log takes 1.0 to 2.2 s again. `a_sequencer_whose_link_becomes_both_lossy_and_slow_loses_its_role` fails on six seeds of six if any traffic counts as bulk.

@@ -9,7 +9,8 @@ use ledgerline_runtime::race;
 
 use super::{SECOND, application, chosen_seed, play_in_parallel, seed, stage, stage_on};
 use crate::{
-    cluster::Cluster,
+    cluster::{Cluster, Machine},
+    faults::Misbehaviour,
     scenario::Scenario,
     staged::inspect::{machine_at, problems, status, view},
     story::Story,
@@ -300,6 +301,36 @@ fn a_commit_that_the_network_cannot_carry_in_time_is_too_old_and_causes_no_recov
         assert!(matches!(transaction.commit().await, Err(Error::TooOld)));
         cluster.sleep(3 * SECOND).await;
         assert_eq!(story.operator.generation(), before);
+    });
+}
+
+/// Known issue: largest-commit-has-no-margin. With cores of their own, the first attempt takes four seconds.
+#[test]
+#[should_panic(expected = "the largest commit was never served")]
+fn the_largest_commit_is_served_on_a_narrow_network_with_overbooked_cores() {
+    stage(Scenario::calm(5), async |cluster, _| {
+        let database = application(cluster);
+        cluster.network.limit_bandwidth(12_500_000);
+        let share_core = async |machine: Rc<Machine>| {
+            let rng = cluster.rng.fork();
+            loop {
+                cluster.sleep(rng.millis(5.0, 15.0)).await;
+                let wait = cluster.sleep(rng.millis(60.0, 120.0));
+                Misbehaviour::Pause.during(cluster, &machine, wait).await;
+            }
+        };
+        let commit = async {
+            for _ in 0..4 {
+                let transaction = database.begin();
+                (0..99).for_each(|part| transaction.set(part.to_string(), [0; 100_000]));
+                if transaction.commit().await.is_ok() {
+                    return;
+                }
+            }
+            panic!("the largest commit was never served");
+        };
+        race(commit, async { _ = join_all(cluster.machines().into_iter().map(share_core)).await })
+            .await;
     });
 }
 
