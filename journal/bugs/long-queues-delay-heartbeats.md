@@ -34,7 +34,24 @@ and none knows of the others. Now copies have connections of their own, which ar
 `what_follows_a_large_commit_never_causes_a_recovery_with_long_queues` and its twin play the seeds from 616 to 10,000.
 
 That costs one more connection from a destination to each source, and a round trip for each doubling of its window. Where delays vary by over 30 ms, a source may send a destination only 64 kB in a round trip,
-so repairs are slower there. We did not measure that.
+so repairs are slower there.
+
+**Second reader of the copies' pacing.** We timed `exclude`, once for each figure unless there are two. No copy stalled. Only long links whose delay varies widely pay, and there the data is short of a copy for longer.
+
+| | before | paced |
+|---|---|---|
+| real nodes on an overbooked machine, 300 MB to a new node | 213 and 195 MB/s | 231 and 158 MB/s |
+| the same, with 1% of its packets lost | 181 MB/s | 217 MB/s |
+| the same, at 200 Mbit/s | 24 MB/s | 24 MB/s |
+| simulated, some 55 MB, round trips of 10 to 30 ms | 1.3 s | 1.3 s |
+| round trips of 40 to 120 ms | 5.9 s | 6.6 s |
+| round trips of 100 to 300 ms | 8.8 and 8.9 s | 31 and 39 s |
+| 1% lost, and 10% | 2.6 s, 26 s | 2.0 s, 27 s |
+| nodes that run for a third of their time | 2.5 s | 2.0 s |
+| 10 Mbit/s, 20 MB | 9.3 s | 8.5 s |
+
+With the real 3cd6cf4 as the sources it was 191 MB/s, and as the destination 215. Nodes of 256 MiB peaked at about 150, as before, and the destination had four more descriptors.
+The stories play all the seeds that they did, and more. We did not play those up to 10,000.
 
 **Long links.** On a long link the window grows by less than double, and shrinks when the delay varies. On real nodes 200 ms apart, `bench large` took 10 s and 2.5 attempts at the median, against 2.7 s before the fix.
 In the simulator such commits never succeeded. Now a client that took over 30 ms to connect is not paced, and no commit is for more than 1.5 s. So those can still fill a long queue, as before.
