@@ -14,6 +14,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [hidden-crowd](hidden-crowd.md) | Many nodes that cannot see that they share cores may keep losing their controller | open |
 | [large-commits-outrun-storage](large-commits-outrun-storage.md) | Many writers of large commits kept storage so far behind that no read was served. A sudden flood still can, and so can smaller commits | partly fixed |
 | [largest-commit-has-no-margin](largest-commit-has-no-margin.md) | On a narrow network with overbooked cores, the largest commit can be too old on every attempt | open |
+| [lossy-verdict-is-late](lossy-verdict-is-late.md) | A log that lost packets could keep its role for over five seconds. Rarely, it still does | partly fixed |
 | [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |
 | [old-nodes-counted](old-nodes-counted.md) | Status counts damaged logs and bad disks while the controller still runs 3cd6cf4 | open |
 | [payloads-pass-budget](payloads-pass-budget.md) | Logs and the sequencer held what all proxies had in flight, beyond their memory budget. Before `finalize` they still do | partly fixed |
@@ -108,7 +109,6 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [long-bounds-swell-map](long-bounds-swell-map.md) | With long keys and terabytes of data, the shard map grew too large to read or keep | fixed |
 | [long-keys-memory](long-keys-memory.md) | With long keys, memory grew with the data, even after a restart | fixed |
 | [long-queues-delay-heartbeats](long-queues-delay-heartbeats.md) | On a narrow network with long queues, a commit of megabytes could cause a needless recovery | fixed |
-| [lossy-verdict-is-late](lossy-verdict-is-late.md) | A log that lost packets could keep its role for over five seconds | fixed |
 | [lost-coordinator-hides-advice](lost-coordinator-hides-advice.md) | A coordinator that was back after it was declared lost kept `status` from naming a missing one | fixed |
 | [manifest-grows](manifest-grows.md) | RocksDB's MANIFEST grew with uptime, and so did the next start | fixed |
 | [mapped-range-tuples](mapped-range-tuples.md) | A stored value killed the application that read it by a mapped range, and the id 2^64 - 1 was missed | fixed |

@@ -1,6 +1,6 @@
 # lossy-verdict-is-late
 
-**As it stands:** fixed. A node that may be losing packets sends enough of them to tell. Before, a log that lost a few percent sometimes kept its role for over five seconds.
+**As it stands:** partly fixed. A node that may be losing packets sends more of them, to tell sooner. A log that loses 2% still keeps its role for over five seconds in about one simulated run of 600, against one of twenty before.
 
 **How it showed.** At 9d21692, the lossy machine's story failed on seed 27, and on no other of 223. With 3% loss we then timed 700 seeds: 2.3 s on average, over 4 s on four, and 5.2 s at worst.
 
@@ -24,7 +24,12 @@ Bystanders, crowds and nodes behind a full queue add none. With 2% lost, over 20
 
 **Not chosen.** Counting accepted connections too. It would about double the packets, since much of a log's own traffic goes to the two links that are set aside, and it needs the runtime to learn who has dialled.
 
-**Test.** `a_log_that_loses_two_packets_in_a_hundred_loses_its_role_within_five_seconds` plays a hundred seeds, and failed before.
+**Tests.** `a_log_that_loses_two_packets_in_a_hundred_seldom_keeps_its_role_for_five_seconds` plays 200 seeds, and lets four be late, where nine were before.
+`a_log_that_loses_two_packets_in_a_hundred_loses_its_role_within_five_seconds` searches, and is expected to fail.
 
 **Cost.** Under load, up to 80 pings a second from each role holder, and 200 just after a loss. A node with two lossy links sends 800, and opens a connection to each peer that it probes. No message has changed.
 The verdict is still a matter of chance, and the nearer a loss is to 1%, the later it comes.
+
+**Second reader.** Of the seeds from 100 to about 700, one was still late, so the bug is open again. We did not trace it, and tried no further fix. With 3% lost, the lossy machine's story passed on 81 more seeds, from 147 on.
+With 3% or 10% lost both ways on only two links of the sequencer, six runs named no node as lossy. Crowds were not tried.
+By reading, the pings to a frozen peer are bounded: each frees its slot when it is dropped, they end once the link counts as broken, and a connection that stays silent is closed after five seconds.
