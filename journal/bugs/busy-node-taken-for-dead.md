@@ -12,3 +12,5 @@ It is not [every-node-starved](every-node-starved.md) or [hidden-crowd](hidden-c
 **What a fix needs.** Something that answers for a node while its event loop waits for a core, and knows that it has not hung. Or a longer timeout while a large commit is under way, which a freeze at that moment would pay for. We tried neither.
 
 **Test.** `a_large_commit_gets_no_node_taken_for_dead_on_overbooked_cores` is expected to fail, and did on 20 seeds of 20. Each node there waits for 400 ms after every 20 ms of work.
+
+**Second reader.** The test also failed as expected on the seeds from 21 to 60. We checked nothing else.

@@ -28,3 +28,4 @@ the verdict waits until the bulk has ended for 5 s, or for up to 30 s.
 So now only bulk excuses a delay, and the verdict on a sequencer or a log takes 1.0 to 2.2 s again. `a_sequencer_whose_link_becomes_both_lossy_and_slow_loses_its_role` fails on six seeds of six if any traffic counts as bulk.
 Of the same 120 seeds with short queues, 4 failed before that change and 6 after. To tell bulk by the probes' counts of packets was worse: 12 of 100 failed, and a log with many small commits still had the excuse.
 Busy cores, and a network whose round trips vary from 15 to 45 ms, did not delay the verdict even with the first fix.
+On real nodes, with the change, three runs of `short-queues` had no recovery, and `loss` named a lossy sequencer within about a second.

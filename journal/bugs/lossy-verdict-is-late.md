@@ -30,6 +30,6 @@ Bystanders, crowds and nodes behind a full queue add none. With 2% lost, over 20
 **Cost.** Under load, up to 80 pings a second from each role holder, and 200 just after a loss. A node with two lossy links sends 800, and opens a connection to each peer that it probes. No message has changed.
 The verdict is still a matter of chance, and the nearer a loss is to 1%, the later it comes.
 
-**Second reader.** Of the seeds from 100 to about 700, one was still late, so the bug is open again. We did not trace it, and tried no further fix. With 3% lost, the lossy machine's story passed on 81 more seeds, from 147 on.
+**Second reader.** Of the seeds from 100 to about 700, one was still late, so the bug is open again. We did not trace it, and tried no further fix. With 3% lost, the lossy machine's story passed on 81 more seeds, from 147 on, before the last change to full-queue-taken-for-loss.
 With 3% or 10% lost both ways on only two links of the sequencer, six runs named no node as lossy. Crowds were not tried.
 By reading, the pings to a frozen peer are bounded: each frees its slot when it is dropped, they end once the link counts as broken, and a connection that stays silent is closed after five seconds.
