@@ -15,7 +15,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::race;
 
-use super::{SECOND, TIME_LIMIT, margins::stage_at_length};
+use super::{SECOND, TIME_LIMIT, chosen_seed, margins::stage_at_length_on, seed};
 use crate::{
     cluster::{Cluster, Machine},
     scenario::Scenario,
@@ -40,9 +40,16 @@ pub(super) async fn expect_row(story: &Story) {
 pub(super) fn with_owners_and_spares(
     incident: impl AsyncFnOnce(&Rc<Cluster>, &Story, &[Rc<Machine>], &[Rc<Machine>]) + 'static,
 ) {
+    with_owners_and_spares_on(seed(), incident);
+}
+
+pub(super) fn with_owners_and_spares_on(
+    seed: u64,
+    incident: impl AsyncFnOnce(&Rc<Cluster>, &Story, &[Rc<Machine>], &[Rc<Machine>]) + 'static,
+) {
     let mut scenario = Scenario::calm(5);
     scenario.machines[3..].fill(vec![NodeClass::Pipeline]);
-    stage_at_length(scenario, async |cluster, story| {
+    stage_at_length_on(seed, scenario, async |cluster, story| {
         let set = async |transaction: Transaction| {
             transaction.set("kept", "yes");
             Ok(())
@@ -213,7 +220,11 @@ fn a_move_that_has_kept_a_dead_destination_ends_once_an_owner_is_back() {
 /// The store goes into quarantine, where it still has the row.
 #[test]
 fn a_shard_that_was_written_off_is_not_cleared_again_when_its_only_owner_finds_damage() {
-    with_owners_and_spares(async |cluster, story, owners, _| {
+    chosen_seed().map_or(0..40, |seed| seed..seed + 1).for_each(damage_the_only_owner);
+}
+
+fn damage_the_only_owner(seed: u64) {
+    with_owners_and_spares_on(seed, async |cluster, story, owners, _| {
         let (database, file) = (&story.operator.database, cluster.file());
         // While the first logs are there, a founder rebuilds its store from them.
         assert!(story.operator.configure(Configure::Proxies(Some(2))).await);

@@ -59,12 +59,20 @@ pub(super) fn stage_at_length(
     scenario: Scenario,
     incident: impl AsyncFnOnce(&Rc<Cluster>, &Story) + 'static,
 ) {
-    let report = run(seed(), scenario, async |cluster, history| {
+    stage_at_length_on(seed(), scenario, incident);
+}
+
+pub(super) fn stage_at_length_on(
+    seed: u64,
+    scenario: Scenario,
+    incident: impl AsyncFnOnce(&Rc<Cluster>, &Story) + 'static,
+) {
+    let report = run(seed, scenario, async |cluster, history| {
         let story = Story::found(cluster.clone(), history).await?;
         story.heal().await?;
         story.within(300 * SECOND, "get through the incident", incident(&cluster, &story)).await
     });
-    assert_eq!(report.violation, None);
+    assert_eq!(report.violation, None, "seed {seed}");
 }
 
 pub(super) fn storage_machines() -> Scenario {
