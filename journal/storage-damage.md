@@ -57,4 +57,4 @@ Each place in storage, a node's start and the engine that destroys rows or files
 | the collector's removal of value files, and `trash` | the store's own index; a rename that was already decided | never in quarantine; not looked at anew |
 | saving an identity, and renaming the label | the label, or the seeds | a wrong id erases nothing that others lack. [An unknown store is moved away](bugs/guessed-id-erases-store.md) |
 
-A store does not name its cluster or its node. If a person puts another cluster's `storage` under a node's intact identity, nothing tells, and it may be followed, served or erased as the node's own. That is by reading. A cure needs an id in the store, and so a new format.
+A store does not name its cluster or its node. [A file beside it does](bugs/foreign-store-served.md), so a node refuses another's `storage`.

@@ -71,6 +71,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [feeds-fill-narrow-link](feeds-fill-narrow-link.md) | On a very narrow network, a change feed that catches up fills the links | fixed |
 | [flush-behind-failed-compaction](flush-behind-failed-compaction.md) | A store with no room for a compaction could flush only while that had filled the disk, so no clear reached it | fixed |
 | [force-recover-refuses](force-recover-refuses.md) | `force-recover` refused with three logs gone, or while one owner was up with a useless store | fixed |
+| [foreign-store-served](foreign-store-served.md) | Another cluster's folder `storage`, put beside a node's identity, was served as the node's own | fixed |
 | [fork-child-waits](fork-child-waits.md) | A child of `fork()` that used the C API waited for ever | fixed |
 | [fork-shares-event-loop](fork-shares-event-loop.md) | Children that were forked before `fdb_run_network` took each other's events, and could crash | fixed |
 | [full-disk-keeps-garbage](full-disk-keeps-garbage.md) | A node whose disk was almost at its last block kept spare log segments, and collected no garbage | fixed |

@@ -129,6 +129,12 @@ pub trait Engine {
     /// Moves all that was quarantined or set aside to where nothing opens or destroys it.
     fn disown_quarantined(&self) -> Pending<()>;
 
+    /// Whose the stores are said to be. There are several names only if a person has mixed two folders.
+    fn owners(&self) -> Pending<Vec<String>>;
+
+    /// Durably makes `name`, which must be fit for a file's name, the only owner. No wipe removes it.
+    fn set_owner(&self, name: String) -> Pending<()>;
+
     /// Appends the value of `key` to `value`, and says whether there was one.
     fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>>;
 

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use futures::future::LocalBoxFuture;
+use futures::future::{LocalBoxFuture, ready};
 
 use crate::{Batch, Cached, Direction, Engine, EngineError, Limit, Pending, Result, Rows, Visitor};
 
@@ -96,6 +96,7 @@ struct Disk {
     /// The stores that were quarantined, oldest first.
     quarantine: Vec<ModelDisk>,
     disowned: Vec<ModelDisk>,
+    owner: Option<String>,
 }
 
 #[derive(Clone)]
@@ -363,6 +364,16 @@ impl Engine for ModelEngine {
         self.run(Operation::Open, |disk| {
             disk.check_device().map(|()| disk.disowned.append(&mut disk.quarantine))
         })
+    }
+
+    fn owners(&self) -> Pending<Vec<String>> {
+        let disk = self.disk.0.borrow();
+        ready(disk.check_device().map(|()| Vec::from_iter(disk.owner.clone()))).boxed_local()
+    }
+
+    fn set_owner(&self, name: String) -> Pending<()> {
+        let mut disk = self.disk.0.borrow_mut();
+        ready(disk.check_device().map(|()| disk.owner = Some(name))).boxed_local()
     }
 
     fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>> {

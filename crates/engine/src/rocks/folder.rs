@@ -1,6 +1,7 @@
 //! The engine's folder, which has the store in `live`, and those quarantined in `quarantine`, `quarantine.2` and
 //! so on. Files that were [set aside](set_aside) have folders of their own. What is not known to be this
-//! node's goes to `unknown-1` and so on, which only a person deletes.
+//! node's goes to `unknown-1` and so on, which only a person deletes. The name of an empty file, `owner-…`, says
+//! whose the folder is.
 //!
 //! The last release left later stores in `quarantine-2` and so on. Those are kept as long as the others, but never
 //! opened. It let the logs be trimmed past them at once.
@@ -22,6 +23,7 @@ use crate::Result;
 const LIVE: &str = "live";
 const QUARANTINE: &str = "quarantine";
 const UNKNOWN: &str = "unknown";
+const OWNER_PREFIX: &str = "owner-";
 
 /// The place of one store, which may be open.
 pub(super) struct Slot {
@@ -156,17 +158,37 @@ impl Slot {
         Ok(sync_folder(&self.folder)?)
     }
 
+    pub fn owners(&self) -> Result<Vec<String>> {
+        self.suffixes_after(OWNER_PREFIX)
+    }
+
+    /// Renames a file if there is one, since a full disk may have no room for another.
+    pub fn set_owner(&self, name: &str) -> Result<()> {
+        let path = |name: &str| self.folder.join(format!("{OWNER_PREFIX}{name}"));
+        let old = self.owners()?;
+        if old.is_empty() {
+            std::fs::create_dir_all(&self.folder)?;
+            std::fs::File::create(path(name))?;
+        }
+        old.iter().try_for_each(|old| std::fs::rename(path(old), path(name)))?;
+        Ok(sync_folder(&self.folder)?)
+    }
+
     fn folders_named(&self, prefix: &str) -> Result<Vec<PathBuf>> {
-        let mut paths = Vec::new();
+        let own = self.suffixes_after(prefix)?.into_iter().filter(|it| is_own_suffix(it));
+        Ok(own.map(|suffix| self.folder.join(format!("{prefix}{suffix}"))).collect())
+    }
+
+    fn suffixes_after(&self, prefix: &str) -> Result<Vec<String>> {
+        let mut suffixes = Vec::new();
         if self.folder.try_exists()? {
             for entry in std::fs::read_dir(&self.folder)? {
                 let name = entry?.file_name();
-                if name.to_str().and_then(|it| it.strip_prefix(prefix)).is_some_and(is_own_suffix) {
-                    paths.push(self.folder.join(name));
-                }
+                let suffix = name.to_str().and_then(|it| it.strip_prefix(prefix));
+                suffixes.extend(suffix.map(String::from));
             }
         }
-        Ok(paths)
+        Ok(suffixes)
     }
 
     /// Renames the folder first, so that a crash cannot leave half a database.

@@ -161,6 +161,16 @@ impl Engine for RocksEngine {
         self.writer.run(move || slot.disown_all_quarantined())
     }
 
+    fn owners(&self) -> Pending<Vec<String>> {
+        let slot = self.own.clone();
+        self.writer.run(move || slot.owners())
+    }
+
+    fn set_owner(&self, name: String) -> Pending<()> {
+        let slot = self.own.clone();
+        self.writer.run(move || slot.set_owner(&name))
+    }
+
     fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>> {
         self.run_inline(|store| store.get_cached(&self.cache_only, key, value))
     }

@@ -6,6 +6,8 @@
 //! identity has been removed, if it has a store, even one that cannot be opened. A store never runs under a
 //! new id, and a folder with neither identity nor label is used only if it holds no data that can be read.
 //! A store there that cannot be read may be of any cluster, so it is moved out of the way, and never deleted.
+//!
+//! Stores do not say whose they are either, so the engine's folder has a label of its own.
 
 use std::{io, sync::Arc};
 
@@ -84,12 +86,41 @@ impl Identity {
             match former_id(&names, engine).await? {
                 // Saved with the next cluster state. Until then each start finds the identity lost.
                 Some(node) => identity.node = node,
-                None => file.save(&identity).await?,
+                // It has no store. A label that is left must go before the id is saved.
+                None => {
+                    engine.set_owner(identity.owner()).await.map_err(io::Error::other)?;
+                    file.save(&identity).await?
+                }
             }
         }
+        identity.claim_stores(engine, is_saved).await?;
         // An older release keeps no label. A full disk must not keep the node from starting.
         _ = identity.replace_labels(disk, &names).await;
         Ok((file, identity))
+    }
+
+    fn owner(&self) -> String {
+        format!("cluster-{}{NODE_INFIX}{}", self.cluster, self.node)
+    }
+
+    /// Refuses stores of another node, which may be of an earlier founding. If the id is only a guess, they
+    /// need only be of this cluster.
+    async fn claim_stores(&self, engine: &dyn Engine, is_id_saved: bool) -> Result<(), NodeError> {
+        // A disk that fails must not keep the node from starting.
+        let Ok(owners) = engine.owners().await else { return Ok(()) };
+        let expected = self.owner();
+        let is_of_cluster =
+            |it: &str| it.split(NODE_INFIX).next() == expected.split(NODE_INFIX).next();
+        match owners.iter().find(|it| **it != expected) {
+            Some(_) if !is_id_saved && owners.iter().all(|it| is_of_cluster(it)) => {
+                engine.set_owner(expected).await.map_err(io::Error::other)?
+            }
+            Some(found) => return Err(NodeError::ForeignStore { found: found.clone(), expected }),
+            // An older release keeps no label. A full disk must not keep the node from starting.
+            None if owners.is_empty() => _ = engine.set_owner(expected).await,
+            None => {}
+        }
+        Ok(())
     }
 
     pub(super) async fn save_label(&self, disk: &dyn Disk) -> io::Result<()> {

@@ -59,6 +59,11 @@ pub enum NodeError {
     )]
     StoreWithoutNodeId,
     #[error(
+        "the folder `storage` is of {found}, but this is {expected}: put this node's own back, or move \
+         that one away. If you know that it has the data of this very cluster, remove its file `owner-{found}`"
+    )]
+    ForeignStore { found: String, expected: String },
+    #[error(
         "the data folder has no intact `identity.0` or `identity.1`, and its `founding-` file names the \
          node that runs at {address}: after `-node-`, put the id that this node logged at its last start"
     )]

@@ -294,6 +294,12 @@ impl Drive {
         self.engine.add_to_quarantine(&image.engine);
     }
 
+    /// Only while no process has the drive mounted.
+    #[cfg(test)]
+    pub fn replace_stores(&mut self, image: &DiskImage) {
+        self.engine = image.engine.snapshot();
+    }
+
     /// Whether corruption is still on the drive, noticed or not.
     pub fn is_corrupt(&self) -> bool {
         let State { files, flips, bad_sectors, .. } = &mut *self.folder.0.lock();

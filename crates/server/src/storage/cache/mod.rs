@@ -192,6 +192,14 @@ impl Engine for Cache {
         self.0.engine.disown_quarantined()
     }
 
+    fn owners(&self) -> Pending<Vec<String>> {
+        self.0.engine.owners()
+    }
+
+    fn set_owner(&self, name: String) -> Pending<()> {
+        self.0.engine.set_owner(name)
+    }
+
     fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>> {
         if let Some(found) = self.0.pages.borrow().get(key) {
             value.extend_from_slice(found.unwrap_or_default());

@@ -1,0 +1,19 @@
+# foreign-store-served
+
+**As it stands:** fixed. It gave wrong answers, and took a person's mistake: another cluster's folder `storage` beside a node's own identity.
+
+**How it showed.** It was found by going through [all that erases rows](../storage-damage.md#what-erases-rows). In the simulator the node applied this cluster's commits to the other's store, and served the other's row, on three of three seeds.
+On real processes, where the store's last version was ahead of the next batch's, it panicked with "versions must rise". By reading, a store that is behind the logs was quarantined, and then deleted.
+
+**Cause.** A store names neither its cluster nor its node. It was taken for the node's own, at whatever batch number it had.
+
+**Fix.** An empty file `storage/owner-cluster-…-node-…` names both, and a node refuses to start if they are not its own (`node/identity.rs`). That is before any store is opened.
+The node's id tells an earlier `init` under the same cluster file, and stays through `readdress` and `force-recover`. If the identity is lost, the id is [only a guess](guessed-id-erases-store.md), and only the cluster is compared.
+
+**Option that lost.** An id in the store's manifest. The last release could not read that.
+
+**Test.** `a_store_of_another_cluster_is_neither_served_nor_erased` failed before. The mutant is `identity-foreign-store-taken`.
+
+**Cost.** One more file, which earlier builds ignore. No message or stored layout changes. To give a node the store of another in the same cluster, a person must now remove that file.
+
+**What it does not reach.** A folder that only earlier builds have used, or a single store such as `live` that is copied without the file. Those are still taken for the node's own.
