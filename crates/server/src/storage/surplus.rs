@@ -89,12 +89,17 @@ impl Storage {
         Some(held)
     }
 
-    /// The first shard's part of `range`, if a node that the map names for it has all of that in its live store.
+    /// The first shard's part of `range`, if a node that the map names for it has all of that in its live store,
+    /// or an operator has given it up.
     async fn served_start_of(&self, range: &KeyRange) -> Option<KeyRange> {
         let (runtime, rpc) = (&self.host.runtime, &self.host.rpc);
         let job = self.database.run(|tx| copy::look_up(tx, range.clone()));
-        let Job { range, shard, version, .. } =
+        let Job { range, shard, version, new_owner } =
             runtime.timeout(TIMEOUT, job).await.ok()?.ok()??;
+        // Its new owner may have no room to start it, and be waiting like this for another shard.
+        if new_owner.is_some() {
+            return Some(range);
+        }
         let (reverse, is_bulk) = (false, true);
         let scan =
             Scan { version, range: range.clone(), reverse, rows_max: 1, bytes_max: 1, is_bulk };

@@ -2,7 +2,7 @@
 
 use std::{rc::Rc, sync::Arc};
 
-use ledgerline_client::{Database, Transaction, admin::WriteOff};
+use ledgerline_client::{Database, Options, Transaction, admin::WriteOff};
 use ledgerline_engine::{Fault, SimpleBatch};
 use ledgerline_protocol::{
     KeyRange, Version,
@@ -10,6 +10,7 @@ use ledgerline_protocol::{
         control::Configure,
         storage::{Get, ReadError},
     },
+    shard_map::{Shard, shard_key},
 };
 use ledgerline_runtime::race;
 use ledgerline_server::storage::parts::{decode_manifest, encode_manifest};
@@ -22,6 +23,7 @@ use crate::{
     cluster::{Cluster, Machine, Node},
     staged::inspect::machine_at,
     story::Story,
+    world::DiskTrouble,
 };
 
 async fn set_row(database: &Database) {
@@ -133,5 +135,43 @@ fn a_shard_that_was_written_off_to_a_node_that_had_kept_it_is_not_cleared_again(
         }
         let node = &write_off(cluster, story).await.nodes[0];
         assert_not_cleared_again(cluster, story, node).await;
+    });
+}
+
+/// Each copies nothing until it has discarded a store that cannot be opened, and that may have the other's shard.
+#[test]
+fn new_owners_that_are_short_of_room_do_not_wait_for_each_other() {
+    with_owners_and_spares(async |cluster, story, owners, spares| {
+        let (database, file) = (&story.operator.database, cluster.file());
+        lose(cluster, story, owners).await;
+        let whole = users_shard(story).await;
+        let split = async |tx: Transaction| {
+            for range in [KeyRange::new("", "m"), KeyRange::new("m", KeyRange::USER.end)] {
+                tx.set(shard_key(&range.begin), Shard { range, ..whole.clone() }.encode());
+            }
+            Ok(())
+        };
+        database.with_options(Options::system()).run(split).await.unwrap();
+        let free = cluster.scenario.settings.disk_reserve_bytes / 2 * 3;
+        let machines = [&cluster.machines()[..3], spares].concat();
+        for node in machines.iter().map(|it| &it.nodes[0]) {
+            cluster.take_down(node);
+            let image = node.drive.borrow().image();
+            node.drive.borrow().add_to_quarantine(&image);
+            node.drive.borrow().quarantined_stores()[0].inject(Fault::CorruptMetadata);
+            node.drive.borrow().set_trouble(Some(DiskTrouble::Full(free)));
+            cluster.bring_up(node);
+            cluster.sleep(5 * SECOND).await;
+        }
+        let plan = WriteOff::plan(database, &file).await.unwrap().unwrap();
+        assert_eq!(plan.ranges().count(), 2);
+        race(
+            async { plan.carry_out(database, &file).await.unwrap() },
+            cluster.sleep(TIME_LIMIT / 2),
+        )
+        .await;
+        let read = database.run(async |tx| futures::try_join!(tx.get("a"), tx.get("z")));
+        let rows = story.within(TIME_LIMIT, "start the shards", read).await.unwrap();
+        assert_eq!(rows, Ok((None, None)));
     });
 }
