@@ -5,6 +5,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 
 | bug | what happened | now |
 |---|---|---|
+| [write-off-clears-kept-copy](write-off-clears-kept-copy.md) | `force-recover` clears a lost shard although a former owner has kept it | open |
 | [busy-queues-slow-hot-key](busy-queues-slow-hot-key.md) | A hot key is hardly served while thousands of transactions wait for a saturated client or cluster | open |
 | [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | A clear of older rows does not help storage that has no room for the rows before it | open |
 | [containers-take-no-turns](containers-take-no-turns.md) | Stores in containers that share a disk below its reserve, but no folder of it, could free nothing after a clear. Without `fallocate` they still can | partly fixed |
