@@ -3,7 +3,7 @@
 **As it stands:** fixed. It gave wrong answers, and took a person's mistake: another cluster's folder `storage` beside a node's own identity.
 
 **How it showed.** It was found by going through [all that erases rows](../storage-damage.md#what-erases-rows). In the simulator the node applied this cluster's commits to the other's store, and served the other's row, on three of three seeds.
-On real processes, where the store's last version was ahead of the next batch's, it panicked with "versions must rise". By reading, a store that is behind the logs was quarantined, and then deleted.
+On real processes it panicked with "versions must rise". By reading, a store that is behind the logs was quarantined, and then deleted.
 
 **Cause.** A store names neither its cluster nor its node. It was taken for the node's own, at whatever batch number it had.
 
@@ -13,6 +13,7 @@ The node's id tells an earlier `init` under the same cluster file, and stays thr
 **Option that lost.** An id in the store's manifest. The last release could not read that.
 
 **Test.** `a_store_of_another_cluster_is_neither_served_nor_erased` failed before. The mutant is `identity-foreign-store-taken`.
+On real processes the node now refuses, and the rows stay. Five nodes went from 3cd6cf4 to this build and back, with the file in place. No second reader has tried this fix.
 
 **Cost.** One more file, which earlier builds ignore. No message or stored layout changes. To give a node the store of another in the same cluster, a person must now remove that file.
 

@@ -25,3 +25,6 @@ It is now renamed to `storage/unknown-1` and so on before the node joins, and on
 If the disk had no room for the empty file, the wrong id was saved all the same, and the next start erased the last copy: `a_node_with_a_wrong_label_does_not_erase_its_last_copy_after_a_start_on_a_full_disk`. There is no such file any more.
 By reading, two such nodes that were each given a written-off shard would have waited for each other, and the word of a replica counted while only its quarantined store answered. Both went with the same change.
 Forty crashes at random moments find nothing now: `a_node_with_a_wrong_label_does_not_erase_its_last_copy_however_often_it_crashes`.
+
+**Second reader** of the move to `unknown-1`, on real processes. Another cluster's store without `CURRENT`, alone in a new node's folder, was deleted at de3fcf1, and is now kept with its rows. The node joins as a new one, and is not refused.
+The story that was changed for this is stricter, by reading: it had demanded that the store be discarded in the end, and now demands that it stays.

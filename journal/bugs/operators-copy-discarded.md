@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **What it does not reach.** A copy that is named as the engine would name it, such as `quarantine.2`. The guide says to copy to elsewhere.
+
+**Second reader,** by reading, and by running the engine's tests: nothing found.

@@ -23,7 +23,14 @@ This replaces the guard of [guessed-id-erases-store](guessed-id-erases-store.md)
 
 **Tests.** `a_store_is_not_erased_on_the_word_of_a_map_that_a_forced_recovery_has_set_back` and `a_former_owner_keeps_its_store_if_those_that_have_replaced_it_are_lost` failed before. The mutants are `identity-guess-believed` and `shards-late-map-believed`.
 
-**Cost.** One look-up and two requests to each replica for every such shard, one shard after another. With a store that cannot be read, that is every shard of the cluster, which should take minutes at 100,000. That was not measured.
+**Cost.** One look-up and two requests to each replica for every such shard, one shard after another. With a store that cannot be read, that is every shard of the cluster: in the simulator, at round trips of 0.5 ms, 28 s for 10,000 and 110 s for 40,000. A node that returns after it was replaced has such a store.
 While one of them has no sound replica that answers, the node frees no space by dropping shards or deleting its quarantine. No message or format changes.
 
 **What it does not reach.** The rows are only kept for a person to salvage. The cluster does not use them, and `force-recover` does not look for them before it writes the shard off.
+
+**Second reader,** by running. A write-off clears a kept copy even if it is up to date, which is [still open](write-off-clears-kept-copy.md).
+
+A write-off did not always end the wait. Two new owners that were short of room, each with a store that cannot be opened, waited for each other's shard for ever:
+`new_owners_that_are_short_of_room_do_not_wait_for_each_other` failed on three of three seeds. A shard that is marked as written off now counts as served.
+
+With a patch that kept every node from erasing for up to 20 s at a time, again and again, 300 seeds of the simulator passed. So they found no kept range that was served stale, or wrongly counted as a copy.

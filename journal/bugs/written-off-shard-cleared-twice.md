@@ -22,6 +22,8 @@ After that it copies like any other, from its own quarantine too.
 `a_shard_can_be_written_off_again_wherever_its_new_owner_crashes` crashes it at six moments, and finds no wait without end.
 
 The change of the first story in 2f33435e is as strict, by reading. The faults, the 50 ms and the row that must be read are the same. Its owners are destroyed rather than erased, and no founder can rebuild the shard from the logs, which could only have hidden the bug.
-But the suite plays it on one seed, where it played 40. It passes on seeds 1 to 20.
+But it left the story on one seed, where it had played 40. It plays those again.
 
 A new owner that had [kept the range](unassigned-last-copy-erased.md) had nothing to start, and so left the mark. The command now asks it first, and then sets none: `a_shard_that_was_written_off_to_a_node_that_had_kept_it_is_not_cleared_again` failed before.
+
+**Second reader** of the present fix. The two stories of a crash in `write_offs.rs` pass on seeds 1 to 20. Reading found no way to a second clear. A write-off among nodes of mixed builds was not run.
