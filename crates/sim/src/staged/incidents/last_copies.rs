@@ -15,7 +15,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::race;
 
-use super::{SECOND, TIME_LIMIT, margins::stage_at_length};
+use super::{SECOND, TIME_LIMIT, chosen_seed, margins::stage_at_length_on, seed};
 use crate::{
     cluster::{Cluster, Machine},
     scenario::Scenario,
@@ -40,9 +40,16 @@ pub(super) async fn expect_row(story: &Story) {
 pub(super) fn with_owners_and_spares(
     incident: impl AsyncFnOnce(&Rc<Cluster>, &Story, &[Rc<Machine>], &[Rc<Machine>]) + 'static,
 ) {
+    with_owners_and_spares_on(seed(), incident);
+}
+
+pub(super) fn with_owners_and_spares_on(
+    seed: u64,
+    incident: impl AsyncFnOnce(&Rc<Cluster>, &Story, &[Rc<Machine>], &[Rc<Machine>]) + 'static,
+) {
     let mut scenario = Scenario::calm(5);
     scenario.machines[3..].fill(vec![NodeClass::Pipeline]);
-    stage_at_length(scenario, async |cluster, story| {
+    stage_at_length_on(seed, scenario, async |cluster, story| {
         let set = async |transaction: Transaction| {
             transaction.set("kept", "yes");
             Ok(())
@@ -213,7 +220,11 @@ fn a_move_that_has_kept_a_dead_destination_ends_once_an_owner_is_back() {
 /// The store goes into quarantine, where it still has the row.
 #[test]
 fn a_shard_that_was_written_off_is_not_cleared_again_when_its_only_owner_finds_damage() {
-    with_owners_and_spares(async |cluster, story, owners, _| {
+    chosen_seed().map_or(0..40, |seed| seed..seed + 1).for_each(damage_the_only_owner);
+}
+
+fn damage_the_only_owner(seed: u64) {
+    with_owners_and_spares_on(seed, async |cluster, story, owners, _| {
         let (database, file) = (&story.operator.database, cluster.file());
         // While the first logs are there, a founder rebuilds its store from them.
         assert!(story.operator.configure(Configure::Proxies(Some(2))).await);
@@ -379,5 +390,40 @@ fn a_node_with_a_wrong_label_does_not_erase_its_last_copy_however_often_it_crash
         cluster.bring_up(node);
         expect_row(story).await;
         story.heal().await.unwrap();
+    });
+}
+
+/// Known issue: write-off-clears-kept-copy.
+/// The node has been replaced, and the logs still reach back to it when it returns.
+#[test]
+#[should_panic(expected = "would clear rows that a running node serves")]
+fn a_shard_is_not_written_off_while_a_former_owner_serves_it() {
+    with_owners_and_spares(async |cluster, story, owners, _| {
+        let (database, file, former) = (&story.operator.database, cluster.file(), &owners[0]);
+        let node = &former.nodes[0];
+        cluster.sleep(10 * SECOND).await;
+        cluster.take_down(node);
+        while users_shard(story).await.assignees().any(|it| it.machine == former.name) {
+            cluster.sleep(SECOND / 100).await;
+        }
+        let shard = users_shard(story).await;
+        shard.assignees().for_each(|it| cluster.destroy(&machine_at(cluster, &it.address)));
+        cluster.bring_up(node);
+        cluster.sleep(TIME_LIMIT / 2).await;
+        let version = database.run(|tx| tx.read_version()).await.unwrap();
+        let row = database.rpc().call(&node.address, &Get { version, key: "kept".into() }).await;
+        assert_eq!(row.unwrap(), Ok(Some("yes".into())));
+
+        let plan = WriteOff::plan(database, &file).await.unwrap();
+        assert!(plan.is_none(), "would clear rows that a running node serves");
+        let obstacles = WriteOff::obstacles(database, &file).await.unwrap();
+        assert_eq!(obstacles, [node.address.clone()].into());
+        cluster.take_down(node);
+        cluster.sleep(10 * SECOND).await;
+        let plan = WriteOff::plan(database, &file).await.unwrap().unwrap();
+        plan.carry_out(database, &file).await.unwrap();
+        cluster.bring_up(node);
+        story.heal().await.unwrap();
+        assert_eq!(database.run(|tx| tx.get("kept")).await, Ok(None));
     });
 }
