@@ -6,7 +6,7 @@ use ledgerline_cli::local::Plan;
 use ledgerline_client::Error;
 use ledgerline_protocol::{
     KeyRange,
-    status::{Distribution, Role},
+    status::{Distribution, NodeStatus, Role},
 };
 
 use crate::{Fixture, command, eventually, increment};
@@ -84,11 +84,31 @@ async fn after_three_coordinators_lose_their_disks_only_a_forced_recovery_goes_o
 
 #[tokio::test]
 async fn a_forced_recovery_names_the_keys_without_a_copy_and_serves_the_rest() {
+    let (said, left) = lose_a_team_and_force_a_recovery(true).await;
+    assert!(said.contains("No node that is up has a copy of these keys"), "{said}");
+    assert!((1..KEYS.into()).contains(&left), "{left}");
+}
+
+/// Mostly they have all that was lost, but that depends on when their disks were last written.
+#[tokio::test]
+async fn a_forced_recovery_takes_what_former_owners_still_have_on_their_disks() {
+    let (said, left) = lose_a_team_and_force_a_recovery(false).await;
+    assert!(
+        left == usize::from(KEYS) || said.contains("No node that is up has a copy"),
+        "{left}: {said}"
+    );
+}
+
+const KEYS: u8 = 200;
+
+/// Returns what the command said, and how many keys are left. Until the drop of a shard is durable, its
+/// former owner has it again after a restart.
+async fn lose_a_team_and_force_a_recovery(awaits_durable_drops: bool) -> (String, usize) {
     let mut fixture = Fixture::start(|plan| {
         (plan.nodes, plan.node_arguments) = (5, vec!["--shard-size=32KiB".into()]);
     })
     .await;
-    let (database, keys) = (fixture.cluster.database().clone(), || (0..200u8).map(|n| [b'k', n]));
+    let (database, keys) = (fixture.cluster.database().clone(), || (0..KEYS).map(|n| [b'k', n]));
     for key in keys() {
         let write = database.run(|tx| async move {
             tx.set(key, [1; 5000]);
@@ -96,10 +116,18 @@ async fn a_forced_recovery_names_the_keys_without_a_copy_and_serves_the_rest() {
         });
         eventually(write).await.unwrap();
     }
+    let is_at_rest = |map: &Distribution| map.shards > 20 && map.shards_moving == 0;
+    if awaits_durable_drops {
+        eventually(fixture.cluster.wait_for(|it| it.distribution.iter().any(is_at_rest))).await;
+        // By then each node has read its last assignment.
+        let dropped = database.run(|tx| tx.read_version()).await.unwrap().plus(2_000_000);
+        let has_synced =
+            |node: &NodeStatus| node.report.storage.iter().all(|it| it.durable.version > dropped);
+        eventually(fixture.cluster.wait_for(|it| it.nodes.iter().all(has_synced))).await;
+    }
     // A team that holds some of those keys but not the shard map, and is not about to change.
     let team = eventually(async {
         loop {
-            let is_at_rest = |map: &Distribution| map.shards > 20 && map.shards_moving == 0;
             fixture.cluster.wait_for(|it| it.distribution.iter().any(is_at_rest)).await;
             let holders = database.view().get().unwrap().map_holders.clone();
             let mut shards = database.run(|tx| tx.locations(KeyRange::USER)).await.unwrap();
@@ -119,9 +147,7 @@ async fn a_forced_recovery_names_the_keys_without_a_copy_and_serves_the_rest() {
     eventually(fixture.cluster.wait_for(|it| it.waiting_for.iter().any(names_the_cure))).await;
 
     let said = fixture.run(&["force-recover", "--yes"]).await.output();
-    assert!(said.contains("No node that is up has a copy of these keys"), "{said}");
-    let left = fixture.shell("prefix k limit 1000").await.output().lines().count();
-    assert!((1..keys().count()).contains(&left), "{left}");
+    (said, fixture.shell("prefix k limit 1000").await.output().lines().count())
 }
 
 #[tokio::test]

@@ -393,10 +393,8 @@ fn a_node_with_a_wrong_label_does_not_erase_its_last_copy_however_often_it_crash
     });
 }
 
-/// Known issue: write-off-clears-kept-copy.
 /// The node has been replaced, and the logs still reach back to it when it returns.
 #[test]
-#[should_panic(expected = "would clear rows that a running node serves")]
 fn a_shard_is_not_written_off_while_a_former_owner_serves_it() {
     with_owners_and_spares(async |cluster, story, owners, _| {
         let (database, file, former) = (&story.operator.database, cluster.file(), &owners[0]);
@@ -414,16 +412,11 @@ fn a_shard_is_not_written_off_while_a_former_owner_serves_it() {
         let row = database.rpc().call(&node.address, &Get { version, key: "kept".into() }).await;
         assert_eq!(row.unwrap(), Ok(Some("yes".into())));
 
-        let plan = WriteOff::plan(database, &file).await.unwrap();
-        assert!(plan.is_none(), "would clear rows that a running node serves");
-        let obstacles = WriteOff::obstacles(database, &file).await.unwrap();
-        assert_eq!(obstacles, [node.address.clone()].into());
-        cluster.take_down(node);
-        cluster.sleep(10 * SECOND).await;
         let plan = WriteOff::plan(database, &file).await.unwrap().unwrap();
+        assert_eq!(plan.ranges().count(), 0, "would clear rows that a running node serves");
         plan.carry_out(database, &file).await.unwrap();
-        cluster.bring_up(node);
         story.heal().await.unwrap();
-        assert_eq!(database.run(|tx| tx.get("kept")).await, Ok(None));
+        cluster.destroy(former);
+        expect_row(story).await;
     });
 }
