@@ -28,7 +28,7 @@ While one of them has no sound replica that answers, the node frees no space by 
 
 **What it does not reach.** The rows are only kept for a person to salvage. The cluster does not use them, and `force-recover` does not look for them before it writes the shard off.
 
-**Second reader,** by running. A write-off clears a kept copy even if it is up to date, which is [still open](write-off-clears-kept-copy.md).
+**Second reader,** by running. A write-off cleared a kept copy even if it was up to date: [write-off-clears-kept-copy](write-off-clears-kept-copy.md).
 
 A write-off did not always end the wait. Two new owners that were short of room, each with a store that cannot be opened, waited for each other's shard for ever:
 `new_owners_that_are_short_of_room_do_not_wait_for_each_other` failed on three of three seeds. A shard that is marked as written off now counts as served.

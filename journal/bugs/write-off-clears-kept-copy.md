@@ -1,17 +1,22 @@
 # write-off-clears-kept-copy
 
-**As it stands:** open. It erases the last copy of confirmed rows. It takes the loss of all the owners that the shard map names, and an operator's `force-recover`.
+**As it stands:** fixed. It erased the last copy of confirmed rows. It took the loss of all the owners that the shard map names, and an operator's `force-recover`.
 
 **How it showed.** A second reader showed it in the simulator. An owner was replaced, the three that then had the shard were lost, and it returned within the logs' 30 s.
 It [kept the shard](unassigned-last-copy-erased.md), caught up, and answered for it. `force-recover` listed the shard as having no copy. The write-off's clear reaches that node too.
 Before nodes kept such shards, it would have erased the rows by itself.
 
-**Cause.** The command asks only the nodes that the map names (`admin/write_off.rs`).
+**Cause.** The command asked only the nodes that the map names (`admin/write_off.rs`).
 
 **Attempt that failed.** The command asked every node that is up for both ends of each lost shard, and gave up none that some node had. The story then passed on 20 seeds.
 But on real processes `a_forced_recovery_names_the_keys_without_a_copy_and_serves_the_rest` failed, two times of two: nothing was written off, and the cluster stayed unavailable.
-Probably the two survivors had kept the lost shards, whose drop was not yet on their disks when they restarted. That was not confirmed. Both would have had to be stopped.
+The two survivors had the lost shards again, since their drop was not yet on their disks when the forced recovery restarted them. Both would have had to be stopped.
 
-**Still to try.** To give the shard to a node that has all of it, up to date, without clearing it.
+**Fix.** The command asks every node that is up. One that has all of a shard becomes its owner, with no mark and no clear, and the shard is not listed as lost. One that has a part, or cannot say, is named, and that shard is left alone.
 
-**Test.** `a_shard_is_not_written_off_while_a_former_owner_serves_it` is expected to fail.
+**Tests.** `a_shard_is_not_written_off_while_a_former_owner_serves_it` failed before. On real processes, `a_forced_recovery_takes_what_former_owners_still_have_on_their_disks`.
+The older test there had demanded the loss of keys that could be saved. It now first waits until the drops are durable.
+
+**Cost.** One request to every node for each lost shard. No message or format changes.
+
+**What it does not reach.** A former owner whose store is older than the logs answers nothing, so its rows are only there to be salvaged. A keeper that is excluded or has a bad disk is named, and does not get the shard.

@@ -70,8 +70,12 @@ impl ForceRecover {
         }
         let outcome = match WriteOff::plan(&cluster.database, &cluster.file).await? {
             Some(plan) => {
-                describe_write_off(&plan)?;
-                self.confirm()?;
+                if plan.ranges().next().is_some() {
+                    describe_write_off(&plan)?;
+                    self.confirm()?;
+                } else {
+                    say!("Former owners have kept the shards without a copy, and get them back.")?;
+                }
                 in_time(plan.carry_out(&cluster.database, &cluster.file)).await
             }
             None if is_quorum_lost => in_time(until_available(&cluster)).await,

@@ -9,7 +9,8 @@
 //! and change feeds have exactly what the cluster has.
 //!
 //! Nothing is given up that can still be reached. The servers themselves are asked what they have,
-//! for the plan, and again before each transaction.
+//! for the plan, and again before each transaction. One that has kept a whole shard from an earlier
+//! stay gets it back as it is, with no mark and no clear.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -40,21 +41,35 @@ const SILENCE: Duration = Duration::from_secs(1);
 
 /// A plan, which changes nothing until it is carried out.
 pub struct WriteOff {
-    /// The lost shards, each with its new owner.
-    shards: Vec<(Shard, Replica)>,
+    shards: Vec<Handover>,
+}
+
+/// A shard that has lost its owners, and its new one.
+struct Handover {
+    shard: Shard,
+    heir: Replica,
+    /// Nothing, or what the heir has kept.
+    left: Left,
 }
 
 impl WriteOff {
-    /// Finds the shards of which no server that is up has anything. `None` if there are none.
+    /// Finds the shards of which no server that is up has anything, or which only a former owner has. `None` if there are none.
     pub async fn plan(
         database: &Database,
         cluster: &ClusterFile,
     ) -> Result<Option<Self>, AdminError> {
         let (status, shards) = survey(database, cluster).await?;
-        let lost = shards.into_iter().filter(|(_, left)| *left == Left::Nothing);
-        let heirs = status.nodes.iter().filter(|node| could_inherit(&status, node)).cycle();
+        let heirs = status.nodes.iter().filter(|node| could_inherit(&status, node));
         let heirs = heirs.map(|node| node.info.replica());
-        let shards = Vec::from_iter(lost.map(|(shard, _)| shard).zip(heirs));
+        let mut in_turn = heirs.clone().cycle();
+        let shards = Vec::from_iter(shards.into_iter().filter_map(|(shard, left)| {
+            let heir = match &left {
+                Left::Nothing => in_turn.next()?,
+                Left::Kept(keeper) => heirs.clone().find(|heir| heir.address == *keeper)?,
+                Left::Perhaps(_) | Left::Whole => return None,
+            };
+            Some(Handover { shard, heir, left })
+        }));
         if shards.is_empty() {
             return Ok(None);
         }
@@ -70,13 +85,16 @@ impl WriteOff {
         cluster: &ClusterFile,
     ) -> Result<BTreeSet<Address>, AdminError> {
         let (_, shards) = survey(database, cluster).await?;
-        let holder = |(_, left)| if let Left::Perhaps(holder) = left { Some(holder) } else { None };
+        let holder = |(_, left)| match left {
+            Left::Perhaps(holder) | Left::Kept(holder) => Some(holder),
+            Left::Nothing | Left::Whole => None,
+        };
         Ok(shards.into_iter().filter_map(holder).collect())
     }
 
     /// The keys that are given up, in order.
     pub fn ranges(&self) -> impl Iterator<Item = &KeyRange> {
-        self.shards.iter().map(|(shard, _)| &shard.range)
+        self.shards.iter().filter(|it| it.left == Left::Nothing).map(|it| &it.shard.range)
     }
 
     /// Returns once every key can be read, however long that takes. Fails if some copy has come back
@@ -88,17 +106,13 @@ impl WriteOff {
     ) -> Result<(), AdminError> {
         let (database, rpc) = (as_system(database), database.rpc());
         let mut servers = Servers::new(rpc);
-        servers.seek(self.shards.iter().map(|(shard, _)| shard)).await;
+        servers.seek(self.shards.iter().map(|it| &it.shard)).await;
         for (index, shards) in self.shards.chunks(SHARDS_PER_TRANSACTION).enumerate() {
             servers.add(&status(rpc, cluster).await?);
             let due = if index == 0 { &self.shards[..] } else { shards };
-            let has_kept = async |(shard, heir): &(Shard, Replica)| {
-                servers.holds(&heir.address, shard.range.clone()).await == Some(true)
-            };
-            let are_kept = &join_all(shards.iter().map(has_kept)).await;
-            let left = servers.ask(due.iter().map(|(shard, _)| shard)).await;
-            if left.iter().any(|left| *left != Left::Nothing)
-                || !database.run(|tx| hand_over(tx, shards, are_kept)).await.map_err(rejected)?
+            let left = servers.ask(due.iter().map(|it| &it.shard)).await;
+            if left.iter().zip(due).any(|(left, planned)| *left != planned.left)
+                || !database.run(|tx| hand_over(tx, shards)).await.map_err(rejected)?
             {
                 return Err(overtaken(index * SHARDS_PER_TRANSACTION));
             }
@@ -121,6 +135,8 @@ enum Left {
     Nothing,
     /// The server at this address has a part of it, or cannot say.
     Perhaps(Address),
+    /// The server at this address has all of it, although the map no longer says so.
+    Kept(Address),
     Whole,
 }
 
@@ -179,13 +195,17 @@ impl<'a> Servers<'a> {
 
     async fn left_of(&self, shard: &Shard) -> Left {
         let address = |server: &Replica| self.addresses.get(&server.node);
-        let mut left = Left::Nothing;
         for server in shard.assignees().filter_map(address) {
-            match self.holds(server, shard.range.clone()).await {
-                Some(true) => return Left::Whole,
-                Some(false) => {}
-                None => left = Left::Perhaps(server.clone()),
+            if self.holds(server, shard.range.clone()).await == Some(true) {
+                return Left::Whole;
             }
+        }
+        // A node that has been away keeps what nobody else serves, and a clear would reach it too.
+        let ask = async |server| (server, self.holds(server, shard.range.clone()).await);
+        let answers = join_all(self.addresses.values().map(ask)).await;
+        let first = |answer| answers.iter().find(|it| it.1 == answer).map(|it| it.0.clone());
+        if let Some(left) = first(Some(true)).map(Left::Kept).or(first(None).map(Left::Perhaps)) {
+            return left;
         }
         // Earlier builds deny a range of which they have a part. A copy that was cut short has an end.
         for owner in shard.owners.iter().filter_map(address) {
@@ -195,7 +215,7 @@ impl<'a> Servers<'a> {
                 }
             }
         }
-        left
+        Left::Nothing
     }
 
     /// Whether the server has all of `range` or nothing. `None` if it has a part, or cannot say.
@@ -220,16 +240,10 @@ fn ends_of(KeyRange { begin, end }: &KeyRange) -> [KeyRange; 2] {
 }
 
 /// Changes nothing, and says so, if some shard has got other owners or bounds since the plan was made.
-///
-/// A new owner that has kept the range from an earlier stay has nothing to start, and would leave its mark.
-async fn hand_over(
-    tx: Transaction,
-    shards: &[(Shard, Replica)],
-    are_kept: &[bool],
-) -> crate::Result<bool> {
-    let now = join_all(shards.iter().map(|(old, _)| shard_at(&tx, &old.range.begin))).await;
+async fn hand_over(tx: Transaction, shards: &[Handover]) -> crate::Result<bool> {
+    let now = join_all(shards.iter().map(|it| shard_at(&tx, &it.shard.range.begin))).await;
     let now = now.into_iter().collect::<crate::Result<Vec<_>>>()?;
-    let is_same = |(now, (old, _)): (&Shard, &(Shard, Replica))| {
+    let is_same = |(now, Handover { shard: old, .. }): (&Shard, &Handover)| {
         now.range == old.range && now.owners == old.owners
     };
     if !now.iter().zip(shards).all(is_same) {
@@ -239,7 +253,7 @@ async fn hand_over(
         tx.get(DISTRIBUTOR_LOCK_KEY).await?.and_then(|value| DistributorLock::decode(&value).ok());
     let revision = distributor_lock.ok_or(Error::CorruptShardMap)?.revision + 1;
     tx.set(DISTRIBUTOR_LOCK_KEY, DistributorLock { holder: 0, revision }.encode());
-    for ((old, (_, heir)), is_kept) in now.iter().zip(shards).zip(are_kept) {
+    for (old, Handover { heir, left, .. }) in now.iter().zip(shards) {
         let range = &old.range;
         let new = Shard { range: range.clone(), owners: vec![heir.clone()], moving: None };
         tx.set(shard_map::shard_key(&range.begin), new.encode());
@@ -249,25 +263,26 @@ async fn hand_over(
         }
         tx.set(shard_map::assignment_key(heir.node, &range.begin), &range.end);
         let mark = shard_map::written_off_key(&range.begin);
-        match is_kept {
-            true => tx.clear(mark),
-            false => tx.set(mark, shard_map::encode_number(heir.node.0)),
+        if *left == Left::Nothing {
+            tx.set(mark, shard_map::encode_number(heir.node.0));
+            tx.clear_range(&range.begin, &range.end);
+        } else {
+            tx.clear(mark);
         }
-        tx.clear_range(&range.begin, &range.end);
     }
     Ok(true)
 }
 
 /// Says whether each shard has been copied from its new owner, and so will not be started empty
 /// again. Then it removes their marks, which a distributor of an earlier release leaves.
-async fn finish(tx: Transaction, shards: &[(Shard, Replica)]) -> crate::Result<bool> {
+async fn finish(tx: Transaction, shards: &[Handover]) -> crate::Result<bool> {
     let snapshot = tx.snapshot();
-    for now in join_all(shards.iter().map(|(old, _)| shard_at(&snapshot, &old.range.begin))).await {
+    for now in join_all(shards.iter().map(|it| shard_at(&snapshot, &it.shard.range.begin))).await {
         if now?.owners.len() == 1 {
             return Ok(false);
         }
     }
-    shards.iter().for_each(|(old, _)| tx.clear(shard_map::written_off_key(&old.range.begin)));
+    shards.iter().for_each(|it| tx.clear(shard_map::written_off_key(&it.shard.range.begin)));
     Ok(true)
 }
 
