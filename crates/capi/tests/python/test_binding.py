@@ -260,7 +260,9 @@ class Lifecycle(Case):
         if child == 0:
             try:
                 signal.alarm(60)
-                self.assertFails(2000, db.create_transaction().get_read_version())
+                with self.assertRaises(fdb.FDBError) as caught:
+                    db.create_transaction().get_read_version().wait()
+                self.assertEqual(caught.exception.code, 2000)
                 os._exit(0)
             finally:
                 os._exit(1)
