@@ -311,6 +311,23 @@ fn a_store_that_cannot_be_opened_in_a_bare_folder_is_never_deleted() {
     });
 }
 
+/// Known issue: bare-store-is-not-refused.
+#[test]
+#[should_panic(expected = "the node has joined")]
+fn a_store_that_cannot_be_opened_in_a_bare_folder_is_refused() {
+    with_owners_and_spares(async |cluster, story, owners, _| {
+        let node = &owners[0].nodes[0];
+        cluster.take_down(node);
+        node.drive.borrow().remove_files("");
+        node.drive.borrow().corrupt_engine(Fault::CorruptMetadata);
+        cluster.bring_up(node);
+        cluster.sleep(10 * SECOND).await;
+        let mut nodes = status(story).await.nodes;
+        nodes.retain(|it| it.info.process.address == node.address && it.down_for.is_none());
+        assert!(nodes.is_empty(), "the node has joined");
+    });
+}
+
 /// The identity's files are there, so it takes no room to save the wrong id in them.
 #[test]
 fn a_node_with_a_wrong_label_does_not_erase_its_last_copy_after_a_start_on_a_full_disk() {
