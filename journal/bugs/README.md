@@ -11,7 +11,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [declare-lost-frozen](declare-lost-frozen.md) | `declare-lost` took a frozen machine that held only shards. It still takes one that has been frozen for long | partly fixed |
 | [every-node-starved](every-node-starved.md) | Nothing commits while every node gets a processor only once in a second or two | open |
 | [full-queue-taken-for-loss](full-queue-taken-for-loss.md) | On narrow links with short queues, large commits got a sound node taken for lossy. Rarely, they still do | partly fixed |
-| [expire-between-workers](expire-between-workers.md) | An `expire` between two backup workers could leave nothing to restore. It can still cost versions that it was to keep | partly fixed |
+| [expire-between-workers](expire-between-workers.md) | An `expire` between two backup workers could leave nothing to restore. After a worker of an earlier build, it can still cost versions that it was to keep | partly fixed |
 | [hidden-crowd](hidden-crowd.md) | Many nodes that cannot see that they share cores may keep losing their controller | open |
 | [large-commits-outrun-storage](large-commits-outrun-storage.md) | Many writers of large commits kept storage so far behind that no read was served. A sudden flood still can, and so can smaller commits if storage is slow | partly fixed |
 | [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |

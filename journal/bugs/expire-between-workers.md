@@ -1,20 +1,28 @@
 # expire-between-workers
 
-**As it stands:** partly fixed. Something can always be restored. But the versions that such an expiry kept are lost once the next snapshot is complete.
+**As it stands:** fixed where the worker that stops and the command line are both of this build. After a worker of an earlier build, something can always be restored, but the versions that such an expiry kept are lost once the next snapshot is complete.
 
 **How it showed.** A second reader of [backup-late-manifest](backup-late-manifest.md) suspected it, and another played it on a store in memory. It has not been seen on real processes.
 A worker's last manifest has a new snapshot, and lands after the next worker has read the one before. An `expire` reads it before that worker's first write, and keeps only that snapshot.
 The worker's manifest then hides it, and lists only snapshots that have been deleted. Nothing could be restored until the worker had completed another.
 
-**Cause.** The store has no locks, and a worker cannot be seen there until it has written. The kept files are all there, but no manifest lists them.
+**Cause.** The store has no locks, and a worker cannot be seen there until it has written. So an expiry could not tell whether the manifest that it went by would last.
 
-**Fix.** An expiry stores the manifest that it went by in its mark, which used to be empty. Readers use that while the newest manifest has nothing to restore. Workers never do.
+**Fix.** The worker can tell. If its report to the cluster commits after the write, any later worker begins after that, and reads this manifest or a later one.
 
-**Tests.** `crates/backup/tests/late_manifest.rs`. The first test failed before, and the second is expected to fail.
+- Before it stores the first manifest in which a snapshot is usable, it marks that snapshot in `unconfirmed/`. After the report it deletes the marks of its own and earlier epochs. So does each worker after its first report.
+- An expiry keeps a snapshot from before the lowest mark. It lists the marks after it has read the manifest, and begins again if there is a newer epoch by then, whose worker may have deleted the mark of a snapshot that it never saw.
+- For workers of earlier builds, which mark nothing, an expiry stores the manifest that it went by in `expired/`. Readers use that while the newest manifest has nothing to restore. Workers never do.
 
-**Cost.** The mark is as large as a manifest. Earlier builds only list it, so they work as before.
+**Tests.** The story `an_expiry_keeps_its_versions_although_the_next_worker_misses_the_last_manifest` fails if the worker marks nothing. `crates/backup/tests/late_manifest.rs` has the slow expiry and the earlier builds, and its last test is expected to fail.
 
-**What is left.** The worker goes on without that snapshot. Once it has its own, the backup begins there, which is later than `expire` had said. No restore is wrong.
+**Cost.** For each snapshot, one empty object, a listing and a delete. A mark that is left behind, or lands late, makes expiries keep one more snapshot until the next is complete or a worker begins.
+The mark in `expired/` is as large as a manifest. Earlier builds ignore the first kind and only list the second, so they work as before. No layout changes.
 
-**Options that lost,** by reading. The worker could go on from the mark's manifest, but that may be of a history that a forced recovery has dropped. It could announce itself in the store before it reads,
-but then one that died at that moment would block every expiry.
+**Second reader** of the manifest in `expired/`, by reading only. It is read from the highest mark, whose floor is its own, so it lists no deleted file. It is used whole, and never joined to another's log.
+It may be of a history that a forced recovery has dropped, but such a window stays restorable before its gap in any backup.
+
+**What is left.** An earlier build's worker leaves no sign in the store of whether its last manifest came late. The next goes on without that snapshot. Once it has its own, the backup begins there, which is later than `expire` had said. No restore is wrong.
+
+**Options that lost,** by reading. The worker could go on from the manifest in `expired/`, or graft its snapshot on. But that may be of a dropped history, and a slow expiry may write it at any time, also after `stop`.
+It could announce itself in the store before it reads, but then one that died at that moment would block every expiry.

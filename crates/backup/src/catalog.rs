@@ -12,7 +12,7 @@ use ledgerline_runtime::Runtime;
 use crate::{
     Clock, Error, Repository, Result,
     clock::DOUBT_MAX,
-    manifest::{BackupId, Entry, Manifest, Object, Snapshot},
+    manifest::{BackupId, Entry, Manifest, Object},
     spawned,
 };
 
@@ -22,19 +22,21 @@ pub struct Catalog {
     pub(crate) repository: Repository,
     pub(crate) id: BackupId,
     pub(crate) manifest: Manifest,
+    /// That of the store's newest manifest, when it was loaded.
+    epoch: u64,
 }
 
 impl Catalog {
     pub async fn load(repository: Repository) -> Result<Self> {
         let id = repository.id().await?;
-        let (_, mut manifest) = repository.manifest().await?.ok_or_else(|| {
+        let (epoch, mut manifest) = repository.manifest().await?.ok_or_else(|| {
             Error::damaged("manifests/", "is empty: no worker has begun, or the manifest is lost")
         })?;
         // An expiry may have kept only a snapshot from a late manifest, which the next worker never saw.
         if manifest.windows().is_empty() {
             manifest = repository.kept_by_expiry().await?.unwrap_or(manifest);
         }
-        Ok(Self { repository, id, manifest })
+        Ok(Self { repository, id, manifest, epoch })
     }
 
     /// The versions that can be restored, oldest first.
@@ -200,14 +202,23 @@ impl Catalog {
     /// Deletes what is not needed to restore `version` or any later one, and says how many objects.
     /// The newest restorable version always stays. It is safe while the backup runs.
     pub async fn expire_before(&mut self, version: Version) -> Result<usize> {
+        let unconfirmed = loop {
+            let unconfirmed = self.repository.unconfirmed_from().await?;
+            // A later worker also deletes the marks of snapshots that it has never seen.
+            if self.repository.newest_epoch().await? == Some(self.epoch) {
+                break unconfirmed.unwrap_or(Version(u64::MAX));
+            }
+            *self = Self::load(self.repository.clone()).await?;
+        };
         let version = version.min(self.newest()?);
-        let is_usable = |it: &&Snapshot| self.manifest.snapshot_for(it.last).is_some();
-        let usable = || self.manifest.snapshots.iter().filter(is_usable);
+        let usable = || self.manifest.usable_snapshots();
         // If the version is in a gap, or older than all, the next window's first snapshot stays.
         let needed = self.manifest.snapshot_for(version);
         let needed = needed.or_else(|| usable().find(|it| it.last > version));
         let floor = needed.expect("the newest version has a snapshot").first;
-        self.manifest.expire_below(floor);
+        let confirmed = usable().map(|it| it.first).filter(|&first| first < unconfirmed).last();
+        let Some(confirmed) = confirmed else { return Ok(0) };
+        self.manifest.expire_below(floor.min(confirmed));
         self.repository.expire(&self.manifest).await
     }
 

@@ -116,6 +116,11 @@ impl Manifest {
         self.snapshots.iter().rfind(|snapshot| self.window_of(snapshot).contains(&version))
     }
 
+    /// The snapshots from which some version can be restored, oldest first.
+    pub fn usable_snapshots(&self) -> impl Iterator<Item = &Snapshot> {
+        self.snapshots.iter().filter(|snapshot| !self.window_of(snapshot).is_empty())
+    }
+
     fn window_of(&self, snapshot: &Snapshot) -> RangeInclusive<Version> {
         let end =
             snapshot.log_end.or(self.logged_through).expect("a gap ends every snapshot's log");

@@ -6,6 +6,7 @@
 //! | `manifests/EPOCH` | The [`Manifest`] of the worker with that epoch. The highest one counts |
 //! | `ranges/`, `logs/`, `pages/` `VERSION-EPOCH-SERIAL` | Written once, and listed in the manifest |
 //! | `expired/VERSION` | What matters only below the highest of these may be deleted. It has the manifest that the expiry went by, or nothing |
+//! | `unconfirmed/EPOCH-VERSION-SERIAL` | Empty. The next worker may never see the snapshots from that version on, so no expiry relies on them |
 //!
 //! A store has no locks, and a write that timed out may land at any time. So every name has just one
 //! writer, which uses it for nothing else: each worker has a new *epoch* from the cluster, and takes
@@ -32,6 +33,7 @@ use crate::{
 const ID: &str = "backup";
 const MANIFESTS: &str = "manifests";
 const EXPIRED: &str = "expired";
+const UNCONFIRMED: &str = "unconfirmed";
 const RANGES: &str = "ranges";
 const LOGS: &str = "logs";
 const PAGES: &str = "pages";
@@ -93,6 +95,13 @@ impl Repository {
 
     pub async fn expired_below(&self) -> Result<Version> {
         Ok(Version(self.highest(EXPIRED).await?.map_or(0, |(version, _)| version)))
+    }
+
+    /// The version from which on snapshots may be only in a manifest that the next worker has not seen.
+    pub(crate) async fn unconfirmed_from(&self) -> Result<Option<Version>> {
+        let notes: Vec<_> = self.numbered(UNCONFIRMED).try_collect().await?;
+        let versions = notes.iter().filter_map(|(_, name)| name.split('-').nth(1)?.parse().ok());
+        Ok(versions.min().map(Version))
     }
 
     /// What the latest expiry has left of the manifest that it went by. Earlier builds did not store that.
@@ -213,6 +222,20 @@ impl Writer {
     pub async fn put_manifest(&self, manifest: &Manifest) -> Result<()> {
         let name = format!("{MANIFESTS}/{:020}", self.epoch);
         Ok(self.repository.store.replace(&name, encode(manifest)).await?)
+    }
+
+    /// Keeps expiries from relying on the snapshots from `first` on. Call it before storing the first
+    /// manifest from which one can be restored: that may land after the next worker has read the one before.
+    pub async fn mark_unconfirmed(&self, first: Version) -> Result<()> {
+        let serial = self.serial.replace(self.serial.get() + 1);
+        let name = format!("{UNCONFIRMED}/{:020}-{}-{serial}", self.epoch, first.0);
+        Ok(self.repository.store.put(&name, Bytes::new()).await?)
+    }
+
+    /// Lets expiries rely on all that this epoch has stored. Call it only once the cluster has said,
+    /// after the last manifest was stored, that no later worker has begun.
+    pub async fn confirm(&self) -> Result<()> {
+        self.repository.delete_below(UNCONFIRMED, self.epoch + 1).await.map(drop)
     }
 
     /// Deletes the manifests of earlier epochs. Call it only once this epoch has stored its own.

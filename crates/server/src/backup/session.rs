@@ -5,7 +5,11 @@
 //! the hold. So the logs keep whatever the store's manifest lacks, and status never promises more
 //! than is there.
 
-use std::{cell::RefCell, convert::Infallible, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    convert::Infallible,
+    time::Duration,
+};
 
 use ledgerline_backup::{
     Error, Repository, Result, Writer,
@@ -46,6 +50,8 @@ pub struct Session<'a> {
     epoch: u64,
     /// The epoch of the manifest that the session went on from.
     found: Option<u64>,
+    /// The number of the last snapshot that was usable in the manifest last stored, or else found.
+    last_usable: Cell<Option<u64>>,
 }
 
 /// Works until something goes wrong, and tells the cluster what did.
@@ -87,6 +93,7 @@ async fn work(backup: &Backup, job: &Job, progress: &Progress) -> Result<Infalli
         backup,
         job,
         writer: Writer::new(repository.clone(), epoch),
+        last_usable: Cell::new(manifest.usable_snapshots().last().map(|it| it.number)),
         manifest: RefCell::new(manifest),
         checkpoints: Signal::default(),
         repository,
@@ -282,6 +289,12 @@ impl Session<'_> {
         let manifest = self.manifest.borrow().clone();
         self.announce().await?;
         check_store_id(&self.repository, self.job).await?;
+        let new = Vec::from_iter(
+            manifest.usable_snapshots().filter(|it| Some(it.number) > self.last_usable.get()),
+        );
+        if let Some(snapshot) = new.first() {
+            self.writer.mark_unconfirmed(snapshot.first).await?;
+        }
         self.writer.put_manifest(&manifest).await?;
         self.backup.readings.on_stored(&manifest);
         let windows = manifest.windows();
@@ -301,6 +314,12 @@ impl Session<'_> {
                 None => Ok(()),
             }
         });
-        report.await.map(drop)
+        report.await?;
+        // Any later worker now reads this manifest, or one that goes on from it.
+        if !new.is_empty() || self.checkpoints.get() == 0 {
+            self.writer.confirm().await?;
+        }
+        new.last().inspect(|snapshot| self.last_usable.set(Some(snapshot.number)));
+        Ok(())
     }
 }

@@ -6,10 +6,11 @@ use futures::future::{join, join_all};
 use ledgerline_backup::{
     Catalog, Error, Repository,
     job::{self, Schedule},
+    manifest::Manifest,
     restore::{Moment, Progress, Request, Restored, Sizes, restore},
 };
 use ledgerline_client::{Database, Transaction};
-use ledgerline_protocol::{KeyRange, Version};
+use ledgerline_protocol::{KeyRange, Version, stored};
 use ledgerline_runtime::{Signal, race};
 
 use super::{SECOND, stage};
@@ -420,5 +421,44 @@ fn a_restore_is_resumed_although_a_full_page_cannot_be_read_in_time() {
         let links = clients.flat_map(|to| servers.iter().map(move |&from| Link { from, to }));
         cluster.network.slow_down(&Vec::from_iter(links), SECOND / 20);
         assert!(site.restore(Moment::Newest, false).await.unwrap().was_resumed);
+    });
+}
+
+/// The worker dies as it stores the first manifest with a new snapshot. The next reads the one before.
+#[test]
+fn an_expiry_keeps_its_versions_although_the_next_worker_misses_the_last_manifest() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let site = Site::new(cluster, story);
+        site.write(|tx| tx.set("k", "kept")).await;
+        site.start_backup(5 * SECOND).await;
+        let newest = || {
+            let (name, bytes) = cluster.bucket.tamper(|objects| {
+                let found = objects.iter().rfind(|(name, _)| name.starts_with("manifests/"));
+                found.map(|(name, bytes)| (name.clone(), bytes.clone())).unwrap()
+            });
+            let manifest: Manifest = stored::decode(stored::intact(&bytes).unwrap()).unwrap();
+            (manifest.usable_snapshots().count(), name, bytes)
+        };
+        let mut before = newest();
+        while let now = newest()
+            && now.0 == before.0
+        {
+            before = now;
+            cluster.sleep(SECOND / 4000).await;
+        }
+        cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
+        let mut catalog = site.catalog().await;
+        let kept = catalog.newest().unwrap();
+        catalog.expire_before(kept).await.unwrap();
+        cluster.bucket.tamper(|objects| objects.insert(before.1, before.2));
+        cluster.machines().iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(30 * SECOND).await;
+        let later = site.backed_up().await;
+        let window = site.catalog().await.windows()[0].clone();
+        assert!(window.contains(&kept) && window.contains(&later), "lost versions to be kept");
+        site.restore(Moment::Version(kept), true).await.unwrap();
+
+        site.catalog().await.expire_before(later).await.unwrap();
+        assert!(!site.catalog().await.windows()[0].contains(&kept), "stopped expiring");
     });
 }
