@@ -54,13 +54,23 @@ Before that fix, the real 3cd6cf4 gave way within three seconds of each of four 
 and in `ledgerline-faults` with upgrades, kills, freezes, partitions, power cuts and old logs (seed 573013). The harness forces recoveries with the old command line, so it meets no refusal.
 The two changes to stories ask as much as is promised: no time is promised for the takeover, and what old nodes must do after a forced recovery is checked as before.
 
+## Old storage nodes that nothing lists
+
+**How it showed.** Without a controller, `force-recover` finds only the seeds, the coordinators, the pipeline and those that the operator names. On real processes, it named two old coordinators, and not three old storage nodes.
+
+**Fix.** Those nodes keep asking the others for a controller, and a connection's greeting says which versions the caller speaks. A node that an old one has asked within three seconds ends its advice on the lost quorum with `Status::OLD_NODE_RUNS`.
+`force-recover` asks every node that it has found, and refuses if any says so. It cannot name the node, since the question carries no address.
+
+**Test.** `no_recovery_is_forced_beside_an_old_node_that_is_neither_a_seed_nor_has_a_role`, which failed before.
+
+**Cost.** Before `finalize`, each plan of a forced recovery takes up to 0.7 s longer, and is refused for three seconds after the last old node has stopped. No layout changes.
+
 ## What is left
 
 While no coordinator runs this release, status is that of 3cd6cf4. So it is in the moment before a challenge, and while every upgraded coordinator is down, is a suspect or rests, or nothing commits.
 It counts all of the above, and may forget a dead node that has no role and no shard.
 A node that it has forgotten, and that no controller of this release has ever heard of, is not listed later either. If `finalize` overlooks it, it exits when it is started with the old release.
-The new `force-recover` refuses only for the old nodes that it finds. Without a controller, those are the seeds, the coordinators, the pipeline and those that the operator names: nothing that is left lists the others.
-On real processes, it named two old coordinators, and not three old storage nodes. `no_recovery_is_forced_beside_an_old_node_that_is_neither_a_seed_nor_has_a_role` is expected to fail.
+The new `force-recover` cannot know of an old node that is down, frozen or cut off from all that it asks.
 The old command line still forces a recovery beside old nodes, with that release's flaws. A new controller then [does not believe an old log](old-log-believed.md).
 
 **Why there is no whole fix.** Only a coordinator can be the controller. Until one has been upgraded, and again once the last has been rolled back, none of our code runs where the answer is made.

@@ -374,6 +374,9 @@ impl Status {
     /// What a coordinator waits for if the others no longer answer it. It cannot tell what they need.
     pub const DECLARED_LOST: &str =
         "the other coordinators to elect a controller, since this one was declared lost";
+    /// How the advice on a lost quorum ends while a node of protocol version 9 seeks a controller.
+    pub const OLD_NODE_RUNS: &str =
+        "Some node still runs the release before: first restart it with this one, or stop it";
 }
 
 impl Status {

@@ -108,6 +108,30 @@ pub(super) fn check_upgraded<'a>(
     )))
 }
 
+/// Like [`check_upgraded`], for the nodes that nothing lists while there is no controller. They keep
+/// asking `nodes` for one, which is how those know of them, though not where they are.
+pub(super) async fn check_seekers_upgraded(
+    rpc: &Rpc,
+    cluster_state: &ClusterState,
+    nodes: &[Address],
+) -> Result<(), AdminError> {
+    if cluster_state.cluster_version >= rpc.runtime().protocols().newest.min(HISTORIES_SINCE) {
+        return Ok(());
+    }
+    let request = GetStatus { forwarded: true };
+    let answers = join_all(nodes.iter().map(|node| call(rpc, node, &request))).await;
+    let mut reasons = answers.into_iter().flatten().filter_map(|status| status.waiting_for);
+    if !reasons.any(|reason| reason.ends_with(Status::OLD_NODE_RUNS)) {
+        return Ok(());
+    }
+    Err(AdminError::Rejected(
+        "nothing was changed, since the release before can lose more than it says here: some \
+         node that is neither a seed nor has a role still runs it. Restart all storage nodes \
+         with this release, and run this again. If you name their addresses, it says which"
+            .into(),
+    ))
+}
+
 /// The controller's account, or if there is none, that of the best-informed node that answers.
 pub async fn status(rpc: &Rpc, cluster: &ClusterFile) -> Result<Status, AdminError> {
     founding::join(rpc, &cluster.seeds, None).await;

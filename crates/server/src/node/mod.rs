@@ -111,6 +111,7 @@ pub async fn run(
             relay_rpc: host.rpc.separate(),
             relayed_resolves: ClientLines::new(1),
             refusal_logged: Cell::default(),
+            old_seeker_heard: Cell::default(),
             status_requests: Default::default(),
             disk_tester: Default::default(),
             committed: Cell::default(),

@@ -31,6 +31,8 @@ pub(super) struct Node {
     pub(super) relay_rpc: Rpc,
     pub(super) relayed_resolves: ClientLines,
     pub(super) refusal_logged: Cell<Option<Instant>>,
+    /// When a node of protocol version 9 last asked this one for the controller.
+    pub(super) old_seeker_heard: Cell<Option<Instant>>,
     pub(super) coordinator: Rc<Coordinator>,
     pub(super) controller: Signal<Option<Rc<Controller>>>,
     pub(super) pipeline: Rc<Pipelines>,
