@@ -572,9 +572,7 @@ fn nothing_is_given_up_until_every_node_that_runs_is_upgraded() {
     });
 }
 
-/// Known issue: old-nodes-counted.
 #[test]
-#[should_panic(expected = "overlooked an old storage node")]
 fn no_recovery_is_forced_beside_an_old_node_that_is_neither_a_seed_nor_has_a_role() {
     let mut scenario = Scenario::calm(8);
     scenario.machines[5..].fill(vec![NodeClass::Storage]);
@@ -603,6 +601,12 @@ fn no_recovery_is_forced_beside_an_old_node_that_is_neither_a_seed_nor_has_a_rol
                 Refounding::force(rpc, &file, &[]).await.is_err(),
                 "overlooked an old storage node"
             );
+            let last = &machines[7].nodes[0];
+            cluster.take_down(last);
+            last.protocols.set(ProtocolRange::OWN);
+            cluster.bring_up(last);
+            cluster.sleep(5 * SECOND).await;
+            assert_eq!(get(&force_recovery(cluster).await).await, "kept");
         },
     );
 }
