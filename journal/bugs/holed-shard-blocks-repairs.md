@@ -11,4 +11,7 @@ Only the shard map had moved. The command then listed the whole shards as lost t
 
 **Test.** `whole_shards_leave_excluded_machines_although_an_earlier_one_has_no_whole_copy`, which failed before. The earlier story of that advice had only one shard besides the map, which has a rule of its own.
 
-**Cost.** In each turn, the distributor looks through those shards of an unfit team that have no whole copy. That was not measured. No message or format changes.
+**Cost.** In each turn, the distributor looks through the holes of an unfit team. No message or format changes.
+
+**Second reader. One stall, fixed.** At first it looked at each shard, and began again for each one that it sent. With 100,000 shards in a team, one turn's repair took 46 ms if all three owners were down, and 2.1 s if they lacked the first 99,000.
+It now skips to the end of each hole, and those take 0.04 and 1 ms. That was measured once, on the planner alone, and no test times it. Very many separate holes would still be slow.

@@ -80,13 +80,23 @@ impl Planner {
 
     /// A shard that has no whole copy cannot move, and must not hold up the others of its team.
     fn next_to_repair(&self, team: &Team) -> Option<Key> {
-        let shards = self.map.teams().get(team)?.iter();
-        let mut at_rest = shards.filter(|begin| !self.map.moving().contains(*begin));
-        let whole = at_rest.find(|begin| {
+        self.first_with_a_source(team).or_else(|| self.first_at_rest(team))
+    }
+
+    /// It takes a step for each hole, and not for each shard: a team that is down may have very many.
+    fn first_with_a_source(&self, team: &Team) -> Option<Key> {
+        let (shards, mut from) = (self.map.teams().get(team)?, &Key::new());
+        loop {
+            let begin =
+                shards.range::<Key, _>(from..).find(|it| !self.map.moving().contains(*it))?;
             let shard = &self.map.entry(begin).shard;
-            shard.owners.iter().any(|owner| self.can_be_copied_from(owner, shard))
-        });
-        whole.cloned().or_else(|| self.first_at_rest(team))
+            if shard.owners.iter().any(|owner| self.can_be_copied_from(owner, shard)) {
+                return Some(begin.clone());
+            }
+            // An owner that lacks none of this shard is no source for any other either.
+            let owners = shard.owners.iter().map(|owner| self.roster.server(owner.node));
+            from = owners.filter_map(|owner| owner.lacks_until(&shard.range)).min()?;
+        }
     }
 
     pub(super) fn is_fit(&self, team: &[Replica]) -> bool {

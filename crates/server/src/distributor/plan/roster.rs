@@ -165,6 +165,11 @@ impl Server {
         self.inventory_report.as_ref().is_some_and(|it| first_lack(it, range).is_some())
     }
 
+    /// The end of the first stretch that the server has last said it lacks, of those that touch `range`.
+    pub fn lacks_until(&self, range: &KeyRange) -> Option<&Key> {
+        first_lack(self.inventory_report.as_ref()?, range).map(|lack| &lack.end)
+    }
+
     /// The key from which the server has said that it has all the rest of `range`.
     pub fn holds_from(&self, range: &KeyRange, revision: Revision) -> Key {
         let inventory_report =
