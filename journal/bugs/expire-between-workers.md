@@ -14,7 +14,7 @@ The worker's manifest then hides it, and lists only snapshots that have been del
 - An expiry keeps a snapshot from before the lowest mark. It lists the marks after it has read the manifest, and begins again if there is a newer epoch by then, whose worker may have deleted the mark of a snapshot that it never saw.
 - For workers of earlier builds, which mark nothing, an expiry stores the manifest that it went by in `expired/`. Readers use that while the newest manifest has nothing to restore. Workers never do.
 
-**Tests.** The story `an_expiry_keeps_its_versions_although_the_next_worker_misses_the_last_manifest` fails if the worker marks nothing. `crates/backup/tests/late_manifest.rs` has the slow expiry and the earlier builds, and its last test is expected to fail.
+**Tests.** The story `an_expiry_keeps_its_versions_although_the_next_worker_misses_the_last_manifest` fails if the worker marks nothing. The mutant is `backup-expiry-trusts-late-manifest`. `crates/backup/tests/late_manifest.rs` has the slow expiry and the earlier builds, and its last test is expected to fail.
 
 **Cost.** For each snapshot, one empty object, a listing and a delete. A mark that is left behind, or lands late, makes expiries keep one more snapshot until the next is complete or a worker begins.
 The mark in `expired/` is as large as a manifest. Earlier builds ignore the first kind and only list the second, so they work as before. No layout changes.

@@ -61,7 +61,8 @@ The two changes to stories ask as much as is promised: no time is promised for t
 **Fix.** Those nodes keep asking the others for a controller, and a connection's greeting says which versions the caller speaks. A node that an old one has asked within three seconds ends its advice on the lost quorum with `Status::OLD_NODE_RUNS`.
 `force-recover` asks every node that it has found, and refuses if any says so. It cannot name the node, since the question carries no address.
 
-**Test.** `no_recovery_is_forced_beside_an_old_node_that_is_neither_a_seed_nor_has_a_role`, which failed before.
+**Test.** `no_recovery_is_forced_beside_an_old_node_that_is_neither_a_seed_nor_has_a_role`, which failed before. The mutant is `history-forced-beside-old-seekers`.
+With one real storage node of 3cd6cf4 among eight, the command refused, and went on once that node was upgraded.
 
 **Cost.** Before `finalize`, each plan of a forced recovery takes up to 0.7 s longer, and is refused for three seconds after the last old node has stopped. No layout changes.
 
