@@ -20,7 +20,6 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |
 | [old-nodes-counted](old-nodes-counted.md) | Status counts damaged logs and bad disks while every coordinator still runs 3cd6cf4 | open |
 | [payloads-pass-budget](payloads-pass-budget.md) | Logs and the sequencer held what all proxies had in flight, beyond their memory budget. With proxies or a sequencer of 3cd6cf4 they still do | partly fixed |
-| [oldest-claims-keep-hot-key](oldest-claims-keep-hot-key.md) | A client whose claims all say that they are the oldest keeps a hot key from others | open |
 | [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | partly fixed |
 | [small-commits-slow-hot-key](small-commits-slow-hot-key.md) | A flood of commits that are just too small to be paced slows those who share a hot key | open |
 | [wide-conflicts-starve-writers](wide-conflicts-starve-writers.md) | Blind writes of a conflict range over others' keys kept nearly all their commits from succeeding | partly fixed |
@@ -135,6 +134,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [old-client-hangs](old-client-hangs.md) | A client that was too old waited in silence during a rolling upgrade | fixed |
 | [old-log-believed](old-log-believed.md) | A forced recovery dropped commits that a log of 3cd6cf4 only could not read for a while | fixed |
 | [old-manifest-cut-short](old-manifest-cut-short.md) | A store of 3cd6cf4 whose MANIFEST is cut short has its later files deleted | fixed |
+| [oldest-claims-keep-hot-key](oldest-claims-keep-hot-key.md) | A client whose claims all said that they were the oldest kept a hot key from others | fixed |
 | [operators-copy-discarded](operators-copy-discarded.md) | A copy of a quarantined store, made beside it, was deleted with it | fixed |
 | [order-too-large](order-too-large.md) | With seven resolvers, one legal transaction caused a recovery at every attempt | fixed |
 | [other-teams-are-no-spares](other-teams-are-no-spares.md) | Held commits were not copied again if every other node was a log of another team | fixed |

@@ -5,12 +5,16 @@
 //! held. All lines go by the same order, so there is no deadlock. Nothing but time is lost by a
 //! wrong guess here.
 //!
+//! A claim's age is whatever its client says. So when a turn ends, the oldest claim of *another* client
+//! in that line is *promoted*: it goes ahead of every stated age, in all its lines.
+//!
 //! A *bystander* wants only some inner part of a line's range. Bystanders may have nothing to do with
 //! each other, so when a turn ends, they are all sent away to try again.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},
+    iter::successors,
     ops::Bound,
     rc::Rc,
 };
@@ -23,6 +27,12 @@ use ledgerline_runtime::{ClientId, Signal};
 const BYTES_MAX: usize = 32 << 20;
 /// What a place in a line takes beyond its range, of which there are two copies.
 const PLACE_BYTES: usize = 512;
+/// The seniority of a promoted claim. Any less is kept for those that have waited for the slow period.
+pub const PROMOTED: Version = Version(64);
+/// The least seniority that a client may state.
+pub const SENIORITY_MIN: Version = Version(PROMOTED.0 + 1);
+/// That of a claim which has lost its own, and is never promoted.
+pub const SENIORITY_LOST: Version = Version(u64::MAX);
 
 #[derive(Clone, Default)]
 pub struct Lines(Rc<RefCell<State>>);
@@ -42,6 +52,8 @@ struct Line {
     end: Key,
     holder: Option<Rank>,
     waiting: BTreeSet<Rank>,
+    /// The same, by client.
+    by_client: BTreeSet<(ClientId, Rank)>,
     /// Some of those waiting.
     bystanders: BTreeSet<Rank>,
 }
@@ -66,6 +78,8 @@ impl Claimant {
 
 struct Claim {
     claimant: Claimant,
+    /// Shared with its [`Place`], since a promotion changes it.
+    rank: Rc<Cell<Rank>>,
     lines: Vec<Key>,
     bytes: usize,
     /// If its turn is exclusive, its own ranges, in order. Its lines may be far wider.
@@ -92,7 +106,7 @@ pub struct Reservation {
 /// Dropping it leaves the lines.
 pub struct Place {
     lines: Lines,
-    rank: Rank,
+    rank: Rc<Cell<Rank>>,
     pub called: oneshot::Receiver<()>,
     /// Whether it keeps others waiting in a line that is free, because it waits in another.
     pub is_in_the_way: Signal<bool>,
@@ -115,16 +129,17 @@ impl Lines {
         }
         state.arrivals += 1;
         let rank = (seniority, state.arrivals);
-        let lines: Vec<_> = ranges.iter().filter_map(|range| state.stand(range, rank)).collect();
+        let stand = |range| state.stand(range, claimant.client, rank);
+        let lines: Vec<_> = ranges.iter().filter_map(stand).collect();
         state.bytes += bytes;
         let (call, called) = oneshot::channel();
         let reserves = claimant.is_exclusive.then(|| merged(ranges.to_vec()));
         // It may have displaced the first of a line, or be the first to stand behind that.
-        let heads = lines.iter().flat_map(|begin| state.lines[begin].waiting.iter().take(2));
-        let heads = BTreeSet::from_iter(heads.copied());
-        let is_in_the_way = Signal::new(false);
+        let heads = state.first_two_in(&lines);
+        let (is_in_the_way, shared_rank) = (Signal::new(false), Rc::new(Cell::new(rank)));
         let claim = Claim {
             claimant,
+            rank: shared_rank.clone(),
             lines,
             bytes,
             reserves,
@@ -136,7 +151,7 @@ impl Lines {
         state.claims.insert(rank, claim);
         state.call_if_first(rank);
         heads.into_iter().for_each(|head| state.note_if_in_the_way(head));
-        Some(Place { lines: self.clone(), rank, called, is_in_the_way })
+        Some(Place { lines: self.clone(), rank: shared_rank, called, is_in_the_way })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -214,6 +229,33 @@ impl Lines {
     }
 }
 
+impl Line {
+    /// Returns false if it was waiting already.
+    fn add(&mut self, client: ClientId, rank: Rank) -> bool {
+        self.by_client.insert((client, rank));
+        self.waiting.insert(rank)
+    }
+
+    fn remove(&mut self, client: ClientId, rank: Rank) {
+        self.waiting.remove(&rank);
+        self.by_client.remove(&(client, rank));
+        self.bystanders.remove(&rank);
+    }
+
+    /// The first that waits and is not of `client`, however many of its own come before.
+    fn first_not_of(&self, client: ClientId) -> Option<Rank> {
+        let first = *self.waiting.first()?;
+        if !self.by_client.contains(&(client, first)) {
+            return Some(first);
+        }
+        let firsts = successors(self.by_client.first(), |(previous, _)| {
+            let its_last = (*previous, (SENIORITY_LOST, u64::MAX));
+            self.by_client.range((Bound::Excluded(its_last), Bound::Unbounded)).next()
+        });
+        firsts.filter(|(it, _)| *it != client).map(|(_, rank)| *rank).min()
+    }
+}
+
 impl Claim {
     /// The first of the ranges which it reserves that `range` meets.
     fn reserved_in(&self, range: ConflictRange<'_>) -> Option<&KeyRange> {
@@ -259,17 +301,18 @@ fn holder_at(lines: &BTreeMap<Key, Line>, range: ConflictRange<'_>) -> Option<Ra
 
 impl State {
     /// Returns the line for `range`, unless `rank` was in it already.
-    fn stand(&mut self, range: &KeyRange, rank: Rank) -> Option<Key> {
+    fn stand(&mut self, range: &KeyRange, client: ClientId, rank: Rank) -> Option<Key> {
         let nearest = self.lines.range_mut(..range.end.clone()).next_back();
         if let Some((begin, line)) = nearest.filter(|(_, line)| line.end > range.begin) {
             let is_inner = range.begin > begin || *range == KeyRange::single(begin);
             if is_inner && range.end < line.end {
                 line.bystanders.insert(rank);
             }
-            return line.waiting.insert(rank).then(|| begin.clone());
+            return line.add(client, rank).then(|| begin.clone());
         }
         let (end, bystanders) = (range.end.clone(), BTreeSet::new());
-        let line = Line { end, holder: None, waiting: [rank].into(), bystanders };
+        let (waiting, by_client) = ([rank].into(), [(client, rank)].into());
+        let line = Line { end, holder: None, waiting, by_client, bystanders };
         self.lines.insert(range.begin.clone(), line);
         Some(range.begin.clone())
     }
@@ -282,8 +325,8 @@ impl State {
         }
         for begin in &claim.lines {
             let line = self.lines.get_mut(begin).expect("a line outlives its places");
-            line.holder = line.waiting.pop_first();
-            line.bystanders.remove(&rank);
+            line.holder = Some(rank);
+            line.remove(claim.claimant.client, rank);
         }
         if claim.reserves.is_some() {
             self.reserved.extend(claim.lines.iter().cloned());
@@ -302,14 +345,46 @@ impl State {
         }
     }
 
+    fn first_two_in(&self, lines: &[Key]) -> BTreeSet<Rank> {
+        lines.iter().flat_map(|begin| self.lines[begin].waiting.iter().take(2)).copied().collect()
+    }
+
+    /// Moves a claim that waits to the same new rank in all its lines, so they keep one order.
+    fn promote(&mut self, old: Rank) {
+        self.arrivals += 1;
+        let new = (PROMOTED, self.arrivals);
+        let claim = self.claims.remove(&old).expect("whoever waits has a claim");
+        for begin in &claim.lines {
+            let line = self.lines.get_mut(begin).expect("a line outlives its places");
+            if line.bystanders.contains(&old) {
+                line.bystanders.insert(new);
+            }
+            line.remove(claim.claimant.client, old);
+            line.add(claim.claimant.client, new);
+        }
+        claim.rank.set(new);
+        let heads = self.first_two_in(&claim.lines);
+        self.claims.insert(new, claim);
+        heads.into_iter().for_each(|head| self.note_if_in_the_way(head));
+    }
+
     fn leave(&mut self, rank: Rank) {
-        let Claim { lines, bytes, .. } = self.claims.remove(&rank).expect("one claim a place");
+        let Claim { claimant, lines, bytes, .. } =
+            self.claims.remove(&rank).expect("one claim a place");
         self.bytes -= bytes;
+        for begin in &lines {
+            let line = &self.lines[begin];
+            if line.holder == Some(rank)
+                && let Some(other) = line.first_not_of(claimant.client)
+                && (SENIORITY_MIN..SENIORITY_LOST).contains(&other.0)
+            {
+                self.promote(other);
+            }
+        }
         let mut next = Vec::new();
         for begin in lines {
             let line = self.lines.get_mut(&begin).expect("a line outlives its places");
-            line.waiting.remove(&rank);
-            line.bystanders.remove(&rank);
+            line.remove(claimant.client, rank);
             if line.holder.take_if(|holder| *holder == rank).is_some() {
                 self.reserved.remove(&begin);
                 for bystander in &line.bystanders {
@@ -333,7 +408,7 @@ impl Place {
     pub fn next_write(&self) -> impl Future<Output = ()> + use<> {
         let (watcher, dropped) = oneshot::channel();
         let claims = &mut self.lines.0.borrow_mut().claims;
-        claims.get_mut(&self.rank).expect("one claim a place").watcher = Some(watcher);
+        claims.get_mut(&self.rank.get()).expect("one claim a place").watcher = Some(watcher);
         async { _ = dropped.await }
     }
 
@@ -341,26 +416,33 @@ impl Place {
     pub fn held_with(&self, own: &[KeyRange]) -> Vec<KeyRange> {
         let State { lines, claims, .. } = &*self.lines.0.borrow();
         let range_of = |begin: &Key| KeyRange::new(begin.clone(), lines[begin].end.clone());
-        merged(claims[&self.rank].lines.iter().map(range_of).chain(own.iter().cloned()).collect())
+        merged(
+            claims[&self.rank.get()]
+                .lines
+                .iter()
+                .map(range_of)
+                .chain(own.iter().cloned())
+                .collect(),
+        )
     }
 
     /// Its ranges over which a write has been refused that does not stand in line.
     pub fn defended(&self) -> Vec<KeyRange> {
-        self.lines.0.borrow().claims[&self.rank].defended.clone()
+        self.lines.0.borrow().claims[&self.rank.get()].defended.clone()
     }
 
     pub fn is_in_several_lines(&self) -> bool {
-        self.lines.0.borrow().claims[&self.rank].lines.len() > 1
+        self.lines.0.borrow().claims[&self.rank.get()].lines.len() > 1
     }
 
     /// The ranges of its lines in which others wait, and in which it is first or has its turn.
     pub fn lines_held_up(&self) -> Vec<KeyRange> {
         let State { lines, claims, .. } = &*self.lines.0.borrow();
         let is_held_up = |line: &Line| match line.holder {
-            Some(holder) => holder == self.rank && !line.waiting.is_empty(),
-            None => line.waiting.len() > 1 && line.waiting.first() == Some(&self.rank),
+            Some(holder) => holder == self.rank.get() && !line.waiting.is_empty(),
+            None => line.waiting.len() > 1 && line.waiting.first() == Some(&self.rank.get()),
         };
-        let own = claims[&self.rank].lines.iter().map(|begin| (begin, &lines[begin]));
+        let own = claims[&self.rank.get()].lines.iter().map(|begin| (begin, &lines[begin]));
         own.filter(|(_, line)| is_held_up(line))
             .map(|(begin, line)| KeyRange::new(begin.clone(), line.end.clone()))
             .collect()
@@ -368,13 +450,13 @@ impl Place {
 
     pub fn holds_up_bystanders(&self) -> bool {
         let State { lines, claims, .. } = &*self.lines.0.borrow();
-        claims[&self.rank].lines.iter().any(|begin| !lines[begin].bystanders.is_empty())
+        claims[&self.rank.get()].lines.iter().any(|begin| !lines[begin].bystanders.is_empty())
     }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
-        self.lines.0.borrow_mut().leave(self.rank);
+        self.lines.0.borrow_mut().leave(self.rank.get());
     }
 }
 
@@ -409,6 +491,34 @@ mod tests {
         drop((young, elsewhere));
         let state = lines.0.borrow();
         assert_eq!((state.lines.len(), state.claims.len(), state.bytes), (0, 0, 0));
+    }
+
+    #[test]
+    fn a_client_of_any_age_lets_the_oldest_of_the_others_go_after_each_of_its_turns() {
+        let lines = Lines::default();
+        let join = |keys: &str, client, seniority| {
+            let ranges = Vec::from_iter(keys.bytes().map(|key| KeyRange::single(&[key])));
+            let claimant = Claimant { client: ClientId(client), ..claimant(true) };
+            lines.join(&ranges, seniority, claimant).unwrap()
+        };
+        let [a, b, mut next_a, mut last_a] =
+            ["a", "b", "a", "a"].map(|it| join(it, 2, SENIORITY_MIN));
+        let (mut young, mut old) = (join("a", 1, Version(900)), join("ab", 3, Version(800)));
+        let mut lost = join("a", 4, SENIORITY_LOST);
+        drop(b);
+        let mut next_b = join("b", 2, SENIORITY_MIN);
+        assert!(!is_called(&mut next_b) && old.is_in_the_way.get());
+        drop(a);
+        assert!(is_called(&mut old) && !is_called(&mut next_a));
+        drop(old);
+        assert!(is_called(&mut next_a) && is_called(&mut next_b) && !is_called(&mut young));
+        let mut later_a = join("a", 2, SENIORITY_MIN);
+        drop(next_a);
+        assert!(is_called(&mut young) && !is_called(&mut last_a));
+        drop((young, last_a));
+        assert!(is_called(&mut later_a) && !is_called(&mut lost));
+        drop((later_a, next_b, lost));
+        assert!(lines.0.borrow().lines.is_empty() && lines.is_empty());
     }
 
     #[test]

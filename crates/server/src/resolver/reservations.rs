@@ -39,7 +39,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::{ClientId, probe};
 
-use super::lines::{Lines, Reservation};
+use super::lines::{Lines, PROMOTED, Reservation};
 
 /// In versions, which are microseconds. A little more than the longest turn.
 const PERIOD: u64 = 1_200_000;
@@ -59,8 +59,7 @@ const SLOW_PERIOD_WAIT_MAX: u64 = 3_500_000;
 /// Any more do not wait, and meet the slow period only by chance.
 const STARVING_CLAIMS_MAX: usize = 64;
 const STARVING_CLAIMS_OF_A_CLIENT_MAX: usize = STARVING_CLAIMS_MAX / 4;
-/// Any less is kept for the claims that have waited for the slow period.
-pub(super) const SENIORITY_MIN: Version = Version(STARVING_CLAIMS_MAX as u64);
+const _: () = assert!(STARVING_CLAIMS_MAX as u64 <= PROMOTED.0);
 /// Of a holder's own ranges that are examined for its transaction, and of the recent ones, whose
 /// oldest is forgotten early. Each may cost a pass over the transaction's ranges.
 const RANGES_MAX: usize = 8;

@@ -32,8 +32,8 @@ use ledgerline_runtime::{Instant, Signal, probe, race};
 
 use super::{
     Resolver,
-    lines::{Claimant, Place},
-    reservations::{RETRY_AFTER, SENIORITY_MIN, SLOW_ATTEMPT},
+    lines::{Claimant, Place, SENIORITY_LOST, SENIORITY_MIN},
+    reservations::{RETRY_AFTER, SLOW_ATTEMPT},
 };
 
 /// A turn lasts at most this many times as long as its holder's last attempt, within the bounds. So
@@ -161,7 +161,7 @@ impl Resolver {
         }
         probe("resolver: a claim lost its seniority");
         drop(place);
-        let mut place = self.lines.join(ranges, Version(u64::MAX), claimant)?;
+        let mut place = self.lines.join(ranges, SENIORITY_LOST, claimant)?;
         feed.while_open(&mut place.called).await.ok()?.ok()?;
         Some(place)
     }
