@@ -747,7 +747,6 @@ fn a_key_that_nobody_else_wants_at_another_resolver_does_not_slow_a_hot_key() {
 #[test]
 fn a_client_that_is_refused_turns_at_one_resolver_still_takes_them_at_another() {
     let (commits, slowest) = commits_at_a_hot_key_and_one_of(30, 4, Duration::ZERO);
-    eprintln!("RES {commits} {}", slowest.as_millis());
     assert!(commits >= 1000 && slowest < 2 * SECOND, "{commits} commits, and one took {slowest:?}");
 }
 
@@ -923,9 +922,8 @@ fn a_turn_that_begins_just_before_the_slow_period_does_not_take_it() {
     assert_job_commits_beside_a_squatter(SECOND / 5, false, 6);
 }
 
-/// Known issue: oldest-claims-keep-hot-key. Each turn is quick and writes the hot key, so it is free.
+/// Each turn is quick and writes the hot key, so it is free.
 #[test]
-#[should_panic(expected = "the hot key was kept from its user")]
 fn claims_that_say_they_are_the_oldest_leave_others_turns_at_a_hot_key() {
     stage(Scenario::calm(3), async move |cluster, story| {
         let state = story.operator.database.view().get().unwrap().cluster_state.clone();
