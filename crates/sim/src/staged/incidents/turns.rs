@@ -922,22 +922,24 @@ fn a_turn_that_begins_just_before_the_slow_period_does_not_take_it() {
     assert_job_commits_beside_a_squatter(SECOND / 5, false, 6);
 }
 
-/// Each turn is quick and writes the hot key, so it is free.
-#[test]
-fn claims_that_say_they_are_the_oldest_leave_others_turns_at_a_hot_key() {
+/// A squatter keeps so many `claims` at each of `keys`, all as the oldest. Each turn is quick and writes its key,
+/// so it is free. A user has ten seconds to change all the keys together so many `times`.
+fn assert_user_commits_beside_oldest_claims(keys: &'static [&str], claims: usize, times: usize) {
     stage(Scenario::calm(3), async move |cluster, story| {
         let state = story.operator.database.view().get().unwrap().cluster_state.clone();
         let generation = state.generation.as_ref().unwrap();
         let (squatter, user) = (application(cluster), application(cluster));
-        let (attempts, hot) = (Cell::new(0), [ConflictRange::Key(HOT.as_bytes())]);
-        let claim = AwaitTurn {
-            ordinal: state.ordinal(),
-            ranges: vec![KeyRange::single(HOT.as_bytes())],
-            seniority: Version(0),
-            is_exclusive: true,
-            lost_with: Version(0),
-        };
-        let squat = async |_| loop {
+        let attempts = Cell::new(0);
+        let squat = async |number: usize| loop {
+            let key = keys[number % keys.len()].as_bytes();
+            let hot = [ConflictRange::Key(key)];
+            let claim = AwaitTurn {
+                ordinal: state.ordinal(),
+                ranges: vec![KeyRange::single(key)],
+                seniority: Version(0),
+                is_exclusive: true,
+                lost_with: Version(0),
+            };
             let mut turn = squatter.rpc().stream(&generation.resolvers[0].process.address, &claim);
             let Ok(read_version) = turn.next().await else { continue };
             let commit = Commit {
@@ -953,22 +955,36 @@ fn claims_that_say_they_are_the_oldest_leave_others_turns_at_a_hot_key() {
             _ = squatter.rpc().call(&generation.proxies[0].address, &commit).await;
         };
         let change = async |transaction: Transaction| {
-            transaction.get(HOT).await?;
-            transaction.set(HOT, "value");
+            for &key in keys {
+                transaction.get(key).await?;
+                transaction.set(key, "value");
+            }
             Ok(())
         };
         let changes = async {
             cluster.sleep(SECOND).await;
-            for _ in 0..10 {
+            for _ in 0..times {
                 user.run(change).await.unwrap();
             }
         };
         let starved = async {
-            race(cluster.sleep(11 * SECOND), async { _ = join_all((0..4).map(squat)).await }).await;
+            let squatters = join_all((0..claims * keys.len()).map(squat));
+            race(cluster.sleep(11 * SECOND), async { _ = squatters.await }).await;
             panic!("the hot key was kept from its user");
         };
         race(changes, starved).await;
     });
+}
+
+#[test]
+fn claims_that_say_they_are_the_oldest_leave_others_turns_at_a_hot_key() {
+    assert_user_commits_beside_oldest_claims(&[HOT], 4, 10);
+}
+
+#[test]
+fn hundreds_of_oldest_claims_at_one_key_or_two_leave_others_many_turns() {
+    assert_user_commits_beside_oldest_claims(&[HOT], 300, 200);
+    assert_user_commits_beside_oldest_claims(&[HOT, "notes/other"], 150, 100);
 }
 
 /// With so few keys, clients are often refused turns at the first resolver, and lose at both.
