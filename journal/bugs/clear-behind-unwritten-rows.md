@@ -32,10 +32,13 @@ On real processes, the scenario `unwritten` leaves 8 MiB to a storage disk with 
 **Second reader,** of merging. Read only: a chunk that takes over a drop while segments are being merged, a failed write that had reached the disk, and what RocksDB's writer does with a merged batch. Nothing was found.
 
 **Second reader,** of early clears. No wrong read or lost row was found. The fix had a gap: if the rows that waited had themselves followed a clear of their range, they were part of the early write, which then never fitted.
-`a_clear_of_older_rows_makes_room_for_those_that_replace_a_range` failed before such ranges came last. Only its author has read that change.
+`a_clear_of_older_rows_makes_room_for_those_that_replace_a_range` failed before such ranges came last.
 - The simulator was patched for a while to let segments pile up, fail writes before and after they reached the disk, and restart storage between the two writes. 1,500 seeds and 40 wide ones passed, 640 of them with that change.
   The 1,500 had 5,950 early writes and 2,548 such restarts, beside their usual faults. With the rows left out of the early write, 4 of 59 seeds failed.
   But 400 seeds did not notice the mutant, so reads at the versions between rest on its unit test.
 - On real processes, a server was killed between the two writes and went back to 3cd6cf4, with the other replicas down. It served the right rows and counters, inside the range and outside.
 - By reading: a forced recovery that ends before such a snapshot seals its range, as it does a copied chunk.
 - The story that lost its expectation of failure is otherwise unchanged. The one with the power cut does reach an early clear, though it does not assert that.
+
+**Another reader,** of refilled ranges coming last, by reading only. No wrong read or lost row was found: the change only picks among the same clears, and each early write still leaves its ranges as the whole write will.
+The choice is made again only when another segment is due. So a refilled range waits for as long as each new segment brings another clear, even if it would free most. That was not tried.

@@ -26,6 +26,8 @@ A claim does not protect its holder from a store that has drawn a lower limit. T
 The changed test is as strict as it was. No test would surely have failed if the writer stopped making claims, so one was added. File systems that could not make one were a known issue for a while.
 
 **Another reader,** of written claims. A claim handed back a 64th of the reserve for each step, however little that moved, and took the rest again at the next. Without `fallocate` that was up to 8 MiB of noise and a sync for every step.
-It now hands back only what the step moves. `a_claim_hands_back_no_more_than_its_step_moves` failed before, with 16 MB claimed again to move 6. Only its author has read that change.
+It now hands back only what the step moves. `a_claim_hands_back_no_more_than_its_step_moves` failed before, with 16 MB claimed again to move 6.
 With both calls made to fail, the three real stores on one ext4 disk passed three runs of three. Nodes of this release and of 3cd6cf4 start and serve with a leftover file `claim`.
 The new test has the same check as the one it replaces, and fails without either half of the fix. No file system that really lacks those calls was tried, nor one that only pretends to allocate.
+
+**A third reader,** of that change, by reading only. The rows are now read before the claim, but nothing can write in between. A step hands back its keys and values, and keeps the records' headers claimed until the next. Nothing was found.

@@ -34,3 +34,5 @@ Where one worker in five also thought for 0.15 s, those with thirty keys made 69
 
 With ten keys the slowest now takes 0.4 to 0.9 s on seeds 1 to 10. With only the first change it took 4 s on 12 seeds of 20, and with only the second 1 to 3.6 s.
 `a_transaction_that_loses_at_two_resolvers_soon_has_a_turn_at_the_second` plays that. The number of commits is the same or higher in the five loads tried. Both changes are in the client, and have not been tried on real processes.
+
+**Another reader,** of those two changes, by reading only. Resolvers are still asked in key order, and a refusal gives up the earlier turns, so no two transactions wait for each other. Nothing was found.

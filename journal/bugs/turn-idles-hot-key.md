@@ -19,7 +19,7 @@ In the earlier stories, those who had to go on never lost a conflict, and so nev
 
 **Cost.** Where honest transactions of several hot ranges keep lines idle for over a sixth of the time, they are served in order of arrival, behind those of one range, and may wait longer. Not measured.
 
-**Seen by reading, and not tried.** Seniority is whatever the client says. One that really writes the hot key in each of its quick turns can therefore always be first, which has since been shown: [oldest-claims-keep-hot-key](oldest-claims-keep-hot-key.md). And among claims that have gone to the back, one can still hold up the others.
+**Seen by reading, and not tried.** Seniority is whatever the client says. One that really writes the hot key in each of its quick turns could therefore always be first, which has since been shown and fixed: [oldest-claims-keep-hot-key](oldest-claims-keep-hot-key.md). And among claims that have gone to the back, one can still hold up the others.
 
 **Second reader.** By reading only, the new wait neither spins nor panics, whoever joins or leaves a line. No further attack was run.
 

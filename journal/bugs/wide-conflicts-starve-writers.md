@@ -87,3 +87,6 @@ So overbooked cores are the likely cause, which has not been shown, and the fixe
 Both stories failed without these rules. The cost is that an honest turn too may be cut short, once in a cycle. No message has changed.
 By reading, the new unit test is as strict as the promise, and 1.7 s of refusals on end is no more than an extension could add up to.
 Before these two rules, `turn-wait`, `hot`, and four attacks of `hostile` with one connection for 15 s each, held on real processes at a load average of 35 to 60. The users kept 93% or more.
+
+**Another reader,** of those two rules, by reading only. No panic, and no way for one client to escape the rotation at the job's own keys, was found. Those who waited are woken before a write in the same batch can end a turn.
+The rotation compares the claims' keys and not their lines, so it does not count a client that goes first at other keys of one wide line. That was not tried.
