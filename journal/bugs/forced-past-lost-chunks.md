@@ -12,8 +12,13 @@
 
 **Cost.** That commit and all later ones are dropped, as the guide says of a commit that the last log has missed. No message or format changes.
 
-**What it does not reach.** By reading: a commit above the highest watermark that any log knows. That takes a last log which both ends within a second of the store, and has a gap just before it.
+**Above the watermark.** The first fix read only up to the highest watermark that any log knew. A commit in the tail after that still left every store stuck, if the last log ended just there and lacked its first chunks.
+So the tail is read too, and is cut before such a commit. Running stores could not have saved it: all nodes restart for the new founding, and forget the chunks that they had.
+`a_commit_above_the_last_watermark_is_dropped_if_its_first_chunks_are_lost` failed without that on two seeds of two, and `a_commit_above_the_last_watermark_is_kept_if_the_last_log_has_its_chunks` shows that no more is dropped.
+By reading, if a log cannot read a batch of the tail itself, each attempt now takes about five seconds longer to find that out.
 
-**Second reader,** by running that story on 42 seeds, with one team or two. Nothing was dropped that could be kept: not if the first chunks were on bad sectors for a while, if the last log's reads failed,
+**What it does not reach.** By reading: a tail that cannot be read for those five seconds, but can be copied just after, is not checked. Nor is one that an earlier recovery has already taken over.
+
+**Second reader,** by running the first story on 42 seeds, with one team or two. Nothing was dropped that could be kept: not if the first chunks were on bad sectors for a while, if the last log's reads failed,
 if it or the other team came and went during the recovery, or if the stores had the commit. With the chunks gone, the commit was dropped whole, with the one after it.
 Three seeds lost the last log just as the command began, and got no further. In the one that was traced, no new founding had begun.

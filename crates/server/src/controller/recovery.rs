@@ -440,7 +440,7 @@ impl Controller {
         &self,
         logs: &LogSet,
         teams: &[SealReplies],
-        ending: Ending,
+        mut ending: Ending,
     ) -> Option<Ending> {
         let watermark = ending.watermark;
         if watermark == logs.opening {
@@ -450,9 +450,10 @@ impl Controller {
             let furthest = self.roster.read(|roster| roster.up().filter_map(applied).max());
             if let Some(furthest) = furthest.filter(|&it| it > BatchId::ORIGIN)
                 && let Some((end, wanted)) =
-                    last_readable(&self.host, furthest, watermark.number).await
+                    last_readable(&self.host, furthest, ending.end().number).await
             {
-                if !(logs.opening..watermark).contains(&end) {
+                // Some log has each batch of the tail, but a commit there may need earlier ones.
+                if end < logs.opening || wanted > watermark.number {
                     return Some(ending);
                 }
                 // This is decided first, since the log may be upgraded just after it has answered.
@@ -464,7 +465,9 @@ impl Controller {
                     (None, Some(log)) => describe_old(log, wanted),
                     (None, None) => {
                         probe("controller: a forced recovery ended before a batch that no log had");
-                        return Some(Ending { watermark: end, tail: Vec::new() });
+                        ending.watermark = watermark.min(end);
+                        ending.tail.retain(|(batch_id, _)| *batch_id <= end);
+                        return Some(ending);
                     }
                 }));
             } else {

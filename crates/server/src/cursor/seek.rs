@@ -162,7 +162,7 @@ pub async fn is_other_batch(host: &Rc<Host>, batch: BatchId) -> Result<bool, NoE
         && version_of(host, batch.number, &Unhurried::default()).await? != batch.version)
 }
 
-/// How far a store at `after` can follow the logs, up to the committed batch `last`, and which batch it then
+/// How far a store at `after` can follow sealed logs, up to batch `last`, and which batch it then
 /// needs. That is the next, or one with chunks that the next commits. `None` if the logs do not reach back that far.
 pub async fn last_readable(
     host: &Rc<Host>,

@@ -2,7 +2,10 @@
 
 use std::{rc::Rc, sync::Arc, time::Duration};
 
-use futures::future::join_all;
+use futures::{
+    FutureExt,
+    future::{join_all, pending},
+};
 use ledgerline_backup::{
     Catalog, Repository,
     job::{self, Progress},
@@ -14,9 +17,10 @@ use ledgerline_client::{
 };
 use ledgerline_engine::{Fault, SimpleBatch};
 use ledgerline_protocol::{
-    Address, KeyRange, ProtocolRange, Trust, Version,
+    Address, KeyRange, ProtocolRange, RangeList, Trust, Version,
     messages::{
         control::{Configure, Identify},
+        log::{ChunkedCommit, Subscribe},
         sequencer::GetWatermark,
         storage::{Fetch, Get},
     },
@@ -1151,6 +1155,105 @@ fn a_forced_recovery_ends_before_a_commit_whose_first_chunks_no_log_has() {
 
         let serve = async { get(&force_recovery(cluster).await).await };
         assert_eq!(story.within(90 * SECOND, "serve again", serve).await.unwrap(), "kept");
+    });
+}
+
+/// The last log has a chunked commit, but no watermark that covers it. The stores' positions are forged
+/// to lie in the middle of its chunks. Returns whether the commit was kept.
+async fn force_after_a_last_chunked_commit(
+    cluster: &Rc<Cluster>,
+    story: &Story,
+    are_chunks_lost: bool,
+) -> bool {
+    let (database, logs) = (&story.operator.database, logs(cluster, story).await);
+    set(database, "kept").await;
+    cluster.sleep(20 * SECOND).await;
+    let generation = database.view().get().unwrap().cluster_state.generation.clone().unwrap();
+    let node = cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Node);
+    let (last, request) = (&logs[3].nodes[0], GetWatermark { generation: generation.id() });
+    let large = async |tx: Transaction| {
+        (0..200).for_each(|row| tx.set([0, row], vec![1; 500]));
+        Ok(())
+    };
+    let look = async {
+        for _ in 0..10 {
+            commit(database).await;
+        }
+        let segments = last.drive.borrow().file_names("log-");
+        commit(database).await;
+        let middle = node.rpc().call(&generation.sequencer.address, &request).await.unwrap();
+        // The others do not get the commit before they are cut off, so no watermark covers it.
+        let (machines, mut from) = (cluster.network.machines(), middle.number);
+        for log in &logs[..2] {
+            let links = Vec::from_iter(machines.iter().map(|&from| Link { from, to: log.id }));
+            cluster.network.slow_down(&links, Duration::from_millis(8));
+        }
+        loop {
+            let (generation, ranges) = (generation.id(), RangeList::default());
+            let request = Subscribe { generation, team: 0, from, last: Some(from), ranges };
+            let reply = node.rpc().stream(&last.address, &request).next().await;
+            let Ok(Ok(entries)) = reply else { continue };
+            if let Some(ChunkedCommit::Delivery { .. }) = entries[0].chunked_commit {
+                return (segments, middle);
+            }
+            from = from.next();
+        }
+    };
+    present(&node).await;
+    commit(database).await;
+    let (segments, middle) = race(look, database.run(large).then(|_| pending())).await;
+    logs[..3].iter().for_each(|log| cluster.cut_power(log));
+    cluster.sleep(SECOND / 10).await;
+    cluster.cut_power(&logs[3]);
+    for store in cluster.machines().split_off(10) {
+        cluster.cut_power(&store);
+        let (_, engine) = store.nodes[0].drive.borrow().mount(&cluster.director);
+        let mut manifest =
+            decode_manifest(&engine.open().await.unwrap().unwrap()).unwrap().unwrap();
+        manifest.position = middle;
+        engine.write(Arc::new(SimpleBatch::default()), encode_manifest(&manifest)).await.unwrap();
+        engine.make_durable().await.unwrap();
+        cluster.restore_power(&store);
+    }
+    if are_chunks_lost {
+        segments.iter().for_each(|name| last.drive.borrow().remove_files(name));
+    }
+    logs[..3].iter().for_each(|log| put_in(log, &DiskImage::default()));
+    logs.iter().for_each(|log| cluster.restore_power(log));
+    cluster.sleep(6 * SECOND).await;
+
+    let serve = async {
+        let database = force_recovery(cluster).await;
+        assert_eq!(get(&database).await, "kept");
+        let ends = async |tx: Transaction| Ok([tx.get([0, 0]).await?, tx.get([0, 199]).await?]);
+        database.run(ends).await.unwrap()
+    };
+    let [first, last] = story.within(90 * SECOND, "serve again", serve).await.unwrap();
+    assert_eq!(first, last);
+    first.is_some()
+}
+
+fn small_chunks() -> Scenario {
+    let mut scenario = Scenario::calm(13);
+    scenario.machines[..10].fill(vec![NodeClass::Pipeline]);
+    scenario.machines[10..].fill(vec![NodeClass::Storage]);
+    let settings = &mut scenario.settings;
+    (settings.log_segment_bytes, settings.batch_bytes) = (BLOCK_BYTES as u64, 2 << 10);
+    settings.chunked_bytes_min = 2 << 10;
+    scenario
+}
+
+#[test]
+fn a_commit_above_the_last_watermark_is_dropped_if_its_first_chunks_are_lost() {
+    play(small_chunks(), async |cluster, story| {
+        assert!(!force_after_a_last_chunked_commit(cluster, story, true).await);
+    });
+}
+
+#[test]
+fn a_commit_above_the_last_watermark_is_kept_if_the_last_log_has_its_chunks() {
+    play(small_chunks(), async |cluster, story| {
+        assert!(force_after_a_last_chunked_commit(cluster, story, false).await);
     });
 }
 
