@@ -15,3 +15,6 @@
 **What it does not reach.** By reading: such a store that stays off until the cluster has been founded once more. It is kept, and waits or is copied anew, as before.
 
 **Second reader,** by reading only. The new case needs the number and the version of the store's batch to be those of the recovery's end. That is all that a log's answer would have shown, so it admits no dropped history that the comparison would refuse.
+
+**Second reader,** by running that story with more faults after the command, on 32 seeds each: 25 power cuts of single machines, four of the whole cluster, or all stores off for a minute. The cluster always served the kept row again.
+A store of a dropped history was tried only by the existing stories.

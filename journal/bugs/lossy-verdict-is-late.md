@@ -33,3 +33,13 @@ The verdict is still a matter of chance, and the nearer a loss is to 1%, the lat
 **Second reader.** Of the seeds from 100 to about 700, one was still late, so the bug is open again. We did not trace it, and tried no further fix. With 3% lost, the lossy machine's story passed on 81 more seeds, from 147 on, before the last change to full-queue-taken-for-loss.
 With 3% or 10% lost both ways on only two links of the sequencer, six runs named no node as lossy. Crowds were not tried.
 By reading, the pings to a frozen peer are bounded: each frees its slot when it is dropped, they end once the link counts as broken, and a connection that stays silent is closed after five seconds.
+
+**Lossy and slow, under bulk.** Here the verdict is often late, as the cost of [full-queue-taken-for-loss](full-queue-taken-for-loss.md). A second reader timed how long a node kept its role with 3% lost and its links 15 or 60 ms slower, on two seeds each:
+
+| beside small commits | sequencer | log |
+|---|---|---|
+| nothing | 0.8 to 1.4 s | 1.5 to 1.7 s |
+| 100 KB, with pauses of 0.1 s | 1.0 to 1.9 s | 2.5 to 8.0 s |
+| 400 KB, with pauses of 0.1 s | 1.4 to 8.2 s | 18 to 31 s, and one run was not finished |
+
+With 250 ms it always took 3.1 s or less. No sound node was named. No fix was tried, and no story shows this case.
