@@ -14,7 +14,7 @@
 
 **Above the watermark.** The first fix read only up to the highest watermark that any log knew. A commit in the tail after that still left every store stuck, if the last log ended just there and lacked its first chunks.
 So the tail is read too, and is cut before such a commit. Running stores could not have saved it: all nodes restart for the new founding, and forget the chunks that they had.
-`a_commit_above_the_last_watermark_is_dropped_if_its_first_chunks_are_lost` failed without that on two seeds of two, and `a_commit_above_the_last_watermark_is_kept_if_the_last_log_has_its_chunks` shows that no more is dropped.
+`a_commit_above_the_last_watermark_is_dropped_if_its_first_chunks_are_lost` fails without that on five seeds of five, and `a_commit_above_the_last_watermark_is_kept_if_the_last_log_has_its_chunks` shows that no more is dropped.
 By reading, if a log cannot read a batch of the tail itself, each attempt now takes about five seconds longer to find that out.
 
 **What it does not reach.** By reading: a tail that cannot be read for those five seconds, but can be copied just after, is not checked. Nor is one that an earlier recovery has already taken over.
