@@ -19,7 +19,7 @@ use super::{SECOND, TIME_LIMIT, chosen_seed, margins::stage_at_length_on, seed};
 use crate::{
     cluster::{Cluster, Machine},
     scenario::Scenario,
-    staged::inspect::{links_between, machine_at},
+    staged::inspect::{links_between, machine_at, status},
     story::Story,
     world::DiskTrouble,
 };
