@@ -20,3 +20,7 @@ The older test there had demanded the loss of keys that could be saved. It now f
 **Cost.** One request to every node for each lost shard. No message or format changes.
 
 **What it does not reach.** A former owner whose store is older than the logs answers nothing, so its rows are only there to be salvaged. A keeper that is excluded or has a bad disk is named, and does not get the shard.
+
+**Second reader,** by running. **The fix lost rows in one case, which is fixed too.** If the keeper had the shard only in quarantine, it deleted that store as soon as it got the shard back, before it had copied it.
+The shard was no longer surplus, and what is assigned late did not count for the old store. Now it counts, if that store had to keep it (`storage/quarantine.rs`).
+`a_quarantined_store_is_kept_until_the_shard_that_it_gets_back_is_copied` failed on six of six seeds before.

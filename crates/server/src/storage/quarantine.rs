@@ -8,7 +8,8 @@
 //!
 //! - What was quarantined is discarded when **this server itself** holds, durably and up to date, all
 //!   that has been assigned to it throughout. That relies on no other server. What is assigned later
-//!   does not count: the old store never had it, or was free to drop it, as any server would have.
+//!   does not count: the old store never had it, or was free to drop it, as any server would have. The exception
+//!   is a shard that it had to keep, and that an operator gives back to it.
 //! - If the disk has no room for both, copying halts, and it is discarded once **two other
 //!   servers** have read without fault all that is assigned, and their disks have caught up. They never answer
 //!   that from a store that is quarantined, and only such a store is discarded, so two damaged servers
@@ -194,10 +195,19 @@ impl Quarantine {
         // A founder holds all the keys from the start, but as they were before the first commit.
         let present = cursor::watermark(&self.host).await;
         let first = self.assignment.wait_for(Clone::clone).await;
-        // The set of ranges to wait for only shrinks, so that shards which keep arriving cannot put
-        // off the end for ever.
+        // Once the node may erase, the set of ranges to wait for only shrinks, so that shards which keep
+        // arriving cannot put off the end for ever.
         let mut awaited = RangeSet::clone(&first.ranges);
+        let (mut kept, mut may_erase) = (RangeSet::default(), first.may_erase);
         loop {
+            // What is given back is no longer surplus, although nobody else has it yet.
+            if !may_erase {
+                for old in self.servers() {
+                    let store = old.shared.store.borrow();
+                    store.held().ranges().for_each(|range| kept.insert(range.clone(), ()));
+                }
+                kept.ranges().for_each(|range| awaited.insert(range.clone(), ()));
+            }
             if let Some(latest) = self.assignment.get() {
                 awaited = awaited.without(awaited.without(latest.ranges.ranges()).ranges());
             }
@@ -207,7 +217,7 @@ impl Quarantine {
                     && durable.position >= present
                     && awaited.without(durable.held.ranges()).is_empty()
             };
-            let may_erase = self.assignment.get().is_some_and(|latest| latest.may_erase);
+            may_erase = self.assignment.get().is_some_and(|latest| latest.may_erase);
             if may_erase && (awaited.is_empty() || new().is_some_and(holds_all)) {
                 return;
             }

@@ -437,3 +437,39 @@ fn a_shard_is_not_written_off_while_a_former_owner_serves_it() {
         expect_row(story).await;
     });
 }
+
+/// The former owner has the shard only in quarantine, and no room to copy it out.
+#[test]
+fn a_quarantined_store_is_kept_until_the_shard_that_it_gets_back_is_copied() {
+    with_owners_and_spares(async |cluster, story, owners, _| {
+        let (database, file, former) = (&story.operator.database, cluster.file(), &owners[0]);
+        let node = &former.nodes[0];
+        cluster.sleep(10 * SECOND).await;
+        cluster.take_down(node);
+        while users_shard(story).await.assignees().any(|it| it.machine == former.name) {
+            cluster.sleep(SECOND / 100).await;
+        }
+        let shard = users_shard(story).await;
+        shard.assignees().for_each(|it| cluster.destroy(&machine_at(cluster, &it.address)));
+        let image = node.drive.borrow().image();
+        node.drive.borrow().add_to_quarantine(&image);
+        node.drive.borrow().corrupt_engine(Fault::CorruptMetadata);
+        let free = cluster.scenario.settings.disk_reserve_bytes / 2 * 3;
+        node.drive.borrow().set_trouble(Some(DiskTrouble::Full(free)));
+        cluster.bring_up(node);
+        cluster.sleep(TIME_LIMIT / 2).await;
+
+        let plan = WriteOff::plan(database, &file).await.unwrap().unwrap();
+        assert_eq!(plan.ranges().count(), 0);
+        race(
+            async { plan.carry_out(database, &file).await.unwrap() },
+            cluster.sleep(TIME_LIMIT / 2),
+        )
+        .await;
+        expect_row(story).await;
+        node.drive.borrow().set_trouble(None);
+        story.heal().await.unwrap();
+        cluster.destroy(former);
+        expect_row(story).await;
+    });
+}
