@@ -9,7 +9,7 @@ use ledgerline_protocol::{
     status::{Distribution, NodeStatus, Role},
 };
 
-use crate::{Fixture, command, eventually, increment};
+use crate::{Fixture, Outcome, command, eventually, increment};
 
 async fn erase_and_restart(fixture: &mut Fixture, nodes: &[usize]) {
     for &node in nodes {
@@ -84,15 +84,21 @@ async fn after_three_coordinators_lose_their_disks_only_a_forced_recovery_goes_o
 
 #[tokio::test]
 async fn a_forced_recovery_names_the_keys_without_a_copy_and_serves_the_rest() {
-    let (said, left) = lose_a_team_and_force_a_recovery(true).await;
+    let (fixture, outcome) = lose_a_team_and_force_a_recovery(true).await;
+    let (said, left) = (outcome.output(), keys_left(&fixture).await);
     assert!(said.contains("No node that is up has a copy of these keys"), "{said}");
     assert!((1..KEYS.into()).contains(&left), "{left}");
 }
 
-/// Mostly they have all that was lost, but that depends on when their disks were last written.
+/// Mostly they have all that was lost, but that depends on when their disks were last written. So does
+/// whether one has only a part of a shard, which the command must not give up.
 #[tokio::test]
 async fn a_forced_recovery_takes_what_former_owners_still_have_on_their_disks() {
-    let (said, left) = lose_a_team_and_force_a_recovery(false).await;
+    let (fixture, outcome) = lose_a_team_and_force_a_recovery(false).await;
+    if !outcome.success {
+        return outcome.fails_with(&["a part of them may be left on"]);
+    }
+    let (said, left) = (outcome.output(), keys_left(&fixture).await);
     assert!(
         left == usize::from(KEYS) || said.contains("No node that is up has a copy"),
         "{left}: {said}"
@@ -101,9 +107,12 @@ async fn a_forced_recovery_takes_what_former_owners_still_have_on_their_disks() 
 
 const KEYS: u8 = 200;
 
-/// Returns what the command said, and how many keys are left. Until the drop of a shard is durable, its
-/// former owner has it again after a restart.
-async fn lose_a_team_and_force_a_recovery(awaits_durable_drops: bool) -> (String, usize) {
+async fn keys_left(fixture: &Fixture) -> usize {
+    fixture.shell("prefix k limit 1000").await.output().lines().count()
+}
+
+/// Until the drop of a shard is durable, its former owner has it again after a restart.
+async fn lose_a_team_and_force_a_recovery(awaits_durable_drops: bool) -> (Fixture, Outcome) {
     let mut fixture = Fixture::start(|plan| {
         (plan.nodes, plan.node_arguments) = (5, vec!["--shard-size=32KiB".into()]);
     })
@@ -146,8 +155,8 @@ async fn lose_a_team_and_force_a_recovery(awaits_durable_drops: bool) -> (String
     let names_the_cure = |why: &String| why.contains("empty disk") && !why.contains("No answer");
     eventually(fixture.cluster.wait_for(|it| it.waiting_for.iter().any(names_the_cure))).await;
 
-    let said = fixture.run(&["force-recover", "--yes"]).await.output();
-    (said, fixture.shell("prefix k limit 1000").await.output().lines().count())
+    let outcome = fixture.run(&["force-recover", "--yes"]).await;
+    (fixture, outcome)
 }
 
 #[tokio::test]
