@@ -32,3 +32,5 @@ Three more ways were weighed, and none was built:
 - Remember that a node was frozen until its port refuses. One that is then switched off could never be declared lost.
 - Use a waiting connection again, and do not dial anew. That changes how every node reconnects, in code that the simulator does not run. Commands and older clients would still fill the queue, only more slowly.
 - Have each node keep one connection to a frozen peer, with TCP's keepalive, and answer `Seek` by it. That passes any firewall, until those nodes restart. It is the one to try next.
+
+**Second reader** of the datagrams and their tests, by reading only. They can only add refusals, and the tests are as strict as the one before.

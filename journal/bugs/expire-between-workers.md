@@ -26,3 +26,5 @@ It may be of a history that a forced recovery has dropped, but such a window sta
 
 **Options that lost,** by reading. The worker could go on from the manifest in `expired/`, or graft its snapshot on. But that may be of a dropped history, and a slow expiry may write it at any time, also after `stop`.
 It could announce itself in the store before it reads, but then one that died at that moment would block every expiry.
+
+**Second reader** of the marks in `unconfirmed/`, by reading only. They can only lower an expiry's floor. Nothing was found.

@@ -22,3 +22,5 @@ By reading, if a log cannot read a batch of the tail itself, each attempt now ta
 **Second reader,** by running the first story on 42 seeds, with one team or two. Nothing was dropped that could be kept: not if the first chunks were on bad sectors for a while, if the last log's reads failed,
 if it or the other team came and went during the recovery, or if the stores had the commit. With the chunks gone, the commit was dropped whole, with the one after it.
 Three seeds lost the last log just as the command began, and got no further. In the one that was traced, no new founding had begun.
+
+**Second reader** of the fix for the tail, by reading only. Nothing was found.

@@ -13,8 +13,10 @@ The node's id tells an earlier `init` under the same cluster file, and stays thr
 **Option that lost.** An id in the store's manifest. The last release could not read that.
 
 **Test.** `a_store_of_another_cluster_is_neither_served_nor_erased` failed before. The mutant is `identity-foreign-store-taken`.
-On real processes the node now refuses, and the rows stay. Five nodes went from 3cd6cf4 to this build and back, with the file in place. No second reader has tried this fix.
+On real processes the node now refuses, and the rows stay. Five nodes went from 3cd6cf4 to this build and back, with the file in place.
 
 **Cost.** One more file, which earlier builds ignore. No message or stored layout changes. To give a node the store of another in the same cluster, a person must now remove that file.
 
 **What it does not reach.** A folder that only earlier builds have used, or a single store such as `live` that is copied without the file. Those are still taken for the node's own.
+
+**Second reader,** by reading only. No lost data was found. A node is refused its own store only if its id has changed without this build guessing it, as when intact identity files are put back after a wrong label. The error names the file to remove.

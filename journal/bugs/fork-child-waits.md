@@ -14,3 +14,5 @@ A callback on such a future still never runs.
 **Cost.** None.
 
 **Found by a second reader.** A fork before `fdb_run_network` was not safe either: [fork-shares-event-loop](fork-shares-event-loop.md).
+
+**Second reader** of the change to the Python test, by reading. It still demands error 2000, and no wait, but from any of the three calls.

@@ -29,3 +29,5 @@ So now only bulk excuses a delay, and the verdict on a sequencer or a log takes 
 Of the same 120 seeds with short queues, 4 failed before that change and 6 after. To tell bulk by the probes' counts of packets was worse: 12 of 100 failed, and a log with many small commits still had the excuse.
 Busy cores, and a network whose round trips vary from 15 to 45 ms, did not delay the verdict even with the first fix.
 On real nodes, with the change, three runs of `short-queues` had no recovery, and `loss` named a lossy sequencer within about a second.
+
+**Second reader** of the two stories, by reading and one run. If one seed in twenty fails, the count fails by chance after one change in 3,000. The first bug, which failed every seed, cannot pass it.

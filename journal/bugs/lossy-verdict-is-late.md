@@ -43,3 +43,6 @@ By reading, the pings to a frozen peer are bounded: each frees its slot when it 
 | 400 KB, with pauses of 0.1 s | 1.4 to 8.2 s | 18 to 31 s, and one run was not finished |
 
 With 250 ms it always took 3.1 s or less. No sound node was named. No fix was tried, and no story shows this case.
+
+**Second reader** of the two stories, by reading, and by one run of the count. At one late seed in 600, it fails by chance after one change in 40,000. The first bug would pass it one time in 40, against one in 170 before.
+The search for a late seed found one after 286 s on a busy machine, so that rate may well be lower.

@@ -78,3 +78,5 @@ The old command line still forces a recovery beside old nodes, with that release
 `a_spare_with_a_bad_disk_does_not_count_before_any_coordinator_is_upgraded` is expected to fail.
 
 **An option that lost.** The new command line could call every cluster with an old controller unhealthy. But `status --wait` would then allow no step of an upgrade that begins elsewhere than at a coordinator, nor the end of a rollback.
+
+**Second reader** of the refusal beside an unlisted node, by reading, and by one run of its story, which demands all that it did before. Nothing was found.

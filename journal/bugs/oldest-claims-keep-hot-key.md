@@ -19,3 +19,5 @@ In `a_client_that_is_refused_turns_at_one_resolver_still_takes_them_at_another`,
 
 **Seen by reading, and not tried.** Two hostile clients can promote each other, and so keep out a third. A4 speaks of one.
 A claim that has [lost its seniority](turn-idles-hot-key.md) is not promoted. Behind forged claims it waits until it gives up, and its client pays off the debt meanwhile.
+
+**Second reader,** by reading, and by one run of the stories. No crash or deadlock was found. The first story is as strict as it was.
