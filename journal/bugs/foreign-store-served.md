@@ -20,3 +20,6 @@ On real processes the node now refuses, and the rows stay. Five nodes went from 
 **What it does not reach.** A folder that only earlier builds have used, or a single store such as `live` that is copied without the file. Those are still taken for the node's own.
 
 **Second reader,** by reading only. No lost data was found. A node is refused its own store only if its id has changed without this build guessing it, as when intact identity files are put back after a wrong label. The error names the file to remove.
+
+**Found by the outside check.** That refusal happened on real processes, since a guessed id was written into the file's name. After a guess the name now has only the cluster, and stays so.
+Such a folder is then no longer told from one of an earlier `init`. The test is `a_node_takes_its_own_store_again_after_a_start_under_a_wrong_label`. Nobody else has read this fix.

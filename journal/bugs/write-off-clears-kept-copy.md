@@ -29,7 +29,7 @@ On 20 seeds each, the newest row came back if the keeper had missed commits, had
 No old row came back from a shard that had been written off before, or from a store older than the logs. A keeper of a dropped history was only read: its store is given up once it is compared with the logs.
 
 On real processes, one run in 17 of `a_forced_recovery_takes_what_former_owners_still_have_on_their_disks` ended with a survivor named for having a part of a shard. We did not trace which part.
-That refusal is meant, and loses nothing, so the test now allows it. Nobody else has checked that change. The test passes without the fix too: only the story does not.
+That refusal is meant, and loses nothing, so the test now allows it. A second reader agrees, since any other failure still fails it. The test passes without the fix too: only the story does not.
 `a_shard_that_was_written_off_to_a_node_that_had_kept_it_is_not_cleared_again` no longer reaches a write-off. By reading, it now shows that a shard that is given back gets no mark.
 
 **Seen by reading, and not tried.** The command does not ask how far a keeper has got. One that can never catch up gets the shard too, and is not named. Stop it, and run the command again.

@@ -109,15 +109,18 @@ impl Identity {
         // A disk that fails must not keep the node from starting.
         let Ok(owners) = engine.owners().await else { return Ok(()) };
         let expected = self.owner();
-        let is_of_cluster =
-            |it: &str| it.split(NODE_INFIX).next() == expected.split(NODE_INFIX).next();
-        match owners.iter().find(|it| **it != expected) {
-            Some(_) if !is_id_saved && owners.iter().all(|it| is_of_cluster(it)) => {
-                engine.set_owner(expected).await.map_err(io::Error::other)?
+        // A guess is not written down, or the stores would be refused once the true id is back.
+        let any_node = format!("cluster-{}", self.cluster);
+        let is_of_cluster = |it: &String| it.split(NODE_INFIX).next() == Some(&any_node);
+        match owners.iter().find(|it| **it != expected && **it != any_node) {
+            Some(_) if !is_id_saved && owners.iter().all(is_of_cluster) => {
+                engine.set_owner(any_node).await.map_err(io::Error::other)?
             }
             Some(found) => return Err(NodeError::ForeignStore { found: found.clone(), expected }),
             // An older release keeps no label. A full disk must not keep the node from starting.
-            None if owners.is_empty() => _ = engine.set_owner(expected).await,
+            None if owners.is_empty() => {
+                _ = engine.set_owner(if is_id_saved { expected } else { any_node }).await
+            }
             None => {}
         }
         Ok(())

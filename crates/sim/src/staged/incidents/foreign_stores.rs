@@ -65,3 +65,25 @@ fn a_store_of_another_cluster_is_neither_served_nor_erased() {
         });
     }
 }
+
+#[test]
+fn a_node_takes_its_own_store_again_after_a_start_under_a_wrong_label() {
+    with_owners_and_spares(async |cluster, story, owners, spares| {
+        let (node, neighbour) = (&owners[0].nodes[0], &spares[0].nodes[0]);
+        let [own, copied] =
+            [node, neighbour].map(|it| it.drive.borrow().file_names("founding-").remove(0));
+        cluster.take_down(node);
+        let files = [["identity.0", "kept.0"], ["identity.1", "kept.1"]];
+        files.iter().for_each(|[name, kept]| node.drive.borrow().rename_file(name, kept));
+        node.drive.borrow().rename_file(&own, &copied);
+        cluster.bring_up(node);
+        cluster.sleep(5 * SECOND).await;
+        cluster.take_down(node);
+        node.drive.borrow().remove_files("identity.");
+        files.iter().for_each(|[name, kept]| node.drive.borrow().rename_file(kept, name));
+        cluster.bring_up(node);
+        cluster.sleep(5 * SECOND).await;
+        assert!(node.handle().is_some(), "refused its own store");
+        story.heal().await.unwrap();
+    });
+}
