@@ -19,6 +19,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [lossy-verdict-is-late](lossy-verdict-is-late.md) | A log that lost packets could keep its role for over five seconds. Rarely, it still does | partly fixed |
 | [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |
 | [old-nodes-counted](old-nodes-counted.md) | Status counts damaged logs and bad disks while every coordinator still runs 3cd6cf4 | open |
+| [outage-taken-for-wrong-clock](outage-taken-for-wrong-clock.md) | `restore --time` gave other data for a time in an outage, if a wrong clock had shown that time too | partly fixed |
 | [payloads-pass-budget](payloads-pass-budget.md) | Logs and the sequencer held what all proxies had in flight, beyond their memory budget. With proxies or a sequencer of 3cd6cf4 they still do | partly fixed |
 | [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | partly fixed |
 | [small-commits-slow-hot-key](small-commits-slow-hot-key.md) | A flood of commits that are just too small to be paced slows those who share a hot key | open |
@@ -138,7 +139,6 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [operators-copy-discarded](operators-copy-discarded.md) | A copy of a quarantined store, made beside it, was deleted with it | fixed |
 | [order-too-large](order-too-large.md) | With seven resolvers, one legal transaction caused a recovery at every attempt | fixed |
 | [other-teams-are-no-spares](other-teams-are-no-spares.md) | Held commits were not copied again if every other node was a log of another team | fixed |
-| [outage-taken-for-wrong-clock](outage-taken-for-wrong-clock.md) | `restore --time` gave other data for a time in an outage, if a wrong clock had shown that time too | fixed |
 | [passing-read-error-loses-keys](passing-read-error-loses-keys.md) | Seconds of read errors on all three replicas lost a key for good | fixed |
 | [payloads-overflow-logs](payloads-overflow-logs.md) | Large commits through many proxies at once caused recoveries | fixed |
 | [power-cut-breaks-holds](power-cut-breaks-holds.md) | A power cut broke holds in a cluster that had made many batches in its life | fixed |

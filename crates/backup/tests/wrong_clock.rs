@@ -139,3 +139,16 @@ proptest! {
         prop_assert!(oldest.is_none_or(|oldest| start <= oldest.0 * SECOND));
     }
 }
+
+/// Known issue: outage-taken-for-wrong-clock. As above, but the clock is wrong from the first reading on.
+#[test]
+#[should_panic(expected = "took the wrong clock's word")]
+fn a_time_is_in_doubt_although_the_clock_was_wrong_when_the_backup_began() {
+    let catalog = backup(|at| {
+        let outage = if at > 50 * SECOND { 1800 * SECOND } else { 0 };
+        let error = if at < 40 * SECOND { 1810 * SECOND } else { 0 };
+        (at, START + at + outage + error)
+    });
+    let outcome = block_on(catalog.version_at(time(1840 * SECOND)));
+    assert!(outcome.is_err(), "took the wrong clock's word: {outcome:?}");
+}
