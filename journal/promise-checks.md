@@ -1,0 +1,116 @@
+# The runs that checked the promises
+
+**As it stands:** [docs/verdicts.md](../docs/verdicts.md) lists each promise and its check, and this page the runs, newest first. That page at 7f152596 has a verdict for each promise at 3cd6cf4 and at ffcb500, to which the marks below refer.
+
+## Up to ffcb500
+
+**At 3cd6cf4,** the verdicts combine the scenarios with reviews of the code. `ledgerline-faults` ran once with each of these:
+
+- f1: `--seed 170882683 --backup --tls --rate 600`: 37 kinds of fault on six machines.
+- f2: `--seed 739744811 --machines 8 --pipeline-machines 5`, with force-recover, replace, rejoin, declare-lost and power-cut.
+- f3: `--seed 920287834 --machines 6 --nodes-per-machine 2 --zones 3 --held-feed --backup --s3-server`, with zone-loss, store-outage, storm and old-logs.
+
+A fourth, `--seed 501892650 --backup --large-clients 1`, exited with 2 because of team-shrinks.
+
+**The latest check is of ffcb500,** and every verdict in the last column is of that commit, unless it is marked or says otherwise. It repeated only a part of the check of de3fcf1, beginning with the runs that could lose data.
+No run lost an acknowledged commit that it had not itself destroyed or given up, or gave a client a wrong answer. The two runs that lost data at de3fcf1, r33 and r36, no longer do.
+**Four runs by hand failed:** r9 and r36 by known issues, r32 by a needless refusal that is new, and r14 because its script does not expect a refusal that is now intended.
+**Two fixes came after ffcb500, and nothing here ran with them.** 6c24424 is for r32. 99bf9c2 is for rows that ffcb500 could lose, as a second reader showed in the simulator: see X31.
+A promise that one of the [known issues](../docs/known-issues.md) breaks counts as broken, whatever the runs saw. There are four marks:
+
+- ‡ is a run that was not repeated at ffcb500. What it says is of de3fcf1.
+- ° is a run that was not repeated at de3fcf1 either. What it says is of 9d21692.
+- † is a bug by which 9d21692 broke the promise, and which has been fixed since. Only r28, r29, r32, r35 and r37 to r40 aimed at any of these.
+- § is a bug that was fixed after de3fcf1, in whole or in part. Only r14, r33, r36, r41 to r45, `auto`, `short-queues` and `unwritten` aimed at any of these.
+
+**A fix whose trigger no run had is not checked from outside.** Of those between de3fcf1 and ffcb500, no run of this check aimed at blank-reply-outruns-survey, containers-take-no-turns, expire-after-leap, expire-between-workers, forced-end-has-no-batch, forced-past-lost-chunks, fork-child-aborts,
+holed-shard-blocks-repairs, long-queues-delay-heartbeats, oldest-claims-keep-hot-key, operators-copy-discarded, outage-taken-for-wrong-clock, trim-point-set-back or written-off-shard-cleared-twice.
+Nor did any aim at the further fixes of destination-erases-last-copy, hot-keys-at-two-resolvers, large-commits-outrun-storage, lossy-verdict-is-late, payloads-pass-budget or wide-conflicts-starve-writers, or at the takeover from an old controller.
+
+The runs shared 32 cores with other tests, at a load average of 18 to 156. So there is no run on a quiet machine.
+`ledgerline-faults` ran once with each of these, and with `--rate 400 --clients 50 --keys 10000 --backup`. All ran to their end and kept every promise. So had the same seven at de3fcf1, with other seeds:
+
+- f41: `--seed 933990579 --machines 6 --nodes-per-machine 2 --zones 3 --held-feed --s3-server`, with zone-loss, store-outage, storm, partitions, question-status and others.
+- f42: `--seed 605484233 --machines 8 --pipeline-machines 5 --tls --large-clients 1`, with force-recover, readdress, rejoin, replace, declare-lost, renew-certificates and others.
+- f43: `--seed 369376563 --machines 6 --nodes-per-machine 1 --held-feed`, with power cuts, flipped bits, old and empty logs, and every kind of bad disk.
+- f44: `--seed 736587105 --machines 5 --nodes-per-machine 1 --tls --held-feed --binary OLD --upgrade-to NEW --seconds 300`, from the real build of 3cd6cf4, with upgrade, kill, power-cut, old-logs and flipped-bits.
+- f45: `--seed 872176544 --machines 5 --tls --faults flood`.
+- f46: `--seed 850259612 --machines 8 --nodes-per-machine 1 --zones 3 --tls --held-feed --large-clients 1 --seconds 600`, with 25 kinds of fault.
+- f47: `--seed 879384474 --machines 8 --nodes-per-machine 1 --pipeline-machines 5 --held-feed --seconds 240`, with force-recover, old and empty logs, power cuts, bad disks and others.
+
+Of the 62 scenarios, 41 ran, once each, with their defaults and fresh seeds:
+`application`, `auto`, `backup-turns`, `broken-hold`, `calm`, `carry-on`, `copy-rate`, `counts`, `damage`, `damaged-backup`, `details`, `disks`, `dropped-history`, `exclude`, `exclude-backup`, `exclude-logs`,
+`gentle`, `held-restart`, `hot`, `leaps`, `loaded`, `loss`, `lost-shards`, `moved-disk`, `no-plain-text`, `no-quorum`, `old-logs`, `ready`, `restore-beside`, `restore-twice`,
+`rot`, `short-queues`, `status-key`, `tools`, `truth`, `tuples`, `turn-wait`, `turns`, `unwritten`, `upgrade`, `word`.
+`unwritten` also ran with `restart=True`. `calm --plant` caught what it had planted. Every replay was exact.
+**`short-queues` failed,** with seed 368858830 at a load of 96 to 105: a commit of nearly 10 MB was too old eleven times, and timed out. That is largest-commit-has-no-margin. There was no recovery.
+
+**At de3fcf1,** all 60 scenarios of that time ran, `famine` on three cores. Every replay was exact, and **these five failed on progress or speed.** At ffcb500, `auto`, which has been fixed, and `hot` held. The other three were not repeated.
+Two of them ran a second time then, to see what the load had to do with it. The first result stands.
+
+| scenario | seed | load | what was seen, and why |
+|---|---|---|---|
+| `hostile` | 77990161 | 46 to 62 | Beside 12 of its 32 attacks, the hot key kept under 70%: 22% beside `many-wide-conflicts`, 32% beside `few-adds`, and otherwise 45 to 67%. Beside the first, the other keys kept only 55%. There was no recovery. At 757c67b, mostly at a lower load, only `few-adds` failed, which is small-commits-slow-hot-key |
+| `huge` | 777975422 | 70 to 115 | Commits of very many ranges got sound nodes taken for failed three times, and two more recoveries moved the roles back. No gap was over 2.8 s. At a load of 22 to 39, seed 1006009504 held |
+| `hot` | 661279752 | 89 to 95 | Of 12,000 a second, 10,600 were done with 3% on a counter, and 7,900 with 3% on a page. That looks like busy-queues-slow-hot-key. At a load of 36 to 50, seed 273642490 held |
+| `auto` | 971182135 | 15 to 52 | It kept two proxies after `--proxies auto`, and expects one. So did 757c67b and 9d21692. The last two join only if their nodes are busy for under 30% of the time together, and in a like cluster they were for 36 to 47% |
+| `famine` | 254353784 | 55 to 57 | No commit for 35 s. That is every-node-starved |
+
+These ran by hand, on the scenarios' rig, and aim at the triggers of fixes. Reads and syncs were failed with `EIO` by a filter on the node's system calls. Where an older commit is named, the same script once ran on it.
+Those without a mark ran at ffcb500, and held unless they say otherwise. The figures of r9, r14, r32, r33, r36 and r41 to r45 are of that commit, and the others' from earlier ones. Of r22, only the case with little room was repeated:
+
+| run | what was done, and seen | the fix of |
+|---|---|---|
+| r1‡ | Bits of held batches flipped on two running logs. Once `status` said two, the other two logs were destroyed, and the feed was whole | unread-log-damage |
+| r2‡ | Under a hold, all four logs were destroyed, two at a time as `status` allowed. The feed was whole | held-logs-not-copied |
+| r3‡ | Positions of another cluster and of a clone were refused, although the logs covered their numbers | feed-position-reached-again |
+| r4‡ | One or two of five coordinators came back from power cuts on other ports. Commits resumed by themselves | moved-coordinator-waits |
+| r5 | Folders of an earlier founding, with damaged identities, were refused, with and without their label | leftover-files |
+| r6 | `force-recover` dropped a leap that a store had. That store was stopped, and came back during a later recovery | dropped-leap-blocks-recovery |
+| r7 | Before `finalize`, an idle node died. It stayed listed through a restart of the controller and a power cut | status-at-version-9, in part |
+| r8‡ | A `MANIFEST` of 3cd6cf4 was cut short. The store was set aside, and no table was deleted | old-manifest-cut-short |
+| r9 | **Failed,** as at de3fcf1. On links of 100 Mbit/s, at a load of 50 to 65, one of the first commits of 9.9 MB was too old eleven times, and timed out after 60 s. There was no recovery. That is largest-commit-has-no-margin. At a load of 35 to 47, 757c67b served five, but took a node for lossy, which cost two recoveries. 9d21692 did both, and ce14c02 neither | large-commit-narrow-network |
+| r10‡ | With a grown failure timeout, a frozen machine counted for 1.2 s | dead-machine-counted |
+| r13 | In five power cuts, every log that had the last commits was erased or could not read them. The cluster waited, `status` named a disk, and nothing was lost. With only two such logs it went on. **2b590f4 lost the commit** | unread-tail-dropped |
+| r14 | **Failed as written.** Three logs were erased, and the fourth ran the real 3cd6cf4 and could not read the last commits. `force-recover` now refuses, and names the node to upgrade. The script never ran it again, so the cluster stayed unavailable. A second script upgraded that node and did: the recovery waited for its disk, and lost nothing once that worked. **2b590f4 lost the commits** | old-log-believed, old-nodes-counted |
+| r15 | A row's only copy was in a fresh store, whose reads failed for a while. It was served again when they worked. **2b590f4 moved it to `quarantine-2`,** and did not serve it | last-copy-in-second-quarantine |
+| r16‡ | Of three coordinators, one was declared lost and came back empty, and another was down. `status` named that one. **2b590f4 did not** | lost-coordinator-hides-advice |
+| r17° | A restore of 5 MB was resumed over a link of 1 Mbit/s. It ended after 182 s, and was exact, but the link carried 23 MB. **2b590f4 got nowhere in 500 s** | slow-pages-retried, but for snapshots |
+| r18° | Every node was a proxy, commits of 450 kB were sent, and the controller's links carried 30 kB a second. In four rounds, no pause was over 2 s, though one had 14 recoveries. 2b590f4 passed too, so this missed the trigger | trickling-controller, not shown |
+| r19° | Every node was a resolver, and one could not be dialled. No pause was over a second. 2b590f4 passed too | blamed-machine-keeps-role, not shown |
+| r20 | Both identity files of all three storage machines were unreadable, overwritten, removed or emptied, and all rows were kept. **With them unreadable, ce14c02 erased the stores** | unread-identity-erases-store |
+| r21 | In two power cuts, two logs got old disks, and a third's old disk went to another node on the machine of the fourth, which was late. The cluster waited for that. **ce14c02 lost the commits** | moved-log-displaces-teammate |
+| r22 | All three replicas had only quarantined stores, four each or one with little room, and fresh ones that could not sync. None was discarded until they could. **With little room, ce14c02 discarded all within a second, and never served again** | discard-on-word-of-memory |
+| r23 | A last copy was in a quarantined store that failed a write, and could not open again. `force-recover --yes` refused, and the rows came back. **ce14c02 wrote them off** | reopened-quarantine-denied |
+| r24 | A store with a dropped leap started five times after `force-recover`, and was asked for a copy without pause. It gave none of the dropped row. **ce14c02 did each time.** A first script did not name its founding, which copiers do, and was given the row before the node had joined the new one | copy-of-dropped-history |
+| r25 | All three replicas were rebuilding, and each of three rows was intact in one fresh store only. All were served, with a later append. **ce14c02 did not serve them in 60 s** | second-stores-not-repaired |
+| r26 | In two power cuts, a log's disk went to a new machine and another's was erased. Commits resumed in 1.4 s. **ce14c02 waited for the old machine** | moved-log-beside-blank-one |
+| r27‡ | Sixty unfinished frames of 15 MiB, with a payload's tag, took a node of 256 MiB to 120. At a load of 70, there were three recoveries meanwhile. **ce14c02 took 598 MiB** | false-payloads-memory |
+| r28‡ | Of one of two teams, two logs were erased, one was old, and one could not read its last blocks. A log of the other stayed up. In nine rounds nothing was lost. In two the recovery went on, and no key could be read. `status` then said "UNAVAILABLE", and named that disk among four. **9d21692 said "Available".** ce14c02 lost nothing either, so this misses the trigger of the second fix | available-while-storage-waits. Not shown: unread-segment-reused |
+| r29‡ | A coordinator with no role in the pipeline got SIGTERM, 30 times. `status` was asked from 0.02 s later, and counted it in none of the 26 answers that came before it had exited. **9d21692 counted it for 0.09 s** | stopping-node-counted |
+| r30‡ | Two logs with held commits of 9.5 MB were destroyed, on links of 12 Mbit/s. The copies took 19 s, and no recovery. Then the other two were destroyed, and the feed was whole | log-copies-narrow-link |
+| r31° | The proxy could send only 24 Mbit/s, and a commit of 9.9 MB was served in 4 s. But it lost its role for lost packets, so this missed the trigger | large-commit-slow-proxy, not shown |
+| r32 | **Failed,** though it held at de3fcf1. The last copy of some shards lost its identity files four times. It was given the label of a running node, and refused to start, or of one that was down. Either way it wrote the other node's id into `storage/owner-…`. **With its own identity files put back, it then refused its own store,** so those rows were not served. Nothing was erased: in two further scripts all 1,500 rows were exact once that file was removed, as the error advises, or if only the label was put right. Then its store lacked `CURRENT`, with its label and in a bare folder, and the rows were kept. **9d21692 lost them all four times** | copied-label-erases-store, unopened-store-gets-new-id, guessed-id-erases-store |
+| r33 | `force-recover` ended just before a batch of 500 appends, of which all three replicas had written slices. No dropped value was served, through two power cuts, and the older rows were kept in quarantine, where **757c67b erased 316.** Three times the command then gave up nothing, and named one of the three nodes that had parts. All 217 sampled rows that were served stayed so, where **de3fcf1 erased 82 and 93.** The other 374 were not served, and the cluster stayed unavailable. The script does not stop the nodes as advised, so it reached neither a write-off nor the last audit | dropped-slices-erase-older-rows, write-off-misses-middle |
+| r34 | The same, but one replica was down for that batch. The other two were rebuilt, and all 1,041 rows were exact | dropped-slices-erase-older-rows |
+| r35 | Three times, `force-recover` dropped the seconds in which two new nodes were copying shards. Every row was that of one prefix of the history, and `check` passed. **9d21692 served a dropped commit, and its replicas differed** | copied-range-outlives-dropped-history |
+| r36 | **Failed.** A store of another cluster was all that a new node had in its folder. Whole, it was refused. Without its file `CURRENT` it was kept in `storage/unknown-1`, **but the node joined,** which is bare-store-is-not-refused. **de3fcf1 deleted it** | guessed-id-erases-store |
+| r37 | Two owners were lost, and the third when only one destination had its copy. That one was then off for 40 s, and served all its rows afterwards. **9d21692 erased them.** A first script was too slow for the trigger | destination-erases-last-copy |
+| r38‡ | After 140,000 batches on nodes of 128 MiB, a hold stood through three power cuts. **9d21692 broke it in the first.** A first script made too few batches | power-cut-breaks-holds |
+| r39 | A backup's folder was unmounted for 0.15 s, 80 times. The backup was sound, and restored exactly. **9d21692 lost files** | unmounted-folder-takes-files |
+| r40 | A program forked before it opened a database, after that, and after it had used it. Each process committed, or got error 2000, as the page says | fork-shares-event-loop |
+| r41 | A node kept its identity, and was given the folder `storage` of another cluster, and then of a teammate. It refused both, and left their rows. **de3fcf1 panicked on the first, and ran on the second** | foreign-store-served |
+| r42 | An owner was replaced, the three that then had a shard were destroyed, and the first returned at once. After `force-recover --yes`, all 11 sampled rows of that team were served. **de3fcf1 lost them** | write-off-clears-kept-copy, unassigned-last-copy-erased |
+| r43 | The same, 50 s later, when the logs no longer reached back. The node kept all 12 rows in its quarantine, and logged that. `force-recover --yes` listed the shards as lost, and started them empty, as the guide says. **de3fcf1 erased the rows before the command** | unassigned-last-copy-erased |
+| r44 | A program with `AUTOMATIC_IDEMPOTENCY` was frozen for 75 s with additions in flight, and its proxy was killed. All 64 threads got 1022, and the counter was 61 above what had been acknowledged. **de3fcf1 applied six twice, with no error.** A first script missed the trigger there | idempotency-ignored |
+| r45 | A frozen machine's queue of connections was full. `declare-lost` refused it, and took it once it was off. **de3fcf1 took it frozen.** No firewall was tried | declare-lost-frozen |
+
+*Reproducers* are scripts that first showed a bug on real processes. They are not in this tree, and last ran at 39c3c95.
+
+**The slow return of p99** in [the results](../docs/results.md), 3.25 and 3.5 s after a sequencer was killed, breaks no promise on this list. That figure is the end of the *last* quarter second with a p99 of over 25 ms, and the benchmark starts the node again after 3 s.
+So by reading, those two runs had a slow quarter second when the node came back, and need not have been slow in between. Why that quarter second was slow is not known. Nine runs at de3fcf1, with the node away for 3 or 6 s, could not show it, since on these cores the p99 was 54 ms to 2.4 s with no fault at all. Each had one recovery, a gap in commits of at most 0.2 s, and no error.
+
+**Earlier checks,** of 7920f18, 2b590f4, ce14c02, dcbc1ea, 9d21692, 757c67b and de3fcf1, are in this page's history. Some of their results still matter:
+
+- At 9d21692, on overbooked cores, a hot key kept under 70% beside one attack of `strangers`, and a node fell silent during the largest commits of `costly-check` and `many-resolvers`. At de3fcf1 all three held, at loads of 54 to 77.
+- `hostile connections=200` found wide-conflicts-starve-writers at 2b590f4, and has not been part of a check since. Nor has `hot rate=60000`, by which a hot key is hardly served under overload: see busy-queues-slow-hot-key.
