@@ -139,7 +139,7 @@ def loaded(folder, ways=("clear", "free", "add"), value=8000, apart=True, writer
 def unwritten(folder, restart=False):
     """Something else fills one storage disk, which then has no room for new rows. Older ones are cleared (D15)."""
     classes = {m: "pipeline" if m < 5 else "storage" for m in range(8)}
-    rig = Rig(folder, 8, 0, "--shard-size 8MiB --disk-reserve 64MiB --replace-after 10m", "1g", classes, 1, "1024MiB")
+    rig = Rig(folder, 8, 0, "--shard-size 8MiB --disk-reserve 64MiB --replace-after 10min", "1g", classes, 1, "1024MiB")
     db, value_of = rig.database(), lambda key: hashlib.shake_128(key).digest(8000)
     import fdb
 
