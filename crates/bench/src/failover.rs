@@ -103,10 +103,10 @@ pub struct Arguments {
     #[arg(long)]
     rate: Option<f64>,
     /// How much data to load, before copies
-    #[arg(long, default_value = "325MB")]
+    #[arg(long, default_value = "325MB", value_parser = ledgerline_cli::units::size)]
     data: ByteSize,
     /// How long each fault lasts
-    #[arg(long, default_value = "3s", value_name = "TIME")]
+    #[arg(long, default_value = "3s", value_name = "TIME", value_parser = crate::duration)]
     length: humantime::Duration,
     #[command(flatten)]
     cases: Cases,
@@ -114,7 +114,7 @@ pub struct Arguments {
     #[arg(long, default_value = "1")]
     nodes_per_machine: usize,
     /// What each machine can send in a second [default: no limit]
-    #[arg(long)]
+    #[arg(long, value_parser = ledgerline_cli::units::size)]
     link: Option<ByteSize>,
     #[command(flatten)]
     testbed: Testbed,

@@ -35,7 +35,7 @@ pub struct Arguments {
     #[arg(long, default_value = "50000")]
     rate: f64,
     /// How long to measure each of the four runs
-    #[arg(long, default_value = "10s", value_name = "TIME")]
+    #[arg(long, default_value = "10s", value_name = "TIME", value_parser = crate::duration)]
     length: humantime::Duration,
     /// Scan one index page and insert into it, in place of incrementing one counter
     #[arg(long)]

@@ -31,7 +31,7 @@ const REST: Duration = Duration::from_secs(60);
 #[derive(Args)]
 pub struct Arguments {
     /// How much data to load, before copies
-    #[arg(long, default_value = "2GB")]
+    #[arg(long, default_value = "2GB", value_parser = ledgerline_cli::units::size)]
     data: ByteSize,
     /// Write in key order, at so many places at once [default: rows of 1 kB at random]
     #[arg(long, value_name = "RUNS")]

@@ -79,7 +79,7 @@ enum Scenario {
         #[command(flatten)]
         scale: Scale,
         /// How much work applications keep waiting before they shed the rest
-        #[arg(long, default_value = "1s")]
+        #[arg(long, default_value = "1s", value_parser = crate::duration)]
         backlog: humantime::Duration,
         /// Run the 90/10 mix in place of Quillbox
         #[arg(long)]
@@ -101,7 +101,7 @@ enum Scenario {
 #[derive(Args)]
 struct Scale {
     /// How much data to load, before copies
-    #[arg(long)]
+    #[arg(long, value_parser = ledgerline_cli::units::size)]
     data: Option<ByteSize>,
     /// Saves a second [default: 1500]
     #[arg(long)]
@@ -110,7 +110,7 @@ struct Scale {
     #[arg(long)]
     nodes: Option<usize>,
     /// How long the trouble lasts
-    #[arg(long)]
+    #[arg(long, value_parser = crate::duration)]
     length: Option<humantime::Duration>,
     #[command(flatten)]
     cases: Cases,
@@ -191,4 +191,9 @@ async fn run(scenario: Scenario) -> Result<()> {
         Visit { cluster_file } => crowd::visit(&cluster_file).await,
         Client => clients::serve().await,
     }
+}
+
+/// A duration that prints as it is typed.
+fn duration(text: &str) -> Result<humantime::Duration> {
+    ledgerline_cli::units::duration(text).map(Into::into)
 }

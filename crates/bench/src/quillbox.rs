@@ -27,7 +27,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(50);
 #[derive(Args)]
 pub struct Arguments {
     /// How much data to load, before copies
-    #[arg(long, default_value = "325MB")]
+    #[arg(long, default_value = "325MB", value_parser = ledgerline_cli::units::size)]
     data: ByteSize,
     #[command(flatten)]
     steps: Steps,
@@ -47,10 +47,10 @@ pub struct Steps {
     #[arg(long, value_delimiter = ',')]
     clients: Vec<usize>,
     /// How long to measure each step
-    #[arg(long, default_value = "20s", value_name = "TIME")]
+    #[arg(long, default_value = "20s", value_name = "TIME", value_parser = crate::duration)]
     length: humantime::Duration,
     /// How long to run each step before measuring
-    #[arg(long, default_value = "5s", value_name = "TIME")]
+    #[arg(long, default_value = "5s", value_name = "TIME", value_parser = crate::duration)]
     pub warm_up: humantime::Duration,
     /// Print each second's figures on standard error
     #[arg(long)]

@@ -18,16 +18,16 @@ use crate::{
 #[derive(Args)]
 pub struct Arguments {
     /// How much data to load, before copies
-    #[arg(long, default_value = "3GB")]
+    #[arg(long, default_value = "3GB", value_parser = ledgerline_cli::units::size)]
     data: ByteSize,
     /// Saves a second. The target is for half the top rate
     #[arg(long, default_value = "6000")]
     rate: u32,
     /// How long to measure before the loss, and after the repair
-    #[arg(long, default_value = "15s", value_name = "TIME")]
+    #[arg(long, default_value = "15s", value_name = "TIME", value_parser = crate::duration)]
     length: humantime::Duration,
     /// Then add a node, and see whether the others' files shrink within this time of its filling
-    #[arg(long, value_name = "TIME")]
+    #[arg(long, value_name = "TIME", value_parser = crate::duration)]
     replace: Option<humantime::Duration>,
     #[command(flatten)]
     testbed: Testbed,

@@ -25,7 +25,7 @@ pub struct Testbed {
     #[arg(long, value_name = "COUNT")]
     pub pipeline_nodes: Option<usize>,
     /// Each node's memory budget [default: 2GiB, or its share of a limit]
-    #[arg(long, value_name = "SIZE")]
+    #[arg(long, value_name = "SIZE", value_parser = ledgerline_cli::units::size)]
     pub memory: Option<ByteSize>,
     /// Between any two processes. With 0, there are no forwarders
     #[arg(long, default_value = "1", value_name = "MS", value_parser = parse_round_trip)]

@@ -14,9 +14,8 @@ use rcgen::{
 };
 use time::OffsetDateTime;
 
-use crate::files;
+use crate::{files, units::DAY};
 
-pub const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 const AUTHORITY_FILE: &str = "authority.pem";
 const AUTHORITY_LIFETIME: Duration = DAY.saturating_mul(30 * 365);
 const KINDS: [Trust; 3] = [Trust::Node, Trust::Operator, Trust::Client];

@@ -13,3 +13,4 @@ mod object_stores;
 pub mod resources;
 mod scratch;
 mod terminal;
+pub mod units;

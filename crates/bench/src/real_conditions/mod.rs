@@ -37,14 +37,15 @@ const PIPELINE_SHARE: f64 = 6.0 / 16.0;
 #[derive(Args)]
 pub struct Arguments {
     /// How much data to load, before copies
-    #[arg(long, default_value = "7GB")]
+    #[arg(long, default_value = "7GB", value_parser = ledgerline_cli::units::size)]
     data: ByteSize,
     /// For all nodes together, the kernel's cache of their files included. By default each has an
     /// equal share as its --memory
     #[arg(long, default_value = "4GiB", value_name = "SIZE")]
+    #[arg(value_parser = ledgerline_cli::units::size)]
     memory_limit: ByteSize,
     /// Between the load and the first step's warm-up
-    #[arg(long, default_value = "25s", value_name = "TIME")]
+    #[arg(long, default_value = "25s", value_name = "TIME", value_parser = crate::duration)]
     pause: humantime::Duration,
     /// Keep the cluster in this folder. If it has been loaded before, go on with that data
     #[arg(long, value_name = "DIR")]

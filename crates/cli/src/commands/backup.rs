@@ -65,10 +65,10 @@ pub struct Start {
     #[arg(long, value_name = "URL", value_parser = parse_url)]
     to: String,
     /// Begin a new snapshot at least this often
-    #[arg(long, value_name = "TIME", default_value = "24h", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "24h", value_parser = crate::units::duration)]
     snapshot_every: Duration,
     /// How much a snapshot reads in a second
-    #[arg(long, value_name = "SIZE", default_value = "32MB")]
+    #[arg(long, value_name = "SIZE", default_value = "32MB", value_parser = crate::units::size)]
     snapshot_rate: ByteSize,
 }
 
@@ -94,7 +94,7 @@ pub struct Expire {
 #[group(required = true, multiple = false)]
 struct Cutoff {
     /// Keep every moment of this much time before the backup's end, such as 7d
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = crate::units::duration)]
     keep: Option<Duration>,
     /// Keep this version and all after it
     #[arg(long, value_name = "VERSION")]

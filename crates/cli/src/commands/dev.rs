@@ -36,7 +36,7 @@ pub struct Dev {
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
     /// Each node's memory budget, such as 512MiB [default: a share of half the machine's, up to 2GiB]
-    #[arg(long, value_name = "SIZE")]
+    #[arg(long, value_name = "SIZE", value_parser = crate::units::size)]
     memory: Option<ByteSize>,
     /// Keep this many nodes free of data, for the commit pipeline [default: by size, or as last time]
     #[arg(long, value_name = "COUNT")]

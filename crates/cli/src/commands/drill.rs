@@ -33,10 +33,10 @@ pub struct RunDrill {
     #[arg(long, group = "trouble")]
     freeze: bool,
     /// Make each write of its log and its coordinator take this much longer, such as 2s. Needs `dev -- --drills`
-    #[arg(long, group = "trouble", value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, group = "trouble", value_name = "TIME", value_parser = crate::units::duration)]
     disk_delay: Option<Duration>,
     /// How long it lasts, such as 5s [default: until Ctrl-C]
-    #[arg(long = "for", value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long = "for", value_name = "TIME", value_parser = crate::units::duration)]
     length: Option<Duration>,
 }
 

@@ -7,11 +7,7 @@ use clap::Args;
 use ledgerline_protocol::{ClusterFile, ClusterId, limits::COPIES};
 
 use super::parse_address;
-use crate::{
-    authority::{Authority, DAY},
-    files,
-    terminal::say,
-};
+use crate::{authority::Authority, files, terminal::say, units::DAY};
 
 #[derive(Args)]
 pub struct NewClusterFile {

@@ -2,7 +2,7 @@
 
 use std::{
     sync::Arc,
-    time::{Instant, SystemTime, UNIX_EPOCH},
+    time::{Duration, Instant},
 };
 
 use anyhow::{Result, bail};
@@ -18,6 +18,7 @@ use super::{ClusterArgs, backup, range::RangeArgs};
 use crate::{
     scratch::Scratch,
     terminal::{Progress, say},
+    units,
 };
 
 #[derive(Args)]
@@ -31,10 +32,9 @@ pub struct Restore {
     /// Restore the data as of this version [default: the newest]
     #[arg(long, value_name = "VERSION")]
     version: Option<u64>,
-    /// Restore the data as of this time in UTC, such as 2027-01-31T09:30:00Z
-    #[arg(long, value_name = "TIME", conflicts_with = "version")]
-    #[arg(value_parser = humantime::parse_rfc3339_weak)]
-    time: Option<SystemTime>,
+    /// Restore the data as of this time, with its zone: 2027-01-31T09:30:00Z or 2027-01-31T11:30:00+02:00
+    #[arg(long, value_name = "TIME", conflicts_with = "version", value_parser = units::time)]
+    time: Option<Duration>,
     #[command(flatten)]
     range: RangeArgs,
     /// Delete whatever the cluster has in those keys now
@@ -48,7 +48,7 @@ impl Restore {
         let catalog = backup::load_catalog(&self.from).await?;
         let moment = match (self.version, self.time) {
             (Some(version), _) => Moment::Version(Version(version)),
-            (None, Some(time)) => Moment::Time(time.duration_since(UNIX_EPOCH)?),
+            (None, Some(time)) => Moment::Time(time),
             (None, None) => Moment::Newest,
         };
         let (sizes, scratch) = (Sizes::default(), Arc::new(Scratch::default()));

@@ -36,10 +36,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{
-    authority::{Authority, DAY},
-    files, resources,
-};
+use crate::{authority::Authority, files, resources, units::DAY};
 
 /// The two files for outsiders, whose presence says that the cluster is ready.
 const CLUSTER_FILE: &str = "ledgerline.cluster";

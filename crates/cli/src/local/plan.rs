@@ -273,7 +273,7 @@ impl std::str::FromStr for Cores {
 
 /// Reads a round trip in milliseconds.
 pub fn parse_round_trip(text: &str) -> Result<Duration, &'static str> {
-    let milliseconds = text.parse::<f64>().ok().filter(|it| (0.0..=10_000.0).contains(it));
-    let milliseconds = milliseconds.ok_or("expected from 0 to 10000 milliseconds, such as 0.5")?;
-    Ok(Duration::from_secs_f64(milliseconds / 1000.0))
+    let round_trip = crate::units::duration_in("ms", text).ok();
+    let round_trip = round_trip.filter(|it| *it <= Duration::from_secs(10));
+    round_trip.ok_or("expected from 0 to 10000 milliseconds, such as 0.5")
 }

@@ -140,7 +140,9 @@ async fn a_mistaken_clear_is_undone_in_the_live_cluster_by_its_time() {
     // The estimate of a time's version errs early, by as long as a commit takes.
     fixture.backed_up().await;
     fixture.backed_up().await;
-    let before = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
+    let two_hours_west = SystemTime::now() - Duration::from_hours(2);
+    let before = humantime::format_rfc3339_millis(two_hours_west).to_string();
+    let before = before.replace('Z', "-02:00");
     sleep(Duration::from_millis(200)).await;
     fixture.shell("clear a/1; clear a/2; set a/3 junk; set b/1 new").await.output();
     fixture.backed_up().await;

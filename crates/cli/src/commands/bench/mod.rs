@@ -8,7 +8,7 @@ mod session;
 
 use std::{num::NonZeroUsize, path::PathBuf, sync::Arc, time::Duration};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand, ValueEnum};
 use ledgerline_client::{Database, Priority};
@@ -30,6 +30,7 @@ use super::ClusterArgs;
 use crate::{
     resources,
     terminal::{print, say},
+    units,
 };
 
 /// The highest rate accepted: far more than one process can offer. With yet more, it could not even
@@ -57,7 +58,7 @@ enum Job {
     /// The main job: saving, syncing and listing notes. Rates count saves
     Quillbox {
         /// How much data to load, before copies
-        #[arg(long, default_value = "325MB")]
+        #[arg(long, default_value = "325MB", value_parser = units::size)]
         size: ByteSize,
         /// Load nothing, but go on with what a run with this seed, --keep and the same --size left
         #[arg(long, value_name = "SEED", value_parser = hexadecimal)]
@@ -97,7 +98,7 @@ enum Job {
     /// A bulk load by ordinary transactions, and then gets of what it wrote
     Bulk {
         /// How much data to load, before copies
-        #[arg(long, default_value = "1GB")]
+        #[arg(long, default_value = "1GB", value_parser = units::size)]
         size: ByteSize,
         /// The size of each value
         #[arg(long, default_value = "1KB", value_parser = size_up_to::<VALUE_BYTES_MAX>)]
@@ -334,9 +335,10 @@ fn rate(text: &str) -> Result<f64, String> {
     rate.ok_or_else(|| format!("expected a number above zero, and up to {RATE_MAX}"))
 }
 
-fn size_up_to<const BYTES_MAX: usize>(text: &str) -> Result<usize, String> {
-    let bytes = text.parse::<ByteSize>()?.as_u64() as usize;
-    (bytes <= BYTES_MAX).then_some(bytes).ok_or_else(|| format!("the limit is {BYTES_MAX} bytes"))
+fn size_up_to<const BYTES_MAX: usize>(text: &str) -> Result<usize> {
+    let bytes = units::size(text)?.as_u64() as usize;
+    ensure!(bytes <= BYTES_MAX, "the limit is {BYTES_MAX} bytes");
+    Ok(bytes)
 }
 
 fn share(text: &str) -> Result<f64, String> {
@@ -344,12 +346,11 @@ fn share(text: &str) -> Result<f64, String> {
     share.ok_or_else(|| format!("expected a number from 0 to {HOT_SHARE_MAX}"))
 }
 
-fn seconds(text: &str) -> Result<Duration, &'static str> {
-    let seconds = text.parse().ok().filter(|seconds| (0.0..1e10).contains(seconds));
-    seconds.map(Duration::from_secs_f64).ok_or("expected a number of seconds")
+fn seconds(text: &str) -> Result<Duration> {
+    units::duration_in("s", text).context("expected a number of seconds")
 }
 
-fn positive_seconds(text: &str) -> Result<Duration, &'static str> {
+fn positive_seconds(text: &str) -> Result<Duration> {
     let is_long_enough = |duration: &Duration| *duration >= Duration::from_millis(10);
-    seconds(text).ok().filter(is_long_enough).ok_or("expected 0.01 seconds or more")
+    seconds(text).ok().filter(is_long_enough).context("expected 0.01 seconds or more")
 }

@@ -34,7 +34,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use self::{logging::LogFormat, monitor::Monitored};
 use super::{ClusterArgs, parse_address};
-use crate::{authority, heap, object_stores::RealStores, resources};
+use crate::{authority, heap, object_stores::RealStores, resources, units};
 
 /// How long a node that is stuck starting may ignore SIGTERM. A running node gives up on its
 /// hand-over sooner.
@@ -72,6 +72,7 @@ pub struct Node {
     class: Class,
     /// The node's memory budget
     #[arg(long, env = "LEDGERLINE_MEMORY", value_name = "SIZE", default_value = "2GiB")]
+    #[arg(value_parser = units::size)]
     memory: ByteSize,
     /// Listen beyond loopback without TLS. Whoever reaches the port can then do anything
     #[arg(long)]
@@ -83,7 +84,7 @@ pub struct Node {
     #[arg(long, env = "LEDGERLINE_LOG_FORMAT", value_enum, default_value_t = LogFormat::Text)]
     log_format: LogFormat,
     /// Log whenever one piece of work holds up the node's thread for longer than this, such as 20ms
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = units::duration)]
     log_stalls: Option<Duration>,
     /// Take a --memory that is too small to be kept, for tests that want tiny caches
     #[arg(long, hide = true)]
@@ -112,10 +113,10 @@ struct Tuning {
     #[arg(long, value_name = "TIME", value_parser = parse_failure_timeout)]
     failure_timeout: Option<Duration>,
     /// How long a node may be down before its data is copied elsewhere, such as 20s
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = units::duration)]
     replace_after: Option<Duration>,
     /// How long the logs are kept for a backup or a change feed that is behind, such as 1h
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = units::duration)]
     hold_limit: Option<Duration>,
     /// Shards larger than this are split, unless their bounds would then take megabytes on each server
     #[arg(long, value_name = "SIZE", value_parser = parse_shard_size)]
@@ -124,7 +125,7 @@ struct Tuning {
     #[arg(long, value_name = "SIZE", value_parser = parse_copy_rate)]
     copy_rate: Option<ByteSize>,
     /// With less disk than this free, applications' commits are refused
-    #[arg(long, value_name = "SIZE")]
+    #[arg(long, value_name = "SIZE", value_parser = units::size)]
     disk_reserve: Option<ByteSize>,
 }
 
@@ -134,19 +135,19 @@ fn resolve(text: &str) -> Result<SocketAddr> {
 
 fn parse_failure_timeout(text: &str) -> Result<Duration> {
     let (timeout, sensible) =
-        (humantime::parse_duration(text)?, Duration::from_millis(10)..=Duration::from_hours(1));
+        (units::duration(text)?, Duration::from_millis(10)..=Duration::from_hours(1));
     ensure!(sensible.contains(&timeout), "expected from 10ms to 1h");
     Ok(timeout)
 }
 
 fn parse_shard_size(text: &str) -> Result<ByteSize> {
-    let size = text.parse().map_err(anyhow::Error::msg::<String>)?;
+    let size = units::size(text)?;
     ensure!(size >= SHARD_SIZE_MIN, "expected {SHARD_SIZE_MIN} or more");
     Ok(size)
 }
 
 fn parse_copy_rate(text: &str) -> Result<ByteSize> {
-    let (rate, least) = (text.parse().map_err(anyhow::Error::msg::<String>)?, ByteSize::mib(1));
+    let (rate, least) = (units::size(text)?, ByteSize::mib(1));
     ensure!(rate >= least, "expected {least} or more");
     Ok(rate)
 }

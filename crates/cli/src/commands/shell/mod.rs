@@ -25,7 +25,7 @@ pub struct Shell {
     #[arg(long, short, value_name = "STATEMENTS")]
     exec: Option<String>,
     /// How long one statement may take, not counting the wait of a `watch`
-    #[arg(long, default_value = "10s", value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "10s", value_name = "TIME", value_parser = crate::units::duration)]
     timeout: Duration,
 }
 

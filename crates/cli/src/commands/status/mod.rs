@@ -39,7 +39,7 @@ pub struct ShowStatus {
     wait: bool,
     /// Fail if that takes longer than this
     #[arg(long, requires = "wait", value_name = "TIME", default_value = "10min")]
-    #[arg(value_parser = humantime::parse_duration)]
+    #[arg(value_parser = crate::units::duration)]
     timeout: Duration,
 }
 
