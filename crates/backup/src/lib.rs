@@ -23,7 +23,7 @@ pub mod job;
 mod layout;
 pub mod manifest;
 pub mod page_size;
-mod repository;
+pub mod repository;
 pub mod restore;
 
 pub use catalog::Catalog;

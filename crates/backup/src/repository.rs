@@ -30,13 +30,17 @@ use crate::{
     manifest::{BackupId, Entry, Manifest, Object, Page},
 };
 
-const ID: &str = "backup";
-const MANIFESTS: &str = "manifests";
+/// The object with the backup's id.
+pub const ID: &str = "backup";
+/// The folder of the manifests, which only workers write to.
+pub const MANIFESTS: &str = "manifests";
 const EXPIRED: &str = "expired";
 const UNCONFIRMED: &str = "unconfirmed";
 const RANGES: &str = "ranges";
 const LOGS: &str = "logs";
 const PAGES: &str = "pages";
+/// All the folders that a backup has.
+pub const FOLDERS: [&str; 6] = [MANIFESTS, EXPIRED, UNCONFIRMED, RANGES, LOGS, PAGES];
 
 /// A listing may name a manifest that a new worker has deleted by the time that it is read.
 const MANIFEST_ATTEMPTS: usize = 3;

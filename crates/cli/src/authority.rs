@@ -47,7 +47,7 @@ impl Authority {
                     path.display()
                 );
                 let new = Self::generate()?;
-                files::write_secret(&path, new.issuer.key().serialize_pem() + &new.certificate)?;
+                files::write(&path, new.issuer.key().serialize_pem() + &new.certificate)?;
                 Ok(new)
             }
             read => read
@@ -84,7 +84,7 @@ impl Authority {
     pub fn issue_all(&self, folder: &Path, lifetime: Duration) -> Result<()> {
         for kind in KINDS {
             let pem = self.issue(kind, OffsetDateTime::now_utc() + lifetime)?;
-            files::write_secret(&folder.join(file_name(kind)), pem)?;
+            files::write(&folder.join(file_name(kind)), pem)?;
         }
         Ok(())
     }

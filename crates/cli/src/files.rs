@@ -36,24 +36,16 @@ pub fn require_tls(cluster_file: &Path) -> Option<String> {
     })
 }
 
-pub fn write(path: &Path, text: impl AsRef<str>) -> Result<()> {
-    write_with_mode(path, text.as_ref(), 0o644)
-}
-
 /// Writes a file that only its owner can read.
-pub fn write_secret(path: &Path, text: impl AsRef<str>) -> Result<()> {
-    write_with_mode(path, text.as_ref(), 0o600)
-}
-
-fn write_with_mode(path: &Path, text: &str, mode: u32) -> Result<()> {
+pub fn write(path: &Path, text: impl AsRef<str>) -> Result<()> {
     let write = || -> io::Result<()> {
         let path = std::path::absolute(path)?;
         let folder = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
         let draft = path.with_added_extension("new");
         fs::create_dir_all(folder)?;
         _ = fs::remove_file(&draft);
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
-        file.write_all(text.as_bytes())?;
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
+        file.write_all(text.as_ref().as_bytes())?;
         file.sync_all()?;
         fs::rename(draft, &path)?;
         File::open(folder)?.sync_all()

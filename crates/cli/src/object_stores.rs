@@ -1,11 +1,9 @@
-//! The real object stores: a folder, and anything that speaks S3.
+//! Finding the store that a backup's URL names, and the store for anything that speaks S3.
 
 use std::{
+    collections::BTreeSet,
     error::Error,
-    fmt::Display,
-    fs::Metadata,
     io,
-    os::unix::fs::MetadataExt,
     path::PathBuf,
     sync::{Arc, LazyLock},
     time::Duration,
@@ -14,52 +12,56 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{
-    FutureExt, SinkExt, StreamExt,
-    channel::mpsc,
-    future::BoxFuture,
-    stream::{self, BoxStream},
+    FutureExt, SinkExt, Stream, StreamExt, channel::mpsc, future::BoxFuture, stream::BoxStream,
 };
 use ledgerline_runtime::{ObjectStore, ObjectStores};
 use object_store::{
     BackoffConfig, ClientConfigKey, ObjectStoreExt, RetryConfig, RetryError,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
-    local::LocalFileSystem,
     path::Path,
     prefix::PrefixStore,
 };
 use tokio::runtime::{Builder, Runtime};
 use url::Url;
 
-/// Few retries, because the backup tries again anyway, and until then cannot say what is wrong.
-const RETRIES_MAX: usize = 4;
-const RETRY_TIMEOUT: Duration = Duration::from_secs(15);
+use crate::folder_store::FolderStore;
+
 /// A restore has dozens of files on their way at once, so only silence is given up on soon.
 const TIMEOUTS: [(ClientConfigKey, &str); 2] =
     [(ClientConfigKey::ReadTimeout, "30s"), (ClientConfigKey::Timeout, "15min")];
 const THREADS: usize = 4;
 /// A listing waits once its reader is this many names behind.
-const NAMES_AHEAD_MAX: usize = 1024;
-/// The root of a file system has this folder even when empty, and only the superuser may read it.
-const LOST_AND_FOUND: &str = "lost+found";
+pub const NAMES_AHEAD_MAX: usize = 1024;
 /// An error's text is cut here, since the cluster keeps it for every client to read.
 const ERROR_CHARS_MAX: usize = 400;
 
 /// A thread for the object store's I/O. Signing and encrypting megabytes must not hold up a node's
 /// event loop.
-static IO: LazyLock<Runtime> = LazyLock::new(|| {
+pub static IO: LazyLock<Runtime> = LazyLock::new(|| {
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(THREADS).thread_name("object-store").enable_all();
     builder.build().expect("the process can start threads")
 });
 
 /// Opens `file:///folder`, and `s3://bucket/prefix` with an optional `endpoint` and `region` in its
-/// query. Credentials come from the process's environment, as for AWS's own tools.
-pub struct RealStores;
+/// query. The process's environment gives the credentials, and whatever the URL leaves out.
+#[derive(Clone, Copy)]
+pub struct RealStores {
+    retries_max: usize,
+    retry_timeout: Duration,
+}
+
+impl RealStores {
+    /// For a worker, which tries again anyway, and until then cannot say what is wrong.
+    pub const HASTY: Self = Self { retries_max: 4, retry_timeout: Duration::from_secs(15) };
+    /// For a command that makes millions of requests, and ends if one fails.
+    pub const PATIENT: Self = Self { retries_max: 200, retry_timeout: Duration::from_mins(10) };
+}
 
 impl ObjectStores for RealStores {
     fn open(&self, url: &str) -> BoxFuture<'static, io::Result<Arc<dyn ObjectStore>>> {
-        let location = Location::parse(url);
-        let opened = IO.spawn_blocking(|| location?.open());
+        let (location, stores) = (Location::parse(url), *self);
+        let opened = IO.spawn_blocking(move || location?.open(stores));
         async { opened.await?.map_err(|error| io::Error::other(format!("{error:#}"))) }.boxed()
     }
 }
@@ -71,22 +73,35 @@ pub enum Location {
 
 impl Location {
     pub fn parse(text: &str) -> Result<Self> {
+        Self::parse_over(AmazonS3Builder::from_env(), text)
+    }
+
+    /// What the URL says wins over all that the `environment` does.
+    fn parse_over(environment: AmazonS3Builder, text: &str) -> Result<Self> {
         let expected = "expected file:///folder or s3://bucket/prefix";
         let url = Url::parse(text).ok().context(expected)?;
         let secret = "any client can read the URL, so give credentials in the nodes' environment";
         ensure!(url.username().is_empty() && url.password().is_none(), secret);
+        ensure!(url.fragment().is_none(), "write a `#` in the URL as %23");
+        ensure!(url.port().is_none(), "name a server as in s3://bucket?endpoint=http://host:9000");
         match (url.scheme(), url.host_str()) {
             ("file", None) if text.starts_with("file:/") && url.query().is_none() => {
                 Ok(Self::Folder(url.to_file_path().ok().context(expected)?))
             }
             ("s3", Some(name)) => {
-                let mut bucket = AmazonS3Builder::from_env().with_bucket_name(name);
+                let (mut bucket, mut seen) = (environment.with_bucket_name(name), BTreeSet::new());
                 for (option, value) in url.query_pairs() {
+                    ensure!(seen.insert(option.clone()), "the URL has `{option}` twice");
                     bucket = match &*option {
-                        "endpoint" => bucket.with_endpoint(value),
+                        "endpoint" => with_endpoint(bucket, &value)?,
+                        "region" if value.is_empty() => bail!("the URL's `region` is empty"),
                         "region" => bucket.with_region(value),
                         _ => bail!("the options are `endpoint` and `region`, not `{option}`"),
                     };
+                }
+                // In the virtual-hosted style, requests name no bucket but the one in the endpoint.
+                if endpoint(&bucket).is_some_and(|it| !it.contains(&format!("://{name}."))) {
+                    bucket = bucket.with_virtual_hosted_style_request(false);
                 }
                 Ok(Self::S3 { bucket: bucket.into(), prefix: Path::from_url_path(url.path())? })
             }
@@ -94,36 +109,57 @@ impl Location {
         }
     }
 
-    fn open(self) -> Result<Arc<dyn ObjectStore>> {
-        Ok(Arc::new(match self {
+    fn open(self, stores: RealStores) -> Result<Arc<dyn ObjectStore>> {
+        let (mut bucket, prefix) = match self {
             Self::Folder(path) => {
-                let opened =
-                    std::fs::metadata(&path).with_context(|| path.display().to_string())?;
-                ensure!(opened.is_dir(), "not a folder");
-                let store = Arc::new(LocalFileSystem::new_with_prefix(&path)?.with_fsync(true));
-                let folder = Some(Arc::new(Folder { path, opened }));
-                Store { retrying: store.clone(), once: store, folder }
+                let name = path.display().to_string();
+                return Ok(Arc::new(FolderStore::open(path).context(name)?));
             }
-            Self::S3 { bucket, prefix } => {
-                #[allow(deprecated, reason = "as for the nodes' own TLS, which has no other")]
-                let provider = rustls::crypto::ring::default_provider();
-                _ = provider.install_default();
-                let endpoint = bucket.get_config_value(&AmazonS3ConfigKey::Endpoint);
-                let is_plain = endpoint.is_some_and(|endpoint| endpoint.starts_with("http://"));
-                let bucket = if is_plain { bucket.with_allow_http(true) } else { *bucket };
-                let bucket = TIMEOUTS.into_iter().fold(bucket, |bucket, (key, time)| {
-                    bucket.with_config(AmazonS3ConfigKey::Client(key), time)
-                });
-                let client = |max_retries| {
-                    let backoff = BackoffConfig::default();
-                    let retry = RetryConfig { backoff, max_retries, retry_timeout: RETRY_TIMEOUT };
-                    let bucket = bucket.clone().with_retry(retry).build()?;
-                    anyhow::Ok(Arc::new(PrefixStore::new(bucket, prefix.clone())))
-                };
-                Store { retrying: client(RETRIES_MAX)?, once: client(0)?, folder: None }
+            Self::S3 { bucket, prefix } => (*bucket, prefix),
+        };
+        #[allow(deprecated, reason = "as for the nodes' own TLS, which has no other")]
+        let provider = rustls::crypto::ring::default_provider();
+        _ = provider.install_default();
+        let mut options = Vec::from(TIMEOUTS);
+        if endpoint(&bucket).is_some_and(|endpoint| endpoint.starts_with("http://")) {
+            options.push((ClientConfigKey::AllowHttp, "true"));
+            // No credentials must be fetched either, so a machine without authorities will do.
+            if bucket.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_some() {
+                options.push((ClientConfigKey::NoSystemCertificates, "true"));
             }
-        }))
+        }
+        for (key, value) in options {
+            bucket = bucket.with_config(AmazonS3ConfigKey::Client(key), value);
+        }
+        let client = |max_retries| {
+            let (backoff, retry_timeout) = (BackoffConfig::default(), stores.retry_timeout);
+            let retry = RetryConfig { backoff, max_retries, retry_timeout };
+            let bucket = bucket.clone().with_retry(retry).build()?;
+            anyhow::Ok(Arc::new(PrefixStore::new(bucket, prefix.clone())))
+        };
+        Ok(Arc::new(Store { retrying: client(stores.retries_max)?, once: client(0)? }))
     }
+}
+
+fn with_endpoint(bucket: AmazonS3Builder, endpoint: &str) -> Result<AmazonS3Builder> {
+    let is_http = Url::parse(endpoint).is_ok_and(|url| matches!(url.scheme(), "http" | "https"));
+    ensure!(is_http, "expected an `endpoint` such as https://host or http://host:9000");
+    // S3 Express would ask AWS for a session, whatever the endpoint.
+    Ok(bucket.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint).with_s3_express(false))
+}
+
+/// The endpoint that requests go to, unless that is AWS's own.
+fn endpoint(bucket: &AmazonS3Builder) -> Option<String> {
+    let keys = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
+    keys.iter().find_map(|key| bucket.get_config_value(key))
+}
+
+/// The names that a `walk` sends, and then its failure, if any.
+pub fn listing(
+    names: mpsc::Receiver<(String, u64)>,
+    walk: BoxFuture<'static, io::Result<()>>,
+) -> impl Stream<Item = io::Result<(String, u64)>> {
+    names.map(Ok).chain(walk.into_stream().filter_map(async |outcome| outcome.err().map(Err)))
 }
 
 type Client = Arc<dyn object_store::ObjectStore>;
@@ -132,24 +168,6 @@ struct Store {
     retrying: Client,
     /// Sends each request just once.
     once: Client,
-    folder: Option<Arc<Folder>>,
-}
-
-struct Folder {
-    path: PathBuf,
-    opened: Metadata,
-}
-
-impl Folder {
-    /// A folder that has gone is a store that is down. So is the mount point that is left of a shared
-    /// one: it would read as empty, and keep writes on this machine.
-    async fn check_is_same(&self) -> io::Result<()> {
-        let named =
-            |error: &dyn Display| io::Error::other(format!("{}: {error}", self.path.display()));
-        let now = tokio::fs::metadata(&self.path).await.map_err(|error| named(&error))?;
-        let is_same = (now.dev(), now.ino()) == (self.opened.dev(), self.opened.ino());
-        if is_same { Ok(()) } else { Err(named(&"it has been unmounted or replaced")) }
-    }
 }
 
 impl Store {
@@ -159,18 +177,8 @@ impl Store {
         name: &str,
         operation: impl FnOnce(Client, Path) -> F,
     ) -> BoxFuture<'static, io::Result<T>> {
-        let (folder, operation) = (self.folder.clone(), operation(client.clone(), name.into()));
-        let task = IO.spawn(async move {
-            if let Some(folder) = &folder {
-                folder.check_is_same().await?;
-            }
-            let outcome = operation.await;
-            if let Some(folder) = &folder {
-                folder.check_is_same().await?;
-            }
-            outcome.map_err(|error| io::Error::other(without_secrets(&error)))
-        });
-        async { task.await? }.boxed()
+        let task = IO.spawn(operation(client.clone(), name.into()));
+        async { task.await?.map_err(|error| io::Error::other(without_secrets(&error))) }.boxed()
     }
 
     fn write(
@@ -201,16 +209,8 @@ impl ObjectStore for Store {
 
     fn list(&self, folder: &str) -> BoxStream<'static, io::Result<(String, u64)>> {
         let (mut sender, listed) = mpsc::channel(NAMES_AHEAD_MAX);
-        let may_be_a_mount = folder.is_empty() && self.folder.is_some();
-        let listing = self.run(&self.retrying, folder, async move |store, path| {
-            let (mut files, mut folders) = (Vec::new(), vec![path.clone()]);
-            if may_be_a_mount {
-                let top = store.list_with_delimiter(None).await?;
-                (files, folders) = (top.objects, top.common_prefixes);
-                folders.retain(|folder| folder.as_ref() != LOST_AND_FOUND);
-            }
-            let inside = stream::iter(folders).flat_map(|folder| store.list(Some(&folder)));
-            let mut objects = stream::iter(files).map(Ok).chain(inside);
+        let walk = self.run(&self.retrying, folder, async move |store, path| {
+            let mut objects = store.list(Some(&path));
             while let Some(object) = objects.next().await.transpose()? {
                 // Some tools mark a folder in a bucket by an empty object of that name.
                 if object.location != path
@@ -221,8 +221,7 @@ impl ObjectStore for Store {
             }
             Ok(())
         });
-        let failure = listing.into_stream().filter_map(async |outcome| outcome.err().map(Err));
-        listed.map(Ok).chain(failure).boxed()
+        listing(listed, walk).boxed()
     }
 
     fn delete(&self, name: &str) -> BoxFuture<'static, io::Result<()>> {
@@ -266,15 +265,27 @@ mod tests {
 
     const TOKEN: &str = "MADE-UP-SESSION-TOKEN";
 
-    /// A bucket whose server gives each request, by its number and head, a status and a body.
-    async fn bucket(answer: fn(usize, &str) -> (u16, String)) -> Arc<dyn ObjectStore> {
+    /// Gives each request, by its number and head, a status and a body.
+    type Answer = fn(usize, &str) -> (u16, String);
+
+    fn credentials() -> AmazonS3Builder {
+        let builder = AmazonS3Builder::new().with_access_key_id("id");
+        builder.with_secret_access_key("secret").with_token(TOKEN)
+    }
+
+    async fn bucket(answer: Answer) -> Arc<dyn ObjectStore> {
+        bucket_of(RealStores::HASTY, answer).await
+    }
+
+    async fn bucket_of(stores: RealStores, answer: Answer) -> Arc<dyn ObjectStore> {
+        let url = format!("s3://bucket/notes?endpoint={}", serve(answer).await);
+        Location::parse_over(credentials(), &url).unwrap().open(stores).unwrap()
+    }
+
+    /// Starts a server on loopback, and returns its URL.
+    async fn serve(answer: Answer) -> String {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let bucket = AmazonS3Builder::new()
-            .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
-            .with_bucket_name("bucket")
-            .with_access_key_id("id")
-            .with_secret_access_key("secret")
-            .with_token(TOKEN);
+        let url = format!("http://{}", listener.local_addr().unwrap());
         tokio::spawn(async move {
             for number in 0.. {
                 let (mut socket, mut head) =
@@ -290,7 +301,7 @@ mod tests {
                 socket.write_all(response.as_bytes()).await.unwrap();
             }
         });
-        Location::S3 { bucket: bucket.into(), prefix: "notes".into() }.open().unwrap()
+        url
     }
 
     #[tokio::test]
@@ -303,54 +314,45 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_listing_stays_out_of_the_lost_and_found_of_a_file_system() {
-        let root = tempfile::tempdir().unwrap();
-        let store = Location::Folder(root.path().into()).open().unwrap();
-        for name in ["backup", "logs/1", "lost+found/2"] {
-            store.put(name, Bytes::new()).await.unwrap();
-        }
-        let names: Vec<_> = store.list("").map_ok(|(name, _)| name).try_collect().await.unwrap();
-        assert_eq!(names, ["backup", "logs/1"]);
-    }
-
-    /// Leaves an empty folder at `path`, as unmounting does, and returns where the old one is.
-    fn unmount(path: &std::path::Path) -> PathBuf {
-        let away = path.with_file_name("away");
-        std::fs::rename(path, &away).unwrap();
-        std::fs::create_dir(path).unwrap();
-        away
-    }
-
-    #[tokio::test]
-    async fn a_folder_that_is_unmounted_for_a_moment_takes_no_write_and_does_not_read_as_empty() {
-        let root = tempfile::tempdir().unwrap();
-        let path = root.path().join("shared");
-        std::fs::create_dir(&path).unwrap();
-        let store = Location::Folder(path.clone()).open().unwrap();
-        store.put("manifests/1", Bytes::new()).await.unwrap();
-
-        let away = unmount(&path);
-        assert!(store.put("logs/1", Bytes::new()).await.is_err(), "it took a write");
-        assert!(store.replace("manifests/1", Bytes::new()).await.is_err());
-        assert!(store.get("manifests/1").await.is_err());
-        assert!(store.list("manifests").try_collect::<Vec<_>>().await.is_err());
-        std::fs::rename(away, &path).expect("nothing was written to the mount point");
-        assert_eq!(store.get("manifests/1").await.unwrap(), Some(Bytes::new()));
-    }
-
-    #[tokio::test]
-    async fn a_request_fails_if_its_folder_is_unmounted_meanwhile() {
-        let root = tempfile::tempdir().unwrap();
-        let path = root.path().join("shared");
-        std::fs::create_dir(&path).unwrap();
-        let folder = Folder { opened: std::fs::metadata(&path).unwrap(), path: path.clone() };
-        let client: Client = Arc::new(LocalFileSystem::new_with_prefix(&path).unwrap());
-        let store = Store { retrying: client.clone(), once: client, folder: Some(folder.into()) };
-        let write = store.run(&store.once, "logs/1", async move |client, name| {
-            unmount(&path);
-            client.put(&name, Bytes::new().into()).await
+    async fn the_url_wins_over_every_variable() {
+        let named = serve(|_, head| {
+            let is_right = head.starts_with("PUT /bucket/notes/a ") && head.contains("/eu-west-1/");
+            (if is_right { 200 } else { 400 }, String::new())
         });
-        assert!(write.await.is_err());
+        let (named, other) = (named.await, serve(|_, _| (403, String::new())).await);
+        let variables = [
+            ("aws_endpoint_url_s3", &*other),
+            ("aws_endpoint_url", &other),
+            ("aws_virtual_hosted_style_request", "true"),
+            ("aws_region", "us-west-2"),
+            ("aws_bucket", "other"),
+        ];
+        let environment = variables.into_iter().fold(credentials(), |all, (name, value)| {
+            all.with_config(name.parse().unwrap(), value)
+        });
+        let url = format!("s3://bucket/notes?endpoint={named}&region=eu-west-1");
+        let store = Location::parse_over(environment, &url).unwrap().open(RealStores::HASTY);
+        store.unwrap().put("a", Bytes::new()).await.unwrap();
+    }
+
+    #[test]
+    fn no_part_of_a_url_is_dropped() {
+        for url in [
+            "file:///backups/#1",
+            "s3://minio:9000/bucket",
+            "s3://bucket?region=a&region=b",
+            "s3://bucket?region=",
+            "s3://bucket?endpoint=minio:9000",
+        ] {
+            assert!(Location::parse(url).is_err(), "{url}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_command_outlasts_more_refusals_than_a_worker() {
+        let slows_down = |number, _: &str| (if number < 6 { 503 } else { 200 }, String::new());
+        assert!(bucket(slows_down).await.get("a").await.is_err());
+        bucket_of(RealStores::PATIENT, slows_down).await.get("a").await.unwrap();
     }
 
     #[tokio::test]

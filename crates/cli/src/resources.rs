@@ -18,6 +18,8 @@ const PREDECESSOR_POLL: Duration = Duration::from_millis(10);
 
 /// An empty file in the data folder of a node that has ever had a certificate.
 pub const TLS_MARK_FILE: &str = "requires-tls";
+/// How the names begin of all that earlier releases left open in a data folder.
+const DATA_PREFIXES: [&str; 4] = ["identity", "log-", "register", "storage"];
 /// A node needs about a quarter of this for its files and peers.
 const OPEN_FILES_MIN: u64 = 1024;
 /// With fewer, the limit bounds the connections of clients before a node of 2 GiB does.
@@ -25,7 +27,8 @@ const OPEN_FILES_ADVISED: u64 = 20_000;
 
 pub async fn lock_folder(path: &Path) -> Result<Folder> {
     let name = path.display();
-    outwait(ErrorKind::ResourceBusy, || Folder::open(path)).await.map_err(|error| {
+    let folder = outwait(ErrorKind::ResourceBusy, || Folder::open(path)).await;
+    folder.inspect(|_| crate::privacy::close_folder(path, &DATA_PREFIXES)).map_err(|error| {
         match error.kind() {
             ErrorKind::ResourceBusy => {
                 anyhow!("another node is using {name}: stop it, or choose another --data-dir")

@@ -105,12 +105,14 @@ pub fn parse_url(text: &str) -> Result<String> {
     Location::parse(text).map(|_| text.into())
 }
 
+/// A wrong URL fails at once. A store that has answered is then given time to get over trouble.
 pub async fn load_catalog(url: &str) -> Result<Catalog> {
-    Ok(Catalog::load(open(url).await?).await?)
+    open(RealStores::HASTY, url).await?.id().await?;
+    Ok(Catalog::load(open(RealStores::PATIENT, url).await?).await?)
 }
 
-async fn open(url: &str) -> Result<Repository> {
-    Ok(Repository::new(RealStores.open(url).await.with_context(|| format!("cannot open {url}"))?))
+async fn open(stores: RealStores, url: &str) -> Result<Repository> {
+    Ok(Repository::new(stores.open(url).await.with_context(|| format!("cannot open {url}"))?))
 }
 
 impl Backup {
@@ -141,7 +143,8 @@ impl Start {
         if let Location::Folder(folder) = Location::parse(&self.to)? {
             std::fs::create_dir_all(&folder).with_context(|| folder.display().to_string())?;
         }
-        job::start(&database, &open(&self.to).await?, &self.to, schedule).await?;
+        job::start(&database, &open(RealStores::HASTY, &self.to).await?, &self.to, schedule)
+            .await?;
         // Not earlier, since starting puts in the windows of a copy.
         let before = job::status(&database).await?.map(|status| status.progress.windows);
 

@@ -94,6 +94,7 @@ pub enum Command {
 
 impl Command {
     pub fn run(self) -> Result<()> {
+        crate::privacy::set_umask();
         crate::resources::raise_open_files_limit();
         // Huge pages for every command but a node, which decides for itself as its load changes.
         crate::heap::use_huge_pages(!matches!(self, Self::Node(_)));

@@ -72,6 +72,9 @@ impl LocalCluster {
             let address = plan.public_address(index);
             resources::bind(address, || std::net::TcpListener::bind(address)).await?;
         }
+        if Plan::recall(&plan.dir).is_some() {
+            crate::privacy::close_folder(&plan.dir, &["node-"]);
+        }
         let tls = prepare(&plan).await?;
         let founded = plan.dir.join(FOUNDED_FILE);
         let has_data = founded.exists() && (0..plan.nodes).any(|i| plan.data_dir(i).exists());
@@ -307,7 +310,7 @@ async fn prepare(plan: &Plan) -> Result<Option<Tls>> {
         return Ok(None);
     }
     Authority::open(&plan.certificates())?.issue_all(&plan.certificates(), 365 * DAY)?;
-    files::write_secret(&beside, fs::read_to_string(plan.certificate(Trust::Operator))?)?;
+    files::write(&beside, fs::read_to_string(plan.certificate(Trust::Operator))?)?;
     Ok(Some(Tls::load(&beside)?))
 }
 

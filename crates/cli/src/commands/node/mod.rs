@@ -184,7 +184,7 @@ impl Node {
             listener: Box::new(listener),
             disk,
             engine: Rc::new(engine),
-            object_stores: Arc::new(RealStores),
+            object_stores: Arc::new(RealStores::HASTY),
         };
         tokio::spawn(warn_once_started(handle.clone(), tls.is_some()));
         if let Some(address) = self.metrics {
