@@ -12,15 +12,12 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [declare-lost-frozen](declare-lost-frozen.md) | `declare-lost` took a frozen machine that held only shards. Behind a firewall, it still takes one that has been frozen for long | partly fixed |
 | [every-node-starved](every-node-starved.md) | Nothing commits while every node gets a processor only once in a second or two | open |
 | [full-queue-taken-for-loss](full-queue-taken-for-loss.md) | On narrow links with short queues, large commits got a sound node taken for lossy. Rarely, they still do | partly fixed |
-| [expire-between-workers](expire-between-workers.md) | An `expire` between two backup workers could leave nothing to restore. After a worker of an earlier build, it can still cost versions that it was to keep | partly fixed |
 | [hidden-crowd](hidden-crowd.md) | Many nodes that cannot see that they share cores may keep losing their controller | open |
 | [large-commits-outrun-storage](large-commits-outrun-storage.md) | Many writers of large commits kept storage so far behind that no read was served. A sudden flood still can, and so can smaller commits if storage is slow | partly fixed |
 | [largest-commit-has-no-margin](largest-commit-has-no-margin.md) | On a narrow network with overbooked cores, the largest commit can be too old on every attempt | open |
 | [lossy-verdict-is-late](lossy-verdict-is-late.md) | A log that lost packets could keep its role for over five seconds. Rarely, it still does | partly fixed |
 | [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |
-| [old-nodes-counted](old-nodes-counted.md) | Status counts damaged logs and bad disks while every coordinator still runs 3cd6cf4 | open |
 | [outage-taken-for-wrong-clock](outage-taken-for-wrong-clock.md) | `restore --time` gave other data for a time in an outage, if a wrong clock had shown that time too | partly fixed |
-| [payloads-pass-budget](payloads-pass-budget.md) | Logs and the sequencer held what all proxies had in flight, beyond their memory budget. With proxies or a sequencer of 3cd6cf4 they still do | partly fixed |
 | [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | partly fixed |
 | [small-commits-slow-hot-key](small-commits-slow-hot-key.md) | A flood of commits that are just too small to be paced slows those who share a hot key | open |
 | [wide-conflicts-starve-writers](wide-conflicts-starve-writers.md) | Blind writes of a conflict range over others' keys kept nearly all their commits from succeeding | partly fixed |
@@ -68,6 +65,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [exclude-ignores-holds](exclude-ignores-holds.md) | "Safe to remove" was said of the only copies of held commits, and a feed whose logs were gone hung | fixed |
 | [exclude-never-ends](exclude-never-ends.md) | `exclude` waited for ever for a machine whose replacement had its address | fixed |
 | [expire-after-leap](expire-after-leap.md) | After a wrong clock and a leap of the versions, `expire --keep` could delete what it was asked to keep | fixed |
+| [expire-between-workers](expire-between-workers.md) | An `expire` between two backup workers could leave nothing to restore | fixed |
 | [expire-deletes-others](expire-deletes-others.md) | `expire` deleted files that were not its own, and a backup nested in its place | fixed |
 | [failed-disk-blocks-recovery](failed-disk-blocks-recovery.md) | After a power cut, one failed disk failed every recovery, and `declare-lost` did not help | fixed |
 | [false-payloads-memory](false-payloads-memory.md) | Without TLS, frames that passed for payloads could take 512 MiB of a node | fixed |
@@ -135,12 +133,14 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [old-client-hangs](old-client-hangs.md) | A client that was too old waited in silence during a rolling upgrade | fixed |
 | [old-log-believed](old-log-believed.md) | A forced recovery dropped commits that a log of 3cd6cf4 only could not read for a while | fixed |
 | [old-manifest-cut-short](old-manifest-cut-short.md) | A store of 3cd6cf4 whose MANIFEST is cut short has its later files deleted | fixed |
+| [old-nodes-counted](old-nodes-counted.md) | Status counted damaged logs and bad disks while every coordinator still ran 3cd6cf4 | fixed |
 | [oldest-claims-keep-hot-key](oldest-claims-keep-hot-key.md) | A client whose claims all said that they were the oldest kept a hot key from others | fixed |
 | [operators-copy-discarded](operators-copy-discarded.md) | A copy of a quarantined store, made beside it, was deleted with it | fixed |
 | [order-too-large](order-too-large.md) | With seven resolvers, one legal transaction caused a recovery at every attempt | fixed |
 | [other-teams-are-no-spares](other-teams-are-no-spares.md) | Held commits were not copied again if every other node was a log of another team | fixed |
 | [passing-read-error-loses-keys](passing-read-error-loses-keys.md) | Seconds of read errors on all three replicas lost a key for good | fixed |
 | [payloads-overflow-logs](payloads-overflow-logs.md) | Large commits through many proxies at once caused recoveries | fixed |
+| [payloads-pass-budget](payloads-pass-budget.md) | Logs and the sequencer held what all proxies had in flight, beyond their memory budget | fixed |
 | [power-cut-breaks-holds](power-cut-breaks-holds.md) | A power cut broke holds in a cluster that had made many batches in its life | fixed |
 | [push-then-pop](push-then-pop.md) | A transaction that had pushed could not pop the older items | fixed |
 | [queue-pops-one-item](queue-pops-one-item.md) | Pops at once in one transaction all took the same item | fixed |

@@ -1,6 +1,6 @@
 # old-nodes-counted
 
-**As it stands:** fixed once any coordinator runs this release, but for damage that the controller has not yet read. Open while none does, which no release can close. It is what is left of [status-at-version-9](status-at-version-9.md).
+**As it stands:** closed. No node of 3cd6cf4 can join a cluster of this release, which [speaks neither version 9 nor 10](../stop-and-restart.md). The mechanisms below were deleted with version 9, and the stories that still apply are in `sim/src/staged/incidents/mixed_releases.rs`.
 
 **How it showed.** A node of 3cd6cf4 counted towards `failures_survivable` although its log was damaged, or its disk crawled while it was no log. For commits that only a hold needs, it also counted if it came back with an old or empty disk.
 

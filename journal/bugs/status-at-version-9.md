@@ -1,6 +1,6 @@
 # status-at-version-9
 
-**As it stands:** fixed for every node that runs this release, without waiting for `upgrade finalize`. For the nodes that still run 3cd6cf4, see [old-nodes-counted](old-nodes-counted.md).
+**As it stands:** closed: [version 9 is no longer spoken](../stop-and-restart.md). Its stories are in `sim/src/staged/incidents/mixed_releases.rs`.
 
 **How it showed.** Until the upgrade was finalized, a dead node with no role and no shard was forgotten at a change of controller, and `finalize` then overlooked it too ([status-forgets-nodes](status-forgets-nodes.md)).
 `failures_survivable` knew nothing of damaged logs and holds ([survivable-counts-bad-logs](survivable-counts-bad-logs.md)), nor of a spare's bad disk ([survivable-counts-bad-disks](survivable-counts-bad-disks.md)).

@@ -7,7 +7,7 @@ use ledgerline_protocol::{
     limits::KEY_BYTES_MAX,
     messages::{
         changes::{Changes, FollowChanges, HoldChanges, HoldError, TooFarBehind},
-        control::{FollowView, GetStatus},
+        control::GetStatus,
     },
 };
 use ledgerline_rpc::{Replies, RpcError};
@@ -71,8 +71,6 @@ struct Source {
     replies: Replies<Result<Changes, TooFarBehind>>,
     /// Whether it has shown that its history is the feed's. Until then nothing of it is passed on.
     is_checked: bool,
-    /// A stretch from a node of protocol version 9, which names no generation.
-    unnamed: Option<Changes>,
 }
 
 impl Database {
@@ -186,7 +184,7 @@ impl ChangeFeed {
         let node = database.feed_node(range, retries).await?;
         let request = FollowChanges { range: range.clone(), after: position.version };
         let replies = database.rpc().peer(&node).paced_stream(&request);
-        Ok(Source { node, replies, is_checked: false, unnamed: None })
+        Ok(Source { node, replies, is_checked: false })
     }
 
     /// Takes in one reply, or gives up on one node.
@@ -231,24 +229,13 @@ impl Source {
         after: Version,
         retries: &mut Retries,
     ) -> Option<Result<(Changes, Option<GenerationId>), ChangeFeedError>> {
-        if self.unnamed.is_none() {
-            let mut arrival = database.rpc().peer(&self.node).watch_arrival();
-            match retries.answer_while(database, self.replies.next(), || arrival.goes_on()).await? {
-                Err(TooFarBehind) => return Some(Err(ChangeFeedError::TooFarBehind(after))),
-                Ok(changes @ Changes { generation, through, .. })
-                    if through == after || generation.is_some() =>
-                {
-                    return Some(Ok((changes, generation.filter(|_| through == after))));
-                }
-                Ok(changes) => self.unnamed = Some(changes),
+        let mut arrival = database.rpc().peer(&self.node).watch_arrival();
+        match retries.answer_while(database, self.replies.next(), || arrival.goes_on()).await? {
+            Err(TooFarBehind) => Some(Err(ChangeFeedError::TooFarBehind(after))),
+            Ok(changes @ Changes { generation, through, .. }) => {
+                Some(Ok((changes, generation.filter(|_| through == after))))
             }
         }
-        // The client's own view may be older than the stretch, but that of its sender is not.
-        let mut views = database.rpc().stream(&self.node, &FollowView);
-        let cluster_state = retries.answer(database, views.next()).await?.cluster_state;
-        let mut changes = self.unnamed.take()?;
-        changes.generation = cluster_state.generation_at(changes.through);
-        Some(Ok((changes, cluster_state.generation_at(after))))
     }
 }
 

@@ -6,7 +6,6 @@ use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
-use self::packed::Packed;
 use crate::{
     Address, BatchId, BatchNumber, BootId, FoundingId, Key, Machine, NodeId, Process,
     ProtocolVersion, Version, codec,
@@ -40,7 +39,7 @@ pub struct ClusterState {
     /// Chosen with the first generation.
     pub founders: Vec<Replica>,
     /// The logs of earlier generations that are still needed, oldest first.
-    #[serde(with = "Packed::<10>")]
+    #[serde(with = "packed")]
     pub retired: Vec<LogSet>,
     /// The current commit pipeline. `None` until a new cluster has recruited its first.
     pub generation: Option<Generation>,

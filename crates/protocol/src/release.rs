@@ -7,21 +7,24 @@
 //!
 //! - A node runs only in a cluster whose version it speaks.
 //! - Nothing that is newer than the cluster version is stored, or relied on. So until an upgrade is
-//!   finalized, the release before can take over any node's disk. The exception is a system key that
-//!   the release before never reads, and that may be missing or stale without harm.
-//!   Likewise, a newer request that leaves no trace may go to a peer that is known to speak it.
+//!   finalized, the release before can take over any node's disk.
 //! - A request is encoded in the cluster version, and a reply in the newest that both ends speak. So
 //!   is a report to the controller, which must not give a worse status than it can.
 //! - The cluster version changes only with the generation. So whoever takes part in a generation
 //!   knows its version, and drops no field of what it passes on.
+//!
+//! What a release *opens* reaches further back than what it speaks: see [`Release::open`].
 
-use std::fmt;
+use std::{fmt, ops::RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{PROTOCOL_VERSION, PROTOCOL_VERSION_MIN};
 
 pub type ProtocolVersion = u32;
+
+/// The cluster versions whose data folders every later release opens, although none speaks them.
+const OPENED_ONLY: RangeInclusive<ProtocolVersion> = 9..=10;
 
 /// The protocol versions that a build speaks, both ends included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -74,6 +77,18 @@ impl Release {
             _ if cluster_version > newest => Err(Incompatible::TooOld(release(), cluster_version)),
             _ if cluster_version < oldest => Err(Incompatible::TooNew(release(), cluster_version)),
             _ => Ok(()),
+        }
+    }
+
+    /// The cluster version with which a node goes on from a data folder that names `stored`.
+    ///
+    /// A cluster at a version that is opened but not spoken is upgraded by stopping it. Each node then
+    /// raises the version in its own folder. That needs no agreement: all arrive at the same version,
+    /// no generation outlives the stop, and no node of the old release can connect to a new one.
+    pub fn open(&self, stored: ProtocolVersion) -> Result<ProtocolVersion, Incompatible> {
+        match OPENED_ONLY.contains(&stored) && stored < self.protocols.oldest {
+            true => Ok(self.protocols.oldest),
+            false => self.check(stored).map(|()| stored),
         }
     }
 }

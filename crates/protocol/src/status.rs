@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Address, BatchId, BatchNumber, Configuration, GenerationId, Key, KeyRange, Machine, NodeId,
-    Process, ProtocolVersion, Release, Version, Zone, codec::Since, shard_map::Replica,
+    Process, ProtocolVersion, Release, Version, Zone, shard_map::Replica,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -63,13 +63,11 @@ pub struct NodeReport {
     /// A proxy reports more if its network is the busier.
     pub busy: f32,
     /// `None` if that is not known, and the node is then taken to have a core of its own.
-    #[serde(with = "Since::<10>")]
     pub cores: Option<Cores>,
     pub stalls: Stalls,
     pub links: Links,
     pub disk_free_bytes: u64,
     /// The same for nodes that share their free space, if that is known.
-    #[serde(with = "Since::<10>")]
     pub volume: Option<u64>,
     /// Why the disk cannot be written now, if it cannot.
     pub disk_error: Option<String>,
@@ -80,7 +78,6 @@ pub struct NodeReport {
     /// Its log's second longest write of the last minute.
     pub recurring_write: Duration,
     /// `None` from a node that does not say.
-    #[serde(with = "crate::codec::Since::<10>")]
     pub present: Option<PresentDelays>,
     /// From the sequencer: the logs that have long been far slower than their teams.
     pub slow_logs: Vec<Address>,
@@ -95,24 +92,18 @@ pub struct NodeReport {
     /// From the node that runs the backup, if one is running.
     pub backup: Option<BackupReport>,
     /// How the node's latest tests of its disk went.
-    #[serde(with = "Since::<10>")]
     pub disk_test: Option<DiskTest>,
     /// The last batch that its log should have, and has found damaged or missing, or zero. `None`
     /// while it cannot tell.
-    #[serde(with = "Since::<10>")]
     pub log_lacks_through: Option<BatchNumber>,
     /// The retired generations, each with a team, of which its log has every batch that is still kept. It
     /// has written or read them all since it started, and need not be a member.
-    #[serde(with = "Since::<10>")]
     pub whole_logs: Vec<(GenerationId, usize)>,
     /// It does not know yet how far its store has got.
-    #[serde(with = "Since::<10>")]
     pub is_opening_store: bool,
     /// The memory that it has for the payloads that all proxies have in flight.
-    #[serde(with = "Since::<10>")]
     pub payload_room_bytes: usize,
     /// As proxy, it has lately been too slow with a large commit, and far slower than another node.
-    #[serde(with = "Since::<10>")]
     pub has_narrow_link: bool,
 }
 
@@ -175,7 +166,6 @@ pub struct Links {
     /// Whether some link has lately lost packets.
     pub has_lost_packets: bool,
     /// With how many machines.
-    #[serde(with = "crate::codec::Since::<10>")]
     pub lossy_peers: u32,
     /// That keeps happening, with more peers than could be at fault themselves.
     pub is_lossy: bool,
@@ -202,7 +192,6 @@ pub enum Problem {
     Stalls,
     HungDisk,
     SlowLog,
-    /// Never sent, since clients of version 9 could not decode it. See [`NodeStatus::known_problem`].
     NarrowLink,
 }
 
@@ -247,7 +236,6 @@ pub struct StorageReport {
     /// How full the memory for versions not yet in the engine is, from 0 to 1.
     pub window_fullness: f32,
     /// The disk space that what it has applied is yet to take.
-    #[serde(with = "Since::<10>")]
     pub unwritten_bytes: u64,
     /// The age of the read version of the freshest recent read, when the server got to it. Unless
     /// all transactions are long ones, this is how long reads wait in their sockets.
@@ -296,10 +284,8 @@ pub struct Distribution {
     /// have missed.
     pub irreplaceable: Vec<Replica>,
     /// Of the holds that are not broken, the one that has the logs keep most.
-    #[serde(with = "Since::<10>")]
     pub oldest_hold: Option<NamedHold>,
     /// If not, any batch that the logs keep may be under a hold.
-    #[serde(with = "Since::<10>")]
     pub are_holds_known: bool,
 }
 
@@ -319,14 +305,6 @@ pub struct NodeStatus {
     pub roles: Vec<Role>,
     /// The last report heard from the node.
     pub report: NodeReport,
-}
-
-impl NodeStatus {
-    /// Its `problem`, or else the one that only its report tells of.
-    pub fn known_problem(&self) -> Option<Problem> {
-        let is_narrow = self.report.has_narrow_link && self.down_for.is_none();
-        self.problem.or(is_narrow.then_some(Problem::NarrowLink))
-    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -374,9 +352,6 @@ impl Status {
     /// What a coordinator waits for if the others no longer answer it. It cannot tell what they need.
     pub const DECLARED_LOST: &str =
         "the other coordinators to elect a controller, since this one was declared lost";
-    /// How the advice on a lost quorum ends while a node of protocol version 9 seeks a controller.
-    pub const OLD_NODE_RUNS: &str =
-        "Some node still runs the release before: first restart it with this one, or stop it";
 }
 
 impl Status {

@@ -83,7 +83,6 @@ pub async fn serve(
         trust: accepted.trust,
         protocols: runtime.protocols(),
         request_version: AtomicU32::new(0),
-        caller_newest: AtomicU32::new(0),
         outbox: Outbox::default(),
         pacing: Arc::default(),
         reporter: Mutex::default(),
@@ -126,8 +125,6 @@ struct Session {
     protocols: ProtocolRange,
     /// Of the caller's next frame. This end may not speak it.
     request_version: AtomicU32,
-    /// The newest version that the caller speaks.
-    caller_newest: AtomicU32,
     outbox: Outbox,
     pacing: Arc<Mutex<Pacing>>,
     reporter: Mutex<Reporter>,
@@ -380,8 +377,8 @@ impl Session {
         let (ours, theirs) = (self.protocols, ProtocolRange { oldest, newest });
         let Some(shared) = ours.newest_shared(theirs) else {
             return Ok(Some(format!(
-                "the node speaks {ours}, and this program {theirs}: they are more than one release \
-                 apart. Upgrade the older one"
+                "the node speaks {ours}, and this program {theirs}: they have no version in \
+                 common. Upgrade the older one"
             )));
         };
         if asked != cluster {
@@ -389,7 +386,6 @@ impl Session {
             return Ok(Some(format!("the node is in cluster {cluster}, not {asked}: {advice}")));
         }
         self.request_version.store(oldest, Relaxed);
-        self.caller_newest.store(newest, Relaxed);
         match newer {
             0 => self.outbox.begin_in(shared),
             _ => self.outbox.switch_to(shared),
@@ -601,11 +597,6 @@ impl<R: Request> Responder<R> {
 
     pub fn caller(&self) -> CallerId {
         self.ticket.session.caller
-    }
-
-    /// Whether the caller's release speaks `version`, or a later one.
-    pub fn caller_speaks(&self, version: ProtocolVersion) -> bool {
-        self.ticket.session.caller_newest.load(Relaxed) >= version
     }
 
     /// Whether the caller has gone, or has so much unread that a new request would not be read now.

@@ -15,7 +15,7 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, Stream, channel::mpsc};
 use ledgerline_protocol::{
-    Address, ClusterId, FoundingId, ProtocolRange, ProtocolVersion, codec,
+    Address, ClusterId, FoundingId, ProtocolRange, codec,
     messages::{self, Request},
 };
 use ledgerline_runtime::{Instant, Runtime, Signal, Socket, race, seldom};
@@ -209,15 +209,6 @@ impl Peer {
     /// Whether the last attempt to connect that has ended was a failure.
     pub fn has_dial_failed(&self) -> bool {
         self.0.route.has_dial_failed.load(Relaxed)
-    }
-
-    /// Whether both ends are known to speak `version`, which takes an answer on the present connection.
-    pub fn speaks(&self, version: ProtocolVersion) -> bool {
-        self.0
-            .connection
-            .lock()
-            .as_ref()
-            .is_some_and(|it| it.reply_version.load(Relaxed) >= version)
     }
 
     /// Answered by the peer's event loop, whatever its roles are doing.

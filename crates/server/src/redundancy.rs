@@ -8,13 +8,11 @@
 //! - A log is a copy if it has run without a break and knows of no damage. One that has restarted may have an old
 //!   disk. It counts only in a retired team, and only if it is *whole*: it has read back or fetched every batch.
 //!   A log that was killed often lacks the last few. That costs no copy if three others are whole.
-//! - A node of the release before reports none of this, so the controller finds it out (`controller/old_nodes.rs`).
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_protocol::{
-    Address, ClusterState, GenerationId, LogSet, Machine, NodeId, Process, ProtocolVersion,
-    Version, Zone,
+    Address, ClusterState, GenerationId, LogSet, Machine, NodeId, Process, Version, Zone,
     limits::COPIES,
     status::{
         Distribution, NodeStatus, Problem, Status,
@@ -22,21 +20,12 @@ use ledgerline_protocol::{
     },
 };
 
-use crate::log::REPAIRS_SINCE;
-
-/// From this version on, nodes report their disk tests, what their logs have, and holds.
-pub const FULL_REPORTS_SINCE: ProtocolVersion = 10;
-
-/// Logs of retired teams that lack only batches which three other members were found to have.
-pub type HarmlessGaps = BTreeSet<((GenerationId, usize), Process)>;
-
 pub struct Redundancy<'a> {
     status: &'a Status,
     cluster_state: &'a ClusterState,
     distribution: &'a Distribution,
     /// The nodes that count.
     sound: BTreeMap<&'a Address, &'a NodeStatus>,
-    harmless_gaps: Option<&'a HarmlessGaps>,
 }
 
 impl<'a> Redundancy<'a> {
@@ -50,11 +39,7 @@ impl<'a> Redundancy<'a> {
         let sound = status.nodes.iter().filter(is_sound);
         let sound = sound.map(|node| (&node.info.process.address, node)).collect();
         let distribution = status.distribution.as_ref()?;
-        Some(Self { status, cluster_state, distribution, sound, harmless_gaps: None })
-    }
-
-    pub fn with_harmless(self, gaps: &'a HarmlessGaps) -> Self {
-        Self { harmless_gaps: Some(gaps), ..self }
+        Some(Self { status, cluster_state, distribution, sound })
     }
 
     /// Leaves out nodes that are listed as up, but whose state is not known.
@@ -106,8 +91,7 @@ impl<'a> Redundancy<'a> {
     /// No machine is, while a retired team that is needed may have no copy of some batch. A former member
     /// can take the place of a silent log, so the last copy may be on a machine that the team does not name.
     pub fn is_unused(&self, machine: &Machine) -> bool {
-        let has_former_members = self.cluster_state.cluster_version >= REPAIRS_SINCE;
-        !(has_former_members && self.needed().any(|logs| self.copies_in(logs) == 0))
+        !self.needed().any(|logs| self.copies_in(logs) == 0)
             && self.cluster_state.addresses_on(machine).is_empty()
             && self.cluster_state.pipeline().all(|process| process.machine != *machine)
             && self.distribution.servers_in_use.iter().all(|server| server.machine != *machine)
@@ -186,11 +170,9 @@ impl<'a> Redundancy<'a> {
             let Some(node) = self.node_of(log) else { return Standing::Absent };
             let is_damaged = has_damaged_log(self.status, node)
                 && node.report.log_lacks_through >= Some(logs.first);
-            let are_gaps_harmless =
-                node.info.process != *log && self.are_gaps_harmless(logs, team, node);
             let standing = if node.report.whole_logs.contains(&(logs.generation, team)) {
                 Standing::Whole
-            } else if node.info.process == *log && !is_damaged || are_gaps_harmless {
+            } else if node.info.process == *log && !is_damaged {
                 Standing::Unbroken
             } else {
                 return Standing::Lacking;
@@ -199,11 +181,6 @@ impl<'a> Redundancy<'a> {
             if counted.insert(&log.machine) { standing } else { Standing::Absent }
         };
         logs.teams[team].iter().map(standing).collect()
-    }
-
-    fn are_gaps_harmless(&self, logs: &LogSet, team: usize, node: &NodeStatus) -> bool {
-        let log = || ((logs.generation, team), node.info.process.clone());
-        self.harmless_gaps.is_some_and(|gaps| gaps.contains(&log()))
     }
 
     /// Each set of retired logs, with the one after it.
@@ -222,7 +199,7 @@ impl<'a> Redundancy<'a> {
 enum Standing {
     Absent,
     Lacking,
-    /// It has all that it acknowledged, or else all that three others do not have.
+    /// It has all that it acknowledged.
     Unbroken,
     Whole,
 }

@@ -20,6 +20,9 @@ pub struct Settings {
     pub memory_bytes: u64,
     /// Keeps storage's cache below its share, so that a small store can overflow it.
     pub cache_bytes_max: u64,
+    /// Every manifest lists the keys that storage cannot read. With this much of them, it is the disk
+    /// that is failing and not a sector, and storage waits.
+    pub deferred_key_bytes_max: usize,
     /// What the limit on descriptors leaves for clients. Memory bounds their connections too.
     pub client_connections_max: usize,
     /// How much history resolvers and storage keep.
@@ -89,6 +92,7 @@ impl Default for Settings {
         Self {
             memory_bytes: 2 << 30,
             cache_bytes_max: u64::MAX,
+            deferred_key_bytes_max: 1 << 20,
             client_connections_max: usize::MAX,
             window_versions: WINDOW_VERSIONS,
             log_retention_versions: 30 * VERSIONS_PER_SECOND,

@@ -22,8 +22,7 @@ use ledgerline_protocol::{
 use ledgerline_rpc::Rpc;
 
 use super::requests::{
-    AdminError, POLL, any_success, appoint, call, check_seekers_upgraded, check_upgraded,
-    declare_lost, known_nodes, status,
+    AdminError, POLL, any_success, appoint, call, declare_lost, known_nodes, status,
 };
 
 /// A plan, which changes nothing until it is carried out.
@@ -69,9 +68,7 @@ impl Refounding {
             return Err(needless("a forced recovery"));
         }
         let found = Found::survey(rpc, cluster, others).await?;
-        check_upgraded(rpc, found.0.iter().map(|node| &node.info))?;
         let mut plan = found.continue_from(found.newest_cluster_state()?)?;
-        check_seekers_upgraded(rpc, &plan.cluster_state, &plan.nodes).await?;
         plan.cluster_state.founding.forced_generation = Some(plan.cluster_state.ordinal());
         plan.forced_with = Some(others.to_vec());
         for logs in plan.cluster_state.generation.iter().map(|generation| &generation.logs) {

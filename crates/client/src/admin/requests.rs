@@ -8,7 +8,7 @@ use std::{
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use ledgerline_protocol::{
-    Address, ClusterFile, ClusterState, Coordinators, Machine, ProtocolVersion, View,
+    Address, ClusterFile, ClusterState, Coordinators, Machine, View,
     limits::COPIES,
     messages::{
         Call,
@@ -24,8 +24,6 @@ use ledgerline_rpc::{Rpc, RpcError};
 
 use crate::founding;
 
-/// From this version on, nodes tell the history that a forced recovery has dropped from their own.
-const HISTORIES_SINCE: ProtocolVersion = 10;
 const TIME_LIMIT: Duration = Duration::from_secs(4);
 /// How long a first answer waits for a better one.
 const SECOND_OPINION: Duration = Duration::from_millis(300);
@@ -87,49 +85,6 @@ pub(super) fn appoint<'a>(
         count if count < COPIES => Err(AdminError::TooFewMachines(count)),
         _ => Ok(coordinators),
     }
-}
-
-/// Refuses to give up data while any of `nodes` runs protocol version 9. That release goes on as if
-/// nothing had been dropped, so that its stores, backups and feeds would mix two histories.
-pub(super) fn check_upgraded<'a>(
-    rpc: &Rpc,
-    nodes: impl Iterator<Item = &'a NodeInfo>,
-) -> Result<(), AdminError> {
-    let own = rpc.runtime().protocols().newest.min(HISTORIES_SINCE);
-    let old = nodes.filter(|node| node.release.protocols.newest < own);
-    let old = Vec::from_iter(old.map(|node| node.process.address.as_str()));
-    if old.is_empty() {
-        return Ok(());
-    }
-    Err(AdminError::Rejected(format!(
-        "nothing was changed, since the release before can lose more than it says here: \
-         restart {} with this release, and run this again",
-        old.join(", ")
-    )))
-}
-
-/// Like [`check_upgraded`], for the nodes that nothing lists while there is no controller. They keep
-/// asking `nodes` for one, which is how those know of them, though not where they are.
-pub(super) async fn check_seekers_upgraded(
-    rpc: &Rpc,
-    cluster_state: &ClusterState,
-    nodes: &[Address],
-) -> Result<(), AdminError> {
-    if cluster_state.cluster_version >= rpc.runtime().protocols().newest.min(HISTORIES_SINCE) {
-        return Ok(());
-    }
-    let request = GetStatus { forwarded: true };
-    let answers = join_all(nodes.iter().map(|node| call(rpc, node, &request))).await;
-    let mut reasons = answers.into_iter().flatten().filter_map(|status| status.waiting_for);
-    if !reasons.any(|reason| reason.ends_with(Status::OLD_NODE_RUNS)) {
-        return Ok(());
-    }
-    Err(AdminError::Rejected(
-        "nothing was changed, since the release before can lose more than it says here: some \
-         node that is neither a seed nor has a role still runs it. Restart all storage nodes \
-         with this release, and run this again. If you name their addresses, it says which"
-            .into(),
-    ))
 }
 
 /// The controller's account, or if there is none, that of the best-informed node that answers.

@@ -29,7 +29,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_rpc::Rpc;
 
-use super::requests::{AdminError, POLL, call, check_upgraded, status};
+use super::requests::{AdminError, POLL, call, status};
 use crate::{Database, Error, Options, Scan, Transaction};
 
 /// The time limit for each transaction. Without the map's own servers, none can finish.
@@ -73,8 +73,6 @@ impl WriteOff {
         if shards.is_empty() {
             return Ok(None);
         }
-        let up = status.nodes.iter().filter(|node| node.down_for.is_none());
-        check_upgraded(database.rpc(), up.map(|node| &node.info))?;
         Ok(Some(Self { shards }))
     }
 
@@ -274,7 +272,7 @@ async fn hand_over(tx: Transaction, shards: &[Handover]) -> crate::Result<bool> 
 }
 
 /// Says whether each shard has been copied from its new owner, and so will not be started empty
-/// again. Then it removes their marks, which a distributor of an earlier release leaves.
+/// again. Then it removes their marks.
 async fn finish(tx: Transaction, shards: &[Handover]) -> crate::Result<bool> {
     let snapshot = tx.snapshot();
     for now in join_all(shards.iter().map(|it| shard_at(&snapshot, &it.shard.range.begin))).await {

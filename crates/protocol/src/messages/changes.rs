@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{GenerationId, KeyRange, Mutations, Version, codec::Since};
+use crate::{GenerationId, KeyRange, Mutations, Version};
 
 /// Every commit above `after` that touches `range`, in order. A node that cannot go on just ends
 /// the stream, and the client asks another. Once it has found `after` in the logs, it sends an empty
@@ -22,7 +22,6 @@ pub struct Changes {
     /// The feed is complete through this version.
     pub through: Version,
     /// Names the history up to `through`: see [`generation_at`](crate::ClusterState::generation_at).
-    #[serde(with = "Since::<10>")]
     pub generation: Option<GenerationId>,
 }
 

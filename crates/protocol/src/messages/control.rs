@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Address, Ballot, BatchNumber, BootId, ClusterState, FoundingId, GenerationId, Machine, NodeId,
     Process, ProtocolVersion, Version, View,
-    codec::Since,
     messages::coordinator::Answer,
     status::{Distribution, NodeInfo, NodeReport, NodeStatus},
 };
@@ -102,10 +101,8 @@ pub struct FindController {
     /// large.
     pub cluster_state: Option<Arc<ClusterState>>,
     /// What the asker has been told about that revision.
-    #[serde(with = "crate::codec::Since::<10>")]
     pub lost: Declarations,
     /// The asker, if it has a coordinator's disk and no coordinator's address.
-    #[serde(with = "Since::<10>")]
     pub moved: Option<(NodeId, Process)>,
 }
 
@@ -117,10 +114,8 @@ pub struct FindControllerReply {
     pub is_behind: bool,
     pub is_controller: bool,
     /// What the receiver has been told, if it has the same cluster state as the asker.
-    #[serde(with = "crate::codec::Since::<10>")]
     pub lost: Declarations,
     /// As in [`Directives::core_wait`], for a node that has no controller to tell it.
-    #[serde(with = "crate::codec::Since::<10>")]
     pub core_wait: Duration,
 }
 
@@ -147,8 +142,7 @@ pub struct HeartbeatReply {
     pub view: Option<View>,
     pub directives: Directives,
     /// The highest version that the controller knows to be committed.
-    #[serde(with = "Since::<10>")]
-    pub committed: Option<Version>,
+    pub committed: Version,
 }
 
 /// What the controller tells nodes that changes too often to belong in the view.
@@ -159,7 +153,6 @@ pub struct Directives {
     /// How much silence beyond what is expected counts as a failure.
     pub failure_timeout: Duration,
     /// How long a node that is well may wait for a core. Zero unless nodes far outnumber the cores.
-    #[serde(with = "crate::codec::Since::<10>")]
     pub core_wait: Duration,
     /// Nodes that are missing, on probation or in doubt. They and the role holders probe each other.
     pub suspects: Vec<Process>,
@@ -169,7 +162,6 @@ pub struct Directives {
     pub trim: BatchNumber,
     pub admission: Admission,
     /// The least that any node of the pipeline has reported. Zero if that is not known.
-    #[serde(with = "crate::codec::Since::<10>")]
     pub payload_room_bytes: usize,
 }
 
@@ -203,7 +195,6 @@ pub struct Complain {
     /// What the accused did, as in "did not make a batch durable".
     pub symptom: String,
     /// On how many links the accuser has lately lost packets. Its heartbeats may be held up by that.
-    #[serde(with = "crate::codec::Since::<10>")]
     pub lossy_peers: u32,
 }
 
@@ -214,13 +205,13 @@ pub struct Probe {
 }
 
 /// To any node, which sends [`Padding`] to each of `logs`, and says how long three took to get it, unless that
-/// is too long to be of use. Since version 10.
+/// is too long to be of use.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TimeSample {
     pub logs: Vec<Address>,
 }
 
-/// To any node, which drops it. Since version 10.
+/// To any node, which drops it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Padding(pub Bytes);
 

@@ -146,11 +146,6 @@ pub struct StagePiece {
     pub bytes: Bytes,
 }
 
-impl StagePiece {
-    /// The first protocol version that has pieces, and the one in which their payload is encoded.
-    pub const VERSION: crate::ProtocolVersion = 10;
-}
-
 /// No commit waits any more for this payload, and no more of it will come.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Settled {
@@ -256,7 +251,7 @@ pub struct Run {
 }
 
 /// Some bytes of a run's encoded [`Batch`]es. There are none if the log lacks the first, or is busy with other
-/// runs. Since version 10.
+/// runs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FetchRun {
     pub run: Run,
@@ -272,13 +267,8 @@ pub struct RunPiece {
     pub bytes: Bytes,
 }
 
-impl RunPiece {
-    /// The protocol version in which the batches are encoded.
-    pub const VERSION: crate::ProtocolVersion = 10;
-}
-
 /// Has a log, for the next few seconds, fetch what it lacks of a retired team's batches. It need not be a
-/// member. Answered at once, with whether it will. Since version 10.
+/// member. Answered at once, with whether it will.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fill {
     pub generation: GenerationId,
@@ -334,7 +324,7 @@ pub enum Unserved {
     Missing,
     /// The next batch is at or below the trim point. The subscriber must copy afresh.
     Trimmed,
-    /// The log's disk refuses to read the next batch, which may pass. Before version 10, `Missing`.
+    /// The log's disk refuses to read the next batch, which may pass.
     Unreadable,
 }
 

@@ -54,11 +54,6 @@ pub struct BorrowRoom {
     pub bytes: usize,
 }
 
-impl BorrowRoom {
-    /// The first protocol version that has this, and [`Settled`](super::log::Settled).
-    pub const VERSION: crate::ProtocolVersion = 10;
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetWatermark {
     pub generation: GenerationId,

@@ -60,7 +60,7 @@ pub fn is_healthy(status: &Status) -> bool {
         node.down_for.is_some()
             // A machine that is merely slow keeps its data and its vote, so that alone does not
             // make the cluster unhealthy.
-            || node.problem.is_some_and(|problem| !matches!(problem, Problem::Stalls | Problem::SlowLog))
+            || node.problem.is_some_and(|problem| !matches!(problem, Problem::Stalls | Problem::SlowLog | Problem::NarrowLink))
             || has_bad_disk(status, node)
             || is_nearly_full(status, node)
             || is_rebuilding(node)

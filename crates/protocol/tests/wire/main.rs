@@ -112,7 +112,6 @@ fn fields(fields: &Fields, version: ProtocolVersion) -> String {
             match is_early("Since::<") {
                 Some(true) => return None,
                 Some(false) => {}
-                None if is_early("Packed::<") == Some(true) => {}
                 None => words.push(attribute),
             }
         }

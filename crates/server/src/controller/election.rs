@@ -3,7 +3,6 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::FutureExt;
 use ledgerline_protocol::{
     Ballot, ClusterState,
     messages::coordinator::{CoordinatorReply, Question},
@@ -12,7 +11,6 @@ use ledgerline_runtime::{Instant, race};
 
 use super::{
     candidacy::{extra_wait, has_voters},
-    old_controller::Challenger,
     paxos::{Deposed, Proposer},
 };
 use crate::host::Host;
@@ -54,28 +52,21 @@ pub async fn win(
     host: &Host,
     mut highest: Ballot,
     backoff: &mut Backoff,
-    challenger: &mut Challenger<'_>,
 ) -> (Ballot, Arc<ClusterState>) {
     let mut timeout = TIMEOUT_MIN;
     loop {
-        let vacancy = || host.controller.wait_until(Option::is_none);
-        let has_challenged =
-            race(vacancy().map(|()| false), challenger.challenge().map(|()| true)).await;
-        // The controller may have outbid the challenge, or replaced the coordinators.
-        if host.runtime.timeout(TIMEOUT_MAX, vacancy()).await.is_err() {
-            continue;
-        }
+        host.controller.wait_until(Option::is_none).await;
         let place =
             host.wait_for_cluster_state(|cluster_state| place_in_line(host, cluster_state)).await;
         let before = own_promise(host).await;
-        if !has_challenged && !passes_pre_vote(host).await {
+        if !passes_pre_vote(host).await {
             host.runtime.sleep(RETRY_DELAY).await;
             continue;
         }
         let backed_off =
             backoff.delay(host.runtime.now()).mul_f64(0.5 + host.runtime.random_fraction());
         let delay = STAGGER * place + extra_wait(host) + backed_off;
-        if !has_challenged && !delay.is_zero() {
+        if !delay.is_zero() {
             host.runtime.sleep(delay).await;
         }
         // A promise made meanwhile means that somebody else is standing.

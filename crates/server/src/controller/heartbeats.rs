@@ -76,7 +76,7 @@ impl Controller {
             let view = self.host.runtime.timeout(hold, self.view.wait_for(newer)).await;
             let (hold, _) = self.schedule_for(&process.address);
             let (view, directives) = (view.ok(), self.directives(hold));
-            let committed = Some(self.roster.read(|roster| roster.committed.version));
+            let committed = self.roster.read(|roster| roster.committed.version);
             responder.send(&HeartbeatReply { view, directives, committed });
             self.time_out(&process.address).await;
             if hold == HOLD_SHORT {

@@ -7,43 +7,28 @@
 //!
 //! Status and upgrades go by the list, and a machine keeps the zone that a silent node named. The
 //! controller never waits for the list.
-//!
-//! A controller of the release before neither reads nor writes it. A node that such a one has given up
-//! stays listed, which is the safe side. Of those that it has found missing, it passes on one for each
-//! machine, as suspects, and these are added.
 
 use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
 use ledgerline_client::{Database, Options, Result, Transaction};
-use ledgerline_protocol::{Address, Key, KeyRange, ProtocolVersion, stored};
+use ledgerline_protocol::{Address, Key, KeyRange, stored};
 
 use super::{
-    roster::{KnownNode, KnownNodes, Roster},
+    roster::{KnownNodes, Roster},
     state::Controller,
 };
 
 const NODES: KeyRange = KeyRange::of_static(b"\xff/nodes/", b"\xff/nodes0");
-/// From this cluster version on, every controller keeps the list.
-const KEPT_SINCE: ProtocolVersion = 10;
 const INTERVAL: Duration = Duration::from_millis(500);
 
 impl Controller {
     pub(super) async fn keep_known_nodes(&self, database: &Database) -> Infallible {
         let (database, mut saved) = (database.with_options(Options::system()), None);
-        let mut suspects = self.host.directives.get().suspects;
-        if self.cluster_state().cluster_version >= KEPT_SINCE {
-            suspects.clear();
-        }
         loop {
             if saved.is_none()
                 && let Ok(known) = database.run(async |tx| read(&tx).await).await
             {
-                let suspects = suspects.drain(..);
-                let suspects = suspects.map(|it| {
-                    (it.address, KnownNode { id: None, machine: it.machine, zone: None })
-                });
-                let all = suspects.chain(known.clone()).collect();
-                self.roster.update(|roster| roster.inherit(all));
+                self.roster.update(|roster| roster.inherit(known.clone()));
                 saved = Some(known);
             }
             let known = &self.roster.read(Roster::known_nodes);

@@ -4,7 +4,7 @@
 //! that they are the controller; only the higher ballot can get a cluster state chosen ([`paxos`]),
 //! and nobody acts on a cluster state that is not chosen.
 //!
-//! Once it has won an [`election`], perhaps against an [`old_controller`], it keeps a [`roster`] from the nodes' heartbeats
+//! Once it has won an [`election`], it keeps a [`roster`] from the nodes' heartbeats
 //! ([`heartbeats`]), and runs two tasks:
 //!
 //! - One makes all [`changes`] to the cluster state. [`upkeep`] and [`complaints`] decide when, [`shape`] and
@@ -13,7 +13,7 @@
 //! - The other [`monitor`]s the nodes' health ([`assessment`]), the view's hints and the
 //!   [backlog](crate::pacing::backlog), and decides on the controller's own [`resignation`].
 //!
-//! Lesser ones look for [`moved_logs`], fill [`short_teams`], check [`old_nodes`], and keep the list of [`known_nodes`]. All share one [`state`], which
+//! Lesser ones look for [`moved_logs`], fill [`short_teams`], and keep the list of [`known_nodes`]. All share one [`state`], which
 //! [`requests`] feed too. [`crate::health`] explains failure detection as a whole.
 
 mod assessment;
@@ -26,9 +26,6 @@ mod heartbeats;
 pub mod known_nodes;
 mod monitor;
 mod moved_logs;
-mod old_controller;
-mod old_findings;
-mod old_nodes;
 pub mod paxos;
 mod placement;
 mod recovery;
@@ -55,22 +52,20 @@ use ledgerline_protocol::Ballot;
 use ledgerline_runtime::{Signal, Tasks, probe, race};
 
 pub use self::{roster::KnownNode, shape::pipeline_nodes_wanted, state::Controller};
-use crate::{coordinator::Coordinator, host::Host};
+use crate::host::Host;
 
 /// Stands for election whenever there is no controller. `current` holds the controller while this
 /// node is it. Ends once the node is `leaving` and has handed over what it can.
 pub async fn run(
     host: Rc<Host>,
     database: &Database,
-    coordinator: Rc<Coordinator>,
     current: Signal<Option<Rc<Controller>>>,
     leaving: Signal<bool>,
 ) {
     let (mut last_ballot, mut backoff) = (Ballot::default(), election::Backoff::default());
-    let mut challenger = old_controller::Challenger::new(&host, database, coordinator);
     loop {
         let left = leaving.wait_until(|leaving| *leaving).map(|()| None);
-        let won = election::win(&host, last_ballot, &mut backoff, &mut challenger).map(Some);
+        let won = election::win(&host, last_ballot, &mut backoff).map(Some);
         let Some((ballot, cluster_state)) = race(left, won).await else { return };
         last_ballot = ballot;
         probe("controller: elected");
@@ -83,7 +78,7 @@ pub async fn run(
             controller.give_up_nodes();
             let listing = async { match controller.keep_known_nodes(database).await {} };
             let logs = race(controller.look_for_moved_logs(), controller.fill_short_teams());
-            let watch = race(controller.monitor(), race(logs, controller.check_old_nodes()));
+            let watch = race(controller.monitor(), logs);
             race(controller.maintain_cluster_state(), race(watch, listing)).await
         });
         let why = why.await;

@@ -66,11 +66,8 @@ impl Controller {
     fn distributor(&self, roster: &Roster, view: &View) -> Option<Process> {
         let is_staying = |member: &&Member| !member.is_draining(&view.cluster_state.configuration);
         let candidates = || roster.up().filter(is_staying);
-        // Beside a distributor that does not report holds, status must count on fewer logs.
-        let flaws = |member: &Member| (!member.is_connected(), !self.hears_in_full(member));
-        let is_fit = |member: &Member| {
-            flaws(member) == (false, false) || candidates().all(|it| flaws(it) >= flaws(member))
-        };
+        let flaws = |member: &Member| !member.is_connected();
+        let is_fit = |member: &Member| !flaws(member) || candidates().all(flaws);
         let will_do = |process: &&Process| match roster.health(process) {
             Health::Up => roster.get(&process.address).filter(is_staying).is_some_and(is_fit),
             Health::Unheard => self.is_newly_elected(),

@@ -35,7 +35,7 @@ use super::{
     roster::Member,
     state::Controller,
 };
-use crate::{cursor::last_readable, health::probation::Charge, history, log::UNREADABLE_SINCE};
+use crate::{cursor::last_readable, health::probation::Charge, history};
 
 const RESEAL_DELAY: Duration = Duration::from_millis(50);
 /// Every recovery waits for logs for a moment. Only after this long is an operator told that the
@@ -456,41 +456,19 @@ impl Controller {
                 if end < logs.opening || wanted > watermark.number {
                     return Some(ending);
                 }
-                // This is decided first, since the log may be upgraded just after it has answered.
-                let old = self.old_log_that_may_have(logs, teams, wanted);
                 let denials = self.denials(logs, teams, wanted).await?;
-                let unreadable = denials.iter().find(|it| it.1 == Unserved::Unreadable);
-                self.waiting_for.replace(Some(match (unreadable, old) {
-                    (Some((log, _)), _) => describe_unreadable(log, wanted),
-                    (None, Some(log)) => describe_old(log, wanted),
-                    (None, None) => {
-                        probe("controller: a forced recovery ended before a batch that no log had");
-                        ending.watermark = watermark.min(end);
-                        ending.tail.retain(|(batch_id, _)| *batch_id <= end);
-                        return Some(ending);
-                    }
-                }));
+                let Some((log, _)) = denials.iter().find(|it| it.1 == Unserved::Unreadable) else {
+                    probe("controller: a forced recovery ended before a batch that no log had");
+                    ending.watermark = watermark.min(end);
+                    ending.tail.retain(|(batch_id, _)| *batch_id <= end);
+                    return Some(ending);
+                };
+                self.waiting_for.replace(Some(describe_unreadable(log, wanted)));
             } else {
                 self.waiting_for.replace(Some("a node with a recent store: start one".into()));
             }
             self.host.runtime.sleep(RESEAL_DELAY).await;
         }
-    }
-
-    /// A log that may have batch `number`, and whose release says that it lacks what it cannot read.
-    fn old_log_that_may_have<'a>(
-        &self,
-        logs: &'a LogSet,
-        teams: &[SealReplies],
-        number: BatchNumber,
-    ) -> Option<&'a Address> {
-        let team = logs.team_of(number);
-        let is_blank = |said: &SealReply| said.memory == Memory::Blank;
-        let can_tell = |it: &Member| it.info.release.protocols.newest >= UNREADABLE_SINCE;
-        (logs.teams[team].iter().zip(&teams[team]))
-            .filter(|(_, said)| !said.as_ref().is_some_and(is_blank))
-            .map(|(log, _)| &log.address)
-            .find(|log| !self.roster.read(|roster| roster.get(log).is_some_and(can_tell)))
     }
 
     /// A log's last batches may lie in blocks that it could not read at its start, and its seal reply then
@@ -543,7 +521,7 @@ impl Controller {
             let reply = self.host.runtime.timeout(DENIAL_TIMEOUT, replies.next()).await;
             let why = match reply {
                 Ok(Ok(reply)) => reply.err()?,
-                // Before version 10, a log that cannot read the batch says nothing.
+                // A log that is silent but answers a ping is waiting for its disk.
                 _ => {
                     let ping = self.host.rpc.peer(&log.address).ping();
                     self.host.runtime.timeout(DENIAL_TIMEOUT, ping).await.ok()?.ok()?;
@@ -670,12 +648,5 @@ fn describe_unreadable(log: &Address, number: BatchNumber) -> String {
     format!(
         "the disk of {log} to read batch {number}, which no other log has. If the disk works again, \
          restart that node. If it never will, copy what can be read of its folder to another disk"
-    )
-}
-
-fn describe_old(log: &Address, number: BatchNumber) -> String {
-    format!(
-        "{log} to be upgraded. It says that it lacks batch {number}, but its release also says so of \
-         what its disk cannot read just now. Start that node with this release"
     )
 }

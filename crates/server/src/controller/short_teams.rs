@@ -24,10 +24,7 @@ use ledgerline_protocol::{
 };
 
 use super::state::Controller;
-use crate::{
-    log::REPAIRS_SINCE,
-    redundancy::{Redundancy, ShortTeam},
-};
+use crate::redundancy::{Redundancy, ShortTeam};
 
 const INTERVAL: Duration = Duration::from_millis(500);
 const ASK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -43,7 +40,7 @@ impl Controller {
         loop {
             self.host.runtime.tick(INTERVAL).await;
             let (cluster_state, now) = (self.cluster_state(), self.host.runtime.now());
-            if cluster_state.retired.is_empty() || cluster_state.cluster_version < REPAIRS_SINCE {
+            if cluster_state.retired.is_empty() {
                 continue;
             }
             let status = self.status();

@@ -18,7 +18,6 @@ use ledgerline_runtime::{Instant, Signal, Tasks};
 
 use super::{
     election,
-    old_findings::OldNodes,
     paxos::{Deposed, Proposer},
     placement::Placement,
     roster::Roster,
@@ -59,7 +58,6 @@ pub struct Controller {
     pub(super) surveyed: RefCell<Surveyed>,
     /// The retired teams that some node was lately ready to join.
     pub(super) teams_ready: Cell<Vec<(GenerationId, usize)>>,
-    pub(super) old_nodes: OldNodes,
     pub(super) throttle: RefCell<Throttle>,
     /// For status. `None` while no change to the cluster state is needed.
     pub(super) waiting_for: RefCell<Option<String>>,
@@ -144,7 +142,6 @@ impl Controller {
             trim: Cell::new(directives.trim),
             surveyed: RefCell::default(),
             teams_ready: Cell::default(),
-            old_nodes: OldNodes::default(),
             throttle: RefCell::default(),
             waiting_for: RefCell::new(Some("a new controller to hear from the nodes".into())),
             are_logs_lost: Cell::default(),

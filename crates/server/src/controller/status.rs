@@ -9,17 +9,14 @@ use ledgerline_protocol::{
     Address, ClusterState, Process, View,
     messages::control::Space,
     shard_map::Replica,
-    status::{Distribution, NodeStatus, Problem, RecoveryStatus, Role, Status},
+    status::{Distribution, NodeStatus, RecoveryStatus, Role, Status},
 };
 
 use super::{
     roster::{Health, Member, Roster},
     state::Controller,
 };
-use crate::{
-    health::timing::TIMEOUTS_NONCRITICAL,
-    redundancy::{FULL_REPORTS_SINCE, HarmlessGaps, Redundancy},
-};
+use crate::{health::timing::TIMEOUTS_NONCRITICAL, redundancy::Redundancy};
 
 /// An idle generation commits an empty batch at least twice a second.
 const TIMEOUTS_WITHOUT_COMMITS: f32 = 4.0;
@@ -77,9 +74,8 @@ impl Controller {
                 recoveries: self.recent_recoveries(),
             }
         });
-        let (space, gaps) =
-            (self.throttle.borrow().admission.space, self.old_nodes.harmless_gaps());
-        add_margins(&mut status, &view, space, &self.unknown(), &gaps);
+        let space = self.throttle.borrow().admission.space;
+        add_margins(&mut status, &view, space, &self.unknown());
         status
     }
 
@@ -89,21 +85,10 @@ impl Controller {
         let now = self.host.runtime.now();
         let silence_max = self.host.settings.failure_timeout.mul_f32(TIMEOUTS_NONCRITICAL);
         self.roster.read(|roster| {
-            let unknown = roster.up().filter(|member| {
-                // The first heartbeat on a connection may be in the version before.
-                let is_partial = self.hears_in_full(member) && member.report.disk_test.is_none();
-                member.lateness(now) > silence_max || is_partial || member.leaving
-            });
-            let old = roster.up().filter(|member| self.is_old(member));
-            let untested = old.filter(|it| !self.old_nodes.has_passed_disk_test(it.process(), now));
-            unknown.chain(untested).map(|member| member.process().address.clone()).collect()
+            let unknown =
+                roster.up().filter(|member| member.lateness(now) > silence_max || member.leaving);
+            unknown.map(|member| member.process().address.clone()).collect()
         })
-    }
-
-    /// Whether the node's release reports its disk tests, damage to its log, and holds.
-    pub(super) fn hears_in_full(&self, member: &Member) -> bool {
-        let own = self.host.info.release.protocols;
-        own.newest_shared(member.info.release.protocols) >= Some(FULL_REPORTS_SINCE)
     }
 
     /// Why nothing commits, if that is so. It goes by the watermark, and not by what the
@@ -133,19 +118,12 @@ impl Controller {
 
     pub(super) fn nodes(&self) -> Vec<NodeStatus> {
         let (view, now) = (self.view.get(), self.host.runtime.now());
-        let report_of = |member: &Member| {
-            let mut report = member.report.clone();
-            if self.is_old(member) {
-                self.old_nodes.complete(member.process(), &mut report);
-            }
-            report
-        };
         let describe = |member: &Member| NodeStatus {
             info: member.info.clone(),
             down_for: member.out_of_reach_since().map(|since| now - since),
-            problem: member.problem.filter(|it| *it != Problem::NarrowLink),
+            problem: member.problem,
             roles: if member.is_up() { roles(&view, member) } else { Vec::new() },
-            report: report_of(member),
+            report: member.report.clone(),
         };
         self.roster.read(|roster| roster.members().map(describe).collect())
     }
@@ -238,15 +216,8 @@ fn is_serving(roster: &Roster, server: &Replica) -> bool {
 
 /// Fills in what the cluster can do without. While it waits for something, or refuses commits for want of
 /// room, that is nothing.
-fn add_margins(
-    status: &mut Status,
-    view: &View,
-    space: Space,
-    unknown: &BTreeSet<Address>,
-    gaps: &HarmlessGaps,
-) {
-    let redundancy = Redundancy::of(status, &view.cluster_state)
-        .map(|it| it.without(unknown).with_harmless(gaps));
+fn add_margins(status: &mut Status, view: &View, space: Space, unknown: &BTreeSet<Address>) {
+    let redundancy = Redundancy::of(status, &view.cluster_state).map(|it| it.without(unknown));
     let settled =
         redundancy.as_ref().filter(|_| status.waiting_for.is_none() && space == Space::Enough);
     let up = status.nodes.iter().filter(|node| node.down_for.is_none());

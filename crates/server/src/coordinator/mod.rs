@@ -72,7 +72,13 @@ impl Coordinator {
         has_lost_identity: bool,
     ) -> io::Result<Rc<Self>> {
         let (file, register) = TwinFile::<Register>::open(disk, "register").await?;
-        let acceptor = register.clone().map(|register| {
+        let acceptor = register.clone().map(|mut register| {
+            for state in [&mut register.appointment, &mut register.accepted.cluster_state] {
+                // The node halts when it learns a version that it cannot open.
+                if let Ok(version) = host.info.release.open(state.cluster_version) {
+                    Arc::make_mut(state).cluster_version = version;
+                }
+            }
             host.learn(register.appointment.clone());
             Acceptor::restarted(register, host.info.process.boot)
         });
@@ -97,14 +103,6 @@ impl Coordinator {
         let is_sound = self.disk_health.error().is_none() && !self.is_saved_blank.get();
         let acceptor = acceptor.as_ref().filter(|a| a.caught_up && is_sound)?;
         Some((acceptor.coordinators().epoch, acceptor.register.promised))
-    }
-
-    /// Promises `ballot` although this node has a controller, which then resigns. Like any change of
-    /// the register, that is saved before an answer shows it.
-    pub fn promise(&self, ballot: Ballot) {
-        if let Some(acceptor) = self.acceptor.borrow_mut().as_mut() {
-            acceptor.answer(&Question::Prepare(ballot));
-        }
     }
 
     /// The register and its epoch, even if the cluster state places no coordinator at this address.

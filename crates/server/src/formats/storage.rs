@@ -72,15 +72,6 @@ impl Stored for Manifest {
         Some(manifest)
     }
 
-    fn encode_earlier(&self) -> Option<Vec<u8>> {
-        self.deferred.is_empty().then(|| {
-            let ManifestLayout { position, held, deferred: _ } = self.to_layout();
-            let (mut bytes, layout): (_, SecondLayout) = (vec![2], (position, held));
-            codec::encode_into(&layout, &mut bytes);
-            bytes
-        })
-    }
-
     fn decode_earlier(version: u8, layout: &[u8]) -> Option<Result<Self, FormatError>> {
         (version == 2).then(|| {
             let manifest =

@@ -10,7 +10,7 @@ use std::{collections::VecDeque, rc::Rc, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use ledgerline_protocol::{
-    GenerationId, ProtocolVersion,
+    GenerationId,
     messages::log::{Batch, FetchBatch, Inherit, LogError},
 };
 use ledgerline_rpc::{Responder, RpcError};
@@ -23,8 +23,6 @@ const SENDING_BYTES_MAX: usize = 16 << 20;
 /// With less than this under way, a batch of any size is sent.
 const IDLE_BYTES: usize = 1 << 20;
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(5);
-/// Before this cluster version, a new log may be one that asks each holder only once.
-const ASKS_AGAIN_SINCE: ProtocolVersion = 10;
 
 impl Log {
     pub(super) async fn hand_over(self: Rc<Self>, ask: FetchBatch, reply: Responder<FetchBatch>) {
@@ -34,9 +32,7 @@ impl Log {
         let bytes = replica.bytes_of(ask.number);
         let under_way = self.sending_bytes.get().max(reply.unsent_bytes());
         let is_busy = under_way >= IDLE_BYTES && under_way + bytes > SENDING_BYTES_MAX;
-        if self.host.cluster_state().is_some_and(|it| it.cluster_version >= ASKS_AGAIN_SINCE)
-            && (is_busy || under_way > 0 && provoke("log: was too busy to hand over a batch"))
-        {
+        if is_busy || under_way > 0 && provoke("log: was too busy to hand over a batch") {
             return;
         }
         self.sending_bytes.update(|sending| sending + bytes);

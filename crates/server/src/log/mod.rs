@@ -74,7 +74,6 @@ use self::{
     store::{Store, Wanted},
     unnamed::Unnamed,
 };
-pub use self::{repair::REPAIRS_SINCE, serve::UNREADABLE_SINCE};
 use crate::{health::DiskHealth, history, host::Host, memory::Share};
 
 /// A heartbeat names only the newest. In the others, the log counts only as one that may have skipped batches.

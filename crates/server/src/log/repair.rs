@@ -1,5 +1,5 @@
 //! Fetching committed batches from a team: those that are damaged here, and those that the controller wants
-//! another copy of (`controller/short_teams.rs`). They are written like any others, and an older release reads them so.
+//! another copy of (`controller/short_teams.rs`). They are written like any others.
 //!
 //! No recovery can be misled by such a copy:
 //!
@@ -14,7 +14,7 @@ use std::{cell::Cell, ops::RangeInclusive, rc::Rc, time::Duration};
 
 use futures::channel::oneshot;
 use ledgerline_protocol::{
-    BatchNumber, LogSet, Process, ProtocolVersion,
+    BatchNumber, LogSet, Process,
     messages::log::{Batch, Fill, Memory, Run, Stripe},
 };
 
@@ -26,7 +26,6 @@ use super::{
     runs::{RUN_BYTES, RunFetcher, weight},
 };
 
-pub const REPAIRS_SINCE: ProtocolVersion = 10;
 /// A log stops filling a stripe when it has not been asked to for this long.
 const FILL_FOR: Duration = Duration::from_secs(5);
 const BYTES_PER_SECOND: u64 = 32 << 20;
@@ -120,9 +119,7 @@ impl Log {
         let gap = coverage.next_gap(from, end).filter(|_| is_filling);
         let first =
             gap.into_iter().chain(coverage.next_damage(from, end)).min_by_key(|it| *it.start());
-        first.filter(|_| {
-            cluster_state.cluster_version >= REPAIRS_SINCE && self.has_room_for_copies()
-        })
+        first.filter(|_| self.has_room_for_copies())
     }
 
     /// In the order in which to ask them.

@@ -116,7 +116,7 @@ impl Log {
         }
         batches.first()?;
         pause_if_large(bytes).await;
-        let bytes = Bytes::from(codec::in_version(RunPiece::VERSION, || codec::encode(&batches)));
+        let bytes = Bytes::from(codec::encode(&batches));
         Some(Encoded { checksum: codec::checksum(&bytes), bytes })
     }
 }
@@ -146,7 +146,7 @@ impl RunFetcher {
             if piece.is_last {
                 (codec::checksum(&encoded) == piece.checksum).then_some(())?;
                 pause_if_large(encoded.len()).await;
-                return codec::in_version(RunPiece::VERSION, || codec::decode(&encoded)).ok();
+                return codec::decode(&encoded).ok();
             }
         }
         None

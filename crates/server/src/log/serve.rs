@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use ledgerline_protocol::{
-    BatchId, BatchNumber, ProtocolVersion, RangeList, Version, Versionstamp,
+    BatchId, BatchNumber, RangeList, Version, Versionstamp,
     messages::log::{Entry, FindCommits, FoundCommits, Subscribe, Unserved},
 };
 use ledgerline_rpc::{Feed, StreamClosed};
@@ -23,8 +23,6 @@ const UNANNOUNCED_BYTES_MAX: usize = 512 << 10;
 const COMMITS_IN_A_ROW_MAX: usize = 8192;
 /// Reading this much from the disk counts as one commit, so a step reads about a megabyte.
 const DISK_BYTES_PER_COMMIT: usize = 128;
-/// Releases that speak this version tell a batch that is missing from one that cannot be read.
-pub const UNREADABLE_SINCE: ProtocolVersion = 10;
 
 impl Log {
     pub(super) async fn feed_subscriber(
@@ -33,7 +31,7 @@ impl Log {
         feed: Feed<Subscribe>,
     ) -> Result<(), StreamClosed> {
         let Some(replica) = self.replica_for(request.generation, request.team) else {
-            return self.refuse(&request, feed, request.from, Unserved::Missing).await;
+            return self.refuse(feed, request.from, Unserved::Missing).await;
         };
         let mut next = replica.stripe.number_from(request.from);
         loop {
@@ -61,7 +59,7 @@ impl Log {
                 {
                     continue;
                 }
-                return self.refuse(&request, feed, next, obstacle).await;
+                return self.refuse(feed, next, obstacle).await;
             }
             let bytes = entries.iter().map(Entry::bytes).sum();
             if bytes > UNANNOUNCED_BYTES_MAX && request.last.is_none() {
@@ -79,23 +77,16 @@ impl Log {
 
     async fn refuse(
         &self,
-        request: &Subscribe,
         feed: Feed<Subscribe>,
         number: BatchNumber,
         obstacle: Unserved,
     ) -> Result<(), StreamClosed> {
-        let version = self.host.cluster_state().map(|it| it.cluster_version);
         let why = if number <= self.trim.get() {
             Unserved::Trimmed
         } else if obstacle == Unserved::Missing && !self.has_bad_blocks.get() {
             Unserved::Missing
-        } else if version >= Some(UNREADABLE_SINCE) {
-            Unserved::Unreadable
-        } else if request.last == Some(request.from) && request.ranges == RangeList::default() {
-            // This is how a forced recovery asks, and it would drop a batch that is said to be missing.
-            return Ok(());
         } else {
-            Unserved::Missing
+            Unserved::Unreadable
         };
         feed.send(&Err(why)).await
     }

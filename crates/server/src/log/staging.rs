@@ -41,7 +41,7 @@ impl Log {
         let replica = self.unsealed(generation)?;
         let bytes_max = self.host.settings.staged_bytes_max();
         if let Some(whole) = replica.staging.update(|it| it.add_piece(piece, bytes_max))? {
-            let payload = codec::in_version(StagePiece::VERSION, || codec::decode(&whole));
+            let payload = codec::decode(&whole);
             let payload = payload.map_err(|_| LogError::Skipped)?;
             self.on_stage(Stage { generation, id, settled_below, payload });
         }

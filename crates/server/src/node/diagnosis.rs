@@ -7,7 +7,7 @@ use ledgerline_protocol::{
     ClusterState, Process, Trust,
     limits::COPIES,
     messages::{
-        control::{FindController, GetStatus, Identify, Seek},
+        control::{GetStatus, Identify, Seek},
         coordinator::{CoordinatorReply, Question},
     },
     status::{NodeStatus, Role, Status},
@@ -21,18 +21,8 @@ use crate::{advice, host::Host};
 const TIMEOUT: Duration = Duration::from_millis(700);
 const READ_VERSION_POLL: Duration = Duration::from_millis(50);
 const SEEK_TIMEOUT: Duration = Duration::from_secs(2);
-/// A node of version 9 that has no controller asks every coordinator for one each second.
-const OLD_SEEKER_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Node {
-    /// Without a controller, nothing else tells of a storage node that has not been upgraded.
-    pub(super) fn note_seeker(&self, seeker: &Responder<FindController>) {
-        let runtime = &self.host.runtime;
-        if runtime.protocols().contains(10) && !seeker.caller_speaks(10) {
-            self.old_seeker_heard.set(Some(runtime.now()));
-        }
-    }
-
     pub(super) fn on_get_status(self: &Rc<Self>, request: GetStatus, reply: Responder<GetStatus>) {
         let this = self.clone();
         if reply.trust() > Trust::Client {
@@ -152,12 +142,7 @@ impl Node {
                 advice::start_or_declare_lost(&silent)
             )
         };
-        let mut reason = reason + &refusal.unwrap_or_default();
-        let is_recent = |heard| runtime.now() - heard < OLD_SEEKER_TIMEOUT;
-        if status.is_quorum_lost && self.old_seeker_heard.get().is_some_and(is_recent) {
-            reason = format!("{reason}. {}", Status::OLD_NODE_RUNS);
-        }
-        status.waiting_for = Some(reason);
+        status.waiting_for = Some(reason + &refusal.unwrap_or_default());
         status.generation = cluster_state.ordinal();
         status.cluster_version = Some(cluster_state.cluster_version);
         status.configuration = cluster_state.configuration.clone();

@@ -81,7 +81,7 @@ impl Identity {
             return Err(NodeError::WrongCluster { found: identity.cluster, expected });
         }
         // Before anything is written, and before any role opens its files.
-        identity.cluster_state.iter().try_for_each(|it| release.check(it.cluster_version))?;
+        identity.raise_cluster_version(&mut file, release).await?;
         if !is_saved {
             match former_id(&names, engine).await? {
                 // Saved with the next cluster state. Until then each start finds the identity lost.
@@ -97,6 +97,25 @@ impl Identity {
         // An older release keeps no label. A full disk must not keep the node from starting.
         _ = identity.replace_labels(disk, &names).await;
         Ok((file, identity))
+    }
+
+    /// Refuses a folder that `release` cannot open. A raised version goes into both twins, so that the
+    /// release which wrote the folder refuses it from now on, even if one twin is damaged.
+    async fn raise_cluster_version(
+        &mut self,
+        file: &mut TwinFile<Self>,
+        release: &Release,
+    ) -> Result<(), NodeError> {
+        let Some(cluster_state) = &mut self.cluster_state else { return Ok(()) };
+        let stored = cluster_state.cluster_version;
+        let raised = release.open(stored)?;
+        if raised != stored {
+            Arc::make_mut(cluster_state).cluster_version = raised;
+            file.save(self).await?;
+            file.save(self).await?;
+            tracing::warn!(from = stored, to = raised, "upgraded the data folder");
+        }
+        Ok(())
     }
 
     fn owner(&self) -> String {

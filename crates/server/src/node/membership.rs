@@ -148,12 +148,7 @@ impl Node {
                 cluster_state: cluster_state.filter(|_| needs_cluster_state),
             };
             let asked = self.host.runtime.now();
-            // Only version 10 can say that it has moved, and that is needed before finalizing too.
-            let reply = match has_moved {
-                true => self.host.bypass.peer(address).report(&request),
-                false => self.host.bypass.call(address, &request),
-            };
-            match reply.await {
+            match self.host.bypass.call(address, &request).await {
                 Ok(FindControllerReply {
                     cluster_state,
                     is_behind,
@@ -297,7 +292,7 @@ impl Node {
             if host.runtime.now() - sent > hold + short {
                 late = Some(sent..host.runtime.now());
             }
-            self.committed.update(|known| committed.and(committed.max(known)));
+            self.committed.update(|known| committed.max(known));
             if host.directives.read(|old| *old != directives) {
                 host.directives.set(directives);
             }

@@ -111,7 +111,6 @@ pub async fn run(
             relay_rpc: host.rpc.separate(),
             relayed_resolves: ClientLines::new(1),
             refusal_logged: Cell::default(),
-            old_seeker_heard: Cell::default(),
             status_requests: Default::default(),
             disk_tester: Default::default(),
             committed: Cell::default(),
@@ -208,14 +207,7 @@ impl Node {
         let Host { runtime, view, info, .. } = &*self.host;
         let handed_over = async {
             let (current, leaving) = (self.controller.clone(), self.leaving.clone());
-            controller::run(
-                self.host.clone(),
-                &self.database,
-                self.coordinator.clone(),
-                current,
-                leaving,
-            )
-            .await;
+            controller::run(self.host.clone(), &self.database, current, leaving).await;
             let has_role = |cluster_state: &ClusterState| {
                 cluster_state.pipeline().any(|it| *it == info.process)
             };

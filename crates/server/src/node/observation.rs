@@ -122,8 +122,7 @@ impl Node {
 
     /// Readers are no measure of this: there may be none, and any client can name any version.
     fn is_storage_behind(&self, report: &NodeReport) -> bool {
-        let Some(committed) = self.committed.get() else { return self.storage.is_behind() };
-        let newest = committed.max(report.watermark.version);
+        let newest = self.committed.get().max(report.watermark.version);
         let is_lagging =
             |it: &StorageReport| it.holds_shards && newest.time_since(it.applied.version) > LAG_MAX;
         self.storage.is_opening() || report.storage.as_ref().is_some_and(is_lagging)

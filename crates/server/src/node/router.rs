@@ -159,7 +159,6 @@ impl Node {
                 incoming.call().map(|(GetMetrics, reply)| reply.send(&self.metrics()))
             }
             FindController::TAG => incoming.call().map(|(ask, reply)| {
-                self.note_seeker(&reply);
                 self.tasks.spawn(async move { reply.send(&this.on_find_controller(ask).await) })
             }),
             Probe::TAG => incoming.call().map(|(ask, reply)| {

@@ -31,8 +31,6 @@ pub(super) struct Node {
     pub(super) relay_rpc: Rpc,
     pub(super) relayed_resolves: ClientLines,
     pub(super) refusal_logged: Cell<Option<Instant>>,
-    /// When a node of protocol version 9 last asked this one for the controller.
-    pub(super) old_seeker_heard: Cell<Option<Instant>>,
     pub(super) coordinator: Rc<Coordinator>,
     pub(super) controller: Signal<Option<Rc<Controller>>>,
     pub(super) pipeline: Rc<Pipelines>,
@@ -43,8 +41,8 @@ pub(super) struct Node {
     pub(super) change_feeds: Rc<ChangeFeeds>,
     pub(super) load: RefCell<Load>,
     pub(super) disk_tester: DiskTester,
-    /// The highest version that a controller has said to be committed, if the last one says.
-    pub(super) committed: Cell<Option<Version>>,
+    /// The highest version that a controller has said to be committed.
+    pub(super) committed: Cell<Version>,
     /// Those that this node may forward, and those that it may not.
     pub(super) status_requests: [StatusRequests; 2],
 }

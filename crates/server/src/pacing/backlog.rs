@@ -262,7 +262,7 @@ fn storage_bottleneck<'a>(
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_protocol::{BootId, Process, ProtocolRange, Release, status::NodeClass};
+    use ledgerline_protocol::{BootId, Process, Release, status::NodeClass};
 
     use super::*;
 
@@ -295,8 +295,7 @@ mod tests {
             let (address, machine) =
                 (Address::new(format!("m{n}:1")), Machine::new(format!("m{n}")));
             let process = Process { address, machine, boot: BootId(n) };
-            let (class, release) =
-                (NodeClass::Any, Release::speaking(ProtocolRange { oldest: 9, newest: 10 }));
+            let (class, release) = (NodeClass::Any, Release::default());
             NodeInfo { id: NodeId(n), process, class, zone: None, release }
         });
         let reports = volumes.map(|volume| {

@@ -93,11 +93,7 @@ impl Proxy {
             }
             false => return None,
         };
-        if self.host.cluster_state()?.cluster_version < StagePiece::VERSION {
-            return None;
-        }
-        let bytes =
-            Bytes::from(codec::in_version(StagePiece::VERSION, || codec::encode(&stage.payload)));
+        let bytes = Bytes::from(codec::encode(&stage.payload));
         let Stage { generation, id, settled_below, .. } = *stage;
         let pieces = Rc::from_iter((0..bytes.len()).step_by(piece_bytes).map(|offset| {
             let end = bytes.len().min(offset + piece_bytes);

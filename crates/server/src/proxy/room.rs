@@ -55,7 +55,7 @@ impl Room {
 impl Proxy {
     /// The room that can be had without waiting.
     pub(super) fn take_room(&self, bytes: usize) -> Option<Room> {
-        if self.generation.proxies.len() == 1 || !self.knows_of_loans(&self.sequencer) {
+        if self.generation.proxies.len() == 1 {
             return Some(Room::Unlimited);
         }
         let fits = self.fits_own_room(self.own_room_used.get(), bytes);
@@ -92,8 +92,7 @@ impl Proxy {
                 return Err(Unordered::Never);
             }
             probe("proxy: borrowed room for a payload");
-            let logs = self.log_teams[team].iter().filter(|log| self.knows_of_loans(log));
-            let (logs, settled) = (logs.cloned().collect(), Settled { generation, id });
+            let (logs, settled) = (self.log_teams[team].to_vec(), Settled { generation, id });
             Ok(Room::Borrowed { loan, _turn: turn, logs, settled })
         };
         let failed = async {
@@ -123,12 +122,6 @@ impl Proxy {
         if !is_slow || time >= RECALL_INTERVAL {
             self.is_slow.set(is_slow);
         }
-    }
-
-    /// Nothing of a loan is stored or passed on, so loans need not wait until an upgrade is finalized.
-    fn knows_of_loans(&self, peer: &Peer) -> bool {
-        peer.speaks(BorrowRoom::VERSION)
-            || self.host.cluster_state().is_some_and(|it| it.cluster_version >= BorrowRoom::VERSION)
     }
 
     fn fits_own_room(&self, used: usize, bytes: usize) -> bool {

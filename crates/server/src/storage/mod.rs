@@ -185,15 +185,6 @@ impl Storage {
         matches!(*self.state.borrow(), State::Opening(_))
     }
 
-    /// Whether storage is still opening, or refuses readers for lack of their versions. Only needed
-    /// under a controller of protocol version 9, which does not say what is committed.
-    pub fn is_behind(&self) -> bool {
-        match self.server() {
-            Ok(server) => server.reads.is_behind(),
-            Err(error) => error != ReadError::NotHere,
-        }
-    }
-
     pub fn disk_error(&self) -> Option<String> {
         match &*self.state.borrow() {
             State::Opening(error) => error.as_ref().map(EngineError::to_string),

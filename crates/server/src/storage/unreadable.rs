@@ -15,7 +15,7 @@ use futures::future::join_all;
 use ledgerline_client::Database;
 use ledgerline_engine::EngineError;
 use ledgerline_protocol::messages::storage::{Get, ReadError};
-use ledgerline_protocol::{Address, Key, KeyRange, ProtocolVersion, atomic};
+use ledgerline_protocol::{Address, Key, KeyRange, atomic};
 use ledgerline_runtime::{probe, yield_now};
 
 use super::shared::Shared;
@@ -23,8 +23,6 @@ use super::store::Operations;
 use super::window::LATEST;
 use crate::host::Host;
 
-/// An earlier release would not store a deferred key's operations.
-const DEFERRED_SINCE: ProtocolVersion = 10;
 /// A disk that fails at random seldom fails so many reads in a row.
 const ATTEMPTS: u32 = 8;
 const ATTEMPT_PAUSE: Duration = Duration::from_millis(25);
@@ -35,10 +33,9 @@ const OPERATIONS_AT_ONCE: u64 = 64;
 
 /// Defers or drops `key` if it cannot be read and that is safe. Says whether it has.
 pub async fn set_aside(shared: &Shared, database: &Database, key: &[u8]) -> bool {
-    let may_defer =
-        || shared.host.cluster_state().is_some_and(|it| it.cluster_version >= DEFERRED_SINCE);
+    let bytes_max = shared.host.settings.deferred_key_bytes_max;
     let is_given_up = match read(shared, key).await {
-        Err(EngineError::Io(_)) if may_defer() && shared.store.borrow_mut().defer(key) => {
+        Err(EngineError::Io(_)) if shared.store.borrow_mut().defer(key, bytes_max) => {
             probe("storage: deferred a key that it could not read");
             let key = key.escape_ascii();
             tracing::warn!(%key, "storage cannot read a key, and keeps its atomic operations");

@@ -84,7 +84,7 @@ fn node(status: &Status, node: &NodeStatus) -> Value {
         "protocol_versions": node.info.release.protocols,
         "up": node.down_for.is_none(),
         "down_seconds": node.down_for.map(|time| time.as_secs_f64()),
-        "problem": node.known_problem(),
+        "problem": node.problem,
         "excluded": super::is_excluded(status, node),
         "roles": node.roles,
         "cpu_seconds": report.cpu.as_secs_f64(),

@@ -186,7 +186,7 @@ impl Report<'_> {
             None if node.problem == Some(Problem::PacketLoss) => "PACKET LOSS".into(),
             None if node.problem == Some(Problem::Stalls) => "STARVED".into(),
             None if node.problem == Some(Problem::SlowLog) => "SLOW LOG".into(),
-            None if node.report.has_narrow_link => "NARROW LINK".into(),
+            None if node.problem == Some(Problem::NarrowLink) => "NARROW LINK".into(),
             None if is_nearly_full(self.0, node) => "NEARLY FULL".into(),
             None if is_rebuilding(node) => "REBUILDING".into(),
             None if is_excluded(self.0, node) => "draining".into(),
@@ -278,7 +278,7 @@ impl Report<'_> {
             self.up().map(|node| (node.info.id, &node.info.process.address)).collect();
         let step = |node: &NodeStatus| {
             let (address, machine) = (&node.info.process.address, &node.info.process.machine);
-            if let Some(problem) = node.known_problem() {
+            if let Some(problem) = node.problem {
                 Some(format!("{address} {problem}: {}", self.remedy(node, problem)))
             } else if node.down_for.is_some() {
                 Some(format!("Start {address}, or give it up with `ledgerline exclude {machine}`."))

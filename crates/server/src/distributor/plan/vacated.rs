@@ -4,7 +4,7 @@
 //! server has taken a shard, the map no longer names the owner that it stands in for. So a row beside
 //! the shard's does, until the shard has three storage servers again. It is changed in the same edit.
 //!
-//! A forced recovery and a distributor of the release before change shards, and not these rows. So a
+//! A forced recovery changes shards, and not these rows. So a
 //! row counts only beside the very shard that it was written for. Without one, no copy is dropped.
 
 use std::collections::BTreeSet;

@@ -188,7 +188,7 @@ impl Reads {
     }
 
     /// Whether the server refuses readers at once for lack of their versions.
-    pub fn is_behind(&self) -> bool {
+    fn is_behind(&self) -> bool {
         self.wanted_since()
             .is_some_and(|since| self.shared.host.runtime.now() - since >= LAG_SERIOUS)
     }

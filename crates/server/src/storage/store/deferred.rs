@@ -26,9 +26,6 @@ use crate::storage::window::{LATEST, Window};
 use crate::storage::work::Work;
 
 const ROW_PREFIX: &[u8] = b"\xff\xff\x01";
-/// Every manifest lists the deferred keys. With this much of them, it is the disk that is failing
-/// and not a sector, and the stream waits.
-const LISTED_BYTES_MAX: usize = 1 << 20;
 /// What a key takes in memory beyond its own bytes.
 const KEY_OVERHEAD_BYTES: usize = 128;
 /// The share of the window's budget that recovered values may take until the next entry.
@@ -157,12 +154,12 @@ fn within<'m, V>(
 }
 
 impl Store {
-    /// Defers a key whose base is wanted, unless too many are deferred already.
-    pub fn defer(&mut self, key: &[u8]) -> bool {
+    /// Defers a key whose base is wanted, unless the deferred keys take `listed_bytes_max` already.
+    pub fn defer(&mut self, key: &[u8], listed_bytes_max: usize) -> bool {
         assert!(self.window.get(key, LATEST).is_none(), "deferring a key that the window has");
         assert!(self.transfers.is_empty(), "deferring a key in a store that takes copies");
         let Deferred { keys, listed_bytes, next_id, .. } = &mut self.deferred;
-        if *listed_bytes >= LISTED_BYTES_MAX {
+        if *listed_bytes >= listed_bytes_max {
             return false;
         }
         let earlier =
