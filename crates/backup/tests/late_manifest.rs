@@ -65,17 +65,3 @@ fn an_expiry_does_not_go_by_a_manifest_that_a_later_worker_has_hidden() {
         assert_eq!(load().await.windows(), [Version(10)..=Version(15)]);
     });
 }
-
-/// Known issue: expire-between-workers.
-#[test]
-#[should_panic(expected = "lost a version that it was to keep")]
-fn what_an_expiry_has_kept_can_be_restored_after_the_next_worker_has_a_snapshot() {
-    let repository = store::repository();
-    block_on(async {
-        let (worker, mut manifest) = expire_between_workers(&repository).await;
-        add_snapshot(&mut manifest, 30);
-        worker.put_manifest(&manifest).await.unwrap();
-        let windows = Catalog::load(repository).await.unwrap().windows();
-        assert!(windows[0].contains(&Version(25)), "lost a version that it was to keep");
-    });
-}

@@ -13,11 +13,11 @@ use ledgerline_backup::{
 };
 use ledgerline_client::{
     ChangeFeedError, Database, Position, Transaction,
-    admin::{AdminError, Refounding, WriteOff, configure, declare_lost, status},
+    admin::{Refounding, WriteOff, configure, declare_lost, status},
 };
 use ledgerline_engine::{Fault, SimpleBatch};
 use ledgerline_protocol::{
-    Address, KeyRange, ProtocolRange, RangeList, Trust, Version,
+    KeyRange, ProtocolRange, RangeList, Trust, Version,
     messages::{
         control::{Configure, Identify},
         log::{ChunkedCommit, Subscribe},
@@ -35,7 +35,7 @@ use super::{
 };
 use crate::{
     backup::{BackupDrill, scratch},
-    cluster::{Cluster, Machine, Node},
+    cluster::{Cluster, Machine},
     dropped_history,
     model::History,
     operator::Operator,
@@ -49,22 +49,8 @@ const STORY_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Plays `plot` on a few seeds. The first five machines are the coordinators.
 fn play(scenario: Scenario, plot: impl AsyncFn(&Rc<Cluster>, &Story) + Copy + 'static) {
-    play_speaking(None, scenario, plot);
-}
-
-fn play_speaking(
-    protocols: Option<ProtocolRange>,
-    scenario: Scenario,
-    plot: impl AsyncFn(&Rc<Cluster>, &Story) + Copy + 'static,
-) {
     for seed in (0..4).map(|index| 4 * seed() + index) {
         let report = run(seed, scenario.clone(), async move |cluster, history| {
-            for (node, protocols) in cluster.nodes().iter().filter_map(|it| Some((it, protocols?)))
-            {
-                cluster.take_down(node);
-                node.protocols.set(protocols);
-                cluster.bring_up(node);
-            }
             let first = cluster.nodes().into_iter().take(5);
             cluster.set_seeds(&Vec::from_iter(first.map(|node| node.address.clone())));
             let story = Story::found(cluster.clone(), history).await?;
@@ -329,22 +315,17 @@ fn a_held_position_stays_good_through_recoveries_and_trimming() {
 }
 
 #[test]
-fn positions_are_checked_and_stay_good_from_protocol_version_9_on() {
+fn positions_are_checked_and_stay_good_across_a_restart_of_all_nodes() {
     let report = run(seed(), Scenario::calm(3), async |cluster, history| {
-        let install = |protocols| {
-            for node in cluster.nodes() {
-                cluster.take_down(&node);
-                node.protocols.set(protocols);
-                cluster.bring_up(&node);
-            }
-        };
-        install(ProtocolRange { oldest: 9, newest: 9 });
         let story = Story::found(cluster.clone(), history).await?;
         let database = &story.operator.database;
         let own = position(database).await;
         let other = format!("{}@0123456789abcdef", own.version()).parse().unwrap();
         assert_tells_apart(database, own, other).await;
-        install(ProtocolRange::OWN);
+        for node in cluster.nodes() {
+            cluster.take_down(&node);
+            cluster.bring_up(&node);
+        }
         assert_tells_apart(database, own, other).await;
         Ok(())
     });
@@ -431,11 +412,8 @@ async fn logs(cluster: &Cluster, story: &Story) -> Vec<Rc<Machine>> {
     logs
 }
 
-/// With the command line of the oldest release that any node runs, since a newer one would refuse.
 async fn force_recovery(cluster: &Rc<Cluster>) -> Database {
-    let releases = cluster.nodes().into_iter().map(|node| node.protocols.get());
-    let oldest = releases.min_by_key(|it| it.newest).unwrap();
-    let (database, file) = (cluster.connect_as_operator(oldest), cluster.file());
+    let (database, file) = (cluster.connect_as_operator(ProtocolRange::OWN), cluster.file());
     let rpc = database.rpc();
     Refounding::force(rpc, &file, &[]).await.unwrap().carry_out(rpc, &file).await.unwrap();
     Operator::new(cluster).database.clone()
@@ -523,148 +501,6 @@ fn a_recovery_is_forced_although_the_last_log_lacks_a_batch_that_another_team_kn
     });
 }
 
-#[test]
-fn nothing_is_given_up_until_every_node_that_runs_is_upgraded() {
-    let mut scenario = Scenario::calm(10);
-    scenario.machines[5..].fill(vec![NodeClass::Storage]);
-    scenario.machines[..5].fill(vec![NodeClass::Pipeline]);
-    let version_9 = ProtocolRange { oldest: 9, newest: 9 };
-    play_speaking(Some(version_9), scenario, async move |cluster, story| {
-        let (database, file) = (&story.operator.database, cluster.file());
-        let machines = cluster.machines();
-        let last = &machines[4].nodes[0];
-        let install = async |node: &Rc<Node>, protocols| {
-            cluster.take_down(node);
-            node.protocols.set(protocols);
-            cluster.bring_up(node);
-            cluster.sleep(5 * SECOND).await;
-        };
-        let names_the_last = |refusal: Option<AdminError>| {
-            let refusal = refusal.expect("would give up data beside the release before");
-            assert!(refusal.to_string().contains(&format!("restart {} with", last.address)));
-        };
-        set(database, "kept").await;
-        for node in cluster.nodes().iter().filter(|it| it.address != last.address) {
-            install(node, ProtocolRange::OWN).await;
-        }
-        for machine in &machines[..3] {
-            cluster.cut_power(machine);
-            put_in(machine, &DiskImage::default());
-        }
-        machines[..3].iter().for_each(|machine| cluster.restore_power(machine));
-        cluster.sleep(15 * SECOND).await;
-        names_the_last(Refounding::force(database.rpc(), &file, &[]).await.err());
-        install(last, ProtocolRange::OWN).await;
-        let database = force_recovery(cluster).await;
-        assert_eq!(get(&database).await, "kept");
-
-        install(last, version_9).await;
-        let added = [(); 3].map(|()| cluster.add_machine(&[NodeClass::Storage]));
-        let is_added = |at: &Address| added.iter().any(|it| it.nodes[0].address == *at);
-        let owners = loop {
-            cluster.sleep(20 * SECOND).await;
-            let shards = database.run(|tx| tx.locations(KeyRange::USER)).await.unwrap();
-            if shards[0].addresses.iter().any(is_added) {
-                break shards[0].addresses.clone();
-            }
-        };
-        owners.iter().for_each(|at| cluster.cut_power(&cluster.machine_at(at).unwrap()));
-        cluster.sleep(5 * SECOND).await;
-        names_the_last(WriteOff::plan(&database, &file).await.err());
-        install(last, ProtocolRange::OWN).await;
-        assert!(WriteOff::plan(&database, &file).await.unwrap().is_some());
-    });
-}
-
-#[test]
-fn no_recovery_is_forced_beside_an_old_node_that_is_neither_a_seed_nor_has_a_role() {
-    let mut scenario = Scenario::calm(8);
-    scenario.machines[5..].fill(vec![NodeClass::Storage]);
-    scenario.machines[..5].fill(vec![NodeClass::Pipeline]);
-    play_speaking(
-        Some(ProtocolRange { oldest: 9, newest: 9 }),
-        scenario,
-        async |cluster, story| {
-            let (database, machines) = (&story.operator.database, cluster.machines());
-            set(database, "kept").await;
-            for node in machines[..7].iter().map(|machine| &machine.nodes[0]) {
-                cluster.take_down(node);
-                node.protocols.set(ProtocolRange::OWN);
-                cluster.bring_up(node);
-                cluster.sleep(5 * SECOND).await;
-            }
-            machines.iter().for_each(|machine| cluster.cut_power(machine));
-            machines[..3].iter().for_each(|machine| put_in(machine, &DiskImage::default()));
-            machines.iter().for_each(|machine| cluster.restore_power(machine));
-            cluster.sleep(15 * SECOND).await;
-            let (rpc, file) = (database.rpc(), cluster.file());
-            let named =
-                Refounding::force(rpc, &file, &[machines[7].nodes[0].address.clone()]).await;
-            assert!(named.err().unwrap().to_string().contains("with this release"));
-            assert!(
-                Refounding::force(rpc, &file, &[]).await.is_err(),
-                "overlooked an old storage node"
-            );
-            let last = &machines[7].nodes[0];
-            cluster.take_down(last);
-            last.protocols.set(ProtocolRange::OWN);
-            cluster.bring_up(last);
-            cluster.sleep(5 * SECOND).await;
-            assert_eq!(get(&force_recovery(cluster).await).await, "kept");
-        },
-    );
-}
-
-/// A log of the release before says the same whether it lacks a batch or cannot read it. Here it lacks
-/// one, since the simulator has no other way to make it say so.
-#[test]
-fn a_forced_recovery_drops_nothing_on_the_word_of_a_log_of_the_release_before() {
-    let mut scenario = Scenario::calm(14);
-    scenario.machines[5..].fill(vec![NodeClass::Pipeline]);
-    play_speaking(
-        Some(ProtocolRange { oldest: 9, newest: 9 }),
-        scenario,
-        async |cluster, story| {
-            let database = &story.operator.database;
-            assert!(story.operator.configure(Configure::LogTeams(Some(2))).await);
-            let logs = logs(cluster, story).await;
-            let last = &logs[3].nodes[0];
-            set(database, "kept").await;
-            cluster.sleep(SECOND).await;
-            last.drive.borrow().set_trouble(Some(DiskTrouble::Slow(SECOND / 10)));
-            let load = async {
-                loop {
-                    commit(database).await;
-                }
-            };
-            race(load, cluster.sleep(SECOND / 10)).await;
-            cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
-            last.drive.borrow().set_trouble(None);
-            logs[..3].iter().for_each(|log| put_in(log, &DiskImage::default()));
-            for node in cluster.nodes().iter().filter(|it| it.address != last.address) {
-                node.protocols.set(ProtocolRange::OWN);
-            }
-            cluster.machines().iter().for_each(|machine| cluster.restore_power(machine));
-            cluster.sleep(5 * SECOND).await;
-
-            let upgrade = async {
-                cluster.sleep(40 * SECOND).await;
-                let seen = status(Operator::new(cluster).database.rpc(), &cluster.file()).await;
-                let waiting_for = seen.unwrap().waiting_for.expect("took the old log at its word");
-                assert!(
-                    waiting_for.contains(&format!("{} to be upgraded", last.address)),
-                    "{waiting_for}"
-                );
-                cluster.take_down(last);
-                last.protocols.set(ProtocolRange::OWN);
-                cluster.bring_up(last);
-            };
-            let (database, ()) = futures::join!(force_recovery(cluster), upgrade);
-            assert_eq!(get(&database).await, "kept");
-        },
-    );
-}
-
 /// The blank logs refuse every batch meanwhile, which must not pass for a gap.
 #[test]
 fn a_forced_recovery_drops_nothing_because_the_last_log_is_away_for_a_while() {
@@ -729,8 +565,8 @@ fn a_forced_recovery_drops_nothing_because_the_last_log_cannot_read_for_a_while(
 }
 
 #[test]
-fn a_forced_recovery_at_version_9_drops_nothing_because_the_last_log_cannot_read_for_a_while() {
-    play_with_one_log_left(ProtocolRange { oldest: 9, newest: 9 }, async |cluster, last| {
+fn a_forced_recovery_waits_for_the_disk_of_a_last_log_that_cannot_read() {
+    play_with_one_log_left(async |cluster, last| {
         let drive = &last.nodes[0].drive;
         let heal = async {
             cluster.sleep(20 * SECOND).await;
@@ -747,48 +583,44 @@ fn a_forced_recovery_at_version_9_drops_nothing_because_the_last_log_cannot_read
 /// The blocks are those that it wrote last, or end just before them.
 #[test]
 fn a_forced_recovery_drops_nothing_for_blocks_that_the_last_log_could_not_read_at_its_start() {
-    for protocols in [ProtocolRange::OWN, ProtocolRange { oldest: 9, newest: 9 }] {
-        play_with_one_log_left(protocols, async |cluster, last| {
-            let drive = &last.nodes[0].drive;
-            let end = drive.borrow().written_bytes("log-").div_ceil(BLOCK_BYTES);
-            let blocks = end - 10..end - cluster.rng.pick(&[0, 2]);
+    play_with_one_log_left(async |cluster, last| {
+        let drive = &last.nodes[0].drive;
+        let end = drive.borrow().written_bytes("log-").div_ceil(BLOCK_BYTES);
+        let blocks = end - 10..end - cluster.rng.pick(&[0, 2]);
+        cluster.cut_power(last);
+        blocks.for_each(|it| drive.borrow().spoil_sector("log-", it * BLOCK_BYTES));
+        cluster.restore_power(last);
+        cluster.sleep(10 * SECOND).await;
+        let heal = async {
+            cluster.sleep(20 * SECOND).await;
+            start_stores(cluster);
+            cluster.sleep(40 * SECOND).await;
+            assert_waits_for_disk(cluster, last).await;
             cluster.cut_power(last);
-            blocks.for_each(|it| drive.borrow().spoil_sector("log-", it * BLOCK_BYTES));
+            drive.borrow().mend_sectors();
             cluster.restore_power(last);
-            cluster.sleep(10 * SECOND).await;
-            let heal = async {
-                cluster.sleep(20 * SECOND).await;
-                start_stores(cluster);
-                cluster.sleep(40 * SECOND).await;
-                assert_waits_for_disk(cluster, last).await;
-                cluster.cut_power(last);
-                drive.borrow().mend_sectors();
-                cluster.restore_power(last);
-            };
-            futures::join!(force_recovery(cluster), heal).0
-        });
-    }
+        };
+        futures::join!(force_recovery(cluster), heal).0
+    });
 }
 
 /// Two disks are erased, so the last log of the three passes for a witness.
 #[test]
 fn a_recovery_of_three_machines_drops_nothing_for_blocks_that_could_not_be_read() {
-    for protocols in [ProtocolRange::OWN, ProtocolRange { oldest: 9, newest: 9 }] {
-        play_speaking(Some(protocols), Scenario::calm(3), async |cluster, story| {
-            let machines = cluster.machines();
-            let last = &machines[cluster.rng.below(3)];
-            set(&story.operator.database, "early").await;
-            cluster.sleep(20 * SECOND).await;
-            set(&story.operator.database, "kept").await;
-            machines.iter().for_each(|machine| cluster.cut_power(machine));
-            let others = machines.iter().filter(|machine| machine.id != last.id);
-            others.for_each(|machine| put_in(machine, &DiskImage::default()));
-            spoil_last_blocks(last);
-            machines.iter().for_each(|machine| cluster.restore_power(machine));
-            mend_later(cluster, last).await;
-            assert_eq!(get(&story.operator.database).await, "kept");
-        });
-    }
+    play(Scenario::calm(3), async |cluster, story| {
+        let machines = cluster.machines();
+        let last = &machines[cluster.rng.below(3)];
+        set(&story.operator.database, "early").await;
+        cluster.sleep(20 * SECOND).await;
+        set(&story.operator.database, "kept").await;
+        machines.iter().for_each(|machine| cluster.cut_power(machine));
+        let others = machines.iter().filter(|machine| machine.id != last.id);
+        others.for_each(|machine| put_in(machine, &DiskImage::default()));
+        spoil_last_blocks(last);
+        machines.iter().for_each(|machine| cluster.restore_power(machine));
+        mend_later(cluster, last).await;
+        assert_eq!(get(&story.operator.database).await, "kept");
+    });
 }
 
 /// The last commit is on three logs. Two of them are erased, and the third cannot read it for a while.
@@ -920,13 +752,12 @@ async fn assert_waits_for_disk(cluster: &Rc<Cluster>, log: &Machine) {
 
 /// Only one log is left with the last commit, which `recover` must keep. The stores are off.
 fn play_with_one_log_left(
-    protocols: ProtocolRange,
     recover: impl AsyncFn(&Rc<Cluster>, &Machine) -> Database + Copy + 'static,
 ) {
     let mut scenario = Scenario::calm(13);
     scenario.machines[..10].fill(vec![NodeClass::Pipeline]);
     scenario.machines[10..].fill(vec![NodeClass::Storage]);
-    play_speaking(Some(protocols), scenario, async move |cluster, story| {
+    play(scenario, async move |cluster, story| {
         let (database, logs) = (&story.operator.database, logs(cluster, story).await);
         let stores = cluster.machines().split_off(10);
         stores.iter().for_each(|store| cluster.cut_power(store));

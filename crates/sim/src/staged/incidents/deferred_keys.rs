@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
 use ledgerline_client::{Scan, Transaction};
 use ledgerline_engine::Fault;
-use ledgerline_protocol::{KeyRange, MutationKind, MutationKind::*, ProtocolRange, atomic};
+use ledgerline_protocol::{KeyRange, MutationKind, MutationKind::*, atomic};
 use ledgerline_runtime::race;
 
 use super::{SECOND, TIME_LIMIT, seed};
@@ -102,34 +102,31 @@ impl Table {
     }
 }
 
+/// Whether storage can defer one more key.
+enum Deferral {
+    Allowed,
+    AtItsLimit,
+}
+
 /// Plays `incident` once only storage has the rows. Then the disks heal, and nothing may be lost.
-fn rows_survive(
-    founded_by: ProtocolRange,
-    incident: impl AsyncFnOnce(&mut Table) + 'static,
-) -> Counts {
-    rows_survive_on(3, founded_by, incident)
+fn rows_survive(deferral: Deferral, incident: impl AsyncFnOnce(&mut Table) + 'static) -> Counts {
+    rows_survive_on(3, deferral, incident)
 }
 
 fn rows_survive_on(
     machines: usize,
-    founded_by: ProtocolRange,
+    deferral: Deferral,
     incident: impl AsyncFnOnce(&mut Table) + 'static,
 ) -> Counts {
     let mut scenario = Scenario::calm(machines);
     scenario.settings.cache_bytes_max = 0;
     scenario.settings.log_retention_versions = scenario.settings.window_versions;
+    if let Deferral::AtItsLimit = deferral {
+        scenario.settings.deferred_key_bytes_max = 0;
+    }
     let report = run(seed(), scenario, async move |cluster, history| {
-        let install = |protocols| {
-            for node in cluster.nodes().iter().filter(|it| it.protocols.get() != protocols) {
-                cluster.take_down(node);
-                node.protocols.set(protocols);
-                cluster.bring_up(node);
-            }
-        };
-        install(founded_by);
         let story = Story::found(cluster.clone(), history).await?;
         story.heal().await?;
-        install(ProtocolRange::OWN);
         let mut table = Table { cluster: cluster.clone(), story, expected: BTreeMap::new() };
         table.commit(&Vec::from_iter((0..ROWS).map(|index| (Set, row(index), vec![7])))).await;
         table.story.heal().await?;
@@ -149,7 +146,7 @@ fn rows_survive_on(
 
 #[test]
 fn operations_that_wait_for_a_key_are_applied_once_and_in_order() {
-    rows_survive(ProtocolRange::OWN, async |table| {
+    rows_survive(Deferral::Allowed, async |table| {
         table.spoil(&Fault::UnreadableRange(row(5)..row(6)));
         for round in 0..6 {
             let kinds = [AppendIfFits, Add, Xor].into_iter().cycle().take(100);
@@ -167,7 +164,7 @@ fn operations_that_wait_for_a_key_are_applied_once_and_in_order() {
 
 #[test]
 fn a_set_or_a_clear_ends_the_wait_for_a_key() {
-    rows_survive(ProtocolRange::OWN, async |table| {
+    rows_survive(Deferral::Allowed, async |table| {
         table.spoil(&Fault::UnreadableRange(row(0)..row(3)));
         table.commit(&[0, 1, 2].map(|index| (Add, row(index), vec![1]))).await;
         table.cluster.sleep(20 * SECOND).await;
@@ -184,7 +181,7 @@ fn a_set_or_a_clear_ends_the_wait_for_a_key() {
 /// Reads come just as the disks heal, when the engine has the old values and would give them.
 #[test]
 fn keys_whose_operations_wait_are_never_read_wrongly() {
-    rows_survive(ProtocolRange::OWN, async |table| {
+    rows_survive(Deferral::Allowed, async |table| {
         let rng = SimRng::new(seed());
         let kinds = [Add, Add, Xor, AppendIfFits, ByteMin, CompareAndClear, Set, Clear, ClearRange];
         let write = |_| match (rng.pick(&kinds), rng.below(ROWS)) {
@@ -220,7 +217,7 @@ fn keys_whose_operations_wait_are_never_read_wrongly() {
 
 #[test]
 fn with_too_many_unreadable_keys_replicas_wait_and_lose_none() {
-    let probes = rows_survive(ProtocolRange::OWN, async |table| {
+    let probes = rows_survive(Deferral::Allowed, async |table| {
         table.spoil(&Fault::UnreadableRange(row(0)..row(1)));
         let add = |last| (Add, [row(0), vec![0; 9000], vec![last]].concat(), vec![1]);
         table.commit(&Vec::from_iter((0..130).map(add))).await;
@@ -229,10 +226,9 @@ fn with_too_many_unreadable_keys_replicas_wait_and_lose_none() {
     assert!(probes.contains_key(DEFERRED) && probes.contains_key(KEPT));
 }
 
-/// The release before could not read a store that has deferred keys.
 #[test]
-fn before_an_upgrade_is_finalized_the_last_copy_of_a_key_is_waited_for() {
-    let probes = rows_survive(ProtocolRange { oldest: 9, newest: 9 }, async |table| {
+fn with_no_room_to_defer_the_last_copy_of_a_key_is_waited_for() {
+    let probes = rows_survive(Deferral::AtItsLimit, async |table| {
         let nodes = table.cluster.nodes();
         let gone = Fault::CorruptRange(row(0)..row(1));
         nodes[1..].iter().for_each(|node| node.drive.borrow().corrupt_engine(gone.clone()));
@@ -244,8 +240,8 @@ fn before_an_upgrade_is_finalized_the_last_copy_of_a_key_is_waited_for() {
 }
 
 #[test]
-fn before_an_upgrade_is_finalized_replicas_with_different_bad_sectors_repair_each_other() {
-    rows_survive(ProtocolRange { oldest: 9, newest: 9 }, async |table| {
+fn with_no_room_to_defer_replicas_with_different_bad_sectors_repair_each_other() {
+    rows_survive(Deferral::AtItsLimit, async |table| {
         for (index, node) in table.cluster.nodes().iter().enumerate() {
             node.drive.borrow().corrupt_engine(Fault::UnreadableRange(row(index)..row(index + 1)));
         }
@@ -257,14 +253,14 @@ fn before_an_upgrade_is_finalized_replicas_with_different_bad_sectors_repair_eac
 }
 
 #[test]
-fn before_an_upgrade_is_finalized_two_replicas_do_not_give_a_key_up_on_each_others_word() {
+fn with_no_room_to_defer_two_replicas_do_not_give_a_key_up_on_each_others_word() {
     [30, 40, 60].map(Duration::from_millis).into_iter().for_each(ask_each_other_at_once);
 }
 
 /// Both disks work for just the moment in which each replica asks the other, which a slow link
 /// makes long. The third is silent meanwhile, and its copy is gone.
 fn ask_each_other_at_once(delay: Duration) {
-    rows_survive_on(5, ProtocolRange { oldest: 9, newest: 9 }, async move |table| {
+    rows_survive_on(5, Deferral::AtItsLimit, async move |table| {
         let (cluster, mut nodes) = (table.cluster.clone(), table.cluster.nodes());
         let shards = table.story.operator.database.run(|tx| tx.locations(all_rows()));
         let owners = shards.await.unwrap().remove(0).addresses;

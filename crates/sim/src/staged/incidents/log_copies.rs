@@ -21,7 +21,7 @@ use super::{
         add_pipeline_machines, destroy, drain_logs, exclude, hold_a_commit, logs, node_of,
         stage_at_length, storage_machines,
     },
-    version_9::forget_trim_samples,
+    mixed_releases::forget_trim_samples,
 };
 use crate::{
     cluster::{Cluster, Node},

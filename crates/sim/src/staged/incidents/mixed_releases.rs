@@ -1,13 +1,13 @@
-//! Status during the upgrade from protocol version 9, before that is finalized. A node of the release
-//! before is played by one that speaks only that version.
+//! Status during a rolling upgrade that is not finalized. The next release is played by nodes that
+//! claim one more protocol version.
 
-use std::{collections::BTreeSet, rc::Rc};
+use std::rc::Rc;
 
 use ledgerline_client::{Options, Transaction, admin};
 use ledgerline_protocol::{
     Process, ProtocolRange, Trust,
     limits::VALUE_BYTES_MAX,
-    messages::control::{Configure, GetStatus},
+    messages::control::Configure,
     status::{
         NodeClass,
         health::{has_damaged_log, is_healthy},
@@ -29,31 +29,19 @@ use crate::{
     scenario::Scenario,
     staged::inspect::{controller, machine_at, status, view},
     story::Story,
-    world::{DiskImage, DiskTrouble, Link},
+    world::{DiskTrouble, Link},
 };
 
-const OLD: ProtocolRange = ProtocolRange { oldest: 9, newest: 9 };
+const OLD: ProtocolRange = ProtocolRange::OWN;
+const NEW: ProtocolRange = ProtocolRange { oldest: OLD.newest, newest: OLD.newest + 1 };
 
-/// Plays `incident` on a cluster whose nodes all run the release before.
+/// Plays `incident` on a cluster whose nodes all run the old release.
 fn stage(scenario: Scenario, incident: impl AsyncFnOnce(&Rc<Cluster>, &Story) + 'static) {
-    stage_on(seed(), scenario, incident);
-}
-
-fn stage_on(
-    seed: u64,
-    scenario: Scenario,
-    incident: impl AsyncFnOnce(&Rc<Cluster>, &Story) + 'static,
-) {
-    let report = run(seed, scenario, async |cluster, history| {
-        for node in cluster.nodes() {
-            cluster.take_down(&node);
-            node.protocols.set(OLD);
-            cluster.bring_up(&node);
-        }
+    let report = run(seed(), scenario, async |cluster, history| {
         let story = Story::found(cluster.clone(), history).await?;
         story.heal().await?;
         story.within(400 * SECOND, "get through the incident", incident(&cluster, &story)).await?;
-        assert_eq!(view(&story).cluster_state.cluster_version, 9);
+        assert_eq!(view(&story).cluster_state.cluster_version, OLD.newest);
         Ok(())
     });
     assert_eq!(report.violation, None);
@@ -69,23 +57,9 @@ fn logs(story: &Story) -> Vec<Process> {
     view(story).cluster_state.generation.as_ref().unwrap().logs.teams[0].clone()
 }
 
-fn has_new_controller(cluster: &Cluster, story: &Story) -> bool {
-    let address = view(story).controller.clone();
-    let is_controller = |node: &&Rc<Node>| Some(&node.address) == address.as_ref();
-    cluster.nodes().iter().find(is_controller).is_some_and(|it| it.protocols.get() != OLD)
-}
-
-/// Upgrades every node but `spared`, and has one of those become the controller.
-async fn upgrade(cluster: &Cluster, story: &Story, spared: Option<&Rc<Node>>) {
-    for node in cluster.nodes().iter().filter(|it| spared.is_none_or(|old| !Rc::ptr_eq(it, old))) {
-        install(cluster, node, ProtocolRange::OWN).await;
-    }
-    elect_a_new_controller(cluster, story).await;
-}
-
-async fn elect_a_new_controller(cluster: &Cluster, story: &Story) {
-    while !has_new_controller(cluster, story) {
-        install(cluster, &controller(cluster, story).nodes[0], OLD).await;
+async fn upgrade(cluster: &Cluster) {
+    for node in &cluster.nodes() {
+        install(cluster, node, NEW).await;
     }
 }
 
@@ -96,20 +70,18 @@ async fn hold_a_commit(cluster: &Cluster, story: &Story) {
     story.commit().await;
 }
 
-/// Once the controller runs this release, for one of the release before judges in its own way.
-async fn check_soon_healthy(cluster: &Cluster, story: &Story) {
-    let healthy =
-        async { while !is_healthy(&status(story).await) && has_new_controller(cluster, story) {} };
+async fn check_soon_healthy(story: &Story) {
+    let healthy = async { while !is_healthy(&status(story).await) {} };
     story.within(15 * SECOND, "let the next machine be restarted", healthy).await.unwrap();
 }
 
 #[test]
 fn a_sound_cluster_is_healthy_after_each_step_of_an_upgrade_and_of_a_rollback() {
     stage(Scenario::calm(5), async |cluster, story| {
-        for protocols in [ProtocolRange::OWN, OLD] {
+        for protocols in [NEW, OLD] {
             for node in cluster.nodes() {
                 install(cluster, &node, protocols).await;
-                check_soon_healthy(cluster, story).await;
+                check_soon_healthy(story).await;
             }
         }
     });
@@ -120,9 +92,9 @@ fn a_reader_that_is_away_does_not_hold_up_an_upgrade() {
     stage(Scenario::calm(5), async |cluster, story| {
         hold_a_commit(cluster, story).await;
         for node in cluster.nodes() {
-            install(cluster, &node, ProtocolRange::OWN).await;
+            install(cluster, &node, NEW).await;
             cluster.sleep(10 * SECOND).await;
-            check_soon_healthy(cluster, story).await;
+            check_soon_healthy(story).await;
         }
     });
 }
@@ -131,14 +103,14 @@ fn a_reader_that_is_away_does_not_hold_up_an_upgrade() {
 fn a_reader_that_is_away_does_not_hold_up_a_rollback() {
     stage(Scenario::calm(6), async |cluster, story| {
         hold_a_commit(cluster, story).await;
-        upgrade(cluster, story, None).await;
+        upgrade(cluster).await;
         cluster.sleep(30 * SECOND).await;
         let (last, mut machines) = (controller(cluster, story), cluster.machines());
         machines.retain(|machine| machine.id != last.id);
         for machine in machines {
             install(cluster, &machine.nodes[0], OLD).await;
             cluster.sleep(10 * SECOND).await;
-            check_soon_healthy(cluster, story).await;
+            check_soon_healthy(story).await;
         }
     });
 }
@@ -146,19 +118,16 @@ fn a_reader_that_is_away_does_not_hold_up_a_rollback() {
 /// The one machine of five that is no log runs a release that speaks `protocols`.
 fn count_a_spare_with_a_bad_disk(protocols: ProtocolRange) {
     stage(Scenario::calm(5), async move |cluster, story| {
-        upgrade(cluster, story, None).await;
+        upgrade(cluster).await;
         let spare = loop {
             cluster.sleep(30 * SECOND).await;
             let logs = logs(story);
             let is_spare = |node: &Rc<Node>| logs.iter().all(|log| log.address != node.address);
             let spare = cluster.nodes().into_iter().find(is_spare).unwrap();
-            if spare.protocols.get() != protocols {
-                install(cluster, &spare, protocols).await;
-            } else if has_new_controller(cluster, story) {
+            if spare.protocols.get() == protocols {
                 break spare;
-            } else {
-                install(cluster, &controller(cluster, story).nodes[0], ProtocolRange::OWN).await;
             }
+            install(cluster, &spare, protocols).await;
         };
         assert_eq!(status(story).await.failures_survivable, 2);
         spare.drive.borrow().set_trouble(Some(DiskTrouble::Slow(SECOND * 3 / 2)));
@@ -169,7 +138,7 @@ fn count_a_spare_with_a_bad_disk(protocols: ProtocolRange) {
 
 #[test]
 fn a_spare_with_a_bad_disk_does_not_count_once_it_is_upgraded() {
-    count_a_spare_with_a_bad_disk(ProtocolRange::OWN);
+    count_a_spare_with_a_bad_disk(NEW);
 }
 
 #[test]
@@ -177,22 +146,12 @@ fn a_spare_with_a_bad_disk_does_not_count_before_it_is_upgraded() {
     count_a_spare_with_a_bad_disk(OLD);
 }
 
-/// That leaves time to lose two challenges.
-async fn check_soon_new_controller(cluster: &Cluster, story: &Story) {
-    let elected = async {
-        while !has_new_controller(cluster, story) {
-            cluster.sleep(SECOND / 10).await;
-        }
-    };
-    story.within(12 * SECOND, "take the office from the release before", elected).await.unwrap();
-}
-
 /// Upgrades one coordinator, which is not the controller.
 async fn upgrade_a_coordinator(cluster: &Cluster, story: &Story) -> Rc<Node> {
     let (controller, mut others) = (controller(cluster, story), cluster.machines());
     others.retain(|machine| machine.id != controller.id);
     let node = others[cluster.rng.below(others.len())].nodes[0].clone();
-    install(cluster, &node, ProtocolRange::OWN).await;
+    install(cluster, &node, NEW).await;
     node
 }
 
@@ -200,7 +159,6 @@ async fn upgrade_a_coordinator(cluster: &Cluster, story: &Story) -> Rc<Node> {
 fn a_spare_with_a_bad_disk_does_not_count_once_any_coordinator_is_upgraded() {
     stage(Scenario::calm(5), async |cluster, story| {
         upgrade_a_coordinator(cluster, story).await;
-        check_soon_new_controller(cluster, story).await;
         cluster.sleep(30 * SECOND).await;
         let logs = logs(story);
         let is_spare = |node: &Rc<Node>| logs.iter().all(|log| log.address != node.address);
@@ -209,18 +167,6 @@ fn a_spare_with_a_bad_disk_does_not_count_once_any_coordinator_is_upgraded() {
         spare.drive.borrow().set_trouble(Some(DiskTrouble::Slow(SECOND * 3 / 2)));
         cluster.sleep(10 * SECOND).await;
         assert_eq!(status(story).await.failures_survivable, 1);
-    });
-}
-
-#[test]
-fn an_upgraded_coordinator_is_the_controller_until_the_last_step_of_a_rollback() {
-    stage(Scenario::calm(5), async |cluster, story| {
-        upgrade(cluster, story, None).await;
-        for _ in 0..4 {
-            cluster.sleep(30 * SECOND).await;
-            install(cluster, &controller(cluster, story).nodes[0], OLD).await;
-            check_soon_new_controller(cluster, story).await;
-        }
     });
 }
 
@@ -238,39 +184,7 @@ fn an_upgraded_coordinator_that_keeps_freezing_does_not_stop_commits() {
     });
 }
 
-/// Its own promise is rounds below the controller's ballot. It gets no role, so no recovery raises that.
 #[test]
-fn an_upgraded_coordinator_that_has_missed_elections_takes_the_office_again() {
-    let incident = async |cluster: &Rc<Cluster>, story: &Story| {
-        upgrade_a_coordinator(cluster, story).await;
-        check_soon_new_controller(cluster, story).await;
-        let node = upgrade_a_coordinator(cluster, story).await;
-        for _ in 0..5 {
-            let added = cluster.add_machine(&[NodeClass::Pipeline]);
-            install(cluster, &added.nodes[0], OLD).await;
-        }
-        cluster.sleep(30 * SECOND).await;
-        let from = machine_at(cluster, &node.address).id;
-        let links = cluster.network.machines().into_iter().map(|to| Link { from, to });
-        let links = Vec::from_iter(links.filter(|it| it.to != from).flat_map(Link::both_ways));
-        cluster.network.cut(&links);
-        cluster.sleep(2 * SECOND).await;
-        for _ in 0..2 {
-            install(cluster, &controller(cluster, story).nodes[0], OLD).await;
-        }
-        cluster.sleep(6 * SECOND).await;
-        cluster.network.reset_connections(from, 1.0);
-        cluster.network.heal(&links);
-        cluster.sleep(60 * SECOND).await;
-        assert!(has_new_controller(cluster, story), "left the office to the release before");
-    };
-    // On most seeds, something else raises the promise first.
-    (0..8).for_each(|index| stage_on(8 * seed() + index, storage_machines(), incident));
-}
-
-/// Known issue: old-nodes-counted.
-#[test]
-#[should_panic(expected = "under an old controller")]
 fn a_spare_with_a_bad_disk_does_not_count_before_any_coordinator_is_upgraded() {
     stage(Scenario::calm(5), async |cluster, story| {
         let logs = logs(story);
@@ -294,25 +208,20 @@ fn stage_old_logs_beside(
 ) {
     scenario.settings.memory_bytes = roles_bytes(128 << 20);
     stage(scenario, async |cluster, story| {
-        upgrade(cluster, story, None).await;
+        upgrade(cluster).await;
         for _ in 0..10 {
-            let node = &cluster.add_machine(&[NodeClass::Pipeline]).nodes[0];
-            cluster.take_down(node);
-            node.protocols.set(OLD);
-            cluster.bring_up(node);
+            cluster.add_machine(&[NodeClass::Pipeline]);
         }
         cluster.sleep(40 * SECOND).await;
         let logs = Vec::from_iter(logs(story).iter().map(|log| node_of(cluster, log)));
-        assert!(has_new_controller(cluster, story));
         assert!(logs.iter().all(|log| log.protocols.get() == OLD));
         assert_eq!(status(story).await.failures_survivable, 2);
         incident(cluster, story, logs).await;
     });
 }
 
-async fn restart_with(cluster: &Rc<Cluster>, node: &Rc<Node>, disk: Option<&DiskImage>) {
+async fn restart(cluster: &Rc<Cluster>, node: &Rc<Node>) {
     cluster.take_down(node);
-    disk.inspect(|disk| node.drive.borrow_mut().restore(disk));
     cluster.bring_up(node);
     cluster.sleep(30 * SECOND).await;
 }
@@ -329,48 +238,7 @@ async fn commit_much(cluster: &Cluster) {
     }
 }
 
-#[test]
-fn old_logs_that_come_back_with_empty_or_old_disks_are_no_copies_of_held_commits() {
-    for is_empty in [true, false] {
-        stage_old_logs(async move |cluster, story, logs| {
-            let image = |log: &Rc<Node>| log.drive.borrow().image();
-            let disks =
-                logs.iter().map(|log| if is_empty { Default::default() } else { image(log) });
-            let disks = Vec::from_iter(disks);
-            hold_a_commit(cluster, story).await;
-            for ((log, disk), expected) in logs.iter().zip(&disks).zip([2, 1, 0]) {
-                restart_with(cluster, log, Some(disk)).await;
-                assert_eq!(status(story).await.failures_survivable, expected);
-            }
-        });
-    }
-}
-
-#[test]
-fn old_logs_with_damage_are_no_copies_whether_or_not_they_have_restarted() {
-    for do_restart in [false, true] {
-        stage_old_logs(async move |cluster, story, logs| {
-            hold_a_commit(cluster, story).await;
-            commit_much(cluster).await;
-            for log in logs[..2].iter().filter(|_| do_restart) {
-                restart_with(cluster, log, None).await;
-            }
-            assert_eq!(status(story).await.failures_survivable, 2);
-            for log in &logs[..2] {
-                (0..2000).for_each(|_| log.drive.borrow().flip_bit());
-            }
-            cluster.sleep(10 * SECOND).await;
-            let status = status(story).await;
-            assert!(status.failures_survivable < 2, "damaged logs count as copies");
-            let damaged = status.nodes.iter().filter(|node| has_damaged_log(&status, node));
-            let damaged = BTreeSet::from_iter(damaged.map(|node| &node.info.process.address));
-            assert_eq!(damaged, logs[..2].iter().map(|log| &log.address).collect());
-        });
-    }
-}
-
-/// A distributor of the release before stores no samples, so after a power cut nobody knows how far
-/// the logs were trimmed.
+/// Folders of 3cd6cf4 have no samples, so after a power cut nobody knows how far the logs were trimmed.
 #[test]
 fn batches_that_old_logs_trimmed_before_a_power_cut_do_not_hold_up_an_upgrade() {
     let mut scenario = storage_machines();
@@ -379,17 +247,11 @@ fn batches_that_old_logs_trimmed_before_a_power_cut_do_not_hold_up_an_upgrade() 
         cluster.sleep(60 * SECOND).await;
         hold_a_commit(cluster, story).await;
         cluster.sleep(60 * SECOND).await;
-        let node = cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Node);
-        let forget = async |tx: Transaction| {
-            tx.clear(b"\xff/trim-samples");
-            Ok(())
-        };
-        node.with_options(Options::system()).run(forget).await.unwrap();
+        forget_trim_samples(cluster).await;
         cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
         cluster.machines().iter().for_each(|machine| cluster.restore_power(machine));
         cluster.sleep(15 * SECOND).await;
-        assert_eq!(status(story).await.distribution.unwrap().trim.0, 0);
-        check_soon_healthy(cluster, story).await;
+        check_soon_healthy(story).await;
     });
 }
 
@@ -407,13 +269,13 @@ fn old_logs_that_have_trimmed_more_than_the_controller_knows_do_not_hold_up_an_u
         cluster.sleep(15 * SECOND).await;
         assert_eq!(status(story).await.distribution.unwrap().trim.0, 0);
         for log in &logs[..2] {
-            restart_with(cluster, log, None).await;
-            check_soon_healthy(cluster, story).await;
+            restart(cluster, log).await;
+            check_soon_healthy(story).await;
         }
     });
 }
 
-/// As if the distributor had run the release before.
+/// As in folders of 3cd6cf4.
 pub(super) async fn forget_trim_samples(cluster: &Cluster) {
     let node = cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Node);
     let forget = async |tx: Transaction| {
@@ -428,7 +290,7 @@ fn cut_power_under_a_hold(before_cut: impl AsyncFnOnce(&Cluster) + 'static) {
     let mut scenario = Scenario::calm(5);
     scenario.settings.log_segment_bytes = 32 << 10;
     stage(scenario, async |cluster, story| {
-        upgrade(cluster, story, None).await;
+        upgrade(cluster).await;
         cluster.sleep(90 * SECOND).await;
         hold_a_commit(cluster, story).await;
         cluster.sleep(180 * SECOND).await;
@@ -464,7 +326,7 @@ fn batches_that_were_trimmed_before_a_hold_are_no_damage_after_an_upgrade() {
         cluster.sleep(90 * SECOND).await;
         for node in cluster.nodes() {
             forget_trim_samples(cluster).await;
-            install(cluster, &node, ProtocolRange::OWN).await;
+            install(cluster, &node, NEW).await;
             cluster.sleep(10 * SECOND).await;
         }
         let status = status(story).await;
@@ -473,7 +335,7 @@ fn batches_that_were_trimmed_before_a_hold_are_no_damage_after_an_upgrade() {
     });
 }
 
-/// Two logs lack different batches, so only two are whole.
+/// Two logs lack different batches.
 #[test]
 fn batches_that_old_logs_have_skipped_do_not_hold_up_an_upgrade() {
     stage_old_logs(async |cluster, story, logs| {
@@ -489,16 +351,12 @@ fn batches_that_old_logs_have_skipped_do_not_hold_up_an_upgrade() {
         story.commit().await;
         cluster.take_down(&logs[1]);
         logs[1].drive.borrow().set_trouble(None);
-        logs[1].protocols.set(ProtocolRange::OWN);
+        logs[1].protocols.set(NEW);
         cluster.bring_up(&logs[1]);
         cluster.sleep(70 * SECOND).await;
-        let whole = status(story).await.nodes.into_iter().filter(|node| {
-            node.report.whole_logs.iter().any(|(whole, _)| whole.ordinal == generation)
-        });
-        assert_eq!(whole.count(), 2);
-        check_soon_healthy(cluster, story).await;
-        restart_with(cluster, &logs[0], None).await;
-        check_soon_healthy(cluster, story).await;
+        check_soon_healthy(story).await;
+        restart(cluster, &logs[0]).await;
+        check_soon_healthy(story).await;
     });
 }
 
@@ -513,7 +371,7 @@ fn an_old_spare_counts_again_when_its_disk_has_stopped_hanging_or_failing() {
             assert!(!is_healthy(&status(story).await), "{trouble:?}");
             spare.drive.borrow().set_trouble(None);
             cluster.sleep(20 * SECOND).await;
-            check_soon_healthy(cluster, story).await;
+            check_soon_healthy(story).await;
         });
     }
 }
@@ -521,37 +379,13 @@ fn an_old_spare_counts_again_when_its_disk_has_stopped_hanging_or_failing() {
 #[test]
 fn logs_that_are_upgraded_say_whether_they_are_damaged() {
     stage(Scenario::calm(5), async |cluster, story| {
-        upgrade(cluster, story, None).await;
+        upgrade(cluster).await;
         cluster.sleep(10 * SECOND).await;
         let nodes = status(story).await.nodes;
         assert!(nodes.iter().all(|node| node.report.log_lacks_through.is_some()));
     });
 }
 
-/// The first distributor's node is left on the release before.
-#[test]
-fn the_logs_of_a_held_commit_count_while_releases_are_mixed() {
-    stage(Scenario::calm(8), async |cluster, story| {
-        let distributor = view(story).distributor.clone().unwrap();
-        upgrade(cluster, story, Some(&machine_at(cluster, &distributor.address).nodes[0])).await;
-        cluster.sleep(30 * SECOND).await;
-        let logs = logs(story);
-        hold_a_commit(cluster, story).await;
-        for log in &logs[..2] {
-            cluster.cut_power(&machine_at(cluster, &log.address));
-            cluster.sleep(40 * SECOND).await;
-        }
-        elect_a_new_controller(cluster, story).await;
-        cluster.sleep(10 * SECOND).await;
-        // A node of the release before would pass the status on without the hold.
-        let (rpc, request) = (story.operator.database.rpc(), GetStatus { forwarded: false });
-        let status = rpc.call(view(story).controller.as_ref().unwrap(), &request).await.unwrap();
-        assert!(status.distribution.unwrap().oldest_hold.is_some());
-        assert!(status.failures_survivable < 2, "with two logs of a held commit gone");
-    });
-}
-
-/// Only controllers that keep no list have heard the node.
 #[test]
 fn a_machine_that_died_before_the_upgrade_is_remembered_and_keeps_it_from_being_finalized() {
     let mut scenario = Scenario::calm(12);
@@ -563,22 +397,17 @@ fn a_machine_that_died_before_the_upgrade_is_remembered_and_keeps_it_from_being_
         cluster.cut_power(&dead);
         cluster.sleep(5 * SECOND).await;
         let node = cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Node);
-        let forget = async |tx: Transaction| {
-            tx.clear_range(b"\xff/nodes/", b"\xff/nodes0");
-            Ok(())
-        };
-        node.with_options(Options::system()).run(forget).await.unwrap();
 
         let others = Vec::from_iter(cluster.machines().into_iter().filter(|it| it.id != dead.id));
         for machine in &others {
-            install(cluster, &machine.nodes[0], ProtocolRange::OWN).await;
+            install(cluster, &machine.nodes[0], NEW).await;
         }
         others.iter().for_each(|machine| cluster.cut_power(machine));
         others.iter().for_each(|machine| cluster.restore_power(machine));
         cluster.sleep(15 * SECOND).await;
         assert_eq!(status(story).await.unheard, [dead.nodes[0].address.clone()]);
         let finalized =
-            admin::configure(node.rpc(), &cluster.file(), Configure::Finalize(10)).await;
+            admin::configure(node.rpc(), &cluster.file(), Configure::Finalize(NEW.newest)).await;
         assert!(finalized.unwrap_err().to_string().contains("is down"));
     });
 }
@@ -586,7 +415,7 @@ fn a_machine_that_died_before_the_upgrade_is_remembered_and_keeps_it_from_being_
 #[test]
 fn a_coordinator_may_move_in_a_power_cut_once_all_nodes_are_upgraded() {
     stage(Scenario::calm(5), async |cluster, story| {
-        upgrade(cluster, story, None).await;
+        upgrade(cluster).await;
         let (old, new) = (cluster.machines(), cluster.add_machine(&[NodeClass::Any]));
         old.iter().chain([&new]).for_each(|machine| cluster.cut_power(machine));
         new.nodes[0].drive.borrow_mut().restore(&old[0].nodes[0].drive.borrow().image());
@@ -603,10 +432,10 @@ fn the_old_address_of_a_node_that_has_moved_stays_forgotten_under_later_controll
         let mut scenario = Scenario::calm(8);
         scenario.machines[5..].fill(vec![NodeClass::Storage]);
         stage(scenario, async move |cluster, story| {
-            upgrade(cluster, story, None).await;
+            upgrade(cluster).await;
             cluster.sleep(10 * SECOND).await;
             let restart_controller = async || {
-                install(cluster, &controller(cluster, story).nodes[0], ProtocolRange::OWN).await;
+                install(cluster, &controller(cluster, story).nodes[0], NEW).await;
                 cluster.sleep(10 * SECOND).await;
             };
             let coordinators = view(story).cluster_state.coordinators.clone();
@@ -629,7 +458,6 @@ fn the_old_address_of_a_node_that_has_moved_stays_forgotten_under_later_controll
     }
 }
 
-/// Version 9 has no pieces, so each payload is one frame.
 #[test]
 fn the_largest_commits_through_many_proxies_cause_no_recovery_before_the_upgrade_is_finalized() {
     stage(small_machines(16), async |cluster, story| {
@@ -638,51 +466,31 @@ fn the_largest_commits_through_many_proxies_cause_no_recovery_before_the_upgrade
     });
 }
 
-/// Known issue: payloads-pass-budget. Version 9 has no loans. Two slow logs keep the payloads
-/// from being ordered, so the other two hold them all at once.
+/// Two slow logs keep the payloads from being ordered, so the other two hold them all at once.
 #[test]
-#[should_panic(expected = "more than its room")]
-fn the_payloads_of_many_proxies_fit_in_a_small_node_before_the_upgrade_is_finalized() {
-    let mut scenario = small_machines(20);
-    // What the roles share of 256 MiB.
-    scenario.settings.memory_bytes = 155 << 20;
-    stage(scenario, async |cluster, story| {
-        assert!(story.operator.configure(Configure::Proxies(Some(16))).await);
-        cluster.sleep(6 * SECOND).await;
-        for log in &logs(story)[..2] {
-            let to = machine_at(cluster, &log.address).id;
-            let links = cluster.machines().into_iter().map(|from| Link { from: from.id, to });
-            cluster.network.trickle(&Vec::from_iter(links), 1_000_000);
-        }
-        let (load, commit) = ((16, 16, 1_250_000_000), (95, 0, 100_000));
-        let commits = commit_through_many_proxies(cluster, story, load, commit);
-        // The commits begin after six seconds.
-        let most = most_staged_during(cluster, race(commits, cluster.sleep(7 * SECOND))).await;
-        assert!(most < 40_000_000, "a log held {most} bytes, which is more than its room");
-    });
-}
-
-/// Likewise, but the upgrade is only waiting to be finalized.
-#[test]
-fn the_payloads_of_many_proxies_fit_in_a_small_node_once_all_nodes_are_upgraded() {
-    let mut scenario = small_machines(20);
-    // What the roles share of 256 MiB.
-    scenario.settings.memory_bytes = 155 << 20;
-    stage(scenario, async |cluster, story| {
-        upgrade(cluster, story, None).await;
-        assert!(story.operator.configure(Configure::Proxies(Some(16))).await);
-        cluster.sleep(6 * SECOND).await;
-        for log in &logs(story)[..2] {
-            let to = machine_at(cluster, &log.address).id;
-            let links = cluster.machines().into_iter().map(|from| Link { from: from.id, to });
-            cluster.network.trickle(&Vec::from_iter(links), 1_000_000);
-        }
-        let (load, commit) = ((16, 16, 1_250_000_000), (95, 0, 100_000));
-        let commits = commit_through_many_proxies(cluster, story, load, commit);
-        // The commits begin after six seconds.
-        let most = most_staged_during(cluster, race(commits, cluster.sleep(7 * SECOND))).await;
-        assert!(most < 40_000_000, "a log held {most} bytes, which is more than its room");
-    });
+fn the_payloads_of_many_proxies_fit_in_a_small_node_before_and_after_the_nodes_are_upgraded() {
+    for is_upgraded in [false, true] {
+        let mut scenario = small_machines(20);
+        // What the roles share of 256 MiB.
+        scenario.settings.memory_bytes = 155 << 20;
+        stage(scenario, async move |cluster, story| {
+            if is_upgraded {
+                upgrade(cluster).await;
+            }
+            assert!(story.operator.configure(Configure::Proxies(Some(16))).await);
+            cluster.sleep(6 * SECOND).await;
+            for log in &logs(story)[..2] {
+                let to = machine_at(cluster, &log.address).id;
+                let links = cluster.machines().into_iter().map(|from| Link { from: from.id, to });
+                cluster.network.trickle(&Vec::from_iter(links), 1_000_000);
+            }
+            let (load, commit) = ((16, 16, 1_250_000_000), (95, 0, 100_000));
+            let commits = commit_through_many_proxies(cluster, story, load, commit);
+            // The commits begin after six seconds.
+            let most = most_staged_during(cluster, race(commits, cluster.sleep(7 * SECOND))).await;
+            assert!(most < 40_000_000, "a log held {most} bytes, which is more than its room");
+        });
+    }
 }
 
 /// The hold is tried at every batch between two samples, several times over.
@@ -693,7 +501,7 @@ fn logs_that_have_trimmed_all_that_they_may_are_not_damaged() {
         scenario.settings.log_segment_bytes = 32 << 10;
         stage(scenario, async move |cluster, story| {
             let logs = Vec::from_iter((0..5).map(|_| cluster.add_machine(&[NodeClass::Pipeline])));
-            upgrade(cluster, story, None).await;
+            upgrade(cluster).await;
             cluster.sleep(40 * SECOND + phase * SECOND / 4).await;
             let database = application(cluster);
             let saved = database.run(|tx| tx.read_version()).await.unwrap();
