@@ -270,6 +270,12 @@ pub struct Distribution {
     pub spreading_backlog: Duration,
     /// The fewest live copies that any shard has.
     pub copies_min: u32,
+    /// The shards of which no running owner or destination has a whole copy, not even on a disk that
+    /// cannot be written, unless each owner has a damaged one. While there are any, the logs are not
+    /// trimmed and balancing waits.
+    pub stranded_shards: u64,
+    /// The owners and destinations of those shards.
+    pub stranded_on: Vec<Replica>,
     /// Every batch up to here is durable on all of its owners, so losing logs cannot lose it.
     pub durable: BatchNumber,
     /// Logs may forget every batch up to here, which is a little before the trim point.

@@ -173,4 +173,6 @@ pub struct InventoryReport {
     /// The assigned ranges that are not complete on disk, in order and disjoint. They need not
     /// follow shard bounds.
     pub lacking: Vec<KeyRange>,
+    /// The parts of `lacking` that no quarantined store keeps up to date either.
+    pub lacking_in_quarantine: Vec<KeyRange>,
 }

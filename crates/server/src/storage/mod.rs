@@ -273,11 +273,17 @@ impl Storage {
         };
         let lacking =
             assignment.as_ref().map(|assignment| assignment.ranges.without(durable.held.ranges()));
+        let lacking = lacking.unwrap_or_default();
+        let without = |rest: range_map::RangeSet, old: &Rc<Server>| {
+            rest.without(old.persister.safely_held().held.ranges())
+        };
+        let lacking_in_quarantine = self.quarantine.servers().iter().fold(lacking.clone(), without);
         InventoryReport {
             node: self.host.info.id,
             stamp: assignment.map(|assignment| assignment.stamp),
             durable: self.quarantine.hold_back(durable.position),
-            lacking: lacking.unwrap_or_default().ranges().cloned().collect(),
+            lacking: lacking.ranges().cloned().collect(),
+            lacking_in_quarantine: lacking_in_quarantine.ranges().cloned().collect(),
         }
     }
 

@@ -120,6 +120,13 @@ impl Entry {
     }
 }
 
+impl Share {
+    /// Whether the server is more than a destination.
+    pub fn owns_any(&self) -> bool {
+        self.shards.len() as u64 > self.inbound.moves
+    }
+}
+
 impl Map {
     pub fn new(revision: Revision, trim: BatchNumber) -> Self {
         Self { revision, trim, ..Self::default() }
@@ -159,9 +166,22 @@ impl Map {
 
     /// The shards assigned to `node` that overlap `range`.
     pub fn assigned_within(&self, node: NodeId, range: &KeyRange) -> impl Iterator<Item = &Entry> {
-        let shards = self.shares.get(&node).into_iter().flat_map(|share| {
-            let first = share.shards.range::<Key, _>(..&range.begin).next_back();
-            let rest = share.shards.range::<Key, _>(&range.begin..);
+        self.within(self.shares.get(&node).map(|share| &share.shards), range)
+    }
+
+    /// The shards listed under `team` that overlap `range`.
+    pub fn of_team_within(&self, team: &Team, range: &KeyRange) -> impl Iterator<Item = &Entry> {
+        self.within(self.teams.get(team), range)
+    }
+
+    fn within(
+        &self,
+        shards: Option<&BTreeSet<Key>>,
+        range: &KeyRange,
+    ) -> impl Iterator<Item = &Entry> {
+        let shards = shards.into_iter().flat_map(|shards| {
+            let first = shards.range::<Key, _>(..&range.begin).next_back();
+            let rest = shards.range::<Key, _>(&range.begin..);
             first.into_iter().chain(rest.take_while(|begin| **begin < range.end))
         });
         shards.map(|begin| self.entry(begin)).filter(|entry| entry.shard.range.intersects(range))
@@ -357,6 +377,12 @@ impl Map {
 
 pub fn includes(team: &[Replica], node: NodeId) -> bool {
     team.iter().any(|member| member.node == node)
+}
+
+/// The revision that a server must have heard of, before its inventory says anything of `shard`.
+pub fn assigned_by(assignee: &Replica, shard: &Shard) -> Revision {
+    let moving = shard.moving.as_ref().filter(|_| !includes(&shard.owners, assignee.node));
+    moving.map_or(0, |moving| moving.id)
 }
 
 impl Load {

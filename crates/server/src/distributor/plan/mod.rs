@@ -16,6 +16,7 @@ mod repair;
 mod resize;
 mod roster;
 mod spread;
+mod stranded;
 mod summary;
 mod survey;
 #[cfg(test)]
@@ -50,6 +51,8 @@ pub struct Planner {
     roster: Roster,
     /// How many failure domains each team must span.
     domains: usize,
+    /// The owners and destinations of the shards that are [`stranded`].
+    stranded_on: BTreeSet<Replica>,
     retention: trim::Retention,
     surveyor: survey::Surveyor,
     resizer: resize::Resizer,
@@ -77,6 +80,7 @@ impl Planner {
             map: Map::new(revision, trim),
             roster: Roster::new(settings),
             domains: 0,
+            stranded_on: BTreeSet::new(),
             retention: trim::Retention::new(settings.log_retention_versions),
             surveyor: survey::Surveyor::default(),
             resizer: resize::Resizer::default(),
@@ -154,7 +158,7 @@ impl Planner {
             self.relieve_full_disks();
             self.note_growth();
             self.split();
-            if !repairing {
+            if !repairing && !self.is_holding_back() {
                 self.separate_users_from_map();
                 self.merge();
                 self.balance();
@@ -174,6 +178,7 @@ impl Planner {
         let (shares, committed) = (self.map.shares(), &self.committed.servers);
         let in_use = |node| shares.contains_key(&node) || committed.contains(&node);
         self.roster.review(in_use, self.retention.version(), now);
+        self.review_stranded();
         self.domains = self.count_domains();
         self.has_all_inventories = self.has_all_inventories || self.roster.has_asked_all();
     }

@@ -13,7 +13,7 @@ use ledgerline_runtime::probe;
 
 use super::{
     Planner,
-    map::{Entry, Flow, includes},
+    map::{Entry, Flow, assigned_by, includes},
     roster::Server,
 };
 
@@ -45,6 +45,7 @@ impl Planner {
         let arrived = |begin: &&Key| {
             let shard = &self.map.entry(begin).shard;
             shard.destinations().all(|destination| self.holds(destination, shard))
+                && !shard.destinations().any(|it| self.roster.server(it.node).is_barred())
         };
         for begin in self.map.moving().iter().filter(arrived).cloned().collect::<Vec<_>>() {
             if self.map.edit_is_full() {
@@ -63,6 +64,9 @@ impl Planner {
     pub(super) fn send(&mut self, begin: &Key, mut team: Vec<Replica>) -> bool {
         team.sort();
         let old = &self.map.entry(begin).shard;
+        if self.is_stranded(old) {
+            return false;
+        }
         if old.moving.as_ref().is_some_and(|moving| moving.team == team)
             || self.may_lose_last_copy(old, &team)
         {
@@ -114,8 +118,7 @@ impl Planner {
 
     /// Whether an owner or a destination has a live, durable copy.
     pub(super) fn holds(&self, assignee: &Replica, shard: &Shard) -> bool {
-        let moving = shard.moving.as_ref().filter(|_| !includes(&shard.owners, assignee.node));
-        let assigned_by = moving.map_or(0, |moving| moving.id);
+        let assigned_by = assigned_by(assignee, shard);
         self.roster.server(assignee.node).holds(&shard.range, assigned_by, self.map.trim())
     }
 
@@ -139,7 +142,8 @@ impl Planner {
     pub(super) fn has_room(&self, node: NodeId, bytes: u64, urgency: Urgency) -> bool {
         let server = self.roster.server(node);
         let inbound = self.map.shares().get(&node).map_or(Flow::default(), |share| share.inbound);
-        let is_trusted = urgency == Urgency::Repair || server.takes_a_share();
+        let is_trusted =
+            urgency == Urgency::Repair || server.takes_a_share() && !self.is_holding_back();
         let margin = if urgency == Urgency::Routine { self.margin_bytes() } else { 0 };
         server.is_eligible()
             && is_trusted

@@ -124,7 +124,8 @@ impl Planner {
             && !self.holds(assignee, &entry.shard);
         let on_time =
             server.troubled_for(self.now) < grace / DESTINATION_GRACE_DIVISOR && !is_stalled;
-        server.is_staying() && (on_time || includes(&entry.shard.owners, assignee.node))
+        let is_welcome = on_time && !server.is_barred();
+        server.is_staying() && (is_welcome || includes(&entry.shard.owners, assignee.node))
     }
 
     /// Sends one shard toward a better team. Says whether anything could be done.
@@ -247,7 +248,7 @@ impl Planner {
     pub(super) fn could_join(&self, kind: Kind, team: &[Replica], entry: &Entry) -> bool {
         self.roster.servers().any(|server| {
             kind.fits(server)
-                && server.is_staying()
+                && server.may_take_shards()
                 && self.is_apart(team, &server.replica)
                 && self.room_needed(entry) < self.spare_bytes(server)
         })

@@ -1,7 +1,10 @@
 //! What is known of each storage server: from the controller, whether it is up, and from the server
 //! itself, what it holds.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use ledgerline_protocol::{
     BatchNumber, Key, KeyRange, Machine, NodeId, Version,
@@ -49,6 +52,8 @@ pub struct Server {
     /// elsewhere.
     failed: bool,
     avoided_until: Option<Instant>,
+    /// The server's folder may be hidden when the volume with a [stranded](super::stranded) shard returns.
+    barred: bool,
 }
 
 pub struct Roster {
@@ -83,6 +88,7 @@ impl Server {
             troubled_since: Some(now),
             failed: false,
             avoided_until: None,
+            barred: false,
         }
     }
 
@@ -118,9 +124,18 @@ impl Server {
         !self.failed && !self.excluded
     }
 
-    /// Whether data may be moved to the server.
+    pub fn is_barred(&self) -> bool {
+        self.barred
+    }
+
+    /// Whether data may be moved to the server, once any passing trouble is over.
+    pub fn may_take_shards(&self) -> bool {
+        self.is_staying() && !self.barred
+    }
+
+    /// Whether data may be moved to the server now.
     pub fn is_eligible(&self) -> bool {
-        self.is_healthy() && self.is_staying()
+        self.is_healthy() && self.may_take_shards()
     }
 
     /// Whether balancing gives the server an equal part of the load.
@@ -146,10 +161,27 @@ impl Server {
     /// An answer from before that revision proves nothing: the server may have the range left
     /// over from an earlier stay, and be about to drop it.
     pub fn holds(&self, range: &KeyRange, revision: Revision, trim: BatchNumber) -> bool {
-        let Some(inventory_report) = &self.inventory_report else { return false };
-        self.is_current(trim)
-            && inventory_report.stamp >= Some(revision)
-            && first_lack(inventory_report, range).is_none()
+        self.is_healthy() && self.reports_whole(range, revision, trim)
+    }
+
+    /// Like [`Self::holds`], but the server may be stuck, or unable to write its disk.
+    pub fn reports_whole(&self, range: &KeyRange, revision: Revision, trim: BatchNumber) -> bool {
+        self.usable_inventory(trim).is_some_and(|inventory_report| {
+            inventory_report.stamp >= Some(revision)
+                && first_lack(inventory_report, range).is_none()
+        })
+    }
+
+    /// Whether the server follows the logs for all of `range`, in its live store or in quarantined ones.
+    pub fn reports_in_quarantine(&self, range: &KeyRange, trim: BatchNumber) -> bool {
+        let inventory_report = self.usable_inventory(trim);
+        inventory_report.is_some_and(|it| first_within(&it.lacking_in_quarantine, range).is_none())
+    }
+
+    /// The server's inventory, if it still answers, and the logs reach back to what it has on disk.
+    pub fn usable_inventory(&self, trim: BatchNumber) -> Option<&InventoryReport> {
+        let is_heard = self.is_running() && self.answering == Some(true);
+        self.inventory_report.as_ref().filter(|it| is_heard && it.durable.number >= trim)
     }
 
     /// Whether the server cannot write its disk, but says that it has `range`. That is no copy to
@@ -307,6 +339,23 @@ impl Roster {
         shrunk
     }
 
+    /// Bars `awaited`, any other node at one of their addresses, and any on their machines that owns no
+    /// shard yet. The other owners there may be all that repairs have, in a cluster of three machines.
+    pub fn bar_successors_of(
+        &mut self,
+        awaited: &BTreeSet<Replica>,
+        is_owner: impl Fn(NodeId) -> bool,
+    ) {
+        let nodes = BTreeSet::from_iter(awaited.iter().map(|it| it.node));
+        let addresses = BTreeSet::from_iter(awaited.iter().map(|it| &it.address));
+        let machines = BTreeSet::from_iter(awaited.iter().map(|it| &it.machine));
+        for Server { replica, barred, .. } in self.servers.values_mut() {
+            *barred = nodes.contains(&replica.node)
+                || addresses.contains(&replica.address)
+                || machines.contains(&replica.machine) && !is_owner(replica.node);
+        }
+    }
+
     /// Judges every server anew, and forgets those that are down and that the map does not name.
     pub fn review(&mut self, in_use: impl Fn(NodeId) -> bool, version: Version, now: Instant) {
         // A restore or an import makes versions leap, and no server has lost ground by that.
@@ -335,10 +384,11 @@ impl Roster {
     }
 }
 
-fn first_lack<'a>(
-    InventoryReport { lacking, .. }: &'a InventoryReport,
-    range: &KeyRange,
-) -> Option<&'a KeyRange> {
+fn first_lack<'a>(inventory_report: &'a InventoryReport, range: &KeyRange) -> Option<&'a KeyRange> {
+    first_within(&inventory_report.lacking, range)
+}
+
+fn first_within<'a>(lacking: &'a [KeyRange], range: &KeyRange) -> Option<&'a KeyRange> {
     let nearest = lacking.get(lacking.partition_point(|lack| lack.end <= range.begin));
     nearest.filter(|lack| lack.intersects(range))
 }

@@ -14,7 +14,7 @@ impl Planner {
     /// How many failure domains a team can be expected to span.
     pub(super) fn count_domains(&self) -> usize {
         let could_take_a_shard = |server: &&Server| {
-            server.is_staying()
+            server.may_take_shards()
                 && !server.is_fallback()
                 && self.spare_bytes(server) > self.settings.shard_bytes_max + self.margin_bytes()
         };

@@ -70,6 +70,8 @@ impl Planner {
             moved_bytes_per_second: self.arrivals.bytes_per_second(self.now),
             spreading_backlog: self.spreading_backlog(),
             copies_min: copies_min.unwrap_or(0).min(COPIES) as u32,
+            stranded_shards: self.count_stranded() as u64,
+            stranded_on: self.stranded_on.iter().cloned().collect(),
             durable: self.durable_on_owners(),
             trim: self.forgettable(),
             servers_in_use: in_use.map(|server| server.replica.clone()).collect(),
@@ -115,7 +117,7 @@ impl Planner {
 
     fn durable_on_owners(&self) -> BatchNumber {
         let shares = self.map.shares().iter();
-        let owners = shares.filter(|(_, share)| share.shards.len() as u64 > share.inbound.moves);
+        let owners = shares.filter(|(_, share)| share.owns_any());
         let durable = owners.map(|(&node, _)| self.roster.server(node).durable());
         durable.min().flatten().unwrap_or_default().max(self.committed.trim)
     }

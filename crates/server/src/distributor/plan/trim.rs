@@ -3,7 +3,8 @@
 //! Every owner and every destination holds it back, a dead one too. While a dead owner is in the
 //! map its shards have only two durable copies, and the logs are the third of all that is new.
 //! It stops counting when its shards have been given to others, which repair sees to, or when an
-//! operator has declared it lost.
+//! operator has declared it lost. An owner's position says nothing of a shard that it lacks, so the
+//! trim point stays while any shard is [stranded](super::stranded).
 //!
 //! A batch above the trim point may deliver chunks from below it. So logs are told of an earlier
 //! batch, from before any such chunked commit can have begun. It is earlier still if a hold asks for that.
@@ -167,7 +168,10 @@ impl Planner {
     }
 
     pub(super) fn advance_trim(&mut self) {
-        let trim = self.durable_everywhere().min(self.retention.expired);
+        let trim = match self.is_holding_back() {
+            true => self.map.trim(),
+            false => self.durable_everywhere().min(self.retention.expired),
+        };
         let steps = if trim < self.map.trim().plus(STEP_BATCHES_MIN) { IDLE_STEPS } else { 1 };
         if trim > self.map.trim() && self.retention.is_steps_past(steps, self.retention.trimmed_at)
         {

@@ -1,5 +1,6 @@
 mod full_disks;
 mod model;
+mod stranded;
 
 use std::collections::BTreeSet;
 
@@ -543,7 +544,13 @@ fn a_large_map_is_managed_in_small_edits() {
         let (stamp, durable) = (Some(1), model::batch_id(1));
         planner.on_inventory(
             node,
-            Some(InventoryReport { node, stamp, durable, lacking: Vec::new() }),
+            Some(InventoryReport {
+                node,
+                stamp,
+                durable,
+                lacking: Vec::new(),
+                lacking_in_quarantine: Vec::new(),
+            }),
         );
     }
     assert_eq!(planner.summary(now).unwrap().copies_min, 2);

@@ -58,6 +58,12 @@ pub struct Server {
     copies: Vec<Copy>,
 }
 
+pub struct Volume {
+    node: NodeId,
+    copies: Vec<Copy>,
+    durable: u64,
+}
+
 pub struct Model {
     pub planner: Planner,
     pub servers: Vec<Server>,
@@ -142,6 +148,25 @@ impl Model {
     pub fn wipe(&mut self, index: usize) {
         self.servers[index].replica.node.0 += 1_000;
         self.servers[index].lose_data();
+    }
+
+    /// Restarts a server without its store, or without its whole folder. Returns what it had.
+    pub fn unmount(&mut self, index: usize, is_whole_folder: bool) -> Volume {
+        let Server { replica, copies, durable, .. } = &self.servers[index];
+        let volume = Volume { node: replica.node, copies: copies.clone(), durable: *durable };
+        if is_whole_folder {
+            self.wipe(index)
+        } else {
+            self.servers[index].lose_data()
+        }
+        volume
+    }
+
+    /// The volume hides what the server has stored meanwhile. It is of use only if the logs reach back to it.
+    pub fn mount(&mut self, index: usize, volume: Volume) {
+        assert!(volume.durable >= self.trim().0, "trimmed past a store that was not mounted");
+        let server = &mut self.servers[index];
+        (server.replica.node, server.copies, server.stamp) = (volume.node, volume.copies, None);
     }
 
     pub fn fill(&mut self, bytes: u64) {
@@ -231,10 +256,11 @@ impl Model {
     fn serve(&mut self, index: usize) -> Option<InventoryReport> {
         let (node, tick) = (self.servers[index].replica.node, self.tick);
         let (stamp, assigned) = (self.number(&shard_map::stamp_key(node)), self.assignments(node));
-        let server = &mut self.servers[index];
-        if server.down_since.is_some() {
+        if self.servers[index].down_since.is_some() {
             return None;
         }
+        self.wait_for_sources(index);
+        let server = &mut self.servers[index];
         if server.stamp != Some(stamp) && !server.deaf {
             let old = std::mem::replace(&mut server.copies, vec![Copy::Absent; CELLS + 1]);
             for (place, cell) in assigned.iter().flat_map(|range| (0..).zip(cells_of(range))) {
@@ -254,7 +280,27 @@ impl Model {
             Some(KeyRange::new(begin, range.end))
         });
         let (stamp, durable) = (server.stamp, batch_id(server.durable));
-        Some(InventoryReport { node, stamp, durable, lacking: lacking.collect() })
+        let lacking = Vec::from_iter(lacking);
+        Some(InventoryReport {
+            node,
+            stamp,
+            durable,
+            lacking_in_quarantine: lacking.clone(),
+            lacking,
+        })
+    }
+
+    /// A copy that is due waits for as long as no running server has the cell.
+    fn wait_for_sources(&mut self, index: usize) {
+        for cell in 0..=CELLS {
+            let is_source =
+                |it: &Server| it.down_since.is_none() && it.holds(cell..cell + 1, self.tick - 1);
+            if self.servers[index].copies[cell] == Copy::DoneAt(self.tick)
+                && !self.servers.iter().any(is_source)
+            {
+                self.servers[index].copies[cell] = Copy::DoneAt(self.tick + 1);
+            }
+        }
     }
 
     fn survey(&mut self) {

@@ -1,0 +1,104 @@
+//! Three owners of a shard run without their volumes, which then return.
+
+use super::*;
+
+/// The servers of a team other than the map's, and its first shard.
+fn a_team(model: &Model) -> (Vec<usize>, Shard) {
+    let shards = model.shards();
+    let is_apart = |shard: &&Shard| shard.owners != shards.last().unwrap().owners;
+    let shard = shards.iter().find(is_apart).unwrap().clone();
+    (shard.owners.iter().map(|owner| owner.node.0 as usize).collect(), shard)
+}
+
+/// How many of the shards that `before` did not give to the servers at these addresses are theirs now.
+fn newly_placed(model: &Model, before: &[Shard], servers: &[usize]) -> usize {
+    let is_new = |shard: &Shard, index: usize| {
+        let replica = &model.servers[index].replica;
+        let old = before.iter().find(|old| old.range.contains(&shard.range.begin)).unwrap();
+        shard.owners.contains(replica) && !old.owners.contains(replica)
+    };
+    model.shards().iter().filter(|shard| servers.iter().any(|&it| is_new(shard, it))).count()
+}
+
+#[test]
+fn owners_without_their_volumes_get_no_shards_and_the_logs_wait_for_them() {
+    for (is_whole_folder, restarts) in [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let mut model = settled(9);
+        model.run(45);
+        let ((team, shard), before) = (a_team(&model), model.shards());
+        let volumes = Vec::from_iter(team.iter().map(|&it| model.unmount(it, is_whole_folder)));
+        let trim = model.trim();
+        for _ in 0..9 {
+            if restarts {
+                model.restart_planner();
+            }
+            model.run(10);
+        }
+        assert_eq!(model.trim(), trim);
+        assert_eq!(newly_placed(&model, &before, &team), 0);
+        let summary = model.summary();
+        let of_team = before.iter().filter(|it| it.owners == shard.owners).count() as u64;
+        assert_eq!((summary.stranded_shards, &summary.stranded_on), (of_team, &shard.owners));
+
+        team.iter().zip(volumes).for_each(|(&index, volume)| model.mount(index, volume));
+        model.run(60);
+        assert_healthy(&mut model);
+        assert_eq!(model.summary().stranded_shards, 0);
+        assert!(model.trim() > trim);
+    }
+}
+
+#[test]
+fn new_nodes_on_the_machines_of_a_stranded_shard_get_no_shards_while_repairs_go_on() {
+    let mut model = settled(9);
+    let ((team, shard), before) = (a_team(&model), model.shards());
+    for (newcomer, &index) in (9..).zip(&team) {
+        model.kill(index);
+        model.add_server();
+        model.servers[newcomer].replica.machine = model.servers[index].replica.machine.clone();
+    }
+    model.run(60);
+    assert_eq!(newly_placed(&model, &before, &[9, 10, 11]), 0);
+    for other in model.shards().iter().filter(|other| other.owners != shard.owners) {
+        assert!(other.owners.iter().all(|it| !shard.owners.contains(it)), "not repaired");
+    }
+}
+
+#[test]
+fn moves_that_are_under_way_to_the_owners_of_a_stranded_shard_are_called_off() {
+    let mut model = settled(5);
+    let (team, _) = a_team(&model);
+    let leaving = (0..5).find(|index| !team.contains(index)).unwrap();
+    model.excluded.push(model.servers[leaving].replica.machine.clone());
+    model.step();
+    let before = model.shards();
+    let is_in_team = |it: &Replica| team.contains(&(it.node.0 as usize));
+    assert!(before.iter().any(|shard| shard.destinations().any(is_in_team)));
+    team.iter().for_each(|&index| _ = model.unmount(index, false));
+    model.run(30);
+    assert_eq!(newly_placed(&model, &before, &team), 0);
+}
+
+#[test]
+fn a_full_disk_is_relieved_while_a_shard_is_stranded() {
+    let mut model = settled(9);
+    let (team, _) = a_team(&model);
+    team.iter().for_each(|&index| _ = model.unmount(index, false));
+    model.run(5);
+    let full = (0..9).find(|index| !team.contains(index)).unwrap();
+    model.servers[full].disk_free_bytes = 0;
+    model.run(30);
+    assert_eq!(model.totals(|cell| cell.bytes)[full], 0);
+    assert!(model.summary().stranded_shards > 0);
+}
+
+#[test]
+fn owners_that_cannot_write_their_disks_strand_nothing() {
+    let mut model = settled(3);
+    model.servers.iter_mut().for_each(|server| server.disk_error = Some("full".into()));
+    let trim = model.trim();
+    model.run(60);
+    assert_eq!(model.summary().stranded_shards, 0);
+    assert!(model.trim() > trim);
+}

@@ -1,0 +1,58 @@
+//! All owners of a shard run without their volumes, which may return.
+
+use std::rc::Rc;
+
+use ledgerline_client::Transaction;
+use ledgerline_protocol::messages::control::Configure;
+
+use super::{
+    SECOND, TIME_LIMIT,
+    last_copies::{expect_row, with_owners_and_spares},
+};
+use crate::{
+    cluster::{Cluster, Machine},
+    staged::inspect::status,
+    story::Story,
+    world::DiskImage,
+};
+
+/// Restarts each machine's node on another store, and returns the stores that they had.
+fn swap_stores(
+    cluster: &Rc<Cluster>,
+    machines: &[Rc<Machine>],
+    stores: &[DiskImage],
+) -> Vec<DiskImage> {
+    let nodes = || machines.iter().map(|machine| &machine.nodes[0]);
+    nodes().for_each(|node| cluster.take_down(node));
+    let old = nodes().map(|node| node.drive.borrow().image()).collect();
+    nodes().zip(stores).for_each(|(node, store)| node.drive.borrow_mut().replace_stores(store));
+    nodes().for_each(|node| cluster.bring_up(node));
+    old
+}
+
+async fn stranded_shards(story: &Story) -> u64 {
+    status(story).await.distribution.expect("the map can be read").stranded_shards
+}
+
+#[test]
+fn stores_that_were_not_mounted_for_minutes_catch_up_with_all_that_was_committed_meanwhile() {
+    with_owners_and_spares(async |cluster, story, owners, _| {
+        let database = &story.operator.database;
+        let volumes = swap_stores(cluster, owners, &[(); 3].map(|()| DiskImage::default()));
+        cluster.sleep(5 * SECOND).await;
+        let set = async |transaction: Transaction| {
+            transaction.set("meanwhile", "yes");
+            Ok(())
+        };
+        database.run(set).await.unwrap();
+        cluster.sleep(TIME_LIMIT).await;
+        assert!(story.operator.configure(Configure::Proxies(Some(2))).await);
+        cluster.sleep(TIME_LIMIT).await;
+        assert_eq!(stranded_shards(story).await, 1);
+
+        swap_stores(cluster, owners, &volumes);
+        expect_row(story).await;
+        assert_eq!(database.run(|tx| tx.get("meanwhile")).await, Ok(Some("yes".into())));
+        story.heal().await.unwrap();
+    });
+}
