@@ -22,7 +22,7 @@ use ledgerline_protocol::{
     Address, ClusterFile, Key, KeyRange, NodeId, key_after,
     messages::{
         control::Identify,
-        storage::{self, ReadError},
+        storage::{Holding, Holdings},
     },
     shard_map::{self, DISTRIBUTOR_LOCK_KEY, DistributorLock, Replica, SHARDS, Shard},
     status::{NodeClass, NodeStatus, Status},
@@ -218,12 +218,11 @@ impl<'a> Servers<'a> {
 
     /// Whether the server has all of `range` or nothing. `None` if it has a part, or cannot say.
     async fn holds(&self, server: &Address, range: KeyRange) -> Option<bool> {
-        let (version, reverse, is_bulk) = (storage::Scan::NEVER, true, true);
-        let scan = storage::Scan { version, range, reverse, rows_max: 1, bytes_max: 1, is_bulk };
-        match call(self.rpc, server, &scan).await {
-            Ok(Err(ReadError::Behind(_))) => Some(true),
-            Ok(Err(ReadError::NotHere)) => Some(false),
-            _ => None,
+        let report = call(self.rpc, server, &Holdings { within: range.clone() }).await.ok()?;
+        match report.holding(&range) {
+            Holding::Whole { .. } => Some(true),
+            Holding::Partial | Holding::Unknown => None,
+            Holding::Salvageable | Holding::None => Some(false),
         }
     }
 }

@@ -129,6 +129,6 @@ requests! {
     72 Client   Stream storage::Watch => Result<crate::Version, storage::ReadError>;
     73 Client   Call   storage::Measure => Vec<storage::Measurement>;
     74 Operator Call   storage::Digest => Result<storage::Digested, storage::ReadError>;
-    75 Node     Call   storage::Inventory => storage::InventoryReport;
+    75 Operator Call   storage::Holdings => storage::HoldingsReport;
     76 Node     Call   storage::Fetch => Result<storage::Chunk, storage::ReadError>;
 }

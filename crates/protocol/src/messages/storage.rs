@@ -1,4 +1,4 @@
-//! To storage servers: reads, and the distributor's questions.
+//! To storage servers: reads, and questions about what they hold.
 
 use bytes::Bytes;
 use serde::de::Error;
@@ -34,12 +34,6 @@ pub struct Scan {
     pub bytes_max: u32,
     /// Part of a pass over much data, whose rows are not to be cached.
     pub is_bulk: bool,
-}
-
-impl Scan {
-    /// A scan at this version asks what the server has of the range, whatever its lag or its bad blocks.
-    /// The answer is `Behind` for all, `NotHere` for nothing, and `Overloaded` for a part or if it cannot say.
-    pub const NEVER: Version = Version(u64::MAX);
 }
 
 /// Travels as the lengths of its keys and values, then all their bytes in one run, then `more`.
@@ -155,9 +149,93 @@ pub struct Chunk {
     pub rows: Rows,
 }
 
-/// From the distributor: how far has the server got with what is assigned to it?
+/// What does the node hold, in any of its stores, whatever the shard map says?
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Inventory;
+pub struct Holdings {
+    /// Only the ranges that reach into this one are listed.
+    pub within: KeyRange,
+}
+
+impl Holdings {
+    pub const ALL: Self = Self { within: KeyRange::ALL };
+    /// Lists no range, so its answer stays small however many shards the node has.
+    pub const INVENTORY: Self = Self { within: KeyRange::of_static(b"", b"") };
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HoldingsReport {
+    pub inventory: InventoryReport,
+    pub stores: Vec<StoreHoldings>,
+}
+
+impl HoldingsReport {
+    /// The best that any store has of `range`, which must be within what was asked for.
+    pub fn holding(&self, range: &KeyRange) -> Holding {
+        self.stores.iter().map(|store| store.holding(range)).max().unwrap_or(Holding::None)
+    }
+}
+
+/// What a node has of one range, from the worst to the best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Holding {
+    None,
+    /// A store that serves nothing may have some rows, which only an operator can get back.
+    Salvageable,
+    /// A store cannot say what it has, but may again.
+    Unknown,
+    /// A store that follows the logs has some of the rows.
+    Partial,
+    /// One store serves all the rows, so they can be copied from it.
+    Whole {
+        /// Whether it counts as a copy: see [`StoreHoldings::sound`].
+        is_sound: bool,
+        durable: BatchId,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StoreState {
+    /// The store, live or quarantined, follows the logs and answers reads.
+    Serving,
+    /// The store is being opened, or its disk is failing.
+    Unknown,
+    /// The store is in quarantine, and is older than the logs or cannot be opened.
+    Unserved,
+    /// The store is kept under this name until an operator discards it.
+    SetAside(String),
+}
+
+/// Each list is in order, has no two ranges that touch, and is within the list before it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreHoldings {
+    pub state: StoreState,
+    /// The last batch that would survive a power cut.
+    pub durable: BatchId,
+    /// The ranges in which the store may have rows: all keys, if it cannot tell.
+    pub ranges: Vec<KeyRange>,
+    /// The ranges that it serves.
+    pub served: Vec<KeyRange>,
+    /// The ranges that are on disk in the live store, and that the node is assigned and so will keep.
+    pub sound: Vec<KeyRange>,
+}
+
+impl StoreHoldings {
+    pub fn holding(&self, range: &KeyRange) -> Holding {
+        let first = |list: &'_ [KeyRange]| list.partition_point(|it| it.end <= range.begin);
+        let covers = |list: &[KeyRange]| list.get(first(list)).is_some_and(|it| it.covers(range));
+        if !self.ranges.get(first(&self.ranges)).is_some_and(|it| it.intersects(range)) {
+            return Holding::None;
+        }
+        match self.state {
+            StoreState::Serving if covers(&self.served) => {
+                Holding::Whole { is_sound: covers(&self.sound), durable: self.durable }
+            }
+            StoreState::Serving => Holding::Partial,
+            StoreState::Unknown => Holding::Unknown,
+            StoreState::Unserved | StoreState::SetAside(_) => Holding::Salvageable,
+        }
+    }
+}
 
 /// One moment's truth: every range assigned as of `stamp`, except `lacking`, is complete on the
 /// server's disk through `durable`.

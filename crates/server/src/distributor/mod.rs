@@ -4,7 +4,7 @@
 //!
 //! 1. The distributor commits the destinations. From then on they hold back the trim point.
 //! 2. Each destination sees its assignment, and copies the range from the owners.
-//! 3. The distributor learns by [`Inventory`] that the copies are durable, at or above the trim
+//! 3. The distributor learns by [`Holdings`] that the copies are durable, at or above the trim
 //!    point, and commits the new owners.
 //! 4. The old owners see that the range is no longer assigned to them, and drop it.
 //!
@@ -30,7 +30,7 @@ use ledgerline_protocol::{
     Address, BatchNumber, KeyRange, NodeId, Version,
     messages::{
         control::ReportDistribution,
-        storage::{Cut, Inventory, Measure, Measurement},
+        storage::{Cut, Holdings, Measure, Measurement},
     },
     shard_map::{Replica, SHARDS, Shard},
     status::Distribution,
@@ -264,9 +264,10 @@ impl Distributor {
     }
 
     async fn take_inventory(self: Rc<Self>, server: Replica) {
-        let answer = self.host.rpc.call(&server.address, &Inventory);
+        let answer = self.host.rpc.call(&server.address, &Holdings::INVENTORY);
         let answer = self.host.runtime.patiently(ANSWER_TIMEOUT, answer).await;
-        if self.planner.borrow_mut().on_inventory(server.node, answer.ok().and_then(Result::ok)) {
+        let inventory = answer.ok().and_then(Result::ok).map(|report| report.inventory);
+        if self.planner.borrow_mut().on_inventory(server.node, inventory) {
             self.has_news.set(true);
         }
         self.asked.borrow_mut().remove(&server.node);

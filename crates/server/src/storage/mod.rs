@@ -18,6 +18,7 @@ mod cache;
 mod copy;
 mod follow;
 mod heads;
+mod holdings;
 mod hot_prefixes;
 mod key;
 mod measure;
@@ -45,7 +46,7 @@ use ledgerline_client::{Database, Options};
 use ledgerline_engine::{Direction, Engine, EngineError, Limit, Pending};
 use ledgerline_protocol::messages::Request;
 use ledgerline_protocol::messages::storage::{
-    Digest, Fetch, Get, Inventory, InventoryReport, Measure, ReadError, Scan, Watch,
+    Digest, Fetch, Get, Holdings, Measure, ReadError, Scan, Watch,
 };
 use ledgerline_protocol::metrics::HotPrefix;
 use ledgerline_protocol::status::StorageReport;
@@ -138,31 +139,12 @@ impl Storage {
     }
 
     fn on_read(&self, read: Read) {
-        if let Read::Scan(scan, _) = &read
-            && scan.version == Scan::NEVER
-            && self.has_only_parts_of(&scan.range)
-        {
-            return read.refuse(ReadError::Overloaded);
-        }
         let server = self.server();
         match (self.quarantine.offer(read, server.as_deref().ok()), server) {
             (Some(read), Ok(server)) => server.reads.on_read(read),
             (Some(read), Err(error)) => read.refuse(error),
             (None, _) => {}
         }
-    }
-
-    /// A sealed range is a part too: its older rows can be salvaged.
-    fn has_only_parts_of(&self, range: &KeyRange) -> bool {
-        let mut has_part = false;
-        for server in self.server().into_iter().chain(self.quarantine.servers()) {
-            let store = server.shared.store.borrow();
-            if store.check_range(range, Scan::NEVER) != Err(ReadError::NotHere) {
-                return false;
-            }
-            has_part |= !store.held().overlapping(&range.begin, &range.end).is_empty();
-        }
-        has_part
     }
 
     pub fn report(&self) -> StorageReport {
@@ -219,9 +201,9 @@ impl Storage {
                     self.on_fetch(fetch, responder);
                 }
             }
-            Inventory::TAG => {
-                if let Some((Inventory, responder)) = incoming.call() {
-                    responder.send(&self.inventory_report());
+            Holdings::TAG => {
+                if let Some((Holdings { within }, responder)) = incoming.call() {
+                    responder.send(&self.holdings(&within));
                 }
             }
             _ => {}
@@ -261,29 +243,6 @@ impl Storage {
             State::Opening(_) => Err(ReadError::Overloaded),
             State::Blank => Err(ReadError::NotHere),
             State::Serving(server) => Ok(server.clone()),
-        }
-    }
-
-    fn inventory_report(&self) -> InventoryReport {
-        let (assignment, durable) = match &*self.state.borrow() {
-            _ if self.quarantine.is_opening() => (None, Manifest::default()),
-            State::Opening(_) => (None, Manifest::default()),
-            State::Blank => (self.assignment.get(), Manifest::default()),
-            State::Serving(server) => (server.shards.assignment(), server.persister.safely_held()),
-        };
-        let lacking =
-            assignment.as_ref().map(|assignment| assignment.ranges.without(durable.held.ranges()));
-        let lacking = lacking.unwrap_or_default();
-        let without = |rest: range_map::RangeSet, old: &Rc<Server>| {
-            rest.without(old.persister.safely_held().held.ranges())
-        };
-        let lacking_in_quarantine = self.quarantine.servers().iter().fold(lacking.clone(), without);
-        InventoryReport {
-            node: self.host.info.id,
-            stamp: assignment.map(|assignment| assignment.stamp),
-            durable: self.quarantine.hold_back(durable.position),
-            lacking: lacking.ranges().cloned().collect(),
-            lacking_in_quarantine: lacking_in_quarantine.ranges().cloned().collect(),
         }
     }
 

@@ -99,6 +99,10 @@ impl Persister {
         Self { shared, durable: RefCell::new(durable), disk_error: RefCell::default() }
     }
 
+    pub fn durable(&self) -> Manifest {
+        self.durable.borrow().clone()
+    }
+
     pub fn durable_position(&self) -> BatchId {
         self.durable.borrow().position
     }

@@ -37,7 +37,7 @@ use futures::{FutureExt, StreamExt, future::join_all};
 use ledgerline_client::Database;
 use ledgerline_engine::{Engine, EngineError};
 use ledgerline_protocol::limits::COPIES;
-use ledgerline_protocol::messages::storage::{Digest, Fetch, Inventory, ReadError, Scan};
+use ledgerline_protocol::messages::storage::{Digest, Fetch, Holdings, ReadError, Scan};
 use ledgerline_protocol::status::StorageReport;
 use ledgerline_protocol::{BatchId, Key, KeyRange};
 use ledgerline_runtime::{Disk, Signal, Tasks, probe, race};
@@ -51,7 +51,7 @@ use super::reads::Read;
 use super::server::Server;
 use super::shared::Ending;
 use super::size_sample::SizeSample;
-use super::store::Store;
+use super::store::{Manifest, Store};
 use crate::cursor;
 use crate::host::Host;
 use crate::memory::Share;
@@ -80,12 +80,12 @@ pub struct Quarantine {
 }
 
 #[derive(Clone)]
-enum State {
+pub enum State {
     Opening,
     Serving(Rc<Server>),
     /// The old store cannot be opened, or the logs no longer reach back to it. A person might still
-    /// save it.
-    Unreadable,
+    /// save what it had when it was last open.
+    Unserved(Manifest),
 }
 
 /// Gives the server of the new store, while there is one.
@@ -105,6 +105,10 @@ impl Quarantine {
 
     pub fn is_empty(&self) -> bool {
         self.states.borrow().is_empty()
+    }
+
+    pub fn states(&self) -> Vec<State> {
+        self.states.borrow().clone()
     }
 
     pub fn servers(&self) -> Vec<Rc<Server>> {
@@ -167,7 +171,7 @@ impl Quarantine {
             let serving = engines.iter().enumerate().map(|(index, it)| self.serve(index, it));
             let serving = join_all(serving).map(drop);
             race(needless, race(self.watch_free_space(), serving)).await;
-            self.states.replace(vec![State::Unreadable]);
+            self.states.replace(vec![State::Unserved(Manifest::default())]);
             self.discard().await;
             self.is_copying_halted.set(false);
             probe("storage: discarded what it had quarantined");
@@ -278,7 +282,7 @@ impl Quarantine {
         let others: BTreeSet<_> = assignees.filter(|at| *at != self.host.address()).collect();
         let ask = async |at| {
             let end = rpc.call(at, &request).await.ok()?.ok()?.end;
-            let durable = rpc.call(at, &Inventory).await.ok()?.durable;
+            let durable = rpc.call(at, &Holdings::INVENTORY).await.ok()?.inventory.durable;
             (durable >= since).then_some(end)
         };
         let asking = others.into_iter().map(|at| runtime.timeout(DIGEST_TIMEOUT, ask(at)));
@@ -294,16 +298,22 @@ impl Quarantine {
         let mut last = None;
         loop {
             let (Ok(ending) | Err(ending)) = self.live(index, engine).await;
-            let has_served = matches!(self.set_state(index, State::Unreadable), State::Serving(_));
+            let was = self.set_state(index, State::Opening);
             if last.replace(ending.to_string()) != last {
                 let store = index + 1;
                 tracing::warn!(store, reason = %ending, "storage cannot serve what it has quarantined");
             }
-            match ending {
-                Ending::Engine(EngineError::Corrupt(_)) if !has_served => return pending().await,
-                Ending::Trimmed | Ending::Emptied => return pending().await,
-                _ => self.set_state(index, State::Opening),
+            let left = match (ending, was) {
+                (Ending::Trimmed, State::Serving(server)) => Some(server.persister.durable()),
+                (Ending::Engine(EngineError::Corrupt(_)) | Ending::Emptied, State::Opening) => {
+                    Some(Manifest::of_all_keys())
+                }
+                _ => None,
             };
+            if let Some(manifest) = left {
+                self.set_state(index, State::Unserved(manifest));
+                return pending().await;
+            }
             self.host.runtime.sleep(DISK_RETRY_AFTER).await;
         }
     }

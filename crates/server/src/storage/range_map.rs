@@ -108,6 +108,16 @@ impl<V: Copy + Eq> RangeMap<V> {
         RangeMap(rest)
     }
 
+    /// The keys of this map that are in one of `others`.
+    pub fn within<'a>(&self, others: impl IntoIterator<Item = &'a KeyRange>) -> RangeSet {
+        self.without(self.without(others).ranges())
+    }
+
+    /// The entries that share a key with `range`, uncut.
+    pub fn around(&self, range: &KeyRange) -> Self {
+        Self(self.overlapping(&range.begin, &range.end).to_vec())
+    }
+
     /// Replaces the values up to `floor` by the default, so that their ranges can join.
     pub fn forget_up_to(&mut self, floor: V)
     where

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use ledgerline_protocol::KeyRange;
-use ledgerline_protocol::messages::storage::{Inventory, Scan};
+use ledgerline_protocol::messages::storage::{Holdings, Scan};
 use ledgerline_protocol::shard_map::Replica;
 use ledgerline_runtime::race;
 
@@ -105,7 +105,7 @@ impl Storage {
             Scan { version, range: range.clone(), reverse, rows_max: 1, bytes_max: 1, is_bulk };
         let ask = async |Replica { node, address, .. }: &Replica| {
             rpc.call(address, &scan).await.ok()?.ok()?;
-            let report = rpc.call(address, &Inventory).await.ok()?;
+            let report = rpc.call(address, &Holdings::INVENTORY).await.ok()?.inventory;
             // Without a stamp it does not know what it lacks, and a damaged store may have answered.
             let lacks =
                 report.stamp.is_none() || report.lacking.iter().any(|lack| lack.intersects(&range));

@@ -114,6 +114,11 @@ impl Partial {
 }
 
 impl Manifest {
+    /// Stands for a store that cannot say what it has, and so may have any key, of any age.
+    pub fn of_all_keys() -> Self {
+        Self { held: [KeyRange::ALL].into_iter().collect(), ..Self::default() }
+    }
+
     /// Takes note that the engine has been given a segment from `source`.
     pub fn advance(&mut self, source: &Source) {
         match source {

@@ -8,7 +8,7 @@ use ledgerline_protocol::{
     Trust,
     messages::{
         control::Configure,
-        storage::{Get, Inventory},
+        storage::{Get, Holdings},
     },
     shard_map::{self, Replica, Shard},
     status::NodeClass,
@@ -78,8 +78,8 @@ fn a_destination_with_the_last_copy_is_not_replaced_for_being_away() {
         let destinations = shard.destinations().map(|it| machine_at(cluster, &it.address).id);
         assert_eq!(destinations.filter(|id| [first.id, second.id].contains(id)).count(), 2);
         let peer = cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Node);
-        let inventory = peer.rpc().call(&first.nodes[0].address, &Inventory);
-        assert_eq!(inventory.await.unwrap().lacking, []);
+        let inventory = peer.rpc().call(&first.nodes[0].address, &Holdings::INVENTORY);
+        assert_eq!(inventory.await.unwrap().inventory.lacking, []);
 
         cluster.destroy(&owners[0]);
         cluster.cut_power(first);
@@ -277,8 +277,8 @@ fn a_destination_with_a_copy_is_not_replaced_on_the_word_of_the_last_owner() {
         owners[1..].iter().for_each(|owner| cluster.destroy(owner));
         cluster.sleep(TIME_LIMIT / 2).await;
         let peer = cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Node);
-        let inventory = peer.rpc().call(&first.nodes[0].address, &Inventory);
-        assert_eq!(inventory.await.unwrap().lacking, []);
+        let inventory = peer.rpc().call(&first.nodes[0].address, &Holdings::INVENTORY);
+        assert_eq!(inventory.await.unwrap().inventory.lacking, []);
 
         let has_place =
             async || users_shard(story).await.assignees().any(|it| it.machine == first.name);
