@@ -6,6 +6,9 @@ use std::{
     time::{Duration, Instant},
 };
 
+use anyhow::{Result, ensure};
+use clap::Args;
+
 const REPEAT_AFTER: Duration = Duration::from_secs(1);
 
 /// Writes a line to standard error. Unlike `eprintln!`, carries on if nobody reads it any more.
@@ -28,6 +31,33 @@ macro_rules! say {
     };
 }
 pub(crate) use say;
+
+/// The yes that a command needs before it destroys anything.
+#[derive(Args)]
+pub struct Consent {
+    /// Go on without being asked. Without this or a terminal, nothing is changed
+    #[arg(long, short)]
+    yes: bool,
+}
+
+impl Consent {
+    pub fn is_given_in_advance(&self) -> bool {
+        self.yes
+    }
+
+    /// Succeeds with `--yes`, or if the user types `word`. First show what would be done.
+    pub fn ask(&self, word: &str) -> Result<()> {
+        if self.yes {
+            return Ok(());
+        }
+        ensure!(io::stdin().is_terminal(), "nothing was changed: to go on, add --yes");
+        eprint!("Type `{word}` to go on: ");
+        let mut answer = String::new();
+        io::stdin().read_line(&mut answer)?;
+        ensure!(answer.trim() == word, "nothing was changed");
+        Ok(())
+    }
+}
 
 /// One line on standard error, rewritten in place on a terminal and repeated elsewhere.
 #[derive(Default)]

@@ -6,6 +6,7 @@ mod bench;
 mod changes;
 mod check;
 mod completions;
+mod consent;
 mod console;
 mod declare_lost;
 mod dev;

@@ -1,24 +1,20 @@
 //! `ledgerline readdress` and `force-recover`, which found a cluster again on its own data.
 
-use std::{
-    io::{self, IsTerminal},
-    time::Duration,
-};
+use std::{io, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
-use ledgerline_client::admin::{AdminError, Refounding, WriteOff};
-use ledgerline_protocol::Address;
+use ledgerline_client::admin::{AdminError, Liveness, Refounding, WriteOff};
+use ledgerline_protocol::{Address, KeyRange};
 use tokio::time::{sleep, timeout};
 
-use super::{Cluster, ClusterArgs, parse_address};
+use super::{Cluster, ClusterArgs, consent::Loss, parse_address};
 use crate::{escape::Escaped, terminal::say};
 
 const AVAILABLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long storage servers get to come back from their restart, before their shards count as lost.
 const STORAGE_TIMEOUT: Duration = Duration::from_secs(15);
 const POLL: Duration = Duration::from_millis(250);
-const CONSENT: &str = "lose data";
 
 #[derive(Args)]
 pub struct Readdress {
@@ -49,9 +45,8 @@ pub struct ForceRecover {
     /// Nodes that have changed addresses, and that the cluster file does not name
     #[arg(value_name = "HOST:PORT", value_delimiter = ',', value_parser = parse_address)]
     nodes: Vec<Address>,
-    /// Accept the loss without being asked. Without this or a terminal, nothing is changed
-    #[arg(long, short)]
-    yes: bool,
+    #[command(flatten)]
+    loss: Loss,
 }
 
 impl ForceRecover {
@@ -62,7 +57,7 @@ impl ForceRecover {
             let rpc = cluster.database.rpc();
             let plan = Refounding::force(rpc, &cluster.file, &self.nodes).await?;
             describe(&plan)?;
-            self.confirm()?;
+            self.agree_to_lose_all_but(&cluster, plan.nodes()).await?;
             in_time(plan.carry_out(rpc, &cluster.file)).await?;
             say!("The cluster commits again. Restart its applications.")?;
             cluster = self.cluster.connect()?;
@@ -70,11 +65,11 @@ impl ForceRecover {
         }
         let outcome = match WriteOff::plan(&cluster.database, &cluster.file).await? {
             Some(plan) => {
+                describe_write_off(&plan)?;
                 if plan.ranges().next().is_some() {
-                    describe_write_off(&plan)?;
-                    self.confirm()?;
+                    self.agree_to_lose_all_but(&cluster, plan.nodes()).await?;
                 } else {
-                    say!("Former owners have kept the shards without a copy, and get them back.")?;
+                    self.loss.consent.ask("yes")?;
                 }
                 in_time(plan.carry_out(&cluster.database, &cluster.file)).await
             }
@@ -100,16 +95,10 @@ impl ForceRecover {
         Ok(())
     }
 
-    fn confirm(&self) -> Result<()> {
-        if self.yes {
-            return Ok(());
-        }
-        ensure!(io::stdin().is_terminal(), "nothing was changed: to go on, add --yes");
-        eprint!("Type `{CONSENT}` to go on: ");
-        let mut answer = String::new();
-        io::stdin().read_line(&mut answer)?;
-        ensure!(answer.trim() == CONSENT, "nothing was changed");
-        Ok(())
+    async fn agree_to_lose_all_but(&self, cluster: &Cluster, present: &[Address]) -> Result<()> {
+        let test =
+            async || Liveness::of_absent(cluster.database.rpc(), &cluster.file, present).await;
+        self.loss.agree("lose data", test).await
     }
 }
 
@@ -126,10 +115,18 @@ async fn until_available(cluster: &Cluster) -> Result<(), AdminError> {
 }
 
 fn describe_write_off(plan: &WriteOff) -> io::Result<()> {
-    say!("No node that is up has a copy of these keys:")?;
-    for range in plan.ranges() {
-        say!("  from \"{}\" up to \"{}\"", Escaped(&range.begin), Escaped(&range.end))?;
+    let keys = |KeyRange { begin, end }: &KeyRange| {
+        format!("from \"{}\" up to \"{}\"", Escaped(begin), Escaped(end))
+    };
+    if plan.given_back().next().is_some() {
+        say!("Former owners have kept all of these keys, and get them back:")?;
+        plan.given_back().try_for_each(|(range, at)| say!("  {}, on {at}", keys(range)))?;
     }
+    if plan.ranges().next().is_none() {
+        return Ok(());
+    }
+    say!("No node that is up has a copy of these keys:")?;
+    plan.ranges().try_for_each(|range| say!("  {}", keys(range)))?;
     say!(
         "If the cluster goes on, they are lost, with all that is written to them until this command ends.
 A node that comes back with a copy deletes it. Indexes and counters elsewhere may still refer to them."

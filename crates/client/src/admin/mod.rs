@@ -1,13 +1,13 @@
 //! Operating a cluster. Nothing here needs transactions to work, and nothing waits for long.
 
+mod liveness;
 mod refounding;
 mod requests;
 mod write_off;
 
 pub use self::{
+    liveness::{Liveness, dial_all},
     refounding::Refounding,
-    requests::{
-        AdminError, configure, declare_lost, found, metrics, newest_view, sign_of_life, status,
-    },
+    requests::{AdminError, configure, declare_lost, found, metrics, newest_view, status},
     write_off::WriteOff,
 };

@@ -85,6 +85,11 @@ impl Refounding {
         Ok(plan)
     }
 
+    /// The nodes that have answered.
+    pub fn nodes(&self) -> &[Address] {
+        &self.nodes
+    }
+
     pub fn cluster_state(&self) -> &ClusterState {
         &self.cluster_state
     }

@@ -12,9 +12,7 @@ use ledgerline_protocol::{
     limits::COPIES,
     messages::{
         Call,
-        control::{
-            Configure, DeclareLost, FollowView, GetMetrics, GetStatus, Identify, Learn, Seek,
-        },
+        control::{Configure, DeclareLost, FollowView, GetMetrics, GetStatus, Identify, Learn},
     },
     metrics::NodeMetrics,
     spread,
@@ -142,26 +140,8 @@ pub async fn configure(
     outcome.unwrap_or(Err(AdminError::NoController))
 }
 
-/// Any sign that `machine` still runs, in words. One that is cut off from the controller may well
-/// be in touch with us, or with some other node.
-pub async fn sign_of_life(rpc: &Rpc, cluster: &ClusterFile, machine: &Machine) -> Option<String> {
-    let seek = Seek(machine.clone());
-    let ask = async |node: Address| {
-        let (identity, sees) = futures::join!(call(rpc, &node, &Identify), call(rpc, &node, &seek));
-        match identity.is_ok_and(|identity| identity.info.process.machine == *machine) {
-            true => Some(format!("it answers at {node}")),
-            false => (sees == Ok(true)).then(|| format!("{node} can reach it")),
-        }
-    };
-    join_all(known_nodes(rpc, cluster).await.into_iter().map(ask))
-        .await
-        .into_iter()
-        .flatten()
-        .next()
-}
-
 /// Tells every node that can be reached to stop waiting for `machine`. Returns how many were told.
-/// They take the caller's word, so look for a [`sign_of_life`] first.
+/// They take the caller's word, so test its [`Liveness`](super::Liveness) first.
 pub async fn declare_lost(
     rpc: &Rpc,
     cluster: &ClusterFile,
@@ -172,15 +152,31 @@ pub async fn declare_lost(
 }
 
 pub(super) async fn known_nodes(rpc: &Rpc, cluster: &ClusterFile) -> BTreeSet<Address> {
-    let mut nodes: BTreeSet<Address> = cluster.seeds.iter().cloned().collect();
+    directory(rpc, cluster).await.into_keys().collect()
+}
+
+/// Addresses of nodes, each with the machines that have been known to use it. A seed may have none.
+pub(super) type Directory = BTreeMap<Address, BTreeSet<Machine>>;
+
+/// Every node that the cluster file, the cluster state, the controller or the shard map names.
+pub(super) async fn directory(rpc: &Rpc, cluster: &ClusterFile) -> Directory {
+    let mut known = Directory::from_iter(cluster.seeds.iter().map(|it| (it.clone(), [].into())));
+    let mut add = |address: &Address, machine: Option<&Machine>| {
+        known.entry(address.clone()).or_default().extend(machine.cloned());
+    };
     let (view, status) = futures::join!(newest_view(rpc, cluster), status(rpc, cluster));
     if let Ok(View { cluster_state, controller, .. }) = view {
-        nodes.extend(
-            cluster_state.processes().map(|process| process.address.clone()).chain(controller),
-        );
+        let logs = cluster_state.log_sets().flat_map(|logs| logs.teams.iter().flatten());
+        cluster_state.processes().chain(logs).for_each(|it| add(&it.address, Some(&it.machine)));
+        controller.iter().for_each(|address| add(address, None));
     }
-    nodes.extend(status.into_iter().flat_map(|s| s.nodes).map(|node| node.info.process.address));
-    nodes
+    if let Ok(Status { nodes, missing, distribution, .. }) = &status {
+        let processes = nodes.iter().map(|node| &node.info.process).chain(missing);
+        processes.for_each(|it| add(&it.address, Some(&it.machine)));
+        let servers = distribution.iter().flat_map(|map| &map.servers_in_use);
+        servers.for_each(|it| add(&it.address, Some(&it.machine)));
+    }
+    known
 }
 
 /// The newest view that any node in the cluster file has.

@@ -42,6 +42,7 @@ const SILENCE: Duration = Duration::from_secs(1);
 /// A plan, which changes nothing until it is carried out.
 pub struct WriteOff {
     shards: Vec<Handover>,
+    nodes: Vec<Address>,
 }
 
 /// A shard that has lost its owners, and its new one.
@@ -73,7 +74,9 @@ impl WriteOff {
         if shards.is_empty() {
             return Ok(None);
         }
-        Ok(Some(Self { shards }))
+        let up = status.nodes.iter().filter(|node| node.down_for.is_none());
+        let nodes = up.map(|node| node.info.process.address.clone()).collect();
+        Ok(Some(Self { shards, nodes }))
     }
 
     /// The nodes for whose sake a shard is not given up, although it has no whole copy: they have a
@@ -88,6 +91,17 @@ impl WriteOff {
             Left::Nothing | Left::Whole => None,
         };
         Ok(shards.into_iter().filter_map(holder).collect())
+    }
+
+    /// The nodes that have said what they hold. Any other may have the last copy, unless it is gone.
+    pub fn nodes(&self) -> &[Address] {
+        &self.nodes
+    }
+
+    /// The keys that a former owner gets back, in order, each with its address.
+    pub fn given_back(&self) -> impl Iterator<Item = (&KeyRange, &Address)> {
+        let kept = self.shards.iter().filter(|it| it.left != Left::Nothing);
+        kept.map(|it| (&it.shard.range, &it.heir.address))
     }
 
     /// The keys that are given up, in order.

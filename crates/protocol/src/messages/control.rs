@@ -75,9 +75,23 @@ pub struct Declarations {
     pub logs: Vec<Machine>,
 }
 
-/// To any node: whether it can reach a node that the cluster state places on this machine.
+/// To any node: the [`Contact`] that it makes with each of these addresses that it knows as a node's.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Seek(pub Machine);
+pub struct Seek(pub Vec<Address>);
+
+/// What comes of dialling a node's address.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Contact {
+    /// A node of this machine answers.
+    Answers(Machine),
+    /// A process answers, with this reason not to talk to the caller.
+    Refuses(String),
+    /// The port takes connections, and nothing answers in time.
+    Open,
+    /// The port refuses connections.
+    Closed,
+    Silent,
+}
 
 /// To the controller, which answers once the change is chosen, or with its reason to refuse.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -83,7 +83,7 @@ requests! {
     9  Node     Call   control::Complain => ();
     10 Node     Call   control::ReportDistribution => control::Membership;
     11 Node     Call   control::Probe => Option<crate::status::Packets>;
-    12 Operator Call   control::Seek => bool;
+    12 Operator Call   control::Seek => std::collections::BTreeMap<crate::Address, control::Contact>;
     13 Node     Call   control::TimeSample => Option<std::time::Duration>;
     14 Node     Call   control::Padding => ();
     17 Operator Call   control::Survey => control::DiskContents;

@@ -7,7 +7,7 @@ use ledgerline_protocol::{
     ClusterState, Process, Trust,
     limits::COPIES,
     messages::{
-        control::{GetStatus, Identify, Seek},
+        control::GetStatus,
         coordinator::{CoordinatorReply, Question},
     },
     status::{NodeStatus, Role, Status},
@@ -20,7 +20,6 @@ use crate::{advice, host::Host};
 
 const TIMEOUT: Duration = Duration::from_millis(700);
 const READ_VERSION_POLL: Duration = Duration::from_millis(50);
-const SEEK_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Node {
     pub(super) fn on_get_status(self: &Rc<Self>, request: GetStatus, reply: Responder<GetStatus>) {
@@ -163,21 +162,5 @@ impl Node {
             Ok::<_, ledgerline_client::Error>(())
         };
         matches!(self.host.runtime.timeout(TIMEOUT, rise).await, Ok(Ok(())))
-    }
-
-    /// Whether this node can reach a machine that an operator is about to declare lost. It dials
-    /// only addresses that the cluster state or the controller names, so that nobody can make a node
-    /// dial other hosts.
-    pub(super) async fn on_seek(&self, Seek(machine): Seek) -> bool {
-        let Some(cluster_state) = self.host.cluster_state() else { return false };
-        let is_there = async |address| {
-            let identity = self.host.rpc.call(address, &Identify);
-            let identity = self.host.runtime.timeout(SEEK_TIMEOUT, identity).await;
-            matches!(identity, Ok(Ok(it)) if it.info.process.machine == machine)
-        };
-        let suspects = self.host.directives.get().suspects;
-        let mut addresses = cluster_state.addresses_on(&machine);
-        addresses.extend(suspects.iter().filter(|it| it.machine == machine).map(|it| &it.address));
-        join_all(addresses.into_iter().map(is_there)).await.contains(&true)
     }
 }

@@ -16,6 +16,7 @@ mod pipeline;
 mod relay;
 mod report;
 mod router;
+mod seek;
 mod setup;
 mod state;
 

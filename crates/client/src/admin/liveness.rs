@@ -1,0 +1,176 @@
+//! The one test of whether a machine is gone, for every command that can lose data.
+//!
+//! The operator's process dials each node in question, and has every other node dial it too, since a
+//! machine that is cut off from some may be in touch with others. One sign of life outweighs all else.
+//!
+//! Only a port that refuses connections shows that a node has stopped. Silence shows nothing: a machine
+//! that is off, one behind a firewall, and a frozen process whose backlog is full all drop every packet.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::ErrorKind,
+    time::Duration,
+};
+
+use futures::future::join_all;
+use ledgerline_protocol::{
+    Address, ClusterFile, Machine,
+    messages::control::{Contact, Identify, Seek},
+};
+use ledgerline_rpc::{Rpc, RpcError};
+
+use super::requests::{Directory, call, directory};
+
+/// Long enough for a lost packet to be sent again, and short of the time limit of a [`Seek`].
+const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What is known of a machine, with the evidence in words. The livelier compares greater.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Liveness {
+    /// Its ports refuse connections, or other machines have taken its addresses.
+    Stopped,
+    Silent(String),
+    /// Something takes connections for it: a node that is frozen or refuses us, or only a forwarder.
+    Listening(String),
+    /// It answers under its own name.
+    Running(String),
+}
+
+impl Liveness {
+    /// Tests all the nodes of `machine`.
+    pub async fn of_machine(rpc: &Rpc, cluster: &ClusterFile, machine: &Machine) -> Self {
+        let known = directory(rpc, cluster).await;
+        // A seed may be a node that has moved, or that only another founding knows.
+        let unnamed = known.iter().filter(|(_, machines)| machines.is_empty());
+        let unnamed = Vec::from_iter(unnamed.map(|(address, _)| address.clone()));
+        let mut own = known.clone();
+        own.values_mut().for_each(|machines| machines.retain(|it| it == machine));
+        own.retain(|_, machines| !machines.is_empty());
+        let (mut verdicts, at_seeds) =
+            futures::join!(examine(rpc, &known, &own), dial_all(rpc, &unnamed));
+        let is_it = |(_, contact): &(_, Contact)| *contact == Contact::Answers(machine.clone());
+        match at_seeds.into_iter().find(is_it) {
+            Some((address, _)) => Self::Running(format!("it answers at {address}")),
+            None => verdicts
+                .remove(machine)
+                .unwrap_or_else(|| Self::Silent("none of its addresses is known".into())),
+        }
+    }
+
+    /// Tests every known node that is not among the `present`, and gives a verdict on each one's
+    /// machine. A seed whose machine nobody knows goes by its address.
+    pub async fn of_absent(
+        rpc: &Rpc,
+        cluster: &ClusterFile,
+        present: &[Address],
+    ) -> BTreeMap<Machine, Self> {
+        let known = directory(rpc, cluster).await;
+        let mut absent = known.clone();
+        present.iter().for_each(|address| _ = absent.remove(address));
+        examine(rpc, &known, &absent).await
+    }
+}
+
+async fn examine(rpc: &Rpc, known: &Directory, nodes: &Directory) -> BTreeMap<Machine, Liveness> {
+    let seek = &Seek(nodes.keys().cloned().collect());
+    let witnesses = known.keys().filter(|it| !nodes.is_empty() && !nodes.contains_key(it));
+    let ask = async |witness| (Some(witness), call(rpc, witness, seek).await.unwrap_or_default());
+    let (own, mut reports) = futures::join!(dial_all(rpc, &seek.0), join_all(witnesses.map(ask)));
+    reports.insert(0, (None, own));
+
+    let mut verdicts = BTreeMap::new();
+    for (address, machines) in nodes {
+        let contacts = reports.iter().filter_map(|(by, found)| Some((*by, found.get(address)?)));
+        let machines = machines.iter().map(Some).chain(machines.is_empty().then_some(None));
+        for machine in machines {
+            let name = machine.cloned().unwrap_or_else(|| Machine::new(address.as_str()));
+            let worst = verdicts.entry(name).or_insert(Liveness::Stopped);
+            *worst = judge(address, machine, contacts.clone()).max(worst.clone());
+        }
+    }
+    verdicts
+}
+
+/// Weighs what each witness found at `address`. The witness `None` is this process.
+fn judge<'a>(
+    address: &Address,
+    machine: Option<&Machine>,
+    contacts: impl Iterator<Item = (Option<&'a Address>, &'a Contact)>,
+) -> Liveness {
+    let (mut closed, mut silent, mut listening) = (0, 0, None);
+    for (witness, contact) in contacts {
+        let by = witness.map_or(String::new(), |witness| format!("{witness} can reach it, and "));
+        let sign = match contact {
+            Contact::Answers(name) if machine.is_none_or(|machine| machine == name) => {
+                return Liveness::Running(format!("{by}it answers at {address}"));
+            }
+            Contact::Refuses(reason) => format!("{by}it refuses requests at {address} ({reason})"),
+            Contact::Open => format!("{by}it takes connections at {address}, but says nothing"),
+            Contact::Answers(_) | Contact::Closed => {
+                closed += 1;
+                continue;
+            }
+            Contact::Silent => {
+                silent += 1;
+                continue;
+            }
+        };
+        listening.get_or_insert(sign);
+    }
+    match listening {
+        Some(sign) => Liveness::Listening(sign),
+        // A firewall in front of one witness may refuse in the node's place.
+        None if closed > silent => Liveness::Stopped,
+        None => Liveness::Silent(format!("{address} neither takes nor refuses connections")),
+    }
+}
+
+/// What this process finds at each address, whatever founding the node there belongs to.
+pub async fn dial_all(rpc: &Rpc, addresses: &[Address]) -> BTreeMap<Address, Contact> {
+    let rpc = &rpc.unaffiliated();
+    let addresses = BTreeSet::from_iter(addresses).into_iter();
+    let contacts = addresses.map(async |address| (address.clone(), dial(rpc, address).await));
+    join_all(contacts).await.into_iter().collect()
+}
+
+async fn dial(rpc: &Rpc, address: &Address) -> Contact {
+    let runtime = rpc.runtime();
+    runtime.look_up(address).await;
+    let (identity, is_listening, connection) = futures::join!(
+        runtime.timeout(DIAL_TIMEOUT, rpc.call(address, &Identify)),
+        runtime.timeout(DIAL_TIMEOUT, runtime.is_listening(address)),
+        runtime.timeout(DIAL_TIMEOUT, runtime.connect(address)),
+    );
+    match (identity, connection) {
+        (Ok(Ok(identity)), _) => Contact::Answers(identity.info.process.machine),
+        (Ok(Err(RpcError::Refused(reason))), _) => Contact::Refuses(reason),
+        _ if is_listening == Ok(true) => Contact::Open,
+        (_, Ok(Err(error))) if error.kind() == ErrorKind::ConnectionRefused => Contact::Closed,
+        _ => Contact::Silent,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_sign_of_life_outweighs_all_else_and_only_most_witnesses_prove_a_stop() {
+        use Contact::{Answers, Closed, Open, Refuses, Silent};
+        let [own, other] = ["db1", "db2"].map(Machine::new);
+        let cases = [
+            (vec![Closed, Open, Answers(own.clone())], "Running"),
+            (vec![Closed, Closed, Refuses("another cluster".into())], "Listening"),
+            (vec![Closed, Closed, Open], "Listening"),
+            (vec![Silent, Silent], "Silent"),
+            (vec![Closed, Silent], "Silent"),
+            (vec![Silent, Closed, Closed], "Stopped"),
+            (vec![Answers(other)], "Stopped"),
+        ];
+        for (contacts, expected) in cases {
+            let found = contacts.iter().map(|contact| (None, contact));
+            let verdict = format!("{:?}", judge(&Address::new("db1:4500"), Some(&own), found));
+            assert!(verdict.starts_with(expected), "{contacts:?}: {verdict}");
+        }
+    }
+}
