@@ -85,16 +85,15 @@ async fn a_frozen_machine_whose_kernel_takes_no_more_connections_cannot_be_decla
     let mut fixture = Fixture::start(|plan| plan.nodes = 5).await;
     freeze_for_long(&mut fixture).await;
     let declare = ["declare-lost", "--yes", "node-4"];
-    fixture.run(&declare).await.fails_with(&["still running", "--behind-gateway"]);
+    fixture.run(&declare).await.fails_with(&["still running", "--assume-gone node-4"]);
     // A dead machine can look just so.
     let insist = ["declare-lost", "--yes", "--behind-gateway", "node-4"];
     assert!(fixture.run(&insist).await.output().contains("is lost"));
     fixture.cluster.node(4).kill();
 }
 
-/// Known issue: declare-lost-frozen. The socket stands for a firewall that drops datagrams.
+/// The socket stands for a firewall that drops datagrams.
 #[tokio::test]
-#[should_panic(expected = "a frozen machine was declared lost")]
 async fn a_machine_that_is_frozen_for_long_behind_a_firewall_cannot_be_declared_lost() {
     let mut fixture = Fixture::start(|plan| plan.nodes = 5).await;
     let address = freeze_for_long(&mut fixture).await;

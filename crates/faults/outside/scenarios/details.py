@@ -58,7 +58,7 @@ def check_certificates(rig):
     got = errors(rig, cases)[0]
     rig.demand("A1", len(got) == len(cases) and all(got), f"a client's writes of system keys gave {got}")
     as_client = ["--certificate", f"{rig.folder}/certificates/client.pem"]
-    refused = [["exclude", "m0"], ["configure", "--proxies", "2"], ["check"], ["declare-lost", "m0"]]
+    refused = [["exclude", "m0"], ["configure", "--proxies", "2"], ["check"], ["declare-lost", "-y", "m0"]]
     refused += [["force-recover", "--yes"], ["backup", "start", "--to", "file:///run/b"]]
     for words in refused:
         result = rig.command(*words, *as_client, timeout=30)

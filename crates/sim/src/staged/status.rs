@@ -3,7 +3,7 @@
 use std::{cell::Cell, rc::Rc, time::Duration};
 
 use futures::future::join_all;
-use ledgerline_client::{Transaction, admin};
+use ledgerline_client::{Transaction, admin::Liveness};
 use ledgerline_protocol::{
     Address,
     codec::PROTOCOL_VERSION,
@@ -210,7 +210,8 @@ fn a_node_finds_a_machine_that_is_neither_a_coordinator_nor_a_log_and_is_cut_off
         cluster.network.cut(&links_between(&machine, [leader.id, story.operator.machine]));
         cluster.sleep(5 * SECOND).await;
         let rpc = story.operator.database.rpc();
-        assert_ne!(admin::sign_of_life(rpc, &cluster.file(), &machine.name).await, None);
+        let verdict = Liveness::of_machine(rpc, &cluster.file(), &machine.name).await;
+        assert!(matches!(verdict, Liveness::Running(_)), "{verdict:?}");
     });
 }
 

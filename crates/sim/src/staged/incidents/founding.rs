@@ -1,6 +1,6 @@
 //! Founding a cluster, and going on without lost machines.
 
-use ledgerline_client::admin;
+use ledgerline_client::admin::{self, Liveness};
 use ledgerline_protocol::{View, status::NodeClass};
 
 use super::{SECOND, TIME_LIMIT, seed, stage};
@@ -41,13 +41,13 @@ fn a_machine_shows_life_while_anybody_can_reach_it() {
             cluster.network.cut(&link.both_ways());
         };
         let file = cluster.file();
-        let sign = || admin::sign_of_life(operator.database.rpc(), &file, &machines[3].name);
+        let sign = || Liveness::of_machine(operator.database.rpc(), &file, &machines[3].name);
         machines[..2].iter().for_each(|machine| cut_from(machine.id));
-        assert!(sign().await.is_some());
+        assert!(matches!(sign().await, Liveness::Running(_)));
         cut_from(operator.machine);
-        assert!(sign().await.unwrap().contains("can reach it"));
+        assert!(matches!(sign().await, Liveness::Running(sign) if sign.contains("can reach it")));
         cut_from(machines[2].id);
-        assert_eq!(sign().await, None);
+        assert!(matches!(sign().await, Liveness::Silent(_)));
     });
 }
 
