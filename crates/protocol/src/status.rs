@@ -69,6 +69,8 @@ pub struct NodeReport {
     pub disk_free_bytes: u64,
     /// The same for nodes that share their free space, if that is known.
     pub volume: Option<u64>,
+    /// The id of its kernel, if no operator has named its machine. Nodes with the same fail together.
+    pub unnamed_host: Option<u64>,
     /// Why the disk cannot be written now, if it cannot.
     pub disk_error: Option<String>,
     /// The node's log is still reading the disk, and would keep a recovery waiting.

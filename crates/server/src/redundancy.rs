@@ -16,7 +16,7 @@ use ledgerline_protocol::{
     limits::COPIES,
     status::{
         Distribution, NodeStatus, Problem, Status,
-        health::{has_bad_disk, has_damaged_log},
+        health::{has_bad_disk, has_damaged_log, shared_hosts},
     },
 };
 
@@ -59,7 +59,11 @@ impl<'a> Redundancy<'a> {
         let copies = (self.distribution.copies_min as usize)
             .min(COPIES.saturating_sub(failed))
             .min(self.machines(|node| node.report.storage.is_some()));
-        self.pipeline_margin().unwrap_or(0).min(copies.saturating_sub(1)) as u32
+        let mut names = self.pipeline_margin().unwrap_or(0).min(copies.saturating_sub(1));
+        // The loss of one host costs all the machine names that it goes by.
+        let costs = shared_hosts(self.status).into_iter().map(|names| names.len());
+        let afford = |cost| names.checked_sub(cost).inspect(|&left| names = left);
+        costs.chain(std::iter::repeat(1)).map_while(afford).count() as u32
     }
 
     /// Whether every machine with a node in `zone` can be lost at once.

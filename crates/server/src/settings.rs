@@ -25,6 +25,8 @@ pub struct Settings {
     pub deferred_key_bytes_max: usize,
     /// What the limit on descriptors leaves for clients. Memory bounds their connections too.
     pub client_connections_max: usize,
+    /// See [`NodeReport::unnamed_host`](ledgerline_protocol::status::NodeReport::unnamed_host).
+    pub unnamed_host: Option<u64>,
     /// How much history resolvers and storage keep.
     pub window_versions: u64,
     /// How much history logs keep even when storage has no more need of it, so that clients can
@@ -91,6 +93,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             memory_bytes: 2 << 30,
+            unnamed_host: None,
             cache_bytes_max: u64::MAX,
             deferred_key_bytes_max: 1 << 20,
             client_connections_max: usize::MAX,

@@ -1,10 +1,16 @@
 //! What a status means. The command line, the console, the metrics and the C library all judge a
 //! cluster by these, so that they cannot disagree.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use super::{DiskTest, NodeStatus, Problem, Role, Status};
-use crate::limits::{COPIES, failures_survivable_max};
+use crate::{
+    Machine,
+    limits::{COPIES, failures_survivable_max},
+};
 
 /// A storage server that is further behind than this serves no reads.
 pub const LAG_MAX: Duration = Duration::from_secs(1);
@@ -78,6 +84,20 @@ pub fn is_healthy(status: &Status) -> bool {
 pub fn machines_included(status: &Status) -> usize {
     let nodes = status.nodes.iter().filter(|node| !is_excluded(status, node));
     BTreeSet::from_iter(nodes.map(|node| &node.info.process.machine)).len()
+}
+
+/// The groups of machines that are really one, since they are named after containers on one kernel.
+/// The largest comes first.
+pub fn shared_hosts(status: &Status) -> Vec<BTreeSet<&Machine>> {
+    let mut hosts = BTreeMap::<u64, BTreeSet<_>>::new();
+    for node in status.nodes.iter().filter(|node| node.down_for.is_none()) {
+        if let Some(host) = node.report.unnamed_host {
+            hosts.entry(host).or_default().insert(&node.info.process.machine);
+        }
+    }
+    let mut shared = Vec::from_iter(hosts.into_values().filter(|names| names.len() > 1));
+    shared.sort_by_key(|names| std::cmp::Reverse(names.len()));
+    shared
 }
 
 pub fn is_lagging(status: &Status, node: &NodeStatus) -> bool {

@@ -162,7 +162,7 @@ impl Environment for Real {
 }
 
 /// The same for all processes of one running kernel, in whatever containers.
-fn kernel_id() -> Option<u64> {
+pub fn kernel_id() -> Option<u64> {
     let id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
     u64::from_str_radix(id.replace('-', "").get(..16)?, 16).ok()
 }

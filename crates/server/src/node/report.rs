@@ -27,6 +27,7 @@ impl Node {
             stalls: self.host.stalls.get(),
             links: self.host.links.borrow().clone(),
             disk_free_bytes: self.disk.free_bytes(),
+            unnamed_host: self.host.settings.unnamed_host,
             volume: self.disk.volume(),
             disk_error: log.error().or(self.storage.disk_error()).or(coordinator.error()),
             is_loading: self.log.is_loading(),

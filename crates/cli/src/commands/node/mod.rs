@@ -2,6 +2,7 @@
 
 mod drill;
 mod logging;
+mod machine;
 mod monitor;
 mod stalls;
 
@@ -59,7 +60,7 @@ pub struct Node {
     /// Where to listen, if not at --address
     #[arg(long, env = "LEDGERLINE_LISTEN", value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
-    /// Nodes with the same name may fail together, and never hold the same data [default: the host's name]
+    /// Nodes with the same name may fail together, and never hold the same data [default: the host's name, except in a container]
     #[arg(long, env = "LEDGERLINE_MACHINE", value_name = "NAME")]
     #[arg(value_parser = NonEmptyStringValueParser::new())]
     machine: Option<String>,
@@ -158,11 +159,15 @@ impl Node {
 
         let (cluster, tls) = self.cluster.load()?;
         tls.iter().try_for_each(check_certificate)?;
-        let settings = self.settings()?;
+        let mut settings = self.settings()?;
         let listen = self.listen_address(tls.is_some()).await?;
         let disk = resources::lock_folder(&self.data_dir).await?;
         let runtime = real::node_runtime(tls.clone())?;
-        if disk.list().await?.iter().all(|name| name == resources::TLS_MARK_FILE) {
+        let is_folder_new = disk.list().await?.iter().all(|name| name == resources::TLS_MARK_FILE);
+        let machine =
+            self.machine.clone().map_or_else(|| machine::default_name(is_folder_new), Ok)?;
+        settings.unnamed_host = real::kernel_id().filter(|_| self.machine.is_none());
+        if is_folder_new {
             check_seeds(&Rpc::new(runtime.clone(), cluster.id), &cluster).await?;
         }
         resources::keep_to_tls(&self.data_dir, tls.is_some())?;
@@ -198,7 +203,7 @@ impl Node {
         let options = NodeOptions {
             cluster,
             address: self.address.clone(),
-            machine: Machine::new(self.machine.clone().unwrap_or_else(resources::host_name)),
+            machine: Machine::new(machine),
             zone: self.zone.as_ref().map(Zone::new),
             class: self.class.into(),
             settings,

@@ -11,7 +11,7 @@ use ledgerline_protocol::{
     KeyRange, key_after,
     limits::{COPIES, failures_survivable_max},
     shard_map::Replica,
-    status::{BackupReport, Distribution, NodeStatus, Problem, Status},
+    status::{BackupReport, Distribution, NodeStatus, Problem, Status, health::shared_hosts},
 };
 
 use super::{
@@ -209,6 +209,13 @@ impl Report<'_> {
             steps.push("Some data has too few copies: stop no machine until it has three.".into());
         }
         steps.extend(self.0.distribution.iter().flat_map(steps_for_want_of_room));
+        steps.extend(shared_hosts(self.0).into_iter().take(ROWS_MAX).map(|names| {
+            format!(
+                "{} share one kernel, and count as one machine. Move their nodes to separate \
+                 hosts, or restart them with --machine and the name of their host.",
+                Vec::from_iter(names.iter().map(|name| name.as_str())).join(", ")
+            )
+        }));
         if machines_included(self.0) < 5 {
             steps.push("Add machines: it takes five to keep committing after losing two.".into());
         }
