@@ -43,7 +43,7 @@ The model check passed at full size at ce14c02. Since then only the suite's smal
 
 | lead | why |
 |---|---|
-| A wrong `declare-lost` can split three or four machines | A machine that is cut off from everybody cannot be told from one that is gone, and the command exists to go on without it |
+| A wrong `declare-lost --assume-gone` can split three or four machines | The command refuses a silent machine unless the operator vouches for it. [No test can tell](signs-of-life.md#what-silence-proves) one that is cut off from everybody from one that is gone |
 | A third bad disk during a catch-up; three disks put back in time | Nothing that is left knows of the later state. The promise is for two |
 | A client that is cut off for 30 s gets "unknown" from the retry loop | The logs cannot keep every attempt's id for ever. It is never applied twice |
 | A wiped node that all have forgotten, whose file names only dead nodes | It has no address to ask, and nobody has its own |

@@ -9,7 +9,6 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [busy-node-taken-for-dead](busy-node-taken-for-dead.md) | On overbooked cores, a node that works on a large commit can be taken for dead | open |
 | [busy-queues-slow-hot-key](busy-queues-slow-hot-key.md) | A hot key is hardly served while thousands of transactions wait for a saturated client or cluster | open |
 | [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | A clear of older rows did not help storage that had no room for the rows before it. Behind a full window it still does not | partly fixed |
-| [declare-lost-frozen](declare-lost-frozen.md) | `declare-lost` took a frozen machine that held only shards. Behind a firewall, it still takes one that has been frozen for long | partly fixed |
 | [every-node-starved](every-node-starved.md) | Nothing commits while every node gets a processor only once in a second or two | open |
 | [full-queue-taken-for-loss](full-queue-taken-for-loss.md) | On narrow links with short queues, large commits got a sound node taken for lossy. Rarely, they still do | partly fixed |
 | [hidden-crowd](hidden-crowd.md) | Many nodes that cannot see that they share cores may keep losing their controller | open |
@@ -56,6 +55,8 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [damaged-store-deleted](damaged-store-deleted.md) | Opening a store with a damaged MANIFEST, or without CURRENT, deleted its data | fixed |
 | [dead-machine-counted](dead-machine-counted.md) | While the failure timeout has grown, `failures_survivable` counts a dead machine for several seconds | fixed |
 | [declaration-covers-another-owner](declaration-covers-another-owner.md) | After `declare-lost`, a full fallback server also drops copies of shards that the lost machine never had | fixed |
+| [declare-lost-frozen](declare-lost-frozen.md) | `declare-lost` took a frozen machine that held only shards, or that had been frozen for long behind a firewall | fixed |
+| [declare-lost-takes-living](declare-lost-takes-living.md) | `declare-lost` took machines that answered for another founding | fixed |
 | [degraded-under-a-hold](degraded-under-a-hold.md) | Under a hold, one crash of a log left status DEGRADED until the hold moved | fixed |
 | [destination-erases-last-copy](destination-erases-last-copy.md) | A destination with the last copy of a shard was replaced for being away, and erased it | fixed |
 | [discard-on-word-of-memory](discard-on-word-of-memory.md) | Rebuilding nodes discarded their old stores on the word of replicas that had the rows only in memory | fixed |
@@ -76,12 +77,14 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [feeds-fill-narrow-link](feeds-fill-narrow-link.md) | On a very narrow network, a change feed that catches up fills the links | fixed |
 | [flush-behind-failed-compaction](flush-behind-failed-compaction.md) | A store with no room for a compaction could flush only while that had filled the disk, so no clear reached it | fixed |
 | [force-recover-refuses](force-recover-refuses.md) | `force-recover` refused with three logs gone, or while one owner was up with a useless store | fixed |
+| [force-recover-unconfirmed](force-recover-unconfirmed.md) | `force-recover` and `declare-lost` changed the cluster with neither `--yes` nor a terminal | fixed |
 | [fork-child-aborts](fork-child-aborts.md) | A child of `fork()` that destroyed or reset the handles that it had inherited could abort or hang | fixed |
 | [forced-end-has-no-batch](forced-end-has-no-batch.md) | After a forced recovery that ended just where the stores were, they all waited for ever | fixed |
 | [forced-past-lost-chunks](forced-past-lost-chunks.md) | A forced recovery kept a commit whose first chunks no log had, and no store could pass it | fixed |
 | [foreign-store-served](foreign-store-served.md) | Another cluster's folder `storage`, put beside a node's identity, was served as the node's own | fixed |
 | [fork-child-waits](fork-child-waits.md) | A child of `fork()` that used the C API waited for ever | fixed |
 | [fork-shares-event-loop](fork-shares-event-loop.md) | Children that were forked before `fdb_run_network` took each other's events, and could crash | fixed |
+| [frozen-owner-written-off](frozen-owner-written-off.md) | `force-recover` wrote off the last copy of a shard, on a frozen node | fixed |
 | [full-disk-keeps-garbage](full-disk-keeps-garbage.md) | A node whose disk was almost at its last block kept spare log segments, and collected no garbage | fixed |
 | [full-disks-keep-shards](full-disks-keep-shards.md) | Shards never left full disks: not for new nodes, from a full zone, or from fallback servers | fixed |
 | [grown-timeout](grown-timeout.md) | After machines had stalled in turn, one flapping machine stopped commits, and status said healthy | fixed |
@@ -135,6 +138,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [old-manifest-cut-short](old-manifest-cut-short.md) | A store of 3cd6cf4 whose MANIFEST is cut short has its later files deleted | fixed |
 | [old-nodes-counted](old-nodes-counted.md) | Status counted damaged logs and bad disks while every coordinator still ran 3cd6cf4 | fixed |
 | [oldest-claims-keep-hot-key](oldest-claims-keep-hot-key.md) | A client whose claims all said that they were the oldest kept a hot key from others | fixed |
+| [one-disk-five-machines](one-disk-five-machines.md) | Containers on one kernel and one disk counted as separate machines | fixed |
 | [operators-copy-discarded](operators-copy-discarded.md) | A copy of a quarantined store, made beside it, was deleted with it | fixed |
 | [order-too-large](order-too-large.md) | With seven resolvers, one legal transaction caused a recovery at every attempt | fixed |
 | [other-teams-are-no-spares](other-teams-are-no-spares.md) | Held commits were not copied again if every other node was a log of another team | fixed |

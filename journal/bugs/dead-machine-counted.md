@@ -15,4 +15,8 @@ The node keeps its roles. A change feed still takes its log for a copy, since th
 
 **Left.** No status can know of a death at once. A dead machine counts for 1.1 s by default, and for 2 s if it has no role in a cluster of 64 nodes or more.
 
+**Why no system can close that.** Take two runs that are the same until a machine sends a message, just after which it dies in one of them. Until its next message is overdue, every other process gets the same inputs in both,
+so status gives the same answer in both. To be right in the second it would have to say 0 always. To ask every node afresh for each status only shortens the time: the machine may die while the answer is on its way to the operator.
+So the margin is a statement about a moment ago, and a machine that has died since is one of the failures that it allows for.
+
 **Second reader.** Found nothing. The story passed on twenty seeds. By reading, a late node is left out of votes, machines for logs, copies of batches and of shards, and zones alike.

@@ -1,6 +1,9 @@
 # declare-lost-frozen
 
-**As it stands:** partly fixed. A machine that has been frozen for half an hour or so is taken for dead if a firewall drops datagrams. The command dials every address of the machine that status knows, and nodes also look for it among the controller's suspects.
+**As it stands:** fixed. Silence no longer passes for death: the command goes on only if the machine's ports refuse connections, or the operator names it with `--assume-gone`.
+[Signs of life](../signs-of-life.md) has the rule. It replaces the datagrams that are told of below, and `a_machine_that_is_frozen_for_long_behind_a_firewall_cannot_be_declared_lost` now passes.
+
+**How it showed.** At first, the command took a frozen machine that held only shards.
 
 **Cause.** Both looked only where the cluster state has a coordinator or a log.
 
@@ -26,11 +29,11 @@ The old command took the one that it was tried on, and the new one refused both.
 
 **Its cost.** The command takes 2 s longer for a machine that is off. A dead node looks frozen if only its TCP port is filtered, or forwarded by a gateway. `--behind-gateway` skips this one check.
 
-**What is left.** If a firewall drops the datagrams or their refusals, nothing that the command sends is answered: `a_machine_that_is_frozen_for_long_behind_a_firewall_cannot_be_declared_lost` is expected to fail.
-Three more ways were weighed, and none was built:
+**What that left.** If a firewall drops the datagrams or their refusals, nothing that the command sends is answered: `a_machine_that_is_frozen_for_long_behind_a_firewall_cannot_be_declared_lost` failed.
+Three more ways to find a sign of life were weighed, and none was built:
 
 - Remember that a node was frozen until its port refuses. One that is then switched off could never be declared lost.
 - Use a waiting connection again, and do not dial anew. That changes how every node reconnects, in code that the simulator does not run. Commands and older clients would still fill the queue, only more slowly.
-- Have each node keep one connection to a frozen peer, with TCP's keepalive, and answer `Seek` by it. That passes any firewall, until those nodes restart. It is the one to try next.
+- Have each node keep one connection to a frozen peer, with TCP's keepalive, and answer `Seek` by it. That passes any firewall, until those nodes restart.
 
 **Second reader** of the datagrams and their tests, by reading only. They can only add refusals, and the tests are as strict as the one before.

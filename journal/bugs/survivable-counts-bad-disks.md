@@ -17,6 +17,9 @@ With the mutants `status-counts-bad-disks` and `status-counts-full-disks` applie
 
 **Cost.** A sync of 4 kB every three seconds on each node, a file `disk-test` in its folder, and a field in protocol version 10. A disk that goes bad is still counted for up to five seconds.
 
+**Why no system can close those five seconds.** A disk shows that it has gone bad only when it is used. Until the next write is overdue, a run in which it has gone bad and one in which it has not give every process the same inputs,
+as in [dead-machine-counted](dead-machine-counted.md). Only the time can be chosen, and it is paid for in syncs beside the log's. A disk that has gone bad since its last test is one of the failures that the margin allows for.
+
 **Found by a second reader.** The search for bad sectors made a file of the same name, `disk-test`, while this test had it open. By reading, two creations at once could fail a node's start. That file is now `sector-test`; there is no test of it.
 The fault harness passed on a loaded host.
 

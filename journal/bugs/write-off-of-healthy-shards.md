@@ -10,7 +10,7 @@
 
 **Sibling.** A forced founding was not checked again either. Now it is planned afresh after the answer, and given up if it is no longer needed, or the cluster state or the absent logs have changed.
 
-**What is left.** A server that returns in the milliseconds between the last question and the commit still loses its copy, as the prompt warns.
+**What was left.** A server that returns in the milliseconds between the last question and the commit still loses its copy, as the prompt warns.
 
 **Tests.** `a_shard_is_not_written_off_if_a_copy_is_back_before_the_operator_agrees`, `a_write_off_ends_only_when_its_shards_have_been_copied`, `a_write_off_is_completed_whatever_becomes_of_its_command`,
 `a_recovery_is_not_forced_if_the_logs_are_back_before_the_operator_agrees`. The one earlier story carried its plan out at once.

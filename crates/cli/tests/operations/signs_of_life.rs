@@ -5,7 +5,7 @@ use std::fs;
 use ledgerline_cli::local::Signal;
 use ledgerline_protocol::{
     KeyRange,
-    status::{Distribution, NodeStatus, Status},
+    status::{Distribution, NodeStatus, Role, Status},
 };
 use tokio::net::TcpListener;
 
@@ -99,4 +99,26 @@ async fn the_last_copy_of_a_shard_is_not_written_off_while_its_node_is_frozen() 
     fixture.run(&["force-recover", "--yes"]).await.fails_with(&["nothing was changed", &frozen]);
     fixture.cluster.node(team[0]).signal(Signal::CONT);
     assert!(snapshot(&database).await.1 == rows);
+}
+
+#[tokio::test]
+async fn a_recovery_is_not_forced_while_a_node_is_frozen() {
+    let mut fixture = Fixture::start(|plan| plan.nodes = 7).await;
+    let status = eventually(fixture.cluster.wait_for_full_strength()).await;
+    let has = |node: usize, role| {
+        let is_it =
+            |it: &&NodeStatus| it.info.process.address == fixture.cluster.plan().address(node);
+        status.nodes.iter().find(is_it).unwrap().roles.contains(&role)
+    };
+    // Three coordinators come first, and a log comes last, so that it is spared.
+    let mut nodes = Vec::from_iter(0..7);
+    nodes.sort_by_key(|&node| has(node, Role::Log));
+    nodes[..6].sort_by_key(|&node| !has(node, Role::Coordinator));
+    let frozen = fixture.cluster.plan().address(nodes[5]);
+    fixture.cluster.node(nodes[5]).signal(Signal::STOP);
+    nodes[..3].iter().for_each(|&node| fixture.cluster.node(node).kill());
+    eventually(fixture.cluster.wait_for(|it| it.is_quorum_lost)).await;
+
+    let words = ["nothing was changed", "is still running", frozen.as_str()];
+    fixture.run(&["force-recover", "--yes"]).await.fails_with(&words);
 }

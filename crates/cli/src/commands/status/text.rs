@@ -211,8 +211,8 @@ impl Report<'_> {
         steps.extend(self.0.distribution.iter().flat_map(steps_for_want_of_room));
         steps.extend(shared_hosts(self.0).into_iter().take(ROWS_MAX).map(|names| {
             format!(
-                "{} share one kernel, and count as one machine. Move their nodes to separate \
-                 hosts, or restart them with --machine and the name of their host.",
+                "{} share one kernel, and count as one machine. Once the cluster has enough other \
+                 hosts, restart their nodes in turn with --machine and the name of their host.",
                 Vec::from_iter(names.iter().map(|name| name.as_str())).join(", ")
             )
         }));
