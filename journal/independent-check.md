@@ -188,7 +188,7 @@ The *round* is fifteen faults in 330 s:
 
 The last two overlapped for half a minute. At the end `ledgerline check` found all replicas alike, and no node had panicked or stopped by itself. Unless all were off or frozen, the longest gap was 2.3 s, with the bad link.
 
-Losing three coordinators went as [the guide](../docs/operations.md#three-coordinators-are-gone) says. Commits went on, a new client's too. One machine came back after 25 s, we declared the others lost, and five seconds later the cluster was healthy.
+Losing three coordinators went as [the guide](../docs/runbooks.md#three-coordinators-are-gone) says. Commits went on, a new client's too. One machine came back after 25 s, we declared the others lost, and five seconds later the cluster was healthy.
 
 One thing could mislead an operator. With three machines parted from four, `status` mostly called the cluster unavailable, while commits never paused for as long as 0.7 s. Its answer seems to be that of whichever side it asks.
 

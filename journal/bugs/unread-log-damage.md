@@ -1,6 +1,6 @@
 # unread-log-damage
 
-**As it stands:** fixed, as far as it can be. A log finds its own damage within a [bounded time](../../docs/operations.md#a-damaged-or-lost-log), stops counting as a copy, and mends it from its team.
+**As it stands:** fixed, as far as it can be. A log finds its own damage within a [bounded time](../../docs/runbooks.md#a-damaged-or-lost-log), stops counting as a copy, and mends it from its team.
 
 **How it showed.** It is what was left of [survivable-counts-bad-logs](survivable-counts-bad-logs.md). With storage behind, bits flipped on two logs, status said 2, and the other two logs were destroyed.
 
