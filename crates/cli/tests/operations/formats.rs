@@ -13,9 +13,8 @@ use ledgerline_cli::local::Plan;
 use ledgerline_engine::{Engine, RocksEngine, SimpleBatch};
 use ledgerline_protocol::codec;
 use tempfile::TempDir;
-use tokio::sync::Mutex;
 
-use crate::{Fixture, LEDGERLINE, command, increment, run};
+use crate::{Fixture, LEDGERLINE, command, increment, old_releases::lock_addresses, run};
 
 /// A node's data folder, as written by the last build without disk formats of their own. The log
 /// segment is cut short.
@@ -26,8 +25,6 @@ const OLD_CLUSTER: &str = "1f0c83b8e4bcff10";
 const LAST_RELEASE: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operations/3cd6cf4-cluster.tar.gz");
 const LAST_RELEASE_HOST: Ipv4Addr = Ipv4Addr::new(127, 60, 205, 4);
-/// Only one test at a time can run nodes there.
-static LAST_RELEASE_ADDRESSES: Mutex<()> = Mutex::const_new(());
 
 /// The plan has addresses of its own, which do for a node that is to refuse its folder.
 fn last_release() -> (Plan, TempDir) {
@@ -218,7 +215,7 @@ async fn a_folder_of_another_cluster_is_refused_although_its_identity_is_damaged
 async fn what_a_cut_manifest_has_lost_is_kept_until_the_node_has_caught_up() {
     let (plan, _dir) = last_release();
     let plan = Plan { host: LAST_RELEASE_HOST, ..plan };
-    let _addresses = LAST_RELEASE_ADDRESSES.lock().await;
+    let _addresses = lock_addresses("3cd6cf4-cluster").await;
     let storage = plan.data_dir(0).join("storage");
     let (manifest, bytes) = files_named(&storage.join("live"), "MANIFEST").remove(0);
     // Into the record of the last flush.
@@ -252,7 +249,7 @@ async fn what_a_cut_manifest_has_lost_is_kept_until_the_node_has_caught_up() {
 async fn the_folders_of_the_last_release_are_read_and_written() {
     let (plan, _dir) = last_release();
     let plan = Plan { host: LAST_RELEASE_HOST, ..plan };
-    let _addresses = LAST_RELEASE_ADDRESSES.lock().await;
+    let _addresses = lock_addresses("3cd6cf4-cluster").await;
     let start = |index| command(&plan.argv(index)[1..]).stderr(Stdio::null()).spawn().unwrap();
     let cluster = plan.nodes_cluster_file();
     let run_there = async |arguments: &[&str]| {

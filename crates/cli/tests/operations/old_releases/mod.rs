@@ -1,0 +1,178 @@
+//! Data folders and backups that the real builds of old releases wrote. `scripts/write-old-data` made
+//! the archives, and says what is in them. They are never changed.
+
+mod writer;
+
+use std::{
+    env, fs,
+    path::{Path, PathBuf},
+    process::Stdio,
+};
+
+use ledgerline_cli::local::Plan;
+use ledgerline_client::Database;
+use ledgerline_protocol::{ClusterFile, codec::PROTOCOL_VERSION_MIN};
+use serde_json::Value;
+use tempfile::TempDir;
+use tokio::process::{Child, Command};
+
+use crate::{Fixture, LEDGERLINE, command, eventually, finish};
+
+const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operations/old_releases");
+/// The backup's URL, as the cluster has stored it. Every process runs in the unpacked folder.
+const BACKUP: &str = "file:///proc/self/cwd/backup";
+
+struct OldCluster {
+    nodes: Vec<Child>,
+    plan: Plan,
+    _dir: TempDir,
+    _addresses: fs::File,
+}
+
+impl OldCluster {
+    async fn unpack(name: &str) -> Self {
+        let _addresses = lock_addresses(name).await;
+        let dir = TempDir::new().unwrap();
+        let mut tar = Command::new("tar");
+        tar.arg("-xJf").arg(Path::new(ARCHIVES).join(format!("{name}.tar.xz"))).current_dir(&dir);
+        finish(tar).await.output();
+        let plan = Plan::for_test(LEDGERLINE, dir.path());
+        let file: ClusterFile =
+            fs::read_to_string(plan.nodes_cluster_file()).unwrap().parse().unwrap();
+        let host = file.seeds[0].as_str().split(':').next().unwrap().parse().unwrap();
+        let (nodes, node_arguments) = (file.seeds.len(), vec!["--shard-size=400kB".into()]);
+        let plan = Plan { host, nodes, pipeline_nodes: nodes - 3, node_arguments, ..plan };
+        Self { nodes: Vec::new(), plan, _dir: dir, _addresses }
+    }
+
+    fn expected(&self, name: &str) -> String {
+        fs::read_to_string(self.plan.dir.join("expected").join(name)).unwrap()
+    }
+
+    /// Kills the nodes that run, and starts all.
+    async fn restart(&mut self) -> Database {
+        self.kill().await;
+        let start = |index| {
+            let log = fs::File::create(self.plan.log_file(index)).unwrap();
+            let mut node = command(&self.plan.argv(index)[1..]);
+            node.current_dir(&self.plan.dir).stderr(Stdio::from(log)).spawn().unwrap()
+        };
+        self.nodes = (0..self.plan.nodes).map(start).collect();
+        self.run(&["status", "--wait"]).await;
+        Database::open(self.plan.nodes_cluster_file()).unwrap()
+    }
+
+    async fn kill(&mut self) {
+        for mut node in self.nodes.drain(..) {
+            node.kill().await.unwrap();
+        }
+    }
+
+    async fn run(&self, arguments: &[&str]) -> String {
+        self.run_on(self.plan.nodes_cluster_file(), arguments).await
+    }
+
+    async fn run_on(&self, cluster_file: PathBuf, arguments: &[&str]) -> String {
+        let mut command = command(arguments);
+        command.current_dir(&self.plan.dir).env("LEDGERLINE_CLUSTER", cluster_file);
+        finish(command).await.output()
+    }
+
+    /// Restores the backup into `target`, and lists its rows.
+    async fn restore(&self, target: &Fixture, arguments: &[&str]) -> String {
+        let restore = [&["restore", "--overwrite", "--from", BACKUP], arguments].concat();
+        self.run_on(target.cluster.cluster_file(), &restore).await;
+        eventually(writer::list_rows(target.cluster.database())).await
+    }
+}
+
+impl Drop for OldCluster {
+    fn drop(&mut self) {
+        for index in (0..self.plan.nodes).filter(|_| std::thread::panicking()) {
+            let log = fs::read_to_string(self.plan.log_file(index)).unwrap_or_default();
+            eprintln!("node {index}:\n{log}");
+        }
+    }
+}
+
+/// Folders name their nodes' addresses, so one test on this machine at a time can run them.
+pub(super) async fn lock_addresses(name: &str) -> fs::File {
+    let path = env::temp_dir().join(format!("ledgerline-test-{name}.lock"));
+    let file = fs::File::open(&path).or_else(|_| fs::File::create(&path)).unwrap();
+    tokio::task::spawn_blocking(move || file.lock().map(|()| file)).await.unwrap().unwrap()
+}
+
+#[track_caller]
+fn assert_same(found: &str, expected: &str, what: &str) {
+    let difference = found.lines().zip(expected.lines()).find(|(one, other)| one != other);
+    let (found_line, expected_line) = difference.unwrap_or_default();
+    assert!(found == expected, "{what} differ: {found_line:.200} is not {expected_line:.200}");
+}
+
+/// The mutations in the output of `ledgerline changes`.
+fn mutations(output: &str) -> Vec<Value> {
+    let lines = output.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    lines.filter(|line| line.get("through").is_none()).collect()
+}
+
+async fn check_opens(name: &str) {
+    let (mut old, target) = (OldCluster::unpack(name).await, Fixture::start(|_| {}).await);
+    let (backed_up, version) = (old.expected("backup-rows"), old.expected("backup-version"));
+    let as_of_then = ["--version", version.trim()];
+    assert_same(&old.restore(&target, &as_of_then).await, &backed_up, "rows of the old backup");
+
+    let database = old.restart().await;
+    assert_same(&eventually(writer::list_rows(&database)).await, &old.expected("rows"), "rows");
+    let records = eventually(writer::list_records(&database)).await;
+    assert_same(&records, &old.expected("records"), "records");
+    let status: Value = serde_json::from_str(&old.run(&["status", "--json"]).await).unwrap();
+    assert_eq!(status["cluster_version"], PROTOCOL_VERSION_MIN);
+
+    let (position, last) = (old.expected("position"), old.expected("last-version"));
+    let changes = old.run(&["changes", "--after", position.trim(), "--until", last.trim()]).await;
+    let expected = mutations(&old.expected("changes"));
+    assert!(expected.len() > 100 && mutations(&changes) == expected, "the feed differs");
+
+    eventually(writer::write(&database, 3)).await;
+    let rows = eventually(writer::list_rows(&database)).await;
+    let records = eventually(writer::list_records(&database)).await;
+    assert!(rows.contains("of round 3") && records.contains("round3"));
+    let database = old.restart().await;
+    assert_same(&eventually(writer::list_rows(&database)).await, &rows, "rows after a restart");
+    assert_same(&eventually(writer::list_records(&database)).await, &records, "new records");
+    old.run(&["check"]).await;
+
+    old.run(&["backup", "stop"]).await;
+    old.kill().await;
+    assert_same(&old.restore(&target, &[]).await, &rows, "rows of the backup that went on");
+    assert_same(&old.restore(&target, &as_of_then).await, &backed_up, "rows from before");
+    for index in 0..old.plan.nodes {
+        let quarantine = old.plan.data_dir(index).join("storage/quarantine");
+        assert!(!quarantine.exists(), "node {index} has a store in quarantine");
+    }
+}
+
+#[tokio::test]
+async fn a_cluster_of_3cd6cf4_that_was_stopped_goes_on() {
+    check_opens("3cd6cf4-stopped").await;
+}
+
+#[tokio::test]
+async fn a_cluster_of_3cd6cf4_that_was_killed_goes_on() {
+    check_opens("3cd6cf4-killed").await;
+}
+
+#[tokio::test]
+async fn a_cluster_of_7f152596_that_was_stopped_goes_on() {
+    check_opens("7f152596-stopped").await;
+}
+
+#[tokio::test]
+async fn a_cluster_of_7f152596_that_was_killed_goes_on() {
+    check_opens("7f152596-killed").await;
+}
+
+#[tokio::test]
+async fn a_cluster_of_7f152596_goes_on_after_a_forced_recovery_new_addresses_and_a_quarantine() {
+    check_opens("7f152596-recovered").await;
+}
