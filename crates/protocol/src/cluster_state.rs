@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, fmt, sync::Arc};
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 use crate::{
-    Address, BatchId, BatchNumber, BootId, FoundingId, Key, Machine, NodeId, Process,
+    Address, BatchId, BatchNumber, BootId, Founding, Key, Machine, NodeId, Process,
     ProtocolVersion, Version, codec,
     limits::{COPIES, LOG_TEAM_SIZE},
     shard_map::Replica,
@@ -49,7 +49,7 @@ impl ClusterState {
     /// The cluster state that founds an empty cluster.
     pub fn first(coordinators: Coordinators) -> Self {
         Self {
-            founding: Founding::new(&coordinators, None),
+            founding: Founding::first(&coordinators),
             revision: 0,
             cluster_version: codec::PROTOCOL_VERSION,
             coordinators,
@@ -120,36 +120,6 @@ impl ClusterState {
     /// The current generation's ordinal. Zero before the first generation.
     pub fn ordinal(&self) -> u64 {
         self.generation.as_ref().map_or(0, |generation| generation.id().ordinal)
-    }
-}
-
-/// One life of a cluster, begun by `init`, `readdress` or `force-recover`.
-///
-/// A process belongs to one founding for as long as it runs, and talks to no process of another.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Founding {
-    pub id: FoundingId,
-    /// The founding whose data this one took over, and as of which revision.
-    pub predecessor: Option<(FoundingId, u64)>,
-    /// After `force-recover`: the ordinal of the generation that it took over. That generation's
-    /// end is decided by whichever of its logs are left, and the versions leap after it. A later
-    /// `readdress` keeps this.
-    pub forced_generation: Option<u64>,
-}
-
-impl Founding {
-    /// The id comes from the first coordinators' random boot ids. So two operators who give the
-    /// same command at once make one founding, and do not split the nodes between two.
-    pub fn new(coordinators: &Coordinators, predecessor: Option<(FoundingId, u64)>) -> Self {
-        let boots = BTreeSet::from_iter(coordinators.members.iter().map(|member| member.boot));
-        let id = FoundingId(codec::checksum(&codec::encode(&(boots, predecessor))));
-        Self { id, predecessor, forced_generation: None }
-    }
-
-    /// Whether a node of founding `other` may move to this one with its data. It may not if it
-    /// knows a later `revision`, since it may then hold commits that this founding has dropped.
-    pub fn succeeds(&self, other: FoundingId, revision: Option<u64>) -> bool {
-        self.predecessor.is_some_and(|(id, last)| id == other && revision <= Some(last))
     }
 }
 

@@ -11,6 +11,7 @@ pub mod holds;
 mod ids;
 mod keys;
 pub mod limits;
+pub mod lineage;
 pub mod messages;
 pub mod metrics;
 mod mutation;
@@ -24,8 +25,8 @@ pub mod stored;
 
 pub use cluster_file::{ClusterFile, ClusterFileError};
 pub use cluster_state::{
-    Ballot, ClusterState, Configuration, Coordinators, Founding, Generation, GenerationId, LogSet,
-    LogTeam, ResolverPartition, View,
+    Ballot, ClusterState, Configuration, Coordinators, Generation, GenerationId, LogSet, LogTeam,
+    ResolverPartition, View,
 };
 pub use conflict::{ConflictRange, ConflictRanges, ConflictRangesBuilder};
 pub use failure_domain::{FailureDomain, spread};
@@ -36,6 +37,7 @@ pub use ids::{
 pub use keys::{
     KEYSPACE_END, Key, KeyRange, METADATA_VERSION_KEY, SYSTEM_BEGIN, Value, key_after, prefix_end,
 };
+pub use lineage::{Founding, Relation, Standing};
 pub use mutation::{Mutation, MutationKind, Mutations, MutationsBuilder};
 pub use prefixed::{Prefixed, PrefixedRanges};
 pub use range_list::RangeList;

@@ -33,7 +33,7 @@ pub fn first_version(unix_time: Duration) -> Version {
 /// depends on the founding, since a recovery may be forced twice from the same disks.
 pub fn leap_after(end: BatchId, founding: &Founding) -> BatchId {
     let leap = FORCED_LEAP_MIN + founding.id.0 % FORCED_LEAP_MIN;
-    BatchId { number: end.number.next(), version: end.version.plus(leap) }
+    BatchId { number: end.number.next(), version: end.version.plus(leap).plus(founding.extra_leap) }
 }
 
 /// Whether some store may be of a history that a forced recovery has dropped.

@@ -8,15 +8,16 @@
 //!   been the only ones with the last commits.
 //!
 //! Nodes and clients of a dropped history may turn up later, and must not mix with the new one. So
-//! the result is a new [`Founding`]. A node moves to it with its data, and restarts, only if it
+//! the result is a new [founding](ledgerline_protocol::lineage). A node moves to it with its data, and restarts, only if it
 //! knows no later cluster state than the one that was continued. All others are refused.
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use futures::future::join_all;
 use ledgerline_protocol::{
-    Address, ClusterFile, ClusterState, Coordinators, Founding, LogSet, Machine, Process,
+    Address, ClusterFile, ClusterState, Coordinators, LogSet, Machine, Process,
     limits::COPIES,
+    lineage::BranchKind,
     messages::control::{DiskContents, Learn, Survey},
 };
 use ledgerline_rpc::Rpc;
@@ -53,7 +54,7 @@ impl Refounding {
         let last = found.latest_proposal(known).unwrap_or(known);
         found.check_all_of(&known.coordinators)?;
         found.check_all_of(&last.coordinators)?;
-        let plan = found.continue_from(last)?;
+        let plan = found.continue_from(last, BranchKind::Beside)?;
         plan.cluster_state.generation.iter().try_for_each(|it| found.check_logs(&it.logs))?;
         Ok(plan)
     }
@@ -68,7 +69,7 @@ impl Refounding {
             return Err(needless("a forced recovery"));
         }
         let found = Found::survey(rpc, cluster, others).await?;
-        let mut plan = found.continue_from(found.newest_cluster_state()?)?;
+        let mut plan = found.continue_from(found.newest_cluster_state()?, BranchKind::Replacing)?;
         plan.cluster_state.founding.forced_generation = Some(plan.cluster_state.ordinal());
         plan.forced_with = Some(others.to_vec());
         for logs in plan.cluster_state.generation.iter().map(|generation| &generation.logs) {
@@ -248,7 +249,11 @@ impl Found {
         }
     }
 
-    fn continue_from(&self, last: &ClusterState) -> Result<Refounding, AdminError> {
+    fn continue_from(
+        &self,
+        last: &ClusterState,
+        kind: BranchKind,
+    ) -> Result<Refounding, AdminError> {
         let mut nodes: Vec<_> = self.0.iter().map(|node| &node.info).collect();
         nodes.sort_by_key(|node| last.configuration.excluded.contains(&node.process.machine));
         let coordinators = appoint(last.coordinators.epoch + 1, nodes.iter().copied());
@@ -258,10 +263,7 @@ impl Found {
             AdminError::Rejected(reason.into())
         })?;
         let mut cluster_state = ClusterState {
-            founding: Founding {
-                forced_generation: last.founding.forced_generation,
-                ..Founding::new(&coordinators, Some((last.founding.id, last.revision)))
-            },
+            founding: last.founding.child(&coordinators, last.revision, kind, Vec::new()),
             revision: last.revision + 1,
             coordinators,
             ..last.clone()

@@ -230,6 +230,7 @@ impl Controller {
             teams,
         };
         let mut next = cluster_state.clone();
+        next.founding.begin(ending.end());
         old.inspect(|old| next.retire(old, &logs));
         if old.is_none() {
             let founders = self.roster.read(placement::founders);

@@ -155,7 +155,7 @@ impl Coordinator {
             self.note_candidate(&asker);
         }
         let cluster_state =
-            self.host.cluster_state().filter(|own| own.founding == known.founding)?;
+            self.host.cluster_state().filter(|own| own.founding.id == known.founding.id)?;
         if cluster_state.revision > known.revision {
             return Some(CoordinatorReply::Superseded(cluster_state));
         }
@@ -205,7 +205,7 @@ impl Coordinator {
         let epoch = cluster_state.coordinators.epoch;
         let mut acceptor = self.acceptor.borrow_mut();
         let is_outdated = |old: &Acceptor| {
-            old.register.appointment.founding != cluster_state.founding
+            old.register.appointment.founding.id != cluster_state.founding.id
                 || old.coordinators().epoch < epoch
         };
         if acceptor.as_ref().is_none_or(is_outdated) {

@@ -3,20 +3,18 @@
 
 use bytes::Bytes;
 use ledgerline_protocol::{
-    Address, BatchId, BatchNumber, BootId, ClusterState, Configuration, Coordinators, Founding,
-    FoundingId, Generation, GenerationId, LogSet, Machine, NodeId, Process, ResolverPartition,
-    Version,
+    Address, BatchId, BatchNumber, BootId, ClusterState, Configuration, Coordinators, Generation,
+    GenerationId, LogSet, Machine, NodeId, Process, ResolverPartition, Version,
     limits::{COPIES, LOG_TEAM_SIZE},
     shard_map::ReplicaLayout,
 };
 use serde::{Deserialize, Serialize};
 
+use super::lineage::{FoundingLayout, LoadFounding};
+
 #[derive(Serialize, Deserialize)]
-pub struct ClusterStateLayout {
-    founding: u64,
-    /// The founding that this one succeeds, and its last revision.
-    predecessor: Option<(u64, u64)>,
-    forced_generation: Option<u64>,
+pub struct ClusterStateLayout<F = FoundingLayout> {
+    founding: F,
     revision: u64,
     cluster_version: u32,
     coordinators: CoordinatorsLayout,
@@ -29,7 +27,7 @@ pub struct ClusterStateLayout {
 impl From<&ClusterState> for ClusterStateLayout {
     fn from(state: &ClusterState) -> Self {
         let ClusterState {
-            founding: Founding { id, predecessor, forced_generation },
+            founding,
             revision,
             cluster_version,
             coordinators,
@@ -39,9 +37,7 @@ impl From<&ClusterState> for ClusterStateLayout {
             generation,
         } = state;
         Self {
-            founding: id.0,
-            predecessor: predecessor.map(|(id, revision)| (id.0, revision)),
-            forced_generation: *forced_generation,
+            founding: founding.into(),
             revision: *revision,
             cluster_version: *cluster_version,
             coordinators: coordinators.into(),
@@ -53,13 +49,11 @@ impl From<&ClusterState> for ClusterStateLayout {
     }
 }
 
-impl ClusterStateLayout {
+impl<F: LoadFounding> ClusterStateLayout<F> {
     /// The cluster state, or `None` if no node could act on it.
     pub fn load(self) -> Option<ClusterState> {
         let Self {
             founding,
-            predecessor,
-            forced_generation,
             revision,
             cluster_version,
             coordinators,
@@ -68,9 +62,8 @@ impl ClusterStateLayout {
             retired,
             generation,
         } = self;
-        let predecessor = predecessor.map(|(id, revision)| (FoundingId(id), revision));
         Some(ClusterState {
-            founding: Founding { id: FoundingId(founding), predecessor, forced_generation },
+            founding: founding.load()?,
             revision,
             cluster_version,
             coordinators: coordinators.into(),

@@ -2,7 +2,7 @@
 //!
 //! | format | where | layout in |
 //! |---|---|---|
-//! | `identity`, `register` | [twin files](crate::twin_file) | [`node`], [`cluster_state`] |
+//! | `identity`, `register` | [twin files](crate::twin_file) | [`node`], [`cluster_state`], [`lineage`] |
 //! | `log-frame`, `log-index` | [log segments](crate::log::segment) | [`log`] |
 //! | `manifest` | the engine's metadata | [`storage`] |
 //! | `known-node` | system keys | [`known_node`] |
@@ -20,6 +20,7 @@
 
 mod cluster_state;
 mod known_node;
+mod lineage;
 mod log;
 mod node;
 mod storage;

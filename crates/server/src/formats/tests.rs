@@ -19,6 +19,7 @@ use ledgerline_protocol::{
     Configuration, Coordinators, Founding, FoundingId, Generation, GenerationId, KeyRange, LogSet,
     Machine, Mutation, MutationKind, Mutations, NodeId, Process, ResolverPartition, Version, Zone,
     holds::{self, Hold},
+    lineage::{Branch, BranchKind, BranchPoint},
     messages::{
         coordinator::Proposal,
         log::{Batch, ChunkedCommit, Stripe},
@@ -167,13 +168,27 @@ fn log_set(ordinal: u64) -> LogSet {
     }
 }
 
+fn founding(id: u64) -> Founding {
+    let branch = |parent, kind, point| {
+        let overruled = vec![FoundingId(parent + 20)];
+        Branch { parent: FoundingId(parent), revision: parent + 10, kind, point, overruled }
+    };
+    Founding {
+        id: FoundingId(id),
+        branches: vec![
+            branch(40, BranchKind::Beside, BranchPoint::Unrecorded),
+            branch(41, BranchKind::Replacing, BranchPoint::At(batch_id(3))),
+            branch(42, BranchKind::ReadOut, BranchPoint::Undecided),
+        ],
+        forced_generation: Some(16),
+        extra_leap: 17,
+        former_addresses: vec![process(12).address],
+    }
+}
+
 fn cluster_state(revision: u64) -> Arc<ClusterState> {
     Arc::new(ClusterState {
-        founding: Founding {
-            id: FoundingId(13),
-            predecessor: Some((FoundingId(14), 15)),
-            forced_generation: Some(16),
-        },
+        founding: founding(13),
         revision,
         cluster_version: 9,
         coordinators: Coordinators {
@@ -208,6 +223,8 @@ fn identity() {
         cluster: ClusterId(11),
         founding: cluster_state.as_ref().map(|cluster_state| cluster_state.founding.id),
         node: NodeId(12),
+        stopped_by: cluster_state.iter().map(|_| founding(14)).collect(),
+        contacts: cluster_state.iter().map(|_| process(13).address).collect(),
         cluster_state,
     };
     let file = twin_file::encode(5, &identity(None));

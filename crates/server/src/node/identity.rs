@@ -12,7 +12,9 @@
 use std::{io, sync::Arc};
 
 use ledgerline_engine::Engine;
-use ledgerline_protocol::{ClusterId, ClusterState, FoundingId, NodeId, Release};
+use ledgerline_protocol::{
+    Address, ClusterId, ClusterState, Founding, FoundingId, NodeId, Release,
+};
 use ledgerline_runtime::{Disk, Runtime};
 
 use super::setup::NodeError;
@@ -37,6 +39,10 @@ pub(crate) struct Identity {
     /// A cluster state that was chosen, perhaps long ago. It helps to find the cluster when the
     /// seeds have left it.
     pub cluster_state: Option<Arc<ClusterState>>,
+    /// The successors and rivals of the node's founding. It serves only while it knows of none.
+    pub stopped_by: Vec<Founding>,
+    /// The addresses of recent coordinators and logs, newest first. A forced recovery needs such a log.
+    pub contacts: Vec<Address>,
 }
 
 impl Identity {
@@ -52,7 +58,8 @@ impl Identity {
         let is_saved = saved.is_some();
         let mut identity = saved.unwrap_or_else(|| {
             let node = NodeId(runtime.random());
-            Self { cluster: expected, founding: None, node, cluster_state: None }
+            let (founding, cluster_state, stopped_by, contacts) = Default::default();
+            Self { cluster: expected, founding, node, cluster_state, stopped_by, contacts }
         });
         let labels = Vec::from_iter(names.iter().filter_map(|name| parse_label(name)));
         match (identity.founding, &labels[..]) {
