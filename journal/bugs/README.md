@@ -89,6 +89,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [full-disks-keep-shards](full-disks-keep-shards.md) | Shards never left full disks: not for new nodes, from a full zone, or from fallback servers | fixed |
 | [grown-timeout](grown-timeout.md) | After machines had stalled in turn, one flapping machine stopped commits, and status said healthy | fixed |
 | [guessed-id-erases-store](guessed-id-erases-store.md) | A node that had lost its identity could still erase a last copy, under a wrong id or a new one | fixed |
+| [half-built-index-answers](half-built-index-answers.md) | A query on an index that was still being built gave too few records | fixed |
 | [health-flood](health-flood.md) | Anybody could take half of a node's event loop through `/health` | fixed |
 | [healthy-while-starved](healthy-while-starved.md) | Status said healthy while starved machines committed nothing | fixed |
 | [held-logs-not-copied](held-logs-not-copied.md) | Held commits were not copied again when their logs were lost, so status stayed DEGRADED until the hold moved | fixed |
@@ -149,6 +150,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [push-then-pop](push-then-pop.md) | A transaction that had pushed could not pop the older items | fixed |
 | [queue-pops-one-item](queue-pops-one-item.md) | Pops at once in one transaction all took the same item | fixed |
 | [range-tombstones](range-tombstones.md) | Small range clears took every replica far past its memory budget, and held its thread | fixed |
+| [read-lock-aware-commits](read-lock-aware-commits.md) | A transaction that an option made read-only committed its writes | fixed |
 | [readdress-misses-retired](readdress-misses-retired.md) | `readdress` said that nothing was lost, and no key could be read | fixed |
 | [readdress-refuses](readdress-refuses.md) | A log that moved in a power cut, or swapped addresses, left the cluster down with every command refusing | fixed |
 | [ready-is-wrong](ready-is-wrong.md) | `/ready` succeeded on a server that was stuck, and any client could make it fail | fixed |
@@ -162,6 +164,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [resolver-memory](resolver-memory.md) | Conflict ranges took a resolver to 3.1 GiB of 2 | fixed |
 | [restore-audit-rereads-log](restore-audit-rereads-log.md) | A restore that is interrupted after gigabytes of log begins again, or checks for very long | fixed |
 | [restore-resumes-stale](restore-resumes-stale.md) | A restore resumed over keys that had changed since, and succeeded with rows missing | fixed |
+| [restore-rewinds-change-log](restore-rewinds-change-log.md) | After a restore, a device that had synced further never heard of the restored records | fixed |
 | [restore-time-resume](restore-time-resume.md) | An interrupted `restore --time` did not resume while the backup ran | fixed |
 | [restore-time-too-early](restore-time-too-early.md) | `restore --time` was early by the length of an outage | fixed |
 | [s3-token-in-status](s3-token-in-status.md) | Clients could read the nodes' S3 session token in an error's text | fixed |

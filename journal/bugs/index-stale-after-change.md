@@ -1,6 +1,6 @@
 # index-stale-after-change
 
-**As it stands:** fixed.
+**As it stands:** fixed. `recount` mends the counters and parts that a double save of 3cd6cf4 left, which `reindex` does not.
 
 **How it showed.** With words now indexed in lower case, deleting "Milk" left its entry. With an index added, a save wrote no entry if the value had not changed.
 
@@ -26,3 +26,6 @@ The record store of 3cd6cf4 was compiled beside this one, and both raced on one 
 The old code failed 13,165 calls, the first with "record 3 has 9990 of its 4294977286 bytes". By reading: `reindex` does not mend the counters, nor clear the leftover parts, of a double save by an old build. `audit` reports them.
 
 **Found by another reader.** A cursor that was carried to other definitions left stale entries: [reindex-cursor-carried](reindex-cursor-carried.md).
+
+**The remainder, closed.** `recount` follows the change log to its end, with each record's share of the counters in memory. At the end that is one snapshot's total, whatever writers do, and it adds the difference.
+A mark in the store tells it of a `destroy` or a second recount. A sum carried in `reindex`'s cursor was rejected: any save behind the cursor voids it. Test: `recounting_mends_what_a_double_save_of_an_earlier_build_left`.

@@ -61,6 +61,9 @@ pub enum TransactionOption {
     SpecialKeySpaceEnableWrites,
     BypassUnreadable,
     IncludePortInAddress,
+    LockAware,
+    ReadLockAware,
+    SpecialKeySpaceRelaxed,
 }
 
 #[derive(Clone, Copy)]
@@ -88,12 +91,20 @@ pub const TRANSACTION: Options<TransactionOption> = Options {
         ("AUTOMATIC_IDEMPOTENCY", 505, Flag, AutomaticIdempotency),
         ("SNAPSHOT_RYW_ENABLE", 600, Flag, SnapshotRywEnable),
         ("SNAPSHOT_RYW_DISABLE", 601, Flag, SnapshotRywDisable),
+        ("LOCK_AWARE", 700, Flag, LockAware),
         ("USED_DURING_COMMIT_PROTECTION_DISABLE", 701, Flag, UsedDuringCommitProtectionDisable),
+        ("READ_LOCK_AWARE", 702, Flag, ReadLockAware),
         ("REPORT_CONFLICTING_KEYS", 712, Flag, ReportConflictingKeys),
+        ("SPECIAL_KEY_SPACE_RELAXED", 713, Flag, SpecialKeySpaceRelaxed),
         ("SPECIAL_KEY_SPACE_ENABLE_WRITES", 714, Flag, SpecialKeySpaceEnableWrites),
         ("BYPASS_UNREADABLE", 1100, Flag, BypassUnreadable),
     ],
-    refused: &[("INITIALIZE_NEW_DATABASE", 300, Flag), ("AUTHORIZATION_TOKEN", 2000, Text)],
+    refused: &[
+        ("INITIALIZE_NEW_DATABASE", 300, Flag),
+        ("AUTHORIZATION_TOKEN", 2000, Text),
+        ("ENABLE_REPLICA_CONSISTENCY_CHECK", 4000, Flag),
+        ("CONSISTENCY_CHECK_REQUIRED_REPLICAS", 4001, Int),
+    ],
     ignored: &[
         ("CAUSAL_WRITE_RISKY", 10, Flag),
         ("CAUSAL_READ_RISKY", 20, Flag),
@@ -115,18 +126,13 @@ pub const TRANSACTION: Options<TransactionOption> = Options {
         ("LOG_TRANSACTION", 404, Flag),
         ("TRANSACTION_LOGGING_MAX_FIELD_LENGTH", 405, Int),
         ("SERVER_REQUEST_TRACING", 406, Flag),
-        ("LOCK_AWARE", 700, Flag),
-        ("READ_LOCK_AWARE", 702, Flag),
         ("USE_PROVISIONAL_PROXIES", 711, Flag),
-        ("SPECIAL_KEY_SPACE_RELAXED", 713, Flag),
         ("TAG", 800, Text),
         ("AUTO_THROTTLE_TAG", 801, Text),
         ("SPAN_PARENT", 900, Bytes),
         ("EXPENSIVE_CLEAR_COST_ESTIMATION_ENABLE", 1000, Flag),
         ("USE_GRV_CACHE", 1101, Flag),
         ("MAX_GRV_QUEUE_DELAY", 1103, Int),
-        ("ENABLE_REPLICA_CONSISTENCY_CHECK", 4000, Flag),
-        ("CONSISTENCY_CHECK_REQUIRED_REPLICAS", 4001, Int),
     ],
 };
 
@@ -161,8 +167,25 @@ pub const DATABASE: Options<DatabaseOption> = Options {
     ],
 };
 
-pub const NETWORK: Options<()> = Options {
-    honoured: &[],
+#[derive(Clone, Copy)]
+pub enum NetworkOption {
+    Knob,
+}
+
+/// The knobs that decide which writes are refused. All others only tune or trace.
+const LIMIT_KNOBS: [&[u8]; 4] =
+    [b"key_size_limit", b"system_key_size_limit", b"value_size_limit", b"transaction_size_limit"];
+
+/// A knob's value is `name=setting`.
+pub fn set_network_option(number: c_int, value: &[u8]) -> Result<()> {
+    let Some(NetworkOption::Knob) = NETWORK.find(number)? else { return Ok(()) };
+    let name = value.split(|&byte| byte == b'=').next().unwrap_or_default();
+    let is_limit = LIMIT_KNOBS.iter().any(|knob| knob.eq_ignore_ascii_case(name));
+    if is_limit { Err(Code::UNSUPPORTED) } else { Ok(()) }
+}
+
+pub const NETWORK: Options<NetworkOption> = Options {
+    honoured: &[("KNOB", 40, Text, NetworkOption::Knob)],
     refused: &[
         ("TLS_CERT_BYTES", 42, Bytes),
         ("TLS_CERT_PATH", 43, Text),
@@ -186,7 +209,6 @@ pub const NETWORK: Options<()> = Options {
         ("TRACE_SHARE_AMONG_CLIENT_THREADS", 37, Flag),
         ("TRACE_INITIALIZE_ON_SETUP", 38, Flag),
         ("TRACE_PARTIAL_FILE_SUFFIX", 39, Text),
-        ("KNOB", 40, Text),
         ("TLS_PLUGIN", 41, Text),
         ("BUGGIFY_ENABLE", 48, Flag),
         ("BUGGIFY_DISABLE", 49, Flag),

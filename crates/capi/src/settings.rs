@@ -25,6 +25,8 @@ pub struct Settings {
     pub commit_survives_misuse: bool,
     pub report_conflicting_keys: bool,
     pub special_key_writes: bool,
+    pub special_keys_relaxed: bool,
+    is_lock_aware: bool,
     pub ports_in_addresses: bool,
 }
 
@@ -54,6 +56,9 @@ impl Settings {
             UsedDuringCommitProtectionDisable => self.commit_survives_misuse = true,
             ReportConflictingKeys => self.report_conflicting_keys = true,
             SpecialKeySpaceEnableWrites => self.special_key_writes = true,
+            SpecialKeySpaceRelaxed => self.special_keys_relaxed = true,
+            LockAware => (self.is_lock_aware, client.read_only) = (true, false),
+            ReadLockAware => client.read_only = !self.is_lock_aware,
             IncludePortInAddress => self.ports_in_addresses = true,
         }
         client.snapshot_read_your_writes = self.snapshot_read_your_writes_disabled <= 0;

@@ -19,6 +19,8 @@ use crate::{
 
 const SPECIAL_END: &[u8] = b"\xff\xff\xff";
 const BOUNDARIES: &[u8] = b"\xff/keyServers/";
+const TRANSACTION: KeyRange =
+    KeyRange::of_static(b"\xff\xff/transaction/", b"\xff\xff/transaction0");
 const CONFLICTING_KEYS: &[u8] = b"\xff\xff/transaction/conflicting_keys/";
 const READ_CONFLICTS: &[u8] = b"\xff\xff/transaction/read_conflict_range/";
 const WRITE_CONFLICTS: &[u8] = b"\xff\xff/transaction/write_conflict_range/";
@@ -48,19 +50,28 @@ pub fn get_range(
     settings: &Settings,
     read: &RangeRead,
 ) -> Result<Answer> {
-    let under = |prefix| read.begin.key.starts_with(prefix);
-    let rows = if under(CONFLICTING_KEYS) {
-        let conflict = transaction.conflicting_range().filter(|_| settings.report_conflicting_keys);
-        edges(CONFLICTING_KEYS, conflict)
-    } else if under(READ_CONFLICTS) {
-        edges(READ_CONFLICTS, transaction.read_conflict_ranges())
-    } else if under(WRITE_CONFLICTS) {
-        edges(WRITE_CONFLICTS, transaction.write_conflict_ranges())
-    } else if under(&TENANTS.begin) {
-        Vec::new()
-    } else {
-        return Err(Code::NO_SUCH_SPECIAL_KEY);
+    let module = [TRANSACTION, TENANTS].into_iter().find(|it| it.contains(&read.begin.key));
+    match module.ok_or(Code::NO_SUCH_SPECIAL_KEY)? {
+        module if read.end.key <= module.end => {}
+        // The answer would lack the rows of the modules that we do not have.
+        _ if settings.special_keys_relaxed => return Err(Code::UNSUPPORTED),
+        _ => return Err(Code::SPECIAL_KEYS_ACROSS_MODULES),
+    }
+    let has_offsets = (read.begin.offset, read.end.offset) != (1, 1);
+    let reaches = |prefix| match has_offsets {
+        true => TRANSACTION.contains(&read.begin.key),
+        false => KeyRange::prefix(prefix).intersects(&read.between_pivots()),
     };
+    let mut rows = Vec::new();
+    if reaches(CONFLICTING_KEYS) && settings.report_conflicting_keys {
+        rows.extend(edges(CONFLICTING_KEYS, transaction.conflicting_range()));
+    }
+    if reaches(READ_CONFLICTS) {
+        rows.extend(edges(READ_CONFLICTS, transaction.read_conflict_ranges()));
+    }
+    if reaches(WRITE_CONFLICTS) {
+        rows.extend(edges(WRITE_CONFLICTS, transaction.write_conflict_ranges()));
+    }
     Ok(read.answer_from(rows))
 }
 

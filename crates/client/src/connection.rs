@@ -9,10 +9,11 @@ use futures::{FutureExt, channel::oneshot};
 use ledgerline_protocol::Address;
 use ledgerline_runtime::race;
 
-use crate::cluster::Cluster;
+use crate::{cluster::Cluster, restores::Restores};
 
 pub(crate) struct Connection {
     pub cluster: Arc<Cluster>,
+    pub restores: Restores,
     /// Dropped with the last handle, which ends the background work.
     _in_use: oneshot::Sender<()>,
 }
@@ -20,7 +21,8 @@ pub(crate) struct Connection {
 impl Connection {
     pub fn start(cluster: Cluster, seeds: Vec<Address>) -> Self {
         let (in_use, mut unused) = oneshot::channel();
-        let connection = Self { cluster: Arc::new(cluster), _in_use: in_use };
+        let connection =
+            Self { cluster: Arc::new(cluster), restores: Restores::default(), _in_use: in_use };
         let cluster = connection.cluster.clone();
         connection.cluster.runtime().spawn(async move {
             let work = AssertUnwindSafe(cluster.run(&seeds)).catch_unwind();

@@ -63,6 +63,8 @@ pub enum Error {
     BadMetadataVersion,
     #[error("the transaction wrote nothing, so it has no versionstamp")]
     NoVersionstamp,
+    #[error("the transaction is read-only, and has written")]
+    ReadOnly,
     #[error("the transaction already has a read version")]
     ReadVersionAlreadySet,
     #[error("the transaction was used after its commit began")]
@@ -77,6 +79,8 @@ pub enum Error {
     Refused(String),
     #[error("the shard map is damaged, or was written by a newer release")]
     CorruptShardMap,
+    #[error("the record of a restore is damaged, or was written by a newer release")]
+    CorruptRestoreNotice,
     #[error(
         "a bug has stopped this client's background work: see standard error, and connect anew"
     )]
@@ -122,10 +126,11 @@ impl Error {
             Self::ReadVersionAlreadySet => 2010,
             Self::UsedAfterCommit => 2017,
             Self::NoVersionstamp => 2021,
+            Self::ReadOnly => 2023,
             Self::TransactionTooLarge { .. } | Self::TooManyItems { .. } => 2101,
             Self::KeyTooLarge { .. } => 2102,
             Self::ValueTooLarge { .. } => 2103,
-            Self::CorruptShardMap | Self::Broken => 4100,
+            Self::CorruptShardMap | Self::CorruptRestoreNotice | Self::Broken => 4100,
             Self::Refused(_) => 6000,
         }
     }

@@ -37,6 +37,7 @@ mod error;
 pub mod founding;
 mod options;
 mod position;
+mod restores;
 mod scan;
 mod transaction;
 
@@ -56,6 +57,7 @@ pub use ledgerline_protocol::{
 };
 pub use options::{Options, SystemKeys};
 pub use position::{BadPosition, Position};
+pub use restores::{Continuity, RestoreNotice};
 pub use scan::{KeySelector, Page, Scan};
 pub use transaction::{Claims, Epoch, Transaction};
 

@@ -19,6 +19,8 @@ pub struct Options {
     pub size_limit: usize,
     pub priority: Priority,
     pub system_keys: SystemKeys,
+    /// Makes the commit fail if the transaction has written.
+    pub read_only: bool,
     /// Whether reads see the transaction's own earlier writes.
     pub read_your_writes: bool,
     /// Whether snapshot reads see the transaction's own earlier writes.
@@ -47,6 +49,7 @@ impl Default for Options {
             size_limit: TRANSACTION_BYTES_MAX,
             priority: Priority::Normal,
             system_keys: SystemKeys::Hidden,
+            read_only: false,
             read_your_writes: true,
             snapshot_read_your_writes: true,
             bypass_unreadable: false,

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use ledgerline_client::{self as client, Database, KeyRange, Version};
 
-use crate::{Claims, Error, Result, Row, Scan, Store, Transaction};
+use crate::{Claims, Continuity, Error, Result, Row, Scan, Store, Transaction};
 
 impl Store for Database {
     type Transaction = client::Transaction;
@@ -38,6 +38,10 @@ impl Transaction for client::Transaction {
         let scan = if reverse { scan.reverse() } else { scan };
         let page = if snapshot { self.snapshot().get_range(scan) } else { self.get_range(scan) };
         Ok(page.await?.rows)
+    }
+
+    async fn continuity(&self, range: &KeyRange, since: Version) -> Result<Continuity> {
+        Ok(self.continuity(range, since).await?)
     }
 
     fn set(&self, key: Vec<u8>, value: Vec<u8>) {

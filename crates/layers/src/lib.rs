@@ -18,4 +18,6 @@ pub use foundationdb_tuple as tuple;
 struct Guide;
 
 pub use elements::packed_elements;
-pub use store::{Claims, Epoch, Error, Result, Row, Scan, Store, Transaction, range_of};
+pub use store::{
+    Claims, Continuity, Epoch, Error, Result, Row, Scan, Store, Transaction, range_of,
+};

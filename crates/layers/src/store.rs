@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use ledgerline_client::ErrorKind;
-pub use ledgerline_client::{Claims, Epoch};
+pub use ledgerline_client::{Claims, Continuity, Epoch};
 use ledgerline_protocol::{KeyRange, Version};
 
 use crate::tuple::{PackError, Subspace};
@@ -24,6 +24,13 @@ pub enum Error {
     /// A layer has written nothing, because it could not keep its rows right. Retrying cannot help.
     #[error("{0}")]
     Refused(String),
+    /// The query might have missed records. Retrying helps only once the index has been built.
+    #[error("index {index} may be incomplete, since {why}: run `RecordStore::reindex`")]
+    IndexNotBuilt { index: u16, why: String },
+    /// A restore has undone changes that the reader has seen, so its copy may have records that the
+    /// store lacks, and lack others. It must discard its copy and its cursor.
+    #[error("the store was restored to a time before this cursor: sync afresh, without a cursor")]
+    SyncAfresh,
 }
 
 impl Error {
@@ -32,7 +39,10 @@ impl Error {
         match self {
             Self::Client(error) => error.kind() == ErrorKind::Unknown,
             Self::Foreign { not_committed, .. } => !not_committed,
-            Self::Inconsistent(_) | Self::Refused(_) => false,
+            Self::Inconsistent(_)
+            | Self::Refused(_)
+            | Self::IndexNotBuilt { .. }
+            | Self::SyncAfresh => false,
         }
     }
 }
@@ -131,6 +141,14 @@ pub trait Transaction {
     fn get(&self, key: Vec<u8>) -> impl Future<Output = Result<Option<Bytes>>>;
     /// Returns fewer rows than the limit only if there are no more.
     fn scan(&self, scan: Scan) -> impl Future<Output = Result<Vec<Row>>>;
+    /// A store that keeps no record of restores reports none.
+    fn continuity(
+        &self,
+        _: &KeyRange,
+        _since: Version,
+    ) -> impl Future<Output = Result<Continuity>> {
+        std::future::ready(Ok(Continuity::Unbroken))
+    }
 
     fn set(&self, key: Vec<u8>, value: Vec<u8>);
     fn clear(&self, key: Vec<u8>);

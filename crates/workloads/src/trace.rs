@@ -7,7 +7,7 @@ use std::{cell::RefCell, fmt, time::Duration};
 
 use bytes::Bytes;
 use futures::future::{Either, join};
-use ledgerline_layers::{Claims, Error, Result, Row, Scan, Store, Transaction};
+use ledgerline_layers::{Claims, Continuity, Error, Result, Row, Scan, Store, Transaction};
 use ledgerline_protocol::{KeyRange, Version};
 use ledgerline_runtime::{Instant, Runtime};
 use serde::{Deserialize, Serialize};
@@ -191,6 +191,14 @@ impl<T: Transaction> Transaction for Traced<'_, T> {
 
     fn scan(&self, scan: Scan) -> impl Future<Output = Result<Vec<Row>>> {
         self.read(self.inner.scan(scan))
+    }
+
+    fn continuity(
+        &self,
+        range: &KeyRange,
+        since: Version,
+    ) -> impl Future<Output = Result<Continuity>> {
+        self.inner.continuity(range, since)
     }
 
     fn set(&self, key: Vec<u8>, value: Vec<u8>) {

@@ -11,7 +11,7 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_client::{Database, ErrorKind, Transaction};
+use ledgerline_client::{Database, ErrorKind, RestoreNotice, Transaction};
 use ledgerline_protocol::{KeyRange, METADATA_VERSION_KEY, Versionstamp};
 
 use super::{lanes::Lane, plan::Goal};
@@ -61,6 +61,7 @@ impl Checkpoint {
             }
             tx.clear_range(LANES.begin, LANES.end);
             write_key(&tx, CHECKPOINT_KEY, self);
+            self.notice(false).write(&tx);
             Ok(())
         };
         settle(database, begin).await
@@ -141,11 +142,16 @@ impl Checkpoint {
             if Self::read(&tx).await?.is_some() {
                 self.check(&tx).await?;
                 tx.clear(CHECKPOINT_KEY);
+                self.notice(true).write(&tx);
                 tx.set_versionstamped_value(METADATA_VERSION_KEY, [0; Versionstamp::BYTES + 4]);
             }
             Ok(())
         };
         settle(database, finish).await
+    }
+
+    fn notice(&self, is_finished: bool) -> RestoreNotice {
+        RestoreNotice { range: self.goal.range.clone(), version: self.goal.version, is_finished }
     }
 
     async fn check(&self, tx: &Transaction) -> Result<()> {

@@ -17,7 +17,7 @@ mod sorted_log;
 use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
-use ledgerline_client::{Database, Options, Priority};
+use ledgerline_client::{Database, Options, Priority, RestoreNotice};
 use ledgerline_protocol::{KeyRange, Version, limits::VERSIONS_PER_SECOND};
 use ledgerline_runtime::File;
 
@@ -101,6 +101,7 @@ pub async fn restore(
         Some(resumed) => resumed,
         None => begin(database, catalog, request, &mut on_progress).await?,
     };
+    RestoreNotice::wait_until_heard(database).await?;
 
     let (version, total) = (plan.goal.version, plan.stages.iter().map(Stage::bytes).sum());
     let mut done = plan.stages[..checkpoint.stage].iter().map(Stage::bytes).sum();

@@ -1,6 +1,10 @@
 use std::ffi::{CStr, c_char, c_int, c_void};
 
-use super::{FDBNetworkOption, boundary::status, fdb_bool_t, fdb_error_t};
+use super::{
+    FDBNetworkOption,
+    boundary::{bytes, status},
+    fdb_bool_t, fdb_error_t,
+};
 use crate::{
     error::Code,
     network::{self, API_VERSIONS, Hook, Network},
@@ -46,14 +50,15 @@ pub extern "C" fn fdb_get_client_version() -> *const c_char {
     CLIENT_VERSION.as_ptr()
 }
 
-/// No network option has any effect. Those for TLS fail: Ledgerline finds its certificate by itself.
+/// No network option has any effect. Those for TLS fail, since Ledgerline finds its certificate by
+/// itself, and so do knobs that would change a limit.
 #[unsafe(no_mangle)]
-pub extern "C" fn fdb_network_set_option(
+pub unsafe extern "C" fn fdb_network_set_option(
     option: FDBNetworkOption,
-    _value: *const u8,
-    _value_length: c_int,
+    value: *const u8,
+    value_length: c_int,
 ) -> fdb_error_t {
-    status(|| options::NETWORK.find(option).map(drop))
+    status(|| options::set_network_option(option, unsafe { bytes(value, value_length) }?))
 }
 
 #[unsafe(no_mangle)]

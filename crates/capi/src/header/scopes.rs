@@ -69,7 +69,11 @@ pub fn all() -> Vec<Scope> {
         ("RETRYABLE_NOT_COMMITTED", 50002, "It did not commit, and another attempt may."),
     ];
     let scopes = [
-        ("NetworkOption", "NET_OPTION", entries(&options::NETWORK, |()| "")),
+        (
+            "NetworkOption",
+            "NET_OPTION",
+            entries(&options::NETWORK, |_| "No effect. One that sets a size limit is unsupported."),
+        ),
         ("DatabaseOption", "DB_OPTION", entries(&options::DATABASE, describe_for_database)),
         ("TransactionOption", "TR_OPTION", entries(&options::TRANSACTION, describe)),
         ("StreamingMode", "STREAMING_MODE", modes.into()),
@@ -117,6 +121,11 @@ fn describe(option: TransactionOption) -> &'static str {
         ReportConflictingKeys => "After a conflict, special keys name a range that caused it.",
         SpecialKeySpaceEnableWrites => "Allows writes to special keys.",
         BypassUnreadable => "Reads see versionstamped writes as they were given.",
+        LockAware => "Undoes read_lock_aware. A database is never locked.",
+        ReadLockAware => "Without lock_aware, a commit that writes fails with 2023.",
+        SpecialKeySpaceRelaxed => {
+            "A read across modules of special keys fails with 2108, not 2112."
+        }
         IncludePortInAddress => "Addresses come with their ports, as always from API version 630.",
     }
 }

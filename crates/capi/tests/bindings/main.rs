@@ -28,6 +28,12 @@ fn python() {
 }
 
 #[test]
+fn every_option_of_foundationdb_is_honoured_refused_or_changes_no_result() {
+    let cluster = Cluster::start();
+    run(&mut python_script(&cluster, TESTS, "test_options.py"));
+}
+
+#[test]
 fn random_transactions_get_the_answers_that_foundationdb_gave() {
     let cluster = Cluster::start();
     let expected = include_str!("../python/differential.expected");

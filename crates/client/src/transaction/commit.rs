@@ -120,6 +120,9 @@ fn seal(context: CallContext, attempt: &mut Attempt, options: &Options) -> Resul
     let is_read_only = attempt.writes.bytes() == 0;
     attempt.note_unfinished_reads();
     if !is_read_only {
+        if options.read_only {
+            return Err(Error::ReadOnly);
+        }
         attempt.fit_within(options.size_limit.min(TRANSACTION_BYTES_MAX))?;
     }
     let reads = attempt.take_reads();

@@ -247,6 +247,10 @@ impl Transaction {
         Ok(CallContext { shared, attempt_number, deadline, caches_reads, bulk_scans })
     }
 
+    pub(crate) fn connection(&self) -> &Arc<Connection> {
+        &self.shared.connection
+    }
+
     fn state(&self) -> MutexGuard<'_, State> {
         self.shared.state.lock()
     }

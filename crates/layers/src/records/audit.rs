@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 
 use super::{
-    COUNTERS, Entries, HEADER, Head, RECORDS, Record, RecordId, RecordStore, Slot, Stored, Usage,
+    COUNTERS, Entries, HEADER, Head, RECORDS, RECOUNT, Record, RecordId, RecordStore, Slot, Stored,
+    Usage, index_state::VERSION_COUNTERS,
 };
 use crate::{Error, Result, Row, Scan, Transaction, ensure, range_of, tuple};
+
+type Part = (RecordId, usize);
 
 impl<R: Record> RecordStore<R> {
     /// Reads the whole store, which must be small enough for one transaction, and returns its
@@ -13,16 +16,23 @@ impl<R: Record> RecordStore<R> {
     /// change and counter, and nothing more.
     pub async fn audit(&self, transaction: &impl Transaction) -> Result<Vec<Slot<R>>> {
         let rows = transaction.scan(Scan::of(range_of(&self.space))).await?;
-        let (parts, header) = (self.key(&RECORDS), self.key(&HEADER));
+        let [parts, header, mark] = [RECORDS, HEADER, RECOUNT].map(|it| self.key(&it));
+        let versions = self.key(&(COUNTERS, VERSION_COUNTERS));
         let (parts, derived): (Vec<_>, Vec<_>) = rows
             .into_iter()
-            .filter(|(key, _)| *key != header)
+            .filter(|(key, _)| *key != header && *key != mark)
             .partition(|(key, _)| key.starts_with(&parts));
-        let slots = self.slots(&parts)?;
+        let (slots, leftover) = self.slots(&parts)?;
+        if let Some((id, number)) = leftover {
+            let why = format!("part {number} of record {id} is left over: see `recount`");
+            return Err(Error::Inconsistent(why));
+        }
 
         let mut expected = self.derived_rows(&slots)?;
         for (key, value) in derived {
             let (name, expected) = (key.escape_ascii(), expected.remove(&key[..]));
+            // The counter of a version that no record has any longer stays, at zero.
+            let expected = expected.or_else(|| key.starts_with(&versions).then(|| vec![0; 8]));
             let Some(expected) = expected else {
                 return Err(Error::Inconsistent(format!("no record calls for the row {name}")));
             };
@@ -39,11 +49,15 @@ impl<R: Record> RecordStore<R> {
         }
     }
 
-    fn slots(&self, mut rows: &[Row]) -> Result<Vec<Slot<R>>> {
-        let mut slots = Vec::new();
+    /// The records in `rows`, and the first part that belongs to none, by its id and number.
+    pub(super) fn slots(&self, mut rows: &[Row]) -> Result<(Vec<Slot<R>>, Option<Part>)> {
+        let (mut slots, mut leftover) = (Vec::new(), None);
         while let Some((key, first)) = rows.first() {
             let (_, id, number): (u16, RecordId, usize) = self.space.unpack(key)?;
-            ensure!(number == 0, "part {number} of record {id} is left over");
+            if number != 0 {
+                (leftover, rows) = (leftover.or(Some((id, number))), &rows[1..]);
+                continue;
+            }
             let parts;
             (parts, rows) = rows.split_at(Head::decode(first)?.parts().min(rows.len()));
             for (number, (key, _)) in parts.iter().enumerate() {
@@ -51,12 +65,12 @@ impl<R: Record> RecordStore<R> {
             }
             slots.push(Slot::decode(id, Stored::assemble(id, first, &parts[1..])?)?);
         }
-        Ok(slots)
+        Ok((slots, leftover))
     }
 
     fn derived_rows(&self, slots: &[Slot<R>]) -> Result<BTreeMap<Vec<u8>, Vec<u8>>> {
         let mut rows = BTreeMap::new();
-        let mut usage = Usage::default();
+        let mut counters = BTreeMap::<_, i64>::new();
         for slot in slots {
             let (id, entries) = (slot.id, Entries::of(slot.record.as_ref()));
             let is_current = slot.stored.entries()?.is_none_or(|listed| listed == entries);
@@ -68,13 +82,16 @@ impl<R: Record> RecordStore<R> {
             rows.extend(slot.change().map(|change| {
                 (self.change_key(change.at), tuple::pack(&(change.revision, change.deleted)))
             }));
-            usage.records += i64::from(slot.record.is_some());
-            usage.bytes += slot.bytes() as i64;
-            usage.changes += slot.revision() as i64;
+            let usage = slot.usage().counters().map(|(it, n)| (self.key(&(COUNTERS, it)), n));
+            let versions = slot.stored.index_versions().0.into_iter();
+            for (key, amount) in versions.map(|it| (self.version_counter(it), 1)).chain(usage) {
+                *counters.entry(key).or_default() += amount;
+            }
         }
-        for (counter, total) in usage.counters() {
-            rows.insert(self.key(&(COUNTERS, counter)), total.to_le_bytes().to_vec());
+        for (counter, _) in Usage::default().counters() {
+            counters.entry(self.key(&(COUNTERS, counter))).or_default();
         }
+        rows.extend(counters.into_iter().map(|(key, total)| (key, total.to_le_bytes().to_vec())));
         Ok(rows)
     }
 }

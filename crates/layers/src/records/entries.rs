@@ -4,11 +4,14 @@ use std::collections::BTreeSet;
 
 use bytes::{Buf, BufMut};
 
-use super::{IndexId, Record};
+use super::{IndexId, IndexVersion, Record};
 use crate::{
     Error, Result,
     tuple::{self, TuplePack},
 };
+
+/// Begins the item of a list that holds the versions of the indexes. No packed tuple begins so.
+const VERSIONS_TAG: u8 = 0xff;
 
 /// Collects what [`Record::index`] lists.
 pub struct IndexEntries<'a>(&'a mut Entries);
@@ -50,5 +53,38 @@ impl Entries {
             entries.0.insert(entry.ok_or_else(cut_short)?.into());
         }
         Ok(entries)
+    }
+}
+
+/// The versions of the indexes with which a record was saved. They are the first item of its list,
+/// unless there are none: the tag, and then each index and its version, of two bytes each.
+#[derive(Debug, Default, PartialEq)]
+pub(super) struct IndexVersions(pub BTreeSet<(IndexId, IndexVersion)>);
+
+impl IndexVersions {
+    /// Those of the present definitions.
+    pub fn of<R: Record>(record: Option<&R>) -> Self {
+        Self(record.iter().flat_map(|_| R::INDEX_VERSIONS).copied().collect())
+    }
+
+    pub fn encode_into(&self, list: &mut Vec<u8>) -> Result<()> {
+        if !self.0.is_empty() {
+            let too_many = |_| Error::Refused("there are too many versions of indexes".into());
+            list.put_u16_le((1 + 4 * self.0.len()).try_into().map_err(too_many)?);
+            list.put_u8(VERSIONS_TAG);
+            self.0.iter().flat_map(|it| [it.0, it.1]).for_each(|number| list.put_u16_le(number));
+        }
+        Ok(())
+    }
+
+    /// Also returns the rest of the list.
+    pub fn decode(list: &[u8]) -> (Self, &[u8]) {
+        let split = || {
+            let (length, rest) = list.split_first_chunk()?;
+            let (item, rest) = rest.split_at_checked(u16::from_le_bytes(*length).into())?;
+            let pairs = item.strip_prefix(&[VERSIONS_TAG])?.chunks_exact(4);
+            Some((Self(pairs.map(|mut it| (it.get_u16_le(), it.get_u16_le())).collect()), rest))
+        };
+        split().unwrap_or((Self::default(), list))
     }
 }

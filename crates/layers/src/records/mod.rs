@@ -8,13 +8,17 @@
 //! (INDEXES, index, value, id)
 //! (CHANGES, stamp, id)       (revision, deleted); only each record's latest change is kept
 //! (COUNTERS, counter)        changed by atomic add, so writers of different records never conflict
+//! (COUNTERS, 3, index, version)  how many records were saved with that version of the index
+//! (RECOUNT)                  a mark, while `recount` runs
 //! ```
 //!
 //! A deleted record leaves its first row behind, so that devices that sync later learn of it.
 
 mod audit;
 mod entries;
+mod index_state;
 mod progress;
+mod recount;
 mod slot;
 mod write;
 
@@ -23,14 +27,14 @@ use std::marker::PhantomData;
 use bytes::Bytes;
 use entries::Entries;
 pub use entries::IndexEntries;
-use futures::future::try_join3;
+use futures::future::{try_join, try_join3};
 use ledgerline_client::Error as ClientError;
 use ledgerline_protocol::{KeyRange, Version, Versionstamp, key_after};
 pub use slot::Slot;
 use slot::{Head, Stored};
 
 use crate::{
-    Error, Result, Row, Scan, Transaction, ensure, range_of,
+    Continuity, Error, Result, Row, Scan, Transaction, ensure, range_of,
     tuple::{self, Subspace, TuplePack, TupleUnpack},
 };
 
@@ -41,11 +45,17 @@ const RECORDS: u16 = 1;
 const INDEXES: u16 = 2;
 const CHANGES: u16 = 3;
 const COUNTERS: u16 = 4;
+const RECOUNT: u16 = 5;
 
 pub type RecordId = u64;
 pub type IndexId = u16;
+pub type IndexVersion = u16;
 
 pub trait Record: Sized {
+    /// A version for each index, to be raised whenever [`Self::index`] lists other entries in it.
+    /// With one, a query knows from a counter whether the index is built. Without, it reads records.
+    const INDEX_VERSIONS: &[(IndexId, IndexVersion)] = &[];
+
     fn encode(&self) -> Vec<u8>;
     fn decode(bytes: Bytes) -> Option<Self>;
     /// Lists the record's index entries, which must depend on nothing but the record. A later
@@ -137,21 +147,42 @@ impl<R: Record> RecordStore<R> {
         Stored::assemble(id, &first, &rest)
     }
 
-    /// The records that have changed since `cursor`, in the order of their latest commits.
+    /// The records that have changed since `cursor`, in the order of their latest commits. Fails with
+    /// [`Error::SyncAfresh`] if a restore has put the store back to before the cursor.
     pub async fn changes(
         &self,
         transaction: &impl Transaction,
         cursor: Option<Cursor>,
         limit: usize,
     ) -> Result<Vec<Change>> {
-        let begin = cursor.map_or_else(|| self.key(&CHANGES), |cursor| self.change_key(cursor));
-        // With `bypass_unreadable`, this transaction's own changes would show from there on.
+        self.scan_changes(transaction, |scan| scan, cursor, limit).await
+    }
+
+    async fn scan_changes(
+        &self,
+        transaction: &impl Transaction,
+        isolation: fn(Scan) -> Scan,
+        cursor: Option<Cursor>,
+        limit: usize,
+    ) -> Result<Vec<Change>> {
+        // With `bypass_unreadable`, this transaction's own changes would show from the end on.
         let end = self.key(&(CHANGES, tuple::Versionstamp::complete([0xff; 10], 0)));
-        let range = KeyRange::new(key_after(&begin).min(end.clone().into()), end);
+        let log = KeyRange::new(self.key(&CHANGES), end);
+        let begin = cursor.map_or(log.begin.clone(), |cursor| key_after(&self.change_key(cursor)));
+        let range = KeyRange::new(begin.min(log.end.clone()), log.end.clone());
+        let since = cursor.map_or(Version(0), |cursor| cursor.stamp.version);
         // Until the client has it, a change of this transaction might sort anywhere.
         transaction.read_version().await?;
-        let rows = transaction.scan(Scan::of(range).limit(limit)).await?;
-        rows.iter().map(|row| self.decode_change(row)).collect()
+        let rows = transaction.scan(isolation(Scan::of(range).limit(limit)));
+        match try_join(rows, transaction.continuity(&log, since)).await? {
+            (rows, Continuity::Unbroken) => {
+                rows.iter().map(|row| self.decode_change(row)).collect()
+            }
+            (_, Continuity::Rewound) => Err(Error::SyncAfresh),
+            (_, Continuity::Restoring) => {
+                Err(Error::Refused("the store is being restored: sync when that has ended".into()))
+            }
+        }
     }
 
     /// A scan of a whole index, for [`Self::entries`].
@@ -170,6 +201,7 @@ impl<R: Record> RecordStore<R> {
         Scan::of(KeyRange::new(begin, end))
     }
 
+    /// Fails with [`Error::IndexNotBuilt`] rather than miss a record that the index lacks.
     pub async fn entries<V: for<'a> TupleUnpack<'a>>(
         &self,
         transaction: &impl Transaction,
@@ -179,15 +211,14 @@ impl<R: Record> RecordStore<R> {
             let (_, _, value, id): (u16, IndexId, V, RecordId) = self.space.unpack(key)?;
             Ok((value, id))
         };
-        transaction.scan(scan).await?.iter().map(entry).collect()
+        let is_built = self.check_built(transaction, self.index_of(&scan.range)?);
+        try_join(transaction.scan(scan), is_built).await?.0.iter().map(entry).collect()
     }
 
     /// Conflicts with every writer of the store, so read it in a transaction that writes nothing.
     pub async fn usage(&self, transaction: &impl Transaction) -> Result<Usage> {
         let [records, bytes, changes] = Usage::default().counters().map(async |(counter, _)| {
-            let value = transaction.get(self.key(&(COUNTERS, counter))).await?;
-            let value = value.map_or(Ok([0; 8]), |value| value[..].try_into());
-            value.map(i64::from_le_bytes).map_err(|_| Error::Inconsistent("bad counter".into()))
+            decode_counter(transaction.get(self.key(&(COUNTERS, counter))).await?.as_ref())
         });
         let (records, bytes, changes) = try_join3(records, bytes, changes).await?;
         Ok(Usage { records, bytes, changes })
@@ -222,4 +253,9 @@ impl<R: Record> RecordStore<R> {
         tuple::pack_into(tuple, &mut key);
         key
     }
+}
+
+fn decode_counter(value: Option<&Bytes>) -> Result<i64> {
+    let value = value.map_or(Ok([0; 8]), |value| value[..].try_into());
+    value.map(i64::from_le_bytes).map_err(|_| Error::Inconsistent("bad counter".into()))
 }

@@ -3,7 +3,10 @@
 use bytes::{Buf, BufMut, Bytes};
 use ledgerline_protocol::Versionstamp;
 
-use super::{Change, Cursor, Record, RecordId, entries::Entries};
+use super::{
+    Change, Cursor, Record, RecordId, Usage,
+    entries::{Entries, IndexVersions},
+};
 use crate::{Error, Result, Row, ensure};
 
 /// Records are cut into parts of this size, well under the limit on values.
@@ -66,6 +69,12 @@ impl<R> Slot<R> {
         self.stored.length().unwrap_or(0)
     }
 
+    /// The record's share of the counters.
+    pub(super) fn usage(&self) -> Usage {
+        let (bytes, changes) = (self.bytes() as i64, self.revision() as i64);
+        Usage { records: self.record.is_some().into(), bytes, changes }
+    }
+
     pub(super) fn decode(id: RecordId, stored: Stored) -> Result<Self>
     where
         R: Record,
@@ -111,12 +120,16 @@ impl Stored {
         self.head.is_none_or(|head| head.length.is_none() || head.list_length.is_some())
     }
 
+    pub fn index_versions(&self) -> IndexVersions {
+        IndexVersions::decode(&self.body[self.length().unwrap_or(0)..]).0
+    }
+
     /// The index entries that were written with the record. `None` if it has no list of them.
     pub fn entries(&self) -> Result<Option<Entries>> {
         match self.head {
-            Some(Head { length: Some(length), list_length, .. }) => {
-                list_length.map(|_| Entries::decode(&self.body[length..])).transpose()
-            }
+            Some(Head { length: Some(length), list_length, .. }) => list_length
+                .map(|_| Entries::decode(IndexVersions::decode(&self.body[length..]).1))
+                .transpose(),
             _ => Ok(Some(Entries::default())),
         }
     }

@@ -17,7 +17,7 @@ use ledgerline_protocol::{KeyRange, key_after};
 
 use super::{
     CHANGES, COUNTERS, INDEXES, RECORDS, Record, RecordId, RecordStore, Usage,
-    entries::Entries,
+    entries::{Entries, IndexVersions},
     slot::{Head, PART_BYTES, Stored},
 };
 use crate::{Claims, Epoch, Error, Result, Scan, Transaction, packed_elements, range_of, tuple};
@@ -40,6 +40,7 @@ struct Replacement {
     /// The new record, and its list.
     body: Vec<u8>,
     entries: Entries,
+    versions: IndexVersions,
 }
 
 impl Replacement {
@@ -47,9 +48,11 @@ impl Replacement {
         let (record, entries) = (new.map(Record::encode), Entries::of(new));
         let length = record.as_ref().map(Vec::len);
         let mut body = record.unwrap_or_default();
+        let versions = IndexVersions::of(new);
+        versions.encode_into(&mut body)?;
         entries.encode_into(&mut body)?;
         let listed = old.entries()?.unwrap_or_default();
-        Ok(Self { id, old, listed, found: Entries::default(), length, body, entries })
+        Ok(Self { id, old, listed, found: Entries::default(), length, body, entries, versions })
     }
 }
 
@@ -104,7 +107,7 @@ impl<R: Record> RecordStore<R> {
     /// It refuses the cursor of another process, type of record or store.
     ///
     /// Each step looks at `limit` rows. It clears the entries that belong to no record, and saves again
-    /// each record that lists other entries than it calls for, or has no list.
+    /// each record that lists other entries than it calls for, has other versions, or has no list.
     pub async fn reindex(
         &self,
         transaction: &impl Transaction,
@@ -139,7 +142,9 @@ impl<R: Record> RecordStore<R> {
             let (listed, due) = (slot.stored.entries()?, Entries::of(slot.record.as_ref()));
             let own = &listed.as_ref().unwrap_or(&due).0;
             strays.extend(found.0.difference(own).map(|it| (slot.id, self.entry_key(slot.id, it))));
-            if reached.contains(&slot.id) && listed != Some(due) {
+            let has_versions =
+                slot.stored.index_versions() == IndexVersions::of(slot.record.as_ref());
+            if reached.contains(&slot.id) && (listed != Some(due) || !has_versions) {
                 changes.push(Replacement::new(slot.id, slot.stored, slot.record.as_ref())?);
             }
         }
@@ -214,6 +219,7 @@ impl<R: Record> RecordStore<R> {
             ids.insert(id).then_some(()).ok_or_else(|| written_twice(id))?;
         }
         let (is_destroyed, mut growth) = (self.is_destroyed(claims), Usage::default());
+        let mut version_growth = BTreeMap::<_, i64>::new();
         for mut change in changes {
             if is_destroyed {
                 (change.old, change.listed) = Default::default();
@@ -228,6 +234,12 @@ impl<R: Record> RecordStore<R> {
             growth.records += i64::from(new.is_some()) - i64::from(old.is_some());
             growth.bytes += new.unwrap_or(0) as i64 - old.unwrap_or(0) as i64;
             growth.changes += 1;
+            let (old, new) = (change.old.index_versions().0, change.versions.0);
+            old.difference(&new).for_each(|&it| *version_growth.entry(it).or_default() -= 1);
+            new.difference(&old).for_each(|&it| *version_growth.entry(it).or_default() += 1);
+        }
+        for (version, amount) in version_growth {
+            transaction.add(self.version_counter(version), amount);
         }
         for (counter, amount) in growth.counters() {
             if amount != 0 {

@@ -1,5 +1,7 @@
 //! The record store and the queue, on whichever store the parent module's `run` gives them.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use futures::future::{join, try_join_all};
 use ledgerline_client::Error as ClientError;
@@ -7,7 +9,7 @@ use ledgerline_layers::{
     Error, Scan, Store, Transaction,
     queue::Queue,
     range_of,
-    records::{IndexEntries, Record, RecordId, RecordStore, Usage},
+    records::{IndexEntries, IndexId, IndexVersion, Record, RecordId, RecordStore, Usage},
     tuple::{Subspace, Versionstamp, pack},
 };
 
@@ -18,10 +20,17 @@ const BY_LENGTH: u16 = 1;
 const BY_LOWER_CASE_WORD: u16 = 2;
 
 /// Release 2 of the application has one index of release 1 changed, one dropped, and one added.
+/// Releases 3 and 4 are like 1 and 2, with versions for their indexes.
 #[derive(Debug, PartialEq)]
 pub struct Text<const RELEASE: u8 = 1>(pub String);
 
 impl<const RELEASE: u8> Record for Text<RELEASE> {
+    const INDEX_VERSIONS: &[(IndexId, IndexVersion)] = match RELEASE {
+        3 => &[(BY_WORD, 1), (BY_LENGTH, 1)],
+        4 => &[(BY_LENGTH, 2), (BY_LOWER_CASE_WORD, 1)],
+        _ => &[],
+    };
+
     fn encode(&self) -> Vec<u8> {
         self.0.clone().into()
     }
@@ -32,7 +41,7 @@ impl<const RELEASE: u8> Record for Text<RELEASE> {
 
     fn index(&self, entries: &mut IndexEntries<'_>) {
         let words = self.0.split_whitespace();
-        if RELEASE == 1 {
+        if RELEASE % 2 == 1 {
             words.for_each(|word| entries.add(BY_WORD, word));
             entries.add(BY_LENGTH, self.0.len());
         } else {
@@ -117,6 +126,26 @@ impl<S: Store, const RELEASE: u8> Texts<'_, S, RELEASE> {
     async fn containing(&self, word: &str) -> Vec<RecordId> {
         let (tx, scan) = (self.0.begin(), self.1.index_equal(BY_WORD, word));
         self.1.entries::<String>(&tx, scan).await.unwrap().iter().map(|entry| entry.1).collect()
+    }
+
+    fn release<const OTHER: u8>(&self) -> Texts<'_, S, OTHER> {
+        Texts(self.0, RecordStore::new(space()))
+    }
+
+    async fn save_many(&self, ids: Range<RecordId>, text: &str) {
+        let text = Text(text.into());
+        let save =
+            async |tx: &_| self.1.save_all(tx, ids.clone().map(|id| (id, Some(&text)))).await;
+        self.0.transact(save).await.unwrap();
+    }
+
+    /// How many records have `word`, in any case. `None` if that index is not built.
+    async fn count(&self, word: &str) -> Option<usize> {
+        let scan = self.1.index_equal(BY_LOWER_CASE_WORD, word);
+        match self.1.entries::<String>(&self.0.begin(), scan).await {
+            Err(Error::IndexNotBuilt { index: BY_LOWER_CASE_WORD, .. }) => None,
+            entries => Some(entries.unwrap().len()),
+        }
     }
 
     async fn reindex(&self, limit: usize) {
@@ -381,6 +410,102 @@ fn a_record_without_a_list_in_a_large_store_is_refused_until_that_is_reindexed()
         texts.reindex(200).await;
         texts.save(0, "new").await;
         texts.audit().await.unwrap();
+    });
+}
+
+/// Through each step of adding an index, a query gives every record or fails.
+async fn add_an_index<const OLD: u8, const NEW: u8>(store: &impl Store, padding: usize) {
+    let (texts, text) = (Texts::with(store, &[]).await, format!("Milk{}", " ".repeat(padding)));
+    let (old, new) = (texts.release::<OLD>(), texts.release::<NEW>());
+    old.save_many(0..60, &text).await;
+    assert_eq!(old.containing("Milk").await.len(), 60);
+    assert_eq!(new.count("milk").await, None);
+    new.save_many(20..40, &text).await;
+    let mut cursor = None;
+    while let Some(next) = new.reindex_step(cursor, 40).await.unwrap() {
+        cursor = Some(next);
+        let count = new.count("milk").await;
+        assert!(matches!(count, None | Some(60)), "{count:?} of 60 records");
+    }
+    assert_eq!(new.count("milk").await, Some(60));
+    old.save(60, "Milk").await;
+    assert_eq!(new.count("milk").await, None);
+    new.delete(60).await;
+    assert_eq!(new.count("milk").await, Some(60));
+    new.audit().await.unwrap();
+}
+
+#[test]
+fn a_query_on_an_index_that_is_half_built_fails() {
+    run(async |store| {
+        for padding in [0, 20_000] {
+            add_an_index::<1, 2>(&store, padding).await;
+            add_an_index::<1, 4>(&store, padding).await;
+            add_an_index::<3, 4>(&store, padding).await;
+        }
+    });
+}
+
+#[test]
+fn in_a_large_store_a_version_notices_one_record_of_another_release_wherever_it_is() {
+    run(async |store| {
+        let (old, text) = (Texts::with(&store, &[]).await, "Milk".to_owned() + &" ".repeat(20_000));
+        let new = old.release::<4>();
+        new.save_many(0..30, &text).await;
+        old.save(30, "Milk").await;
+        new.save_many(31..60, &text).await;
+        assert_eq!(new.count("milk").await, None);
+    });
+}
+
+#[test]
+fn the_oldest_records_do_not_vouch_for_an_index_in_which_they_do_not_belong() {
+    run(async |store| {
+        let (old, blank) = (Texts::with(&store, &[]).await, " ".repeat(20_000));
+        old.save_many(0..30, &blank).await;
+        old.save(30, "Milk").await;
+        old.next_release().save_many(31..60, &blank).await;
+        assert_eq!(old.next_release().count("milk").await, None);
+    });
+}
+
+#[test]
+fn a_query_sees_its_own_saves_and_conflicts_with_no_writer_of_other_values() {
+    run(async |store| {
+        for padding in [0, 20_000] {
+            let texts = Texts::with(&store, &[]).await;
+            texts.save_many(0..60, &format!("a{}", " ".repeat(padding))).await;
+            let (tx, scan) = (begin(&store), texts.1.index_equal(BY_WORD, "b"));
+            for id in [0, 1, 59] {
+                texts.1.save(&tx, id, &Text("b".into())).await.unwrap();
+            }
+            assert_eq!(texts.1.entries::<String>(&tx, scan).await.unwrap().len(), 3);
+            texts.save(2, "c").await;
+            tx.commit().await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn recounting_mends_what_a_double_save_of_an_earlier_build_left() {
+    run(async |store| {
+        let texts = Texts::with(&store, &[]).await;
+        texts.save_many(1..250, "a").await;
+        texts.save_without_list(0, &" ".repeat(25_000)).await;
+        let (tx, log) = (begin(&store), range_of(&space().subspace(&3)));
+        tx.clear(tx.scan(Scan::of(log).reverse().limit(1)).await.unwrap()[0].0.to_vec());
+        tx.clear(space().pack(&(2, BY_LENGTH, 25_000, 0)));
+        tx.commit().await.unwrap();
+        texts.save_without_list(0, "short").await;
+        assert_eq!(texts.1.usage(&begin(&store)).await.unwrap().records, 251);
+
+        let writer = async {
+            for id in [3, 260, 200, 3] {
+                texts.save(id, "longer").await;
+            }
+        };
+        join(texts.1.recount(&store), writer).await.0.unwrap();
+        assert_eq!(texts.audit().await.unwrap(), 251);
     });
 }
 

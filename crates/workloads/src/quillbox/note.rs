@@ -3,7 +3,7 @@
 
 use arrayvec::{ArrayString, ArrayVec};
 use bytes::Bytes;
-use ledgerline_layers::records::{IndexEntries, IndexId, Record};
+use ledgerline_layers::records::{IndexEntries, IndexId, IndexVersion, Record};
 use rand::{Rng, RngCore, SeedableRng, rngs::SmallRng};
 use rand_distr::StandardNormal;
 use serde::{Deserialize, Serialize};
@@ -82,6 +82,8 @@ fn word<const LETTERS: usize>(seed: u64) -> ArrayString<LETTERS> {
 }
 
 impl Record for Note {
+    const INDEX_VERSIONS: &[(IndexId, IndexVersion)] = &[(BY_TIME, 1), (BY_TITLE, 1), (BY_TAG, 1)];
+
     fn encode(&self) -> Vec<u8> {
         let bytes = Vec::with_capacity(64 + self.body.len());
         let mut bytes = postcard::to_extend(self, bytes).expect("a vector has room");
