@@ -369,7 +369,8 @@ fn a_cursor_that_is_carried_to_other_definitions_leaves_no_stale_entry() {
             let new = old.next_release();
             let resumed = new.reindex_step(cursor, 100).await;
             new.delete(0).await;
-            assert!(new.containing("Milk").await.is_empty(), "a stale entry, after {rows} rows");
+            let milk = begin(&store).scan(new.1.index_equal(BY_WORD, "Milk")).await.unwrap();
+            assert!(milk.is_empty(), "a stale entry, after {rows} rows");
             new.reindex(3).await;
             new.audit().await.unwrap();
             outcomes.push(resumed);
