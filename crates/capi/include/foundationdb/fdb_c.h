@@ -69,6 +69,7 @@ typedef struct FDBMappedKeyValue {
 typedef enum { FDB_CLUSTER_OPTION_DUMMY_DO_NOT_USE = -1 } FDBClusterOption;
 
 typedef enum {
+  FDB_NET_OPTION_KNOB = 40, // No effect. One that sets a size limit is unsupported.
   FDB_NET_OPTION_TLS_CERT_BYTES = 42, // Unsupported.
   FDB_NET_OPTION_TLS_CERT_PATH = 43, // Unsupported.
   FDB_NET_OPTION_TLS_KEY_BYTES = 45, // Unsupported.
@@ -89,7 +90,6 @@ typedef enum {
   FDB_NET_OPTION_TRACE_SHARE_AMONG_CLIENT_THREADS = 37, // No effect.
   FDB_NET_OPTION_TRACE_INITIALIZE_ON_SETUP = 38, // No effect.
   FDB_NET_OPTION_TRACE_PARTIAL_FILE_SUFFIX = 39, // No effect.
-  FDB_NET_OPTION_KNOB = 40, // No effect.
   FDB_NET_OPTION_TLS_PLUGIN = 41, // No effect.
   FDB_NET_OPTION_BUGGIFY_ENABLE = 48, // No effect.
   FDB_NET_OPTION_BUGGIFY_DISABLE = 49, // No effect.
@@ -155,12 +155,17 @@ typedef enum {
   FDB_TR_OPTION_AUTOMATIC_IDEMPOTENCY = 505, // A forgotten commit fails with 1022, and is not retried.
   FDB_TR_OPTION_SNAPSHOT_RYW_ENABLE = 600, // Snapshot reads see earlier writes.
   FDB_TR_OPTION_SNAPSHOT_RYW_DISABLE = 601, // Snapshot reads see no earlier writes.
+  FDB_TR_OPTION_LOCK_AWARE = 700, // Undoes read_lock_aware. A database is never locked.
   FDB_TR_OPTION_USED_DURING_COMMIT_PROTECTION_DISABLE = 701, // A call during the commit fails alone.
+  FDB_TR_OPTION_READ_LOCK_AWARE = 702, // Without lock_aware, a commit that writes fails with 2023.
   FDB_TR_OPTION_REPORT_CONFLICTING_KEYS = 712, // After a conflict, special keys name a range that caused it.
+  FDB_TR_OPTION_SPECIAL_KEY_SPACE_RELAXED = 713, // A read across modules of special keys fails with 2108, not 2112.
   FDB_TR_OPTION_SPECIAL_KEY_SPACE_ENABLE_WRITES = 714, // Allows writes to special keys.
   FDB_TR_OPTION_BYPASS_UNREADABLE = 1100, // Reads see versionstamped writes as they were given.
   FDB_TR_OPTION_INITIALIZE_NEW_DATABASE = 300, // Unsupported.
   FDB_TR_OPTION_AUTHORIZATION_TOKEN = 2000, // Unsupported.
+  FDB_TR_OPTION_ENABLE_REPLICA_CONSISTENCY_CHECK = 4000, // Unsupported.
+  FDB_TR_OPTION_CONSISTENCY_CHECK_REQUIRED_REPLICAS = 4001, // Unsupported.
   FDB_TR_OPTION_CAUSAL_WRITE_RISKY = 10, // No effect.
   FDB_TR_OPTION_CAUSAL_READ_RISKY = 20, // No effect.
   FDB_TR_OPTION_CAUSAL_READ_DISABLE = 21, // No effect.
@@ -181,18 +186,13 @@ typedef enum {
   FDB_TR_OPTION_LOG_TRANSACTION = 404, // No effect.
   FDB_TR_OPTION_TRANSACTION_LOGGING_MAX_FIELD_LENGTH = 405, // No effect.
   FDB_TR_OPTION_SERVER_REQUEST_TRACING = 406, // No effect.
-  FDB_TR_OPTION_LOCK_AWARE = 700, // No effect.
-  FDB_TR_OPTION_READ_LOCK_AWARE = 702, // No effect.
   FDB_TR_OPTION_USE_PROVISIONAL_PROXIES = 711, // No effect.
-  FDB_TR_OPTION_SPECIAL_KEY_SPACE_RELAXED = 713, // No effect.
   FDB_TR_OPTION_TAG = 800, // No effect.
   FDB_TR_OPTION_AUTO_THROTTLE_TAG = 801, // No effect.
   FDB_TR_OPTION_SPAN_PARENT = 900, // No effect.
   FDB_TR_OPTION_EXPENSIVE_CLEAR_COST_ESTIMATION_ENABLE = 1000, // No effect.
   FDB_TR_OPTION_USE_GRV_CACHE = 1101, // No effect.
   FDB_TR_OPTION_MAX_GRV_QUEUE_DELAY = 1103, // No effect.
-  FDB_TR_OPTION_ENABLE_REPLICA_CONSISTENCY_CHECK = 4000, // No effect.
-  FDB_TR_OPTION_CONSISTENCY_CHECK_REQUIRED_REPLICAS = 4001, // No effect.
 } FDBTransactionOption;
 
 typedef enum {
@@ -373,10 +373,9 @@ int fdb_get_max_api_version(void);
 
 const char *fdb_get_client_version(void);
 
-// No network option has any effect. Those for TLS fail: Ledgerline finds its certificate by itself.
-fdb_error_t fdb_network_set_option(FDBNetworkOption option,
-                                   const uint8_t *_value,
-                                   int _value_length);
+// No network option has any effect. Those for TLS fail, since Ledgerline finds its certificate by
+// itself, and so do knobs that would change a limit.
+fdb_error_t fdb_network_set_option(FDBNetworkOption option, const uint8_t *value, int value_length);
 
 fdb_error_t fdb_setup_network(void);
 
