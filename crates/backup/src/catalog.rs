@@ -39,6 +39,10 @@ impl Catalog {
         Ok(Self { repository, id, manifest, epoch })
     }
 
+    pub fn id(&self) -> BackupId {
+        self.id
+    }
+
     /// The versions that can be restored, oldest first.
     pub fn windows(&self) -> Vec<RangeInclusive<Version>> {
         self.manifest.windows()
@@ -139,9 +143,17 @@ impl Catalog {
     pub async fn start_of_last(&self, span: Duration, now: Duration) -> Result<Version> {
         let (clock, newest) = (self.clock(Version(0)).await?, self.newest()?);
         let start = clock.time_at(newest).and_then(|end| end.min(now).checked_sub(span));
-        let by_clocks = start.and_then(|start| clock.versions_at(start));
+        let by_clocks = start.and_then(|start| clock.first_version_at(start));
         let by_versions = clock.count_back(newest, span);
-        Ok(by_clocks.map_or(Version(0), |versions| by_versions.min(*versions.start())))
+        Ok(by_clocks.map_or(Version(0), |version| by_versions.min(version)))
+    }
+
+    /// The oldest version that is left after an expiry of what comes before `version`.
+    pub fn oldest_kept(&self, version: Version) -> Result<Version> {
+        let version = version.min(self.newest()?);
+        let starts = || self.manifest.usable_snapshots().map(|it| it.last);
+        let needed = self.manifest.snapshot_for(version).map(|it| it.last);
+        Ok(needed.or_else(|| starts().find(|&start| start > version)).unwrap_or(version))
     }
 
     /// Every file that has not expired. It goes on after a page that cannot be read.

@@ -111,7 +111,25 @@ impl Clock {
 
     /// The lowest and the highest version that can have been the last one committed by a time since
     /// 1970. Beyond the readings, that is as far as versions can have got without a leap.
+    ///
+    /// Every jump of the clock over `time` counts, even one that was taken back: it may have been an
+    /// outage, and the readings that seem to correct it may be the wrong ones.
     pub(crate) fn versions_at(&self, time: Duration) -> Option<RangeInclusive<Version>> {
+        self.versions_among(time, |_, _| true)
+    }
+
+    /// The lowest version at which the clock showed `time`, or else jumped over it.
+    pub(crate) fn first_version_at(&self, time: Duration) -> Option<Version> {
+        let shown = self.versions_among(time, |from, to| from.disagreement(to) <= DOUBT_MAX);
+        Some(*shown.or_else(|| self.versions_at(time))?.start())
+    }
+
+    /// Like [`Self::versions_at`], but goes only by the neighbouring readings that `count`.
+    fn versions_among(
+        &self,
+        time: Duration,
+        count: impl Fn(ClockReading, ClockReading) -> bool,
+    ) -> Option<RangeInclusive<Version>> {
         let (time, first, last) = (micros(time), self.readings.first()?, self.readings.last()?);
         let mut bounds = Vec::new();
         if time <= first.unix_micros {
@@ -120,9 +138,9 @@ impl Clock {
         if time >= last.unix_micros {
             bounds.extend([last.version, last.version_at(time)]);
         }
-        for (index, pair) in self.readings.windows(2).enumerate() {
+        for pair in self.readings.windows(2) {
             let (from, to) = (pair[0], pair[1]);
-            if (from.unix_micros..=to.unix_micros).contains(&time) && !self.is_detour(index, time) {
+            if (from.unix_micros..=to.unix_micros).contains(&time) && count(from, to) {
                 let estimate =
                     |it: ClockReading| it.version_at(time).max(from.version).min(to.version);
                 bounds.extend([estimate(from), estimate(to)]);
@@ -135,31 +153,11 @@ impl Clock {
     /// committed long before.
     pub(crate) fn is_in_outage(&self, time: Duration) -> bool {
         let time = micros(time);
-        self.readings.windows(2).enumerate().any(|(index, pair)| {
+        self.readings.windows(2).any(|pair| {
             let (from, to) = (pair[0], pair[1]);
             (from.unix_micros.saturating_add(DOUBT_MAX)..to.unix_micros).contains(&time)
                 && to.unix_micros.saturating_sub(from.time_at(to.version)) > DOUBT_MAX
-                && !self.is_detour(index, time)
         })
-    }
-
-    /// Whether the clock jumped over `time` after the reading at `index` only because it was wrong:
-    /// it came back later, or was itself coming back, and no outage can have been there at that time.
-    fn is_detour(&self, index: usize, time: u64) -> bool {
-        let (before, after) = self.readings.split_at(index + 1);
-        let (from, to) = (before[index], after[0]);
-        let time_of = |reading: &ClockReading| reading.unix_micros;
-        let (latest, earliest) =
-            (before.iter().map(time_of).max(), after.iter().map(time_of).min());
-        let run =
-            |readings| steady(readings).map(|(_, micros)| micros).fold(0, u64::saturating_add);
-        let not_before = self.readings[0].unix_micros.saturating_add(run(before));
-        let not_after = after[after.len() - 1].unix_micros.saturating_sub(run(after));
-        let outage = not_before.saturating_sub(DOUBT_MAX)..=not_after.saturating_add(DOUBT_MAX);
-        from.disagreement(to) > DOUBT_MAX
-            && !outage.contains(&time)
-            && (earliest.is_some_and(|it| from.unix_micros <= it && it < time)
-                || latest.is_some_and(|it| time < it && it <= to.unix_micros))
     }
 
     /// A version from which it has surely taken `span` to get to `end`, or else zero.
@@ -222,11 +220,13 @@ mod tests {
     }
 
     #[test]
-    fn a_clock_that_was_wrong_for_a_moment_spoils_no_other_time() {
-        for wrong in [0, 2 * MONTH] {
+    fn a_clock_that_was_wrong_for_a_moment_leaves_the_times_that_it_jumped_over_in_doubt() {
+        for (wrong, found) in [(0, [[50, 130], [200, 200]]), (2 * MONTH, [[50, 50], [90, 200]])] {
             let offset = |second| if (10..13).contains(&second) { wrong } else { MONTH };
             let clock = clock((0..30).map(|second| (second, offset(second) + second)));
-            assert_eq!([50, 200].map(|time| at(&clock, 10 * MONTH + time)), [[50, 50], [200, 200]]);
+            assert_eq!([50, 200].map(|time| at(&clock, 10 * MONTH + time)), found);
+            let first = [5, 20].map(|it| clock.first_version_at(Duration::from_secs(MONTH + it)));
+            assert_eq!(first, [5, 20].map(|second| Some(Version(second * SECOND))));
         }
     }
 

@@ -48,6 +48,8 @@ fn an_expiry_keeps_its_days_whichever_clock_is_wrong() {
     let ahead = backup(|at| (at, START + at + late(at, 30 * DAY)));
     assert_eq!(kept_from(&ahead, 14 * DAY, 100 * SECOND), 0);
     assert_eq!(kept_from(&ahead, 14 * DAY, 30 * DAY + 100 * SECOND), 0, "on that machine");
+    let briefly = backup(|at| (at, START + at + if at / SECOND == 9 { 30 * DAY } else { 0 }));
+    assert_eq!(kept_from(&briefly, 30 * SECOND, 100 * SECOND), 70 * SECOND, "expiry goes on");
     let leapt = backup(|at| (at + late(at, 99 * DAY), START + at + late(at, 30 * DAY)));
     assert_eq!(kept_from(&leapt, 30 * SECOND, 100 * SECOND), 69 * SECOND, "a break is not counted");
     let behind = |at| if at < 95 * SECOND { DAY } else { 0 };
@@ -62,8 +64,10 @@ fn a_time_gives_its_version_or_an_error_although_a_clock_was_wrong() {
     };
     let at = |catalog: &Catalog, seconds| block_on(catalog.version_at(time(seconds * SECOND)));
     let briefly = wrong_in(10..13, 30 * DAY);
-    assert_eq!(at(&briefly, 50).unwrap(), Version(50 * SECOND));
-    assert!(matches!(at(&briefly, 101), Err(Error::EndsEarlier(_))));
+    assert_eq!(at(&briefly, 5).unwrap(), Version(5 * SECOND));
+    let outcome = at(&briefly, 50);
+    assert!(matches!(outcome, Err(Error::TimeInDoubt { to, .. }) if to == Version(50 * SECOND)));
+    assert!(at(&briefly, 101).is_err());
 
     let outcome = at(&wrong_in(10..60, 40 * SECOND), 70);
     let both = (Version(30 * SECOND), Version(70 * SECOND));
@@ -109,11 +113,9 @@ proptest! {
 
     #[test]
     fn no_mixture_of_mishaps_spoils_a_time_at_which_the_clock_was_right(
-        mut mishaps in vec(mishap(), 101),
+        mishaps in vec(mishap(), 101),
         keep in 0..200u64,
     ) {
-        // A clock that is wrong at either end looks just like one that is right there.
-        (mishaps[0].2, mishaps[100].2) = (Some(0), Some(0));
         // The version, the true time and the clock's error, in seconds.
         let moments = mishaps.iter().scan((0, 0, 0), |at, &(outage, leap, error)| {
             *at = (at.0 + 1 + leap, at.1 + 1 + outage, error.unwrap_or(at.2));
@@ -140,9 +142,7 @@ proptest! {
     }
 }
 
-/// Known issue: outage-taken-for-wrong-clock. As above, but the clock is wrong from the first reading on.
 #[test]
-#[should_panic(expected = "took the wrong clock's word")]
 fn a_time_is_in_doubt_although_the_clock_was_wrong_when_the_backup_began() {
     let catalog = backup(|at| {
         let outage = if at > 50 * SECOND { 1800 * SECOND } else { 0 };
