@@ -33,7 +33,7 @@ impl FromStr for ClusterFile {
 
     fn from_str(text: &str) -> Result<Self, ClusterFileError> {
         let mut lines =
-            text.lines().map(str::trim).filter(|l| !l.is_empty() && !l.starts_with('#'));
+            lines_of(text).map(str::trim).filter(|l| !l.is_empty() && !l.starts_with('#'));
         let line = lines.next().filter(|_| lines.next().is_none());
         let (name, seeds) =
             line.and_then(|it| it.split_once('@')).ok_or(ClusterFileError::Shape)?;
@@ -41,6 +41,8 @@ impl FromStr for ClusterFile {
             ("ledgerline", id) => {
                 u64::from_str_radix(id, 16).map_err(|_| ClusterFileError::Shape)?
             }
+            // A slip in our own form must not pass for FoundationDB's, and so name another cluster.
+            (kind, _) if is_slip(kind) => return Err(ClusterFileError::Shape),
             _ => codec::checksum(name.as_bytes()),
         };
         let requires_tls = seeds.split(',').any(|seed| seed.trim().ends_with(TLS_MARK));
@@ -59,7 +61,7 @@ impl ClusterFile {
             let parts = line.split(',').map(|part| part.trim_end().trim_end_matches(TLS_MARK));
             Vec::from_iter(parts.map(|part| format!("{part}{TLS_MARK}"))).join(",") + "\n"
         };
-        text.lines().map(mark).collect()
+        lines_of(text).map(mark).collect()
     }
 }
 
@@ -69,6 +71,17 @@ impl Address {
         let (host, port) = text.trim().rsplit_once(':')?;
         (!host.is_empty() && port.parse::<u16>().is_ok()).then(|| Self::new(text.trim()))
     }
+}
+
+/// Some editors begin a file with a byte order mark.
+fn lines_of(text: &str) -> std::str::Lines<'_> {
+    text.trim_start_matches('\u{feff}').lines()
+}
+
+/// Whether `kind` is `ledgerline` but for its case, or for spaces, quotes or invisible characters.
+fn is_slip(kind: &str) -> bool {
+    kind.trim_matches(|it: char| !it.is_ascii_alphanumeric() && it != '_')
+        .eq_ignore_ascii_case("ledgerline")
 }
 
 fn parse_address(text: &str) -> Result<Address, ClusterFileError> {
@@ -95,6 +108,19 @@ mod tests {
         assert_eq!("db1:4500".parse::<ClusterFile>(), Err(ClusterFileError::Shape));
         let no_port = ClusterFileError::Address("db1".into());
         assert_eq!("ledgerline:2a@db1".parse::<ClusterFile>(), Err(no_port));
+    }
+
+    #[test]
+    fn what_an_editor_adds_names_no_other_cluster() {
+        let parse = |text: &str| text.parse::<ClusterFile>();
+        for text in ["ledgerline:2a@db1:4500", "# ours\r\ndocker:docker@db1:4500\r\n"] {
+            let marked = format!("\u{feff}{text}");
+            assert_eq!(parse(&marked), Ok(parse(text).unwrap()));
+            assert_eq!(ClusterFile::requiring_tls(&marked), ClusterFile::requiring_tls(text));
+        }
+        for kind in ["Ledgerline", "ledgerline ", "\u{200b}ledgerline", "'ledgerline"] {
+            assert_eq!(parse(&format!("{kind}:2a@db1:4500")), Err(ClusterFileError::Shape));
+        }
     }
 
     #[test]
