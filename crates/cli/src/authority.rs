@@ -19,7 +19,6 @@ use crate::{files, units::DAY};
 const AUTHORITY_FILE: &str = "authority.pem";
 const AUTHORITY_LIFETIME: Duration = DAY.saturating_mul(30 * 365);
 const KINDS: [Trust; 3] = [Trust::Node, Trust::Operator, Trust::Client];
-const CERTIFICATE_HEADING: &str = "-----BEGIN CERTIFICATE-----";
 
 pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
@@ -52,16 +51,39 @@ impl Authority {
             }
             read => read
                 .map_err(Into::into)
-                .and_then(|pem| Self::from_pem(str::from_utf8(&pem)?))
+                .and_then(|pem| Self::from_pem(&pem))
                 .with_context(|| format!("cannot use the authority in {}", path.display())),
         }
     }
 
-    fn from_pem(pem: &str) -> Result<Self> {
-        let (key, certificate) =
-            pem.split_at(pem.find(CERTIFICATE_HEADING).context("no certificate")?);
-        let issuer = Issuer::new(authority_parameters(), KeyPair::from_pem(key)?);
-        Ok(Self { issuer, certificate: certificate.into() })
+    /// Takes a key and its certificate in any order. Further certificates are trusted too.
+    fn from_pem(text: &[u8]) -> Result<Self> {
+        let blocks = pem::parse_many(text)?;
+        let (chain, others): (Vec<_>, Vec<_>) =
+            blocks.into_iter().partition(|block| block.tag() == "CERTIFICATE");
+        let key = others.iter().find(|block| block.tag() == "PRIVATE KEY").context(
+            "it has no unencrypted private key in PKCS #8: `openssl pkcs8 -topk8 -nocrypt` makes one",
+        )?;
+        let (key, der) = (KeyPair::try_from(key.contents())?, chain.first());
+        let der = der.context("no certificate")?.contents();
+        let (_, own) = x509_parser::parse_x509_certificate(der)?;
+        let may_sign = own.key_usage()?.is_none_or(|usage| usage.value.key_cert_sign());
+        ensure!(own.is_ca() && may_sign, "its first certificate may not sign others");
+        ensure!(own.validity().is_valid(), "its certificate has expired, or is not valid yet");
+
+        let issuer = Issuer::from_ca_cert_der(&der.into(), key)?;
+        let sample = CertificateParams::default().signed_by(&KeyPair::generate()?, &issuer)?;
+        let (_, sample) = x509_parser::parse_x509_certificate(sample.der())?;
+        ensure!(
+            sample.verify_signature(Some(own.public_key())).is_ok(),
+            "its key is not that of its first certificate"
+        );
+        ensure!(
+            sample.issuer().as_raw() == own.subject().as_raw(),
+            "its name repeats a field, and cannot be copied: issue certificates with its own tools"
+        );
+        let config = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
+        Ok(Self { issuer, certificate: pem::encode_many_config(&chain, config) })
     }
 
     /// The text of a certificate file with a new key.
@@ -117,4 +139,30 @@ fn common_name(name: &str) -> DistinguishedName {
     let mut distinguished = DistinguishedName::new();
     distinguished.push(DnType::CommonName, name);
     distinguished
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ones_own_authority_issues_files_that_verify_or_is_refused() {
+        let (key, mut parameters) = (KeyPair::generate().unwrap(), authority_parameters());
+        parameters.distinguished_name = common_name("corp");
+        let own = parameters.self_signed(&key).unwrap();
+        let open = |key: &KeyPair, certificate: String| {
+            Authority::from_pem((certificate + &key.serialize_pem()).as_bytes())
+        };
+        let authority = open(&key, own.pem()).unwrap();
+        let file = authority.issue(Trust::Node, OffsetDateTime::now_utc() + DAY).unwrap();
+        let blocks = pem::parse_many(file).unwrap();
+        let [issued, signer] = [1, 2]
+            .map(|index| x509_parser::parse_x509_certificate(blocks[index].contents()).unwrap().1);
+        assert_eq!((issued.issuer(), blocks.len()), (signer.subject(), 3));
+        issued.verify_signature(Some(signer.public_key())).unwrap();
+
+        assert!(open(&KeyPair::generate().unwrap(), own.pem()).is_err(), "another key");
+        parameters.is_ca = IsCa::NoCa;
+        assert!(open(&key, parameters.self_signed(&key).unwrap().pem()).is_err(), "no authority");
+    }
 }
