@@ -32,11 +32,18 @@ groups:
           summary: No machine has room to replace a dead one. The logs will grow until commits stop. See `ledgerline status`.
 
       - alert: LedgerlineBackupBehind
-        expr: max by (job) (ledgerline_cluster_backup_behind) == 1
+        expr: max by (job) (ledgerline_cluster_backup_behind * ledgerline_cluster_backup_restorable + ledgerline_cluster_backup_failing) > 0
         for: 1m
         labels: {severity: page}
         annotations:
           summary: The backup is failing, or is more than ten seconds old. `ledgerline backup status` says why.
+
+      - alert: LedgerlineBackupEmpty
+        expr: max by (job) (ledgerline_cluster_backup_running - ledgerline_cluster_backup_restorable) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The backup can restore nothing until its first snapshot is complete. A higher `--snapshot-rate` hastens that.
 
       - alert: LedgerlineBackupGap
         expr: max by (job) (ledgerline_cluster_backup_gaps) > max by (job) (min_over_time(ledgerline_cluster_backup_gaps[1h]))

@@ -44,8 +44,9 @@ pub enum Error {
     #[error("the cluster has data in {0}, and nothing was written: pass --overwrite to replace it")]
     NotEmpty(KeyRange),
     #[error(
-        "another restore, of {range} as of version {version}, is unfinished: run its command again \
-         to resume it, or pass --overwrite to give it up"
+        "another restore, of {range} as of version {version}, is unfinished, and nothing was \
+         written: run its command again to resume it, restore all of those keys with --overwrite, \
+         or leave them half written with `ledgerline restore --abandon`"
     )]
     OtherRestore { range: KeyRange, version: Version },
     #[error(
@@ -58,6 +59,8 @@ pub enum Error {
          written: {0}. Set TMPDIR to a folder with room, or pass --overwrite to begin again"
     )]
     Scratch(String),
+    #[error("another restore is running, and nothing was written: try again when it has ended")]
+    RestoreRunning,
     #[error("another command has taken over this restore")]
     RestoreTakenOver,
     #[error("a system key cannot be read: {0}")]

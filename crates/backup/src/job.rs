@@ -191,7 +191,7 @@ pub async fn on_expired(database: &Database, catalog: &Catalog) -> Result<()> {
     as_system(database).try_run(forget).await
 }
 
-fn as_system(database: &Database) -> Database {
+pub(crate) fn as_system(database: &Database) -> Database {
     database.with_options(Options { timeout: database.options().timeout, ..Options::system() })
 }
 

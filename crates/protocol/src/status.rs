@@ -127,9 +127,9 @@ pub struct BackupReport {
 }
 
 impl BackupReport {
-    /// Whether the backup lags by more than it promises to.
+    /// Whether the backup fails, lags by more than it promises to, or can restore nothing yet.
     pub fn is_behind(&self) -> bool {
-        self.trouble.is_some() || self.lag > Some(Duration::from_secs(10))
+        self.trouble.is_some() || self.lag.is_none_or(|lag| lag > Duration::from_secs(10))
     }
 }
 

@@ -17,7 +17,7 @@ use ledgerline_protocol::{KeyRange, METADATA_VERSION_KEY, Versionstamp};
 use super::{lanes::Lane, plan::Goal};
 use crate::{
     Error, Result,
-    job::{read_key, write_key},
+    job::{as_system, read_key, write_key},
 };
 
 const CHECKPOINT_KEY: &[u8] = b"\xff/restore/job";
@@ -40,10 +40,19 @@ impl Checkpoint {
         read_key(tx, CHECKPOINT_KEY).await
     }
 
-    /// Fails if the target range has data, which the restore would destroy.
-    pub(super) async fn check_empty(tx: &Transaction, range: &KeyRange) -> Result<()> {
-        if let Some(Self { goal: Goal { range, version, .. }, .. }) = Self::read(tx).await? {
+    /// Fails if a restore of `range` would destroy data without leave, or leave the keys of an
+    /// unfinished one half written.
+    pub(super) async fn check_may_begin(
+        tx: &Transaction,
+        range: &KeyRange,
+        may_overwrite: bool,
+    ) -> Result<()> {
+        let is_replaced = |other: &Self| may_overwrite && range.covers(&other.goal.range);
+        if let Some(other) = Self::read(tx).await?.filter(|other| !is_replaced(other)) {
+            let Goal { range, version, .. } = other.goal;
             return Err(Error::OtherRestore { range, version });
+        } else if may_overwrite {
+            return Ok(());
         }
         let first = tx.get_range(ledgerline_client::Scan::from(range).limit(1)).await?;
         if first.rows.is_empty() { Ok(()) } else { Err(Error::NotEmpty(range.clone())) }
@@ -54,10 +63,10 @@ impl Checkpoint {
         let begin = async |tx: Transaction| {
             if Self::read(&tx).await?.is_some_and(|found| found.id == self.id) {
                 return Ok(());
-            } else if may_overwrite {
+            }
+            Self::check_may_begin(&tx, range, may_overwrite).await?;
+            if may_overwrite {
                 tx.clear_range(&range.begin, &range.end);
-            } else {
-                Self::check_empty(&tx, range).await?;
             }
             tx.clear_range(LANES.begin, LANES.end);
             write_key(&tx, CHECKPOINT_KEY, self);
@@ -160,8 +169,19 @@ impl Checkpoint {
     }
 }
 
+/// Forgets the unfinished restore, and leaves its keys as they are. Returns its goal, if there was one.
+pub async fn abandon(database: &Database) -> Result<Option<Goal>> {
+    let abandon = async |tx: Transaction| {
+        let found = Checkpoint::read(&tx).await?;
+        tx.clear(CHECKPOINT_KEY);
+        tx.clear_range(LANES.begin, LANES.end);
+        Ok(found.map(|it| it.goal))
+    };
+    as_system(database).try_run(abandon).await
+}
+
 /// Runs a transaction that is safe to repeat, until its outcome is known.
-async fn settle<T, F>(database: &Database, body: impl Fn(Transaction) -> F) -> Result<T>
+pub(super) async fn settle<T, F>(database: &Database, body: impl Fn(Transaction) -> F) -> Result<T>
 where
     F: Future<Output = Result<T>>,
 {

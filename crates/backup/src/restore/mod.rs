@@ -7,14 +7,16 @@
 //!
 //! Until it returns, the range holds a mixture of versions that nobody should use. But nothing locks
 //! it, so a restore that was interrupted goes on only after an [`audit`] of what it had written.
+//! A cluster has one restore at a time, and a [`lease`] keeps a second command from one that runs.
 
 mod audit;
 mod checkpoint;
 mod lanes;
+mod lease;
 mod plan;
 mod sorted_log;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
 use ledgerline_client::{Database, Options, Priority, RestoreNotice};
@@ -28,7 +30,8 @@ use self::{
     plan::{Base, Plan, Stage},
 };
 pub use self::{
-    checkpoint::Checkpoint,
+    checkpoint::{Checkpoint, abandon},
+    lease::{Unfinished, unfinished, with_lease},
     plan::{Goal, Moment, Sizes},
 };
 use crate::{Catalog, Error, Repository, Result, manifest::Object, spawned};
@@ -44,7 +47,7 @@ pub struct Request {
     /// The keys to restore. Not empty, and within the user keys.
     pub range: KeyRange,
     pub moment: Moment,
-    /// Whether to clear the range if it has data, and to give up another unfinished restore.
+    /// Whether to clear the range if it has data, and so to replace an unfinished restore within it.
     pub may_overwrite: bool,
     pub sizes: Sizes,
     /// Where a restore that is resumed sorts the log that it had replayed, if that is long. It need
@@ -55,6 +58,11 @@ pub struct Request {
 /// How far a restore has got, in bytes of the backup's files.
 #[derive(Clone, Copy, Debug)]
 pub enum Progress {
+    /// A new restore has found its version, and that version's time since 1970. Nothing has changed yet.
+    Chosen {
+        version: Version,
+        time: Option<Duration>,
+    },
     Verifying {
         done: u64,
         total: u64,
@@ -163,10 +171,12 @@ async fn begin(
     let (range, sizes) = (request.range.clone(), request.sizes);
     let goal = Goal { backup: catalog.id, range, version, snapshot: snapshot.number, sizes };
     let plan = Plan::new(catalog, goal.clone()).await?;
-    if !request.may_overwrite {
-        // Checked again when the restore begins, but verifying may take hours.
-        database.try_run(async |tx| Checkpoint::check_empty(&tx, &goal.range).await).await?;
-    }
+    // Checked again when the restore begins, but verifying may take hours.
+    let check =
+        async |tx| Checkpoint::check_may_begin(&tx, &goal.range, request.may_overwrite).await;
+    database.try_run(check).await?;
+    let time = catalog.clock(version).await?.time_at(version);
+    on_progress(Progress::Chosen { version, time });
 
     let (runtime, total) = (database.runtime(), plan.stages.iter().map(Stage::bytes).sum());
     let files = stream::iter(plan.stages.iter().flat_map(Stage::files).cloned().map(Ok));

@@ -1,6 +1,7 @@
 //! `ledgerline backup`: starts, watches, stops, verifies and thins out a continuous backup.
 
 use std::{
+    io::{self, IsTerminal},
     ops::RangeInclusive,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
@@ -9,8 +10,9 @@ use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use ledgerline_backup::{
-    Catalog, Clock, Error, Repository,
+    Catalog, Error, Repository,
     job::{self, Schedule, Status},
+    restore::{self, Unfinished},
 };
 use ledgerline_client::Database;
 use ledgerline_protocol::Version;
@@ -21,7 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::ClusterArgs;
 use crate::{
     object_stores::{Location, RealStores},
-    terminal::{Progress, say},
+    terminal::{Consent, Progress, say},
 };
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
@@ -30,6 +32,8 @@ const WORKER_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long `status` waits for the store, to learn what has expired. A worker soon learns that too.
 const STORE_TIMEOUT_IF_RUNNING: Duration = Duration::from_secs(1);
 const STORE_TIMEOUT_IF_STOPPED: Duration = Duration::from_secs(20);
+/// A script needs no `--yes` to keep this much. Less is what a slip of the unit gives.
+const KEEP_UNASKED_MIN: Duration = crate::units::DAY;
 
 #[derive(Subcommand)]
 pub enum Backup {
@@ -53,7 +57,7 @@ pub enum Backup {
     },
     /// Read every object of a backup, name any that is damaged, and say what can be restored
     Verify(Source),
-    /// Delete what is needed only to restore to old moments
+    /// Delete what is needed only to restore to old moments. It asks first, except in a script that keeps a day or more
     Expire(Expire),
 }
 
@@ -88,6 +92,8 @@ pub struct Expire {
     source: Source,
     #[command(flatten)]
     before: Cutoff,
+    #[command(flatten)]
+    consent: Consent,
 }
 
 #[derive(Args)]
@@ -120,15 +126,12 @@ impl Backup {
         match self {
             Self::Start(start) => start.run().await,
             Self::Status { cluster, json } => {
-                let status = status(&cluster.connect_available().await?).await?;
-                Ok(match (status, json) {
-                    (status, true) => say!("{:#}", status_json(status.as_ref())),
-                    (Some(status), false) => say!("{}", describe(&status)),
-                    (None, false) => say!("There is no backup: see `ledgerline backup start`."),
-                }?)
+                show_status(&cluster.connect_available().await?, json).await
             }
-            Self::Stop { cluster, now } => stop(&cluster.connect_available().await?, now).await,
-            Self::Verify(source) => verify(&source.load().await?.0).await,
+            Self::Stop { cluster, now } => stop(&cluster.connect_as_operator().await?, now).await,
+            Self::Verify(source) => {
+                verify(&source.load(ClusterArgs::connect_available).await?.0).await
+            }
             Self::Expire(expire) => expire.run().await,
         }
     }
@@ -139,7 +142,7 @@ impl Start {
         let rate = self.snapshot_rate.as_u64().try_into().context("--snapshot-rate cannot be 0")?;
         let schedule =
             Schedule { snapshot_interval: self.snapshot_every, snapshot_bytes_per_second: rate };
-        let database = self.cluster.connect_available().await?;
+        let database = self.cluster.connect_as_operator().await?;
         if let Location::Folder(folder) = Location::parse(&self.to)? {
             std::fs::create_dir_all(&folder).with_context(|| folder.display().to_string())?;
         }
@@ -165,19 +168,35 @@ impl Start {
     }
 }
 
-/// The cluster's word, less what the store says has expired since. `expire --from` tells no cluster.
-async fn status(database: &Database) -> Result<Option<Status>> {
-    let Some(mut status) = job::status(database).await? else { return Ok(None) };
-    let patience =
-        if status.job.is_running { STORE_TIMEOUT_IF_RUNNING } else { STORE_TIMEOUT_IF_STOPPED };
-    forget_expired(&mut status, patience).await;
-    Ok(Some(status))
+/// Prints the cluster's word, less what the store says has expired since. `expire --from` tells no
+/// cluster.
+async fn show_status(database: &Database, as_json: bool) -> Result<()> {
+    let (mut status, mut is_confirmed) = (job::status(database).await?, false);
+    if let Some(status) = &mut status {
+        let patience =
+            if status.job.is_running { STORE_TIMEOUT_IF_RUNNING } else { STORE_TIMEOUT_IF_STOPPED };
+        is_confirmed = forget_expired(status, patience).await;
+    }
+    if as_json {
+        return Ok(say!("{:#}", status_json(status.as_ref(), is_confirmed))?);
+    }
+    match status {
+        Some(status) => say!("{}", describe(&status, is_confirmed))?,
+        None => say!("There is no backup: see `ledgerline backup start`.")?,
+    }
+    if let Some(restore) = super::restore::describe_unfinished(database).await? {
+        say!("{restore}")?;
+    }
+    Ok(())
 }
 
-async fn forget_expired(status: &mut Status, patience: Duration) {
-    if let Ok(Ok(catalog)) = timeout(patience, load_catalog(&status.job.url)).await {
-        status.apply_expiry(&catalog);
-    }
+/// Returns whether the store has answered, with this backup.
+async fn forget_expired(status: &mut Status, patience: Duration) -> bool {
+    let load =
+        async { anyhow::Ok(Catalog::load(open(RealStores::HASTY, &status.job.url).await?).await?) };
+    let Ok(Ok(catalog)) = timeout(patience, load).await else { return false };
+    status.apply_expiry(&catalog);
+    catalog.id() == status.job.id
 }
 
 async fn stop(database: &Database, at_once: bool) -> Result<()> {
@@ -204,8 +223,8 @@ async fn stop(database: &Database, at_once: bool) -> Result<()> {
     }
     let mut status = job::stop(database).await?.context("the backup's job has gone")?;
     let patience = if at_once { STORE_TIMEOUT_IF_RUNNING } else { STORE_TIMEOUT_IF_STOPPED };
-    forget_expired(&mut status, patience).await;
-    Ok(say!("{}", describe(&status))?)
+    let is_confirmed = forget_expired(&mut status, patience).await;
+    Ok(say!("{}", describe(&status, is_confirmed))?)
 }
 
 /// The first status that is `wanted`, or the last once the backup has got no further for a while.
@@ -251,14 +270,32 @@ async fn verify(catalog: &Catalog) -> Result<()> {
 
 impl Expire {
     async fn run(self) -> Result<()> {
-        let (mut catalog, database) = self.source.load().await?;
-        let before = match self.before.keep {
-            Some(keep) => {
-                catalog.start_of_last(keep, SystemTime::now().duration_since(UNIX_EPOCH)?).await?
-            }
+        let (mut catalog, database) = self.source.load(ClusterArgs::connect_as_operator).await?;
+        let now = SystemTime::now().duration_since(UNIX_EPOCH)?;
+        let mut before = match self.before.keep {
+            Some(keep) => catalog.start_of_last(keep, now).await?,
             None => Version(self.before.before.expect("clap requires one of the two")),
         };
-        let deleted = catalog.expire_before(before).await?;
+        if let Some(database) = &database
+            && let Some(Unfinished { goal, .. }) = restore::unfinished(database).await?
+            && goal.backup == catalog.id()
+            && goal.version < before
+        {
+            say!("Version {} stays, for a restore that is unfinished.", goal.version)?;
+            before = goal.version;
+        }
+        let (kept, oldest) = (catalog.oldest_kept(before)?, *catalog.windows()[0].start());
+        if oldest < kept {
+            let clock = catalog.clock(Version(0)).await?;
+            let [from, to] = [oldest, kept].map(|version| moment(version, clock.time_at(version)));
+            say!("This deletes, for good, every moment from {from} until before {to}.")?;
+            let is_routine = self.before.keep >= Some(KEEP_UNASKED_MIN);
+            if !is_routine || io::stdin().is_terminal() {
+                self.consent.ask("expire")?;
+            }
+        }
+        // Not `before`: a snapshot that has been completed meanwhile would let more go than was shown.
+        let deleted = catalog.expire_before(kept).await?;
         say!("Deleted {deleted} objects.")?;
         if let Some(database) = database {
             job::on_expired(&database, &catalog)
@@ -271,11 +308,14 @@ impl Expire {
 
 impl Source {
     /// The backup, and its cluster if that is how it was found.
-    async fn load(&self) -> Result<(Catalog, Option<Database>)> {
+    async fn load(
+        &self,
+        connect: impl AsyncFn(&ClusterArgs) -> Result<Database>,
+    ) -> Result<(Catalog, Option<Database>)> {
         if let Some(url) = &self.from {
             return Ok((load_catalog(url).await?, None));
         }
-        let database = self.cluster.connect_available().await.context("without --from")?;
+        let database = connect(&self.cluster).await.context("without --from")?;
         let status = job::status(&database).await?;
         let status = status.context("this cluster has no backup: name one with --from")?;
         Ok((load_catalog(&status.job.url).await?, Some(database)))
@@ -283,8 +323,8 @@ impl Source {
 }
 
 /// A version of the backup, and its time.
-pub fn moment(clock: &Clock, version: Version) -> String {
-    match clock.time_at(version) {
+pub fn moment(version: Version, time: Option<Duration>) -> String {
+    match time {
         Some(time) => {
             format!("version {version} ({})", humantime::format_rfc3339_millis(UNIX_EPOCH + time))
         }
@@ -295,13 +335,13 @@ pub fn moment(clock: &Clock, version: Version) -> String {
 async fn print_windows(catalog: &Catalog) -> Result<()> {
     let clock = catalog.clock(Version(0)).await?;
     for window in catalog.windows() {
-        let [from, to] = [window.start(), window.end()].map(|version| moment(&clock, *version));
+        let [from, to] = [window.start(), window.end()].map(|&it| moment(it, clock.time_at(it)));
         say!("Restorable from {from} to {to}.")?;
     }
     Ok(())
 }
 
-fn describe(status @ Status { job, progress, .. }: &Status) -> String {
+fn describe(status @ Status { job, progress, .. }: &Status, is_confirmed: bool) -> String {
     let state = match (job.is_running, &progress.trouble) {
         (false, _) => "is stopped".into(),
         (true, None) => "is running".into(),
@@ -314,6 +354,8 @@ fn describe(status @ Status { job, progress, .. }: &Status) -> String {
         Some(lag) => format!("It can restore {windows}, which was {:.1} s ago.", lag.as_secs_f64()),
         None => "It can restore nothing until its first snapshot is complete.".into(),
     });
+    let doubt = "That is UNCONFIRMED: the store cannot be read from here, and may have less.";
+    lines.extend((!is_confirmed && !windows.is_empty()).then(|| doubt.into()));
     let gap = "Then comes a GAP: the logs were trimmed before it had copied them.";
     lines.extend(progress.is_mending.then(|| gap.into()));
     let snapshot = progress.snapshot_bytes.filter(|_| job.is_running);
@@ -322,7 +364,7 @@ fn describe(status @ Status { job, progress, .. }: &Status) -> String {
 }
 
 /// Scripts depend on these names: add to them, but change none.
-fn status_json(status: Option<&Status>) -> Value {
+fn status_json(status: Option<&Status>, is_confirmed: bool) -> Value {
     let progress = status.map(|status| status.progress.clone()).unwrap_or_default();
     let windows = progress.windows.iter();
     json!({
@@ -331,6 +373,7 @@ fn status_json(status: Option<&Status>) -> Value {
         "restorable_from": progress.windows.last().map_or(0, |window| window.start().0),
         "restorable_to": progress.restorable_to().unwrap_or_default(),
         "restorable": windows.map(|it| json!({"from": it.start(), "to": it.end()})).collect::<Value>(),
+        "confirmed_by_store": is_confirmed,
         "gaps": progress.gaps(),
         "lag_seconds": status.and_then(Status::lag).map(|lag| lag.as_secs_f64()),
         "snapshot_bytes": progress.snapshot_bytes,

@@ -190,6 +190,16 @@ impl ClusterArgs {
         }
         Ok(cluster.database)
     }
+
+    /// Like [`Self::connect_available`], for a command that would otherwise learn only at its end
+    /// that it may not write system keys.
+    async fn connect_as_operator(&self) -> Result<Database> {
+        anyhow::ensure!(
+            self.load()?.1.is_none_or(|tls| tls.kind() != ledgerline_protocol::Trust::Client),
+            "this needs a certificate of kind operator, not client"
+        );
+        self.connect_available().await
+    }
 }
 
 struct Cluster {

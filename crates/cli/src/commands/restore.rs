@@ -10,8 +10,9 @@ use bytesize::ByteSize;
 use clap::Args;
 use ledgerline_backup::{
     Error,
-    restore::{self, Moment, Request, Sizes},
+    restore::{self, Goal, Moment, Request, Sizes, Unfinished},
 };
+use ledgerline_client::Database;
 use ledgerline_protocol::Version;
 
 use super::{ClusterArgs, backup, range::RangeArgs};
@@ -28,7 +29,8 @@ pub struct Restore {
     cluster: ClusterArgs,
     /// The backup: file:///folder or s3://bucket/prefix[?endpoint=URL&region=NAME]
     #[arg(long, value_name = "URL", value_parser = backup::parse_url)]
-    from: String,
+    #[arg(required_unless_present = "abandon")]
+    from: Option<String>,
     /// Restore the data as of this version [default: the newest]
     #[arg(long, value_name = "VERSION")]
     version: Option<u64>,
@@ -40,12 +42,18 @@ pub struct Restore {
     /// Delete whatever the cluster has in those keys now
     #[arg(long)]
     overwrite: bool,
+    /// Restore nothing, but give up a restore that was cut short. Its keys stay half written
+    #[arg(long, conflicts_with_all = ["from", "version", "time", "overwrite", "prefix", "begin", "end"])]
+    abandon: bool,
 }
 
 impl Restore {
     pub async fn run(self) -> Result<()> {
+        let Some(from) = &self.from else {
+            return abandon(&self.cluster.connect_as_operator().await?).await;
+        };
         let range = self.range.range()?;
-        let catalog = backup::load_catalog(&self.from).await?;
+        let catalog = backup::load_catalog(from).await?;
         let moment = match (self.version, self.time) {
             (Some(version), _) => Moment::Version(Version(version)),
             (None, Some(time)) => Moment::Time(time),
@@ -53,10 +61,16 @@ impl Restore {
         };
         let (sizes, scratch) = (Sizes::default(), Arc::new(Scratch::default()));
         let request = Request { range, moment, may_overwrite: self.overwrite, sizes, scratch };
-        let database = self.cluster.connect_available().await?;
+        let database = self.cluster.connect_as_operator().await?;
 
         let (mut line, began, mut first_write) = (Progress::default(), Instant::now(), None);
         let on_progress = |progress| match progress {
+            restore::Progress::Chosen { version, time } => {
+                let clearing = if self.overwrite { ", in place of what is there" } else { "" };
+                let moment = backup::moment(version, time);
+                _ = say!("Restoring {} as of {moment}{clearing}.", self.range);
+                _ = say!("If this is interrupted, run the same command again, and it goes on.");
+            }
             restore::Progress::Verifying { done, total } => {
                 line.show(format!("Verified {} of {}", ByteSize(done), ByteSize(total)))
             }
@@ -75,11 +89,15 @@ impl Restore {
                 line.show(format!("Restored {done} of {total}, at {rate}/s"))
             }
         };
-        let outcome = restore::restore(&database, &catalog, &request, on_progress).await;
+        let work = restore::restore(&database, &catalog, &request, on_progress);
+        let outcome = restore::with_lease(&database, work).await;
         drop(line);
         // A version's time is only for the reader, so nothing fails for want of it.
         let moment = async |version| {
-            backup::moment(&catalog.clock(version).await.unwrap_or_default(), version)
+            backup::moment(
+                version,
+                catalog.clock(version).await.unwrap_or_default().time_at(version),
+            )
         };
         let restored = match outcome {
             Err(Error::EndsEarlier(end)) => {
@@ -96,4 +114,26 @@ impl Restore {
             began.elapsed().as_secs_f64(),
         )?)
     }
+}
+
+async fn abandon(database: &Database) -> Result<()> {
+    Ok(match restore::with_lease(database, restore::abandon(database)).await? {
+        Some(Goal { range, .. }) => say!("Gave up the restore. Keys in {range} stay half written."),
+        None => say!("No restore is unfinished."),
+    }?)
+}
+
+/// What an operator must know of the cluster's unfinished restore, if it has one.
+pub async fn describe_unfinished(database: &Database) -> Result<Option<String>> {
+    let describe = |Unfinished { goal: Goal { range, version, .. }, is_running }| {
+        let state = match is_running {
+            true => "is running. Keep applications away from those keys",
+            false => {
+                "was CUT SHORT, and those keys are half written. Run its command again to resume \
+                 it, or give it up with `ledgerline restore --abandon`"
+            }
+        };
+        format!("A restore of {range} as of version {version} {state}.")
+    };
+    Ok(restore::unfinished(database).await?.map(describe))
 }

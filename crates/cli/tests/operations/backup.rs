@@ -9,9 +9,10 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use ledgerline_backup::restore::{unfinished, with_lease};
 use ledgerline_cli::local::{LocalCluster, Plan};
 use ledgerline_client::{Database, KeyRange, Version};
-use ledgerline_protocol::status::Role;
+use ledgerline_protocol::{Trust, status::Role};
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::{
@@ -21,7 +22,9 @@ use tokio::{
     time::sleep,
 };
 
-use crate::{Fixture, LEDGERLINE, command, eventually, fill, finish, run, snapshot};
+use crate::{
+    Fixture, LEDGERLINE, command, eventually, fill, finish, monitoring::get_until, run, snapshot,
+};
 
 const OPERATIONS_GUIDE: &str = include_str!("../../../../docs/operations.md");
 /// Written by 3cd6cf4, under two epochs, with a page and an expiry. It is never changed.
@@ -149,7 +152,8 @@ async fn a_mistaken_clear_is_undone_in_the_live_cluster_by_its_time() {
 
     let restore = ["restore", "--from", from, "--prefix", "a/", "--time", &before];
     fixture.run(&restore).await.fails_with(&["has data", "--overwrite"]);
-    fixture.run(&[&restore[..], &["--overwrite"]].concat()).await.output();
+    let said = fixture.run(&[&restore[..], &["--overwrite"]].concat()).await.output();
+    assert!(said.starts_with("Restoring") && said.contains("Z), in place of"), "{said}");
     let expected = [("a/1", "one"), ("a/2", "two"), ("b/1", "new")];
     assert_eq!(snapshot(database).await.1, expected.map(|(key, value)| (key.into(), value.into())));
 
@@ -210,6 +214,81 @@ async fn damage_is_named_before_anything_is_written_and_a_killed_restore_goes_on
 }
 
 #[tokio::test]
+async fn a_restore_that_was_cut_short_shows_and_outlasts_other_restores_and_expiries() {
+    let (fixture, destination) = (Fixture::start(|_| {}).await, BackupFolder::new());
+    let (database, from) = (fixture.cluster.database(), &destination.url());
+    fill(database, "ada/", 50).await;
+    fixture.shell("set bob/1 note").await.output();
+    let rows = snapshot(database).await.1;
+    fixture.run(&["backup", "start", "--to", from]).await.output();
+    fixture.run(&["backup", "stop"]).await.output();
+    let restore = |prefix| ["restore", "--from", from, "--overwrite", "--prefix", prefix];
+    let cut_short = async || {
+        while unfinished(database).await.unwrap().is_none() {
+            let mut ada = command(&restore("ada/"));
+            let mut ada = ada.arg("-C").arg(fixture.cluster.cluster_file()).spawn().unwrap();
+            while ada.try_wait().unwrap().is_none() {
+                if unfinished(database).await.unwrap().is_some() {
+                    _ = ada.kill().await;
+                }
+            }
+        }
+    };
+
+    eventually(cut_short()).await;
+    fixture.run(&restore("bob/")).await.fails_with(&["ada/", "unfinished", "--abandon"]);
+    let status = fixture.run(&["backup", "status"]).await.output();
+    assert!(status.contains("CUT SHORT") && status.contains("ada/"), "{status}");
+    eventually(async { while !fixture.run(&["status"]).await.stdout.contains("CUT SHORT") {} })
+        .await;
+    fixture.run(&["backup", "start", "--to", from, "--snapshot-every", "1s"]).await.output();
+    fixture.run(&["backup", "stop"]).await.output();
+    let said = fixture.run(&["backup", "expire", "--yes", "--keep", "0s"]).await.output();
+    assert!(said.contains("stays, for a restore"), "{said}");
+    assert!(fixture.run(&restore("ada/")).await.output().contains("Resumed"));
+    assert!(snapshot(database).await.1 == rows);
+
+    eventually(cut_short()).await;
+    assert!(fixture.run(&["restore", "--abandon"]).await.output().contains("half written"));
+    fixture.run(&restore("bob/")).await.output();
+    let beside_another = async {
+        fixture.run(&restore("bob/")).await.fails_with(&["another restore is running"]);
+        fixture.run(&["restore", "--abandon"]).await.fails_with(&["another restore is running"]);
+        Ok(())
+    };
+    with_lease(database, beside_another).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_backup_that_can_restore_nothing_does_not_look_fresh() {
+    let fixture = Fixture::start(|plan| plan.metrics_base_port = Some(24600)).await;
+    let (destination, plan) = (BackupFolder::new(), fixture.cluster.plan());
+    fill(fixture.cluster.database(), "notes/", 30).await;
+    let start = ["backup", "start", "--to", &destination.url(), "--snapshot-rate", "1kB"];
+    fixture.run(&start).await.output();
+    let pages = (0..plan.nodes).map(|index| {
+        Box::pin(async move {
+            let has_backup = |_, page: &str| page.contains("\nledgerline_cluster_backup_running 1");
+            get_until(&plan.metrics_address(index).unwrap(), "/metrics", has_backup).await
+        })
+    });
+    let page = futures::future::select_all(pages).await.0;
+    for sample in ["restorable 0", "behind 1", "lag_seconds +Inf"] {
+        assert!(page.contains(&format!("\nledgerline_cluster_backup_{sample}\n")), "{page}");
+    }
+    let status = fixture.run(&["status"]).await.output();
+    assert!(status.contains("BEHIND") && !status.contains("nothing to do"), "{status}");
+}
+
+#[tokio::test]
+async fn a_clients_certificate_is_refused_before_anything_is_waited_for() {
+    let fixture = Fixture::start(|plan| plan.tls = true).await;
+    let client = fixture.cluster.plan().certificate(Trust::Client);
+    let stop = ["backup", "stop", "--certificate", client.to_str().unwrap()];
+    fixture.run(&stop).await.fails_with(&["certificate of kind operator"]);
+}
+
+#[tokio::test]
 async fn a_store_that_is_down_shows_in_status_and_leaves_no_gap() {
     let (fixture, destination) = (Fixture::start(|_| {}).await, BackupFolder::new());
     let start = ["backup", "start", "--to", &destination.url(), "--snapshot-every", "1s"];
@@ -230,7 +309,12 @@ async fn a_store_that_is_down_shows_in_status_and_leaves_no_gap() {
 
     fixture.backed_up().await;
     let oldest = destination.first_file_in("ranges");
-    fixture.run(&["backup", "expire", "--keep", "0s"]).await.output();
+    for slip in [["--keep", "0s"], ["--before", "999999999999999999"]] {
+        let refused = fixture.run(&[&["backup", "expire"][..], &slip].concat()).await;
+        assert!(refused.stdout.contains("This deletes") && oldest.exists(), "{refused:?}");
+        refused.fails_with(&["--yes"]);
+    }
+    fixture.run(&["backup", "expire", "--yes", "--keep", "0s"]).await.output();
     assert!(!oldest.exists());
     fixture.run(&["backup", "verify"]).await.output();
 }
@@ -310,7 +394,8 @@ async fn status_lists_nothing_that_has_expired_or_that_a_copy_lacks() {
     let oldest =
         async || fixture.backup_status_until(|_| true).await["restorable_from"].to_string();
     let (first, before) = (oldest().await, versions[2].to_string());
-    let left = run(&["backup", "expire", "--before", &before, "--from", url]).await.output();
+    let left =
+        run(&["backup", "expire", "--yes", "--before", &before, "--from", url]).await.output();
     let second = oldest().await;
     assert!(
         second != first && left.contains(&format!("from version {second} ")),
@@ -318,10 +403,11 @@ async fn status_lists_nothing_that_has_expired_or_that_a_copy_lacks() {
     );
 
     // The cluster's own expiry shows even to one who cannot reach the store.
-    let left = fixture.run(&["backup", "expire", "--keep", "0s"]).await.output();
+    let left = fixture.run(&["backup", "expire", "--yes", "--keep", "0s"]).await.output();
     let moved = BackupFolder::new();
     fs::rename(destination.path(), moved.path()).unwrap();
     assert!(left.contains(&format!("from version {} ", oldest().await)), "{left}");
+    assert!(fixture.run(&["backup", "status"]).await.output().contains("UNCONFIRMED"));
     fixture.run(&["backup", "start", "--to", &moved.url()]).await.output();
 }
 
@@ -334,7 +420,8 @@ async fn stop_lists_nothing_that_has_just_expired() {
         fixture.run(&["backup", "start", "--to", url, "--snapshot-every", "1s"]).await.output();
         fixture.backed_up().await;
         fixture.backed_up().await;
-        let left = run(&["backup", "expire", "--keep", "0s", "--from", url]).await.output();
+        let left =
+            run(&["backup", "expire", "--yes", "--keep", "0s", "--from", url]).await.output();
         let said = fixture.run(&["backup", "stop"]).await.output();
         let oldest = said.split_once("restore versions ").unwrap().1.split(' ').next().unwrap();
         assert!(left.contains(&format!("from version {oldest} ")), "{left}{said}");
@@ -370,7 +457,7 @@ async fn a_backup_that_3cd6cf4_wrote_is_verified_restored_and_expired() {
     check(&["--version", "262403502"], [("a/1", "one"), ("a/2", "two"), ("b/1", "old")]).await;
     check(&["--time", "2027-01-02T04:06:26.973Z"], [("a/2", "two"), ("b/1", "old"), ("c", "new")])
         .await;
-    run(&["backup", "expire", "--keep", "1s", "--from", from]).await.output();
+    run(&["backup", "expire", "--yes", "--keep", "1s", "--from", from]).await.output();
     check(&[], [("b/1", "later"), ("c", "new"), ("d", "last")]).await;
 }
 

@@ -25,6 +25,8 @@ const POLL: Duration = Duration::from_millis(250);
 /// How many healthy answers in a row `--wait` wants. The controller's reports can be a second old,
 /// so one proves little.
 const HEALTHY_POLLS: u32 = 6;
+/// How long to wait for the keys that tell of an unfinished restore. Status must work without storage.
+const RESTORE_TIMEOUT: Duration = Duration::from_millis(500);
 const HOLD_AGE_USUAL: Duration = Duration::from_secs(15);
 
 #[derive(Args)]
@@ -62,9 +64,26 @@ impl ShowStatus {
             Some(status) => Ok(status),
             None => cluster.status().await,
         };
+        let restore = match &answer {
+            Ok(status) if status.available => {
+                let read = super::restore::describe_unfinished(&cluster.database);
+                tokio::time::timeout(RESTORE_TIMEOUT, read)
+                    .await
+                    .ok()
+                    .and_then(Result::ok)
+                    .flatten()
+            }
+            _ => None,
+        };
         match &answer {
-            Ok(status) if self.json => say!("{:#}", json::status(status))?,
-            Ok(status) => print(Report(status))?,
+            Ok(status) if self.json => {
+                let mut json = json::status(status);
+                json["unfinished_restore"] = restore.into();
+                say!("{json:#}")?
+            }
+            Ok(status) => {
+                print(std::fmt::from_fn(|f| Report(status).write(f, restore.as_deref())))?
+            }
             Err(error) if self.json => {
                 let (waiting_for, unheard) = (Some(format!("{error:#}")), cluster.file.seeds);
                 let status = Status { waiting_for, unheard, ..Status::default() };

@@ -31,6 +31,13 @@ pub struct Report<'a>(pub &'a Status);
 
 impl fmt::Display for Report<'_> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        self.write(f, None)
+    }
+}
+
+impl Report<'_> {
+    /// Writes the report, with a `last_step` that the status itself does not show.
+    pub fn write(&self, f: &mut Formatter<'_>, last_step: Option<&str>) -> fmt::Result {
         writeln!(f, "{}\n", self.verdict())?;
         if self.0.available && self.0.waiting_for.is_none() {
             for (label, line) in self.facts() {
@@ -39,16 +46,15 @@ impl fmt::Display for Report<'_> {
             writeln!(f)?;
         }
         self.write_nodes(f)?;
-        let steps = self.next_steps();
+        let mut steps = self.next_steps();
+        steps.extend(last_step.map(String::from));
         if steps.is_empty() {
             return writeln!(f, "\nThere is nothing to do.");
         }
         writeln!(f, "\nWhat to do next:")?;
         steps.iter().try_for_each(|step| writeln!(f, "  - {step}"))
     }
-}
 
-impl Report<'_> {
     pub fn verdict(&self) -> String {
         if !self.0.available {
             let reason = self.0.waiting_for.as_deref().unwrap_or("a recovery");
@@ -239,8 +245,7 @@ impl Report<'_> {
             );
         }
         steps.extend(super::releases::next_step(self.0).map(String::from));
-        let backup_trouble = self.0.backup().and_then(|backup| backup.trouble.as_ref());
-        steps.extend(backup_trouble.map(|trouble| format!("See to the backup: {trouble}")));
+        steps.extend(self.0.backup().and_then(backup_step));
         if !self.hot_ranges().is_empty() {
             steps.push("Use atomic operations on the hot keys, or spread them over more.".into());
         }
@@ -348,6 +353,17 @@ fn steps_for_want_of_room(map: &Distribution) -> impl Iterator<Item = String> {
 
 fn roles(node: &NodeStatus) -> String {
     role_names(node).join(" ")
+}
+
+fn backup_step(backup: &BackupReport) -> Option<String> {
+    let advice = match (&backup.trouble, backup.lag) {
+        (Some(trouble), _) => trouble,
+        (None, Some(_)) => "it is not keeping up. `ledgerline backup status` says how far it is.",
+        (None, None) => {
+            "its first snapshot is not complete. A higher --snapshot-rate hastens that."
+        }
+    };
+    backup.is_behind().then(|| format!("See to the backup: {advice}"))
 }
 
 fn describe_backup(backup: &BackupReport) -> String {

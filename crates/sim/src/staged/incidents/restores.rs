@@ -188,6 +188,27 @@ fn a_second_command_takes_a_restore_over_and_does_not_mistake_the_first_for_a_st
 }
 
 #[test]
+fn an_unfinished_restore_gives_way_only_to_one_that_overwrites_all_its_keys() {
+    stage(scenario(), async |cluster, story| {
+        let site = Site::new(cluster, story);
+        site.back_up_some_work().await;
+        job::stop(&site.database).await.unwrap();
+        let (rows, catalog) = (site.rows().await, site.catalog().await);
+        let overwrite = async |range| {
+            let request = Request { range, ..request(Moment::Newest, true) };
+            restore(&site.database, &catalog, &request, drop).await
+        };
+        site.abandon_restore(Moment::Newest, 0.5).await;
+        for prefix in ["other", "k1"] {
+            let outcome = overwrite(KeyRange::prefix(prefix.as_bytes())).await;
+            assert!(matches!(outcome, Err(Error::OtherRestore { .. })), "{outcome:?}");
+        }
+        assert!(!overwrite(KeyRange::USER).await.unwrap().was_resumed);
+        assert_eq!(site.rows().await, rows);
+    });
+}
+
+#[test]
 fn only_the_same_request_resumes_a_restore_and_a_time_does_while_the_backup_runs() {
     let mut scenario = scenario();
     scenario.hardware.scheduling.drift = 0.001;

@@ -149,16 +149,22 @@ impl Page<'_> {
         let backup = status.backup().cloned().unwrap_or_default();
         let of_backup = [
             ("backup_running", "Whether a backup is running.", status.backup().is_some().into()),
-            ("backup_behind", "Whether the backup fails or lags.", backup.is_behind().into()),
+            ("backup_restorable", "Whether it can restore anything.", backup.lag.is_some().into()),
+            ("backup_failing", "Whether its worker fails.", backup.trouble.is_some().into()),
             (
-                "backup_lag_seconds",
-                "The age of the backup.",
-                backup.lag.unwrap_or_default().as_secs(),
+                "backup_behind",
+                "Whether the backup fails, lags, or can restore nothing yet.",
+                status.backup().is_some_and(|it| it.is_behind()).into(),
             ),
             ("backup_gaps", "Stretches that the backup cannot restore.", backup.gaps.into()),
         ];
         for (name, help, value) in gauges.into_iter().chain(of_map).chain(of_backup) {
             self.gauge(&format!("cluster_{name}"), help, value)?;
+        }
+        if let Some(backup) = status.backup() {
+            let help = "The age of the running backup. Infinite while it can restore nothing.";
+            let age = backup.lag.map_or(f64::INFINITY, |lag| lag.as_secs() as f64);
+            self.gauge("cluster_backup_lag_seconds", help, age)?;
         }
         let up = status.nodes.iter().filter(|node| node.down_for.is_none());
         let lags = up.filter_map(|node| {
