@@ -245,7 +245,7 @@ def backup_turns(folder, seconds=150):
                 "start", "--to", urls[0], "--snapshot-every", "15s", "--snapshot-rate", random.choice(["1MB", "30MB"])
             )
         elif step == "expire":
-            backup("expire", "--from", random.choice(urls), "--before", random.randint(first, rig.status()["version"]))
+            backup("expire", "-y", "--from", random.choice(urls), "--before", random.randint(first, rig.status()["version"]))
         elif step == "freeze":
             rig.signal(worker, signal.SIGSTOP)
             sleep(6)

@@ -51,7 +51,8 @@ pub fn restore(rig: &mut Rig) -> Result<()> {
         let window = windows.choose(&mut rig.rng).expect("not empty");
         let version = rig.rng.random_range(window.from..=window.to);
         if round == RANDOM_VERSIONS - 1
-            && let Err(error) = rig.command(&["backup", "expire", "--before", &version.to_string()])
+            && let Err(error) =
+                rig.command(&["backup", "expire", "--yes", "--before", &version.to_string()])
         {
             rig.complain(Promise::Backups, format!("{error}"));
         }
