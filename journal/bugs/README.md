@@ -16,7 +16,6 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [largest-commit-has-no-margin](largest-commit-has-no-margin.md) | On a narrow network with overbooked cores, the largest commit can be too old on every attempt | open |
 | [lossy-verdict-is-late](lossy-verdict-is-late.md) | A log that lost packets could keep its role for over five seconds. Rarely, it still does | partly fixed |
 | [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |
-| [outage-taken-for-wrong-clock](outage-taken-for-wrong-clock.md) | `restore --time` gave other data for a time in an outage, if a wrong clock had shown that time too | partly fixed |
 | [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | partly fixed |
 | [small-commits-slow-hot-key](small-commits-slow-hot-key.md) | A flood of commits that are just too small to be paced slows those who share a hot key | open |
 | [wide-conflicts-starve-writers](wide-conflicts-starve-writers.md) | Blind writes of a conflict range over others' keys kept nearly all their commits from succeeding | partly fixed |
@@ -38,6 +37,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [blamed-machine-keeps-role](blamed-machine-keeps-role.md) | With as many proxies or resolvers as nodes, a machine that stopped every generation kept its role | fixed |
 | [blank-reply-outruns-survey](blank-reply-outruns-survey.md) | A moved log kept a late member's place if an empty node answered at its own old address, and the last commit was dropped | fixed |
 | [bypass-hides-key](bypass-hides-key.md) | `BYPASS_UNREADABLE` hid a versionstamped key | fixed |
+| [byte-order-mark](byte-order-mark.md) | A cluster file with a byte order mark named another cluster | fixed |
 | [catalog-memory](catalog-memory.md) | `restore`, `verify` and `expire` took memory in proportion to the backup's age | fixed |
 | [client-changes-route](client-changes-route.md) | Beside starved machines a client changed its route for ever, and committed nothing | fixed |
 | [client-keeps-bad-link](client-keeps-bad-link.md) | A client stayed on a lossy link to the proxy, and had no commit for over ten seconds | fixed |
@@ -62,6 +62,8 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [discard-on-word-of-memory](discard-on-word-of-memory.md) | Rebuilding nodes discarded their old stores on the word of replicas that had the rows only in memory | fixed |
 | [dropped-leap-blocks-recovery](dropped-leap-blocks-recovery.md) | A stopped store whose dropped history had leapt holds up the next recovery | fixed |
 | [dropped-slices-erase-older-rows](dropped-slices-erase-older-rows.md) | After a forced recovery, every replica erased the slices of a dropped batch, with the older rows in them | fixed |
+| [empty-backup-looks-fresh](empty-backup-looks-fresh.md) | A backup that could restore nothing had a lag of 0, and no alert | fixed |
+| [endpoint-overridden](endpoint-overridden.md) | A variable sent a backup to another store than its URL named | fixed |
 | [example-stops-at-large-commit](example-stops-at-large-commit.md) | The example `search_index` ended at one large commit or one long key, and again at each restart | fixed |
 | [exclude-ignores-holds](exclude-ignores-holds.md) | "Safe to remove" was said of the only copies of held commits, and a feed whose logs were gone hung | fixed |
 | [exclude-never-ends](exclude-never-ends.md) | `exclude` waited for ever for a machine whose replacement had its address | fixed |
@@ -78,6 +80,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [flush-behind-failed-compaction](flush-behind-failed-compaction.md) | A store with no room for a compaction could flush only while that had filled the disk, so no clear reached it | fixed |
 | [force-recover-refuses](force-recover-refuses.md) | `force-recover` refused with three logs gone, or while one owner was up with a useless store | fixed |
 | [force-recover-unconfirmed](force-recover-unconfirmed.md) | `force-recover` and `declare-lost` changed the cluster with neither `--yes` nor a terminal | fixed |
+| [foreign-authority](foreign-authority.md) | `certificates` with one's own authority wrote files that did not verify | fixed |
 | [fork-child-aborts](fork-child-aborts.md) | A child of `fork()` that destroyed or reset the handles that it had inherited could abort or hang | fixed |
 | [forced-end-has-no-batch](forced-end-has-no-batch.md) | After a forced recovery that ended just where the stores were, they all waited for ever | fixed |
 | [forced-past-lost-chunks](forced-past-lost-chunks.md) | A forced recovery kept a commit whose first chunks no log had, and no store could pass it | fixed |
@@ -103,6 +106,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [import-erases-source](import-erases-source.md) | `import --overwrite` could erase its own source | fixed |
 | [index-stale-after-change](index-stale-after-change.md) | After an index was added or changed, later saves and deletes left it wrong | fixed |
 | [index-stale-after-two-saves](index-stale-after-two-saves.md) | Two saves of one record at once committed a stale index entry | fixed |
+| [keep-six-minutes](keep-six-minutes.md) | `backup expire --keep 6m` kept six minutes, and asked nothing | fixed |
 | [key-given-up-by-both](key-given-up-by-both.md) | Two replicas whose reads came and went each gave a key up because the other had just read it | fixed |
 | [large-commit-narrow-network](large-commit-narrow-network.md) | On links of 100 Mbit/s, one commit of 9.5 MB causes recoveries for as long as it is retried | fixed |
 | [large-commit-slow-proxy](large-commit-slow-proxy.md) | A proxy whose own links trickled kept its role, and served no commit of megabytes | fixed |
@@ -133,6 +137,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [moved-log-beside-blank-one](moved-log-beside-blank-one.md) | A log that had moved took the place of an erased one, and its own was waited for | fixed |
 | [moved-log-displaces-neighbour](moved-log-displaces-neighbour.md) | A moved log that could not have its own place took that of a late one on its machine, and the last commit was dropped | fixed |
 | [moved-log-displaces-teammate](moved-log-displaces-teammate.md) | A log that had moved to a teammate's machine took its place, and the last commit was dropped | fixed |
+| [no-ca-certificates](no-ca-certificates.md) | The container could not use S3 | fixed |
 | [node-without-zone](node-without-zone.md) | A node without `--zone` counted as outside its own machine's zone | fixed |
 | [old-client-hangs](old-client-hangs.md) | A client that was too old waited in silence during a rolling upgrade | fixed |
 | [old-log-believed](old-log-believed.md) | A forced recovery dropped commits that a log of 3cd6cf4 only could not read for a while | fixed |
@@ -143,6 +148,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [operators-copy-discarded](operators-copy-discarded.md) | A copy of a quarantined store, made beside it, was deleted with it | fixed |
 | [order-too-large](order-too-large.md) | With seven resolvers, one legal transaction caused a recovery at every attempt | fixed |
 | [other-teams-are-no-spares](other-teams-are-no-spares.md) | Held commits were not copied again if every other node was a log of another team | fixed |
+| [outage-taken-for-wrong-clock](outage-taken-for-wrong-clock.md) | `restore --time` gave other data for a time in an outage, if a wrong clock had shown that time too | fixed |
 | [passing-read-error-loses-keys](passing-read-error-loses-keys.md) | Seconds of read errors on all three replicas lost a key for good | fixed |
 | [payloads-overflow-logs](payloads-overflow-logs.md) | Large commits through many proxies at once caused recoveries | fixed |
 | [payloads-pass-budget](payloads-pass-budget.md) | Logs and the sequencer held what all proxies had in flight, beyond their memory budget | fixed |
@@ -162,11 +168,14 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [relay-cannot-dial](relay-cannot-dial.md) | No new client could commit through a proxy that took no new connections | fixed |
 | [reopened-quarantine-denied](reopened-quarantine-denied.md) | A node denied having the rows of a quarantined store that it was opening again | fixed |
 | [resolver-memory](resolver-memory.md) | Conflict ranges took a resolver to 3.1 GiB of 2 | fixed |
+| [restore-aborts-restore](restore-aborts-restore.md) | `restore --overwrite` of one prefix ended another's restore, and left its keys half written | fixed |
 | [restore-audit-rereads-log](restore-audit-rereads-log.md) | A restore that is interrupted after gigabytes of log begins again, or checks for very long | fixed |
+| [restore-drops-time-zone](restore-drops-time-zone.md) | `restore --time` dropped a zone that followed a fraction of a second | fixed |
 | [restore-resumes-stale](restore-resumes-stale.md) | A restore resumed over keys that had changed since, and succeeded with rows missing | fixed |
 | [restore-rewinds-change-log](restore-rewinds-change-log.md) | After a restore, a device that had synced further never heard of the restored records | fixed |
 | [restore-time-resume](restore-time-resume.md) | An interrupted `restore --time` did not resume while the backup ran | fixed |
 | [restore-time-too-early](restore-time-too-early.md) | `restore --time` was early by the length of an outage | fixed |
+| [s3-blip-ends-restore](s3-blip-ends-restore.md) | A second of trouble in S3 ended a restore | fixed |
 | [s3-token-in-status](s3-token-in-status.md) | Clients could read the nodes' S3 session token in an error's text | fixed |
 | [searches-read-large-commits](searches-read-large-commits.md) | Beside large commits, a commit in doubt took so long to resolve that its outcome was forgotten | fixed |
 | [second-quarantine-not-served](second-quarantine-not-served.md) | Read errors that passed put shards out of service for good, if those had come to nodes that were rebuilding | fixed |
@@ -183,6 +192,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [sound-log-blamed](sound-log-blamed.md) | A sequencer that loses packets can have a sound log replaced first | fixed |
 | [status-at-version-9](status-at-version-9.md) | Until the upgrade from 3cd6cf4 is finalized, status can forget a dead node, and count too many copies | fixed |
 | [status-forgets-nodes](status-forgets-nodes.md) | Status said healthy with a dead node, and allowed `finalize`. It also kept nodes that were gone | fixed |
+| [stop-fails-late](stop-fails-late.md) | `backup stop` with a client's certificate waited for the snapshot before it refused | fixed |
 | [stopping-node-counted](stopping-node-counted.md) | Status counted on a node that had said that it was stopping | fixed |
 | [stranger-handshake](stranger-handshake.md) | With no certificate, one handshake took a thread for 20 s, and unfinished ones took 140 MiB | fixed |
 | [strangers-take-descriptors](strangers-take-descriptors.md) | Under a low limit on descriptors, strangers stopped all commits | fixed |
@@ -212,6 +222,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [vital-zones-empty](vital-zones-empty.md) | Without a controller, `vital_zones` said that any zone could be lost | fixed |
 | [wait-gives-up](wait-gives-up.md) | `status --wait` could fail, or print DEGRADED, after its wait had succeeded | fixed |
 | [watches-starve-gets](watches-starve-gets.md) | 300,000 watches held up their own client's reads for seconds | fixed |
+| [world-readable](world-readable.md) | Any local user could read logs, stores and folder backups | fixed |
 | [write-off-clears-kept-copy](write-off-clears-kept-copy.md) | `force-recover` cleared a lost shard although a former owner had kept it | fixed |
 | [write-off-drops-commits](write-off-drops-commits.md) | Commits during a write-off were in feeds and backups, and not in the cluster | fixed |
 | [write-off-misses-middle](write-off-misses-middle.md) | A write-off erased rows that were served between the holes of a shard | fixed |

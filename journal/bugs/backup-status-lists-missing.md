@@ -6,7 +6,8 @@
 
 **Cause.** Only a running worker learned of an expiry. `start` compared only the backup's id.
 
-**What remains.** If `expire --from` thins a stopped backup, and `backup status` then runs where it cannot reach the store within 20 s, it has only the cluster's older word.
+**The limit.** If `expire --from` thins a backup, and `backup status` then runs where it cannot reach the store, it has only the cluster's older word. No command could know more, since only the store was told.
+That word used to pass for a fact. `status` and `stop` now call it `UNCONFIRMED`, and the JSON has `confirmed_by_store`.
 
 **Test.** `status_lists_nothing_that_has_expired_or_that_a_copy_lacks`, on real processes. The earlier tests expired only a running backup, and never moved one.
 

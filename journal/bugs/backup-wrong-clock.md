@@ -1,6 +1,6 @@
 # backup-wrong-clock
 
-**As it stands:** fixed. A time is looked up in all readings. A jump of the clock that was taken back counts for nothing, and a time that came twice is refused, with its versions.
+**As it stands:** fixed. A time is looked up in all readings. A time that the clock jumped over, or that came twice, is refused, with its versions.
 `expire --keep` goes by the earliest of three measures: the backup's clock, the command's own, and the count of versions.
 
 **How it showed.** With the worker's clock 30 days ahead, `expire --keep 14d` deleted versions that were half a minute old. After three seconds of such a clock, a restore to any later time gave the data from before it, and exited with 0.

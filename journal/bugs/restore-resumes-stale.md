@@ -19,7 +19,7 @@
 The simulator's drill now has every resumed restore pass the audit. It had missed the bug because nobody else wrote to its target.
 
 **Cost.** Nothing for a restore that is not interrupted. One that is resumed reads back all that it had written, and those files again: one of 621 MiB that was killed near its end took 5.3 s to resume and finish, after 25 s for its first part, on a busy machine.
-At first it read a long log many times over ([restore-audit-rereads-log](restore-audit-rereads-log.md)). Two commands no longer share one restore: the later one ends the earlier.
+At first it read a long log many times over ([restore-audit-rereads-log](restore-audit-rereads-log.md)). Two commands no longer share one restore: the later one ends the earlier, unless [that is still running](restore-aborts-restore.md).
 So the mutant `backup-lane-count-unguarded`, which needed two at once, has gone. No format changes.
 
 **Second reader.** On real processes, restores of all keys and of prefixes were killed up to nine times each, some with a key changed meanwhile. The log had a hot counter, range clears and seven sorts of atomic operation. Every one ended with the right rows.

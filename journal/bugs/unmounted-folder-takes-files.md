@@ -8,14 +8,15 @@ under the mount point, on the worker's machine, and `verify` named them as missi
 **Cause.** The worker looks for the backup's id once a second, before it stores the manifest. If the folder was back by then, it listed what it had written meanwhile.
 By reading, a mount point could also pass for a backup without a manifest, and so have the worker begin again and delete the real one.
 
-**Fix.** The store of a folder compares its device and inode around each request (`cli/src/object_stores.rs`). After a failure the worker begins another session, as always, and opens the folder anew.
+**Fix.** The store of a folder compares its device and inode around each request. After a failure the worker begins another session, as always, and opens the folder anew.
 
 **Not chosen.** To read the id around each file would be the same for every store, but S3 cannot be unmounted, and would pay two more requests for each.
 
 **Tests.** `a_folder_that_is_unmounted_for_a_moment_takes_no_write_and_does_not_read_as_empty`, which failed before, and `a_request_fails_if_its_folder_is_unmounted_meanwhile`. The first case now leaves nothing under the mount point.
 The earlier tests took the folder away for seconds, and left no empty one in its place.
 
-**What is left.** The folder would have to go and come back within one request, and not between the file's creation and its renaming.
+**The last race, closed.** The folder could still go and come back within one request. Each request now opens the folder, checks that handle, and reaches every file through it (`cli/src/folder_store.rs`).
+An unmount meanwhile is refused as busy, or is lazy and leaves the handle where it was. Test: `a_request_stays_in_a_folder_that_goes_and_comes_back_meanwhile`.
 
 **Cost.** One more `stat` for each request. If a folder comes back as another device, a running `restore`, `verify` or `expire` fails, and must be run again.
 
