@@ -145,6 +145,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [old-nodes-counted](old-nodes-counted.md) | Status counted damaged logs and bad disks while every coordinator still ran 3cd6cf4 | fixed |
 | [oldest-claims-keep-hot-key](oldest-claims-keep-hot-key.md) | A client whose claims all said that they were the oldest kept a hot key from others | fixed |
 | [one-disk-five-machines](one-disk-five-machines.md) | Containers on one kernel and one disk counted as separate machines | fixed |
+| [only-copy-safe-to-remove](only-copy-safe-to-remove.md) | `exclude` called the only copy of a shard safe to remove, and `force-recover` would not give it back | fixed |
 | [operators-copy-discarded](operators-copy-discarded.md) | A copy of a quarantined store, made beside it, was deleted with it | fixed |
 | [order-too-large](order-too-large.md) | With seven resolvers, one legal transaction caused a recovery at every attempt | fixed |
 | [other-teams-are-no-spares](other-teams-are-no-spares.md) | Held commits were not copied again if every other node was a log of another team | fixed |

@@ -1,6 +1,8 @@
 //! Sentences for an operator that more than one role needs.
 
-use ledgerline_protocol::{Process, limits::COPIES};
+use std::collections::BTreeMap;
+
+use ledgerline_protocol::{Process, limits::COPIES, shard_map::Replica};
 
 pub fn start_or_declare_lost(silent: &[&Process]) -> String {
     format!(
@@ -43,6 +45,39 @@ pub fn on_mute_coordinators(mute: &[&Process], silent: &[&Process]) -> String {
          processor time or of a working disk. Relieve or restart them{}",
         names(mute),
         others.unwrap_or_default()
+    )
+}
+
+/// Why an owner has no copy to offer.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Absence {
+    Down,
+    Replaced,
+    Unopened,
+    Lacking,
+}
+
+/// For `count` shards of which none of their `owners` has a whole copy.
+pub fn on_stranded_shards<'a>(
+    count: u64,
+    owners: impl Iterator<Item = (&'a Replica, Absence)>,
+) -> String {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    owners.for_each(|(owner, why)| groups.entry(why).or_default().push(owner.address.as_str()));
+    let causes = groups.iter().map(|(why, addresses)| {
+        let cause = match why {
+            Absence::Down => "Down",
+            Absence::Replaced => "Running on another data folder",
+            Absence::Unopened => "Running, but cannot use its store yet",
+            Absence::Lacking => "Running, but with a store that lacks them",
+        };
+        format!("{cause}: {}. ", addresses.join(", "))
+    });
+    format!(
+        "a copy of {count} of the shards. {}Bring one of those back with its data: if a volume is not \
+         mounted or a folder was moved, stop the node, put that back, and start it. Meanwhile the \
+         logs grow, and balancing waits. If the data is gone for good, see `ledgerline force-recover`",
+        causes.collect::<String>()
     )
 }
 

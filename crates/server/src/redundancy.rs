@@ -101,6 +101,16 @@ impl<'a> Redundancy<'a> {
             && self.distribution.servers_in_use.iter().all(|server| server.machine != *machine)
     }
 
+    /// Whether each shard has a copy where the map puts it. If not, the last copy may be on any machine
+    /// that has ever owned it, running or not.
+    pub fn has_every_shard(&self) -> bool {
+        // The distributor may not have heard of the latest failures yet, or have failed too.
+        let up = self.status.nodes.iter().filter(|node| node.down_for.is_none());
+        let up = BTreeSet::from_iter(up.map(|node| node.info.id));
+        self.distribution.copies_min > 0
+            && self.distribution.teams.iter().all(|team| team.iter().any(|node| up.contains(node)))
+    }
+
     /// Whether some commit above `version` may have no copy left in the retired logs.
     pub fn may_have_lost_commits_above(&self, version: Version) -> bool {
         let mut wanted = self.retired().filter(|(_, next)| next.opening.version > version);

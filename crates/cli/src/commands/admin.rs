@@ -93,7 +93,10 @@ async fn wait_until_drained(cluster: &Cluster, machines: &[Machine]) -> Result<(
             Ok(status) => {
                 let excluded = machines.iter().all(|m| status.configuration.excluded.contains(m));
                 ensure!(excluded || !status.available, "somebody has undone the exclusion");
-                progress.show(describe_drain(&status, machines));
+                let mut keepers = super::status::keepers::describe(cluster, &status).await;
+                keepers.retain(|(machine, _)| machines.contains(machine));
+                let line = keepers.pop().map(|(_, line)| line);
+                progress.show(line.unwrap_or_else(|| describe_drain(&status, machines)));
             }
             Err(error) => progress.show(format!("Waiting: {error}")),
         }
@@ -102,6 +105,9 @@ async fn wait_until_drained(cluster: &Cluster, machines: &[Machine]) -> Result<(
 }
 
 fn describe_drain(status: &Status, machines: &[Machine]) -> String {
+    if status.distribution.as_ref().is_some_and(|map| map.copies_min == 0) {
+        return "Some shards have no copy, so no machine is safe to remove: see `ledgerline status`".into();
+    }
     // Do not print the reason: it may advise `declare-lost`, which must not be taken for a step of
     // an exclusion.
     if status.waiting_for.is_some() {

@@ -127,6 +127,9 @@ fn describe_write_off(plan: &WriteOff) -> io::Result<()> {
     }
     say!("No node that is up has a copy of these keys:")?;
     plan.ranges().try_for_each(|range| say!("  {}", keys(range)))?;
+    for address in plan.salvageable() {
+        say!("{address} may have old rows of them, in a store that it cannot serve.")?;
+    }
     say!(
         "If the cluster goes on, they are lost, with all that is written to them until this command ends.
 A node that comes back with a copy deletes it. Indexes and counters elsewhere may still refer to them."

@@ -4,7 +4,7 @@ use std::fs;
 
 use ledgerline_cli::local::Signal;
 use ledgerline_protocol::{
-    KeyRange,
+    Key, KeyRange, Value,
     status::{Distribution, NodeStatus, Role, Status},
 };
 use tokio::net::TcpListener;
@@ -65,40 +65,94 @@ async fn a_machine_that_answers_for_another_founding_cannot_be_declared_lost() {
     fixture.run(&insist).await.fails_with(&["still running", "it answers at"]);
 }
 
-#[tokio::test]
-async fn the_last_copy_of_a_shard_is_not_written_off_while_its_node_is_frozen() {
-    let mut fixture = Fixture::start(|plan| {
-        (plan.nodes, plan.pipeline_nodes) = (11, 5);
+/// Five nodes for the pipeline, and seven with many shards.
+async fn cluster_with_rows() -> (Fixture, Vec<(Key, Value)>) {
+    let fixture = Fixture::start(|plan| {
+        (plan.nodes, plan.pipeline_nodes) = (12, 5);
         plan.node_arguments = vec!["--shard-size=64KiB".into()];
     })
     .await;
+    fill(fixture.cluster.database(), "k", 2).await;
+    let (_, rows) = snapshot(fixture.cluster.database()).await;
+    (fixture, rows)
+}
+
+/// Once nothing moves, the shards with their owners, except those that go with the shard map.
+async fn shards_at_rest(fixture: &Fixture) -> Vec<(KeyRange, Vec<usize>)> {
+    let database = fixture.cluster.database();
+    let is_at_rest = |map: &Distribution| map.shards > 20 && map.shards_moving == 0;
+    eventually(fixture.cluster.wait_for(|it| it.distribution.iter().any(is_at_rest))).await;
+    let shards = eventually(database.run(|tx| tx.locations(KeyRange::USER))).await.unwrap();
+    let holders = database.view().get().unwrap().map_holders.clone();
+    let shards =
+        shards.into_iter().filter(|it| it.addresses.iter().any(|at| !holders.contains(at)));
+    let with_owners = shards.map(|shard| {
+        let owns = |&node: &usize| shard.addresses.contains(&fixture.cluster.plan().address(node));
+        (shard.range.clone(), (0..fixture.cluster.plan().nodes).filter(owns).collect())
+    });
+    with_owners.collect()
+}
+
+async fn await_stranded_shards(fixture: &Fixture) {
+    let is_short = |map: &Distribution| map.stranded_shards > 0;
+    eventually(fixture.cluster.wait_for(|it| it.distribution.iter().any(is_short))).await;
+}
+
+#[tokio::test]
+async fn an_excluded_machine_with_the_only_copy_is_not_drained_and_gets_it_back() {
+    let (mut fixture, rows) = cluster_with_rows().await;
     let database = fixture.cluster.database().clone();
-    fill(&database, "k", 2).await;
-    let (_, rows) = snapshot(&database).await;
-    let team = eventually(async {
-        let is_at_rest = |map: &Distribution| map.shards > 10 && map.shards_moving == 0;
+    shards_at_rest(&fixture).await;
+    let written = database.run(|tx| tx.read_version()).await.unwrap().plus(2_000_000);
+    let has_synced =
+        |it: &NodeStatus| it.report.storage.iter().all(|it| it.durable.version > written);
+    eventually(fixture.cluster.wait_for(|it| it.nodes.iter().all(has_synced))).await;
+    let before = shards_at_rest(&fixture).await;
+    let keeper = before[0].1[0];
+    let name = format!("node-{keeper}");
+    fixture.cluster.node(keeper).kill();
+    fixture.run(&["exclude", &name]).await.output();
+
+    // The team that has the least which the keeper has not.
+    let after = shards_at_rest(&fixture).await;
+    let is_kept = |range| before.iter().any(|(had, by)| by.contains(&keeper) && had.covers(range));
+    let (kept, others): (Vec<_>, Vec<_>) = after.iter().partition(|(range, _)| is_kept(range));
+    let not_kept = |team| others.iter().filter(|(_, owners)| owners == team).count();
+    let (range, team) = kept.into_iter().min_by_key(|(_, team)| not_kept(team)).unwrap();
+    team.iter().for_each(|&node| fixture.cluster.node(node).kill());
+    fixture.cluster.restart(keeper).await.unwrap();
+    await_stranded_shards(&fixture).await;
+
+    let said = eventually(async {
         loop {
-            fixture.cluster.wait_for(|it| it.distribution.iter().any(is_at_rest)).await;
-            let holders = database.view().get().unwrap().map_holders.clone();
-            let shards = database.run(|tx| tx.locations(KeyRange::USER)).await.unwrap();
-            let mut teams = shards.into_iter().map(|shard| shard.addresses);
-            if let Some(team) = teams.find(|team| team.iter().any(|it| !holders.contains(it))) {
-                return team;
+            let said = fixture.run(&["status"]).await.stdout;
+            if said.contains("has the only copy") {
+                return said;
             }
         }
     })
     .await;
-    let is_in_team = |&node: &usize| team.contains(&fixture.cluster.nodes()[node].address);
-    let team = Vec::from_iter((0..11).filter(is_in_team));
+    assert!(!said.contains("drained"), "{said}");
+    let unconfirmed = fixture.run(&["force-recover"]).await;
+    assert!(unconfirmed.stdout.contains("get them back"), "{unconfirmed:?}");
+    unconfirmed.fails_with(&["nothing was changed", "--yes"]);
+    fixture.run(&["force-recover", "--yes"]).await.output();
+    let (_, left) = snapshot(&database).await;
+    assert!(rows.iter().filter(|(key, _)| range.contains(key)).all(|row| left.contains(row)));
+}
+
+#[tokio::test]
+async fn the_last_copy_of_a_shard_is_not_written_off_while_its_node_is_frozen() {
+    let (mut fixture, rows) = cluster_with_rows().await;
+    let (_, team) = shards_at_rest(&fixture).await.remove(0);
     fixture.cluster.node(team[0]).signal(Signal::STOP);
     team[1..].iter().for_each(|&node| fixture.cluster.node(node).kill());
-    let lacks_copies = |it: &Status| it.distribution.iter().any(|map| map.copies_min == 0);
-    eventually(fixture.cluster.wait_for(lacks_copies)).await;
+    await_stranded_shards(&fixture).await;
 
     let frozen = format!("node-{} is still running", team[0]);
     fixture.run(&["force-recover", "--yes"]).await.fails_with(&["nothing was changed", &frozen]);
     fixture.cluster.node(team[0]).signal(Signal::CONT);
-    assert!(snapshot(&database).await.1 == rows);
+    assert!(snapshot(fixture.cluster.database()).await.1 == rows);
 }
 
 #[tokio::test]

@@ -1,11 +1,13 @@
 //! Operating a cluster. Nothing here needs transactions to work, and nothing waits for long.
 
+mod census;
 mod liveness;
 mod refounding;
 mod requests;
 mod write_off;
 
 pub use self::{
+    census::{Census, Left},
     liveness::{Liveness, dial_all},
     refounding::Refounding,
     requests::{AdminError, configure, declare_lost, found, metrics, newest_view, status},

@@ -10,34 +10,24 @@
 //!
 //! Nothing is given up that can still be reached. The servers themselves are asked what they have,
 //! for the plan, and again before each transaction. One that has kept a whole shard from an earlier
-//! stay gets it back as it is, with no mark and no clear.
+//! stay gets it back as it is, with no mark and no clear, even if it is excluded or meant for the pipeline.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::BTreeSet;
 
-use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use futures::future::join_all;
 use ledgerline_protocol::{
-    Address, ClusterFile, Key, KeyRange, NodeId, key_after,
-    messages::{
-        control::Identify,
-        storage::{Holding, Holdings},
-    },
+    Address, ClusterFile, KeyRange, key_after,
     shard_map::{self, DISTRIBUTOR_LOCK_KEY, DistributorLock, Replica, SHARDS, Shard},
     status::{NodeClass, NodeStatus, Status},
 };
-use ledgerline_rpc::Rpc;
 
-use super::requests::{AdminError, POLL, call, status};
-use crate::{Database, Error, Options, Scan, Transaction};
+use super::{
+    census::{Census, Left, Nodes, as_system},
+    requests::{AdminError, POLL, status},
+};
+use crate::{Database, Error, Scan, Transaction};
 
-/// The time limit for each transaction. Without the map's own servers, none can finish.
-const TIMEOUT: Duration = Duration::from_secs(30);
 const SHARDS_PER_TRANSACTION: usize = 50;
-const SHARDS_ASKED_AT_ONCE: usize = 256;
-/// How long a server that status calls down gets to show that it is not.
-const SILENCE: Duration = Duration::from_secs(1);
 
 /// A plan, which changes nothing until it is carried out.
 pub struct WriteOff {
@@ -49,8 +39,13 @@ pub struct WriteOff {
 struct Handover {
     shard: Shard,
     heir: Replica,
-    /// Nothing, or what the heir has kept.
     left: Left,
+}
+
+impl Handover {
+    fn still_fits(&self, left: &Left) -> bool {
+        *left == self.left || left.is_lost() && self.left.is_lost()
+    }
 }
 
 impl WriteOff {
@@ -59,24 +54,18 @@ impl WriteOff {
         database: &Database,
         cluster: &ClusterFile,
     ) -> Result<Option<Self>, AdminError> {
-        let (status, shards) = survey(database, cluster).await?;
+        let Census { shards, status, nodes } = Census::take(database, cluster).await?;
         let heirs = status.nodes.iter().filter(|node| could_inherit(&status, node));
-        let heirs = heirs.map(|node| node.info.replica());
-        let mut in_turn = heirs.clone().cycle();
+        let mut in_turn = heirs.map(|node| node.info.replica()).cycle();
         let shards = Vec::from_iter(shards.into_iter().filter_map(|(shard, left)| {
             let heir = match &left {
-                Left::Nothing => in_turn.next()?,
-                Left::Kept(keeper) => heirs.clone().find(|heir| heir.address == *keeper)?,
+                Left::Nothing | Left::Salvageable(_) => in_turn.next()?,
+                Left::Kept(keeper) => keeper.clone(),
                 Left::Perhaps(_) | Left::Whole => return None,
             };
             Some(Handover { shard, heir, left })
         }));
-        if shards.is_empty() {
-            return Ok(None);
-        }
-        let up = status.nodes.iter().filter(|node| node.down_for.is_none());
-        let nodes = up.map(|node| node.info.process.address.clone()).collect();
-        Ok(Some(Self { shards, nodes }))
+        Ok((!shards.is_empty()).then(|| Self { shards, nodes: nodes.addresses() }))
     }
 
     /// The nodes for whose sake a shard is not given up, although it has no whole copy: they have a
@@ -85,12 +74,15 @@ impl WriteOff {
         database: &Database,
         cluster: &ClusterFile,
     ) -> Result<BTreeSet<Address>, AdminError> {
-        let (_, shards) = survey(database, cluster).await?;
-        let holder = |(_, left)| match left {
-            Left::Perhaps(holder) | Left::Kept(holder) => Some(holder),
-            Left::Nothing | Left::Whole => None,
-        };
-        Ok(shards.into_iter().filter_map(holder).collect())
+        let Census { shards, .. } = Census::take(database, cluster).await?;
+        let in_doubt = shards.iter().filter(|(_, left)| matches!(left, Left::Perhaps(_)));
+        Ok(in_doubt.flat_map(|(_, left)| left.keepers()).map(|it| it.address.clone()).collect())
+    }
+
+    /// The nodes that may have old rows of the keys that are given up, in stores that serve nothing.
+    pub fn salvageable(&self) -> BTreeSet<&Address> {
+        let lost = self.shards.iter().filter(|it| it.left.is_lost());
+        lost.flat_map(|it| it.left.keepers()).map(|node| &node.address).collect()
     }
 
     /// The nodes that have said what they hold. Any other may have the last copy, unless it is gone.
@@ -100,13 +92,13 @@ impl WriteOff {
 
     /// The keys that a former owner gets back, in order, each with its address.
     pub fn given_back(&self) -> impl Iterator<Item = (&KeyRange, &Address)> {
-        let kept = self.shards.iter().filter(|it| it.left != Left::Nothing);
+        let kept = self.shards.iter().filter(|it| !it.left.is_lost());
         kept.map(|it| (&it.shard.range, &it.heir.address))
     }
 
     /// The keys that are given up, in order.
     pub fn ranges(&self) -> impl Iterator<Item = &KeyRange> {
-        self.shards.iter().filter(|it| it.left == Left::Nothing).map(|it| &it.shard.range)
+        self.shards.iter().filter(|it| it.left.is_lost()).map(|it| &it.shard.range)
     }
 
     /// Returns once every key can be read, however long that takes. Fails if some copy has come back
@@ -117,13 +109,12 @@ impl WriteOff {
         cluster: &ClusterFile,
     ) -> Result<(), AdminError> {
         let (database, rpc) = (as_system(database), database.rpc());
-        let mut servers = Servers::new(rpc);
-        servers.seek(self.shards.iter().map(|it| &it.shard)).await;
+        let mut nodes = Nodes::find(rpc, cluster, &status(rpc, cluster).await?).await;
         for (index, shards) in self.shards.chunks(SHARDS_PER_TRANSACTION).enumerate() {
-            servers.add(&status(rpc, cluster).await?);
+            nodes.add(&status(rpc, cluster).await?);
             let due = if index == 0 { &self.shards[..] } else { shards };
-            let left = servers.ask(due.iter().map(|it| &it.shard)).await;
-            if left.iter().zip(due).any(|(left, planned)| *left != planned.left)
+            let left = nodes.ask(rpc, &Vec::from_iter(due.iter().map(|it| &it.shard))).await;
+            if left.iter().zip(due).any(|(left, planned)| !planned.still_fits(left))
                 || !database.run(|tx| hand_over(tx, shards)).await.map_err(rejected)?
             {
                 return Err(overtaken(index * SHARDS_PER_TRANSACTION));
@@ -139,115 +130,6 @@ impl WriteOff {
         }
         Ok(())
     }
-}
-
-/// What is left of a shard, on the servers that are up.
-#[derive(PartialEq, Eq)]
-enum Left {
-    Nothing,
-    /// The server at this address has a part of it, or cannot say.
-    Perhaps(Address),
-    /// The server at this address has all of it, although the map no longer says so.
-    Kept(Address),
-    Whole,
-}
-
-/// Every shard with what is left of it, unless status knows of a copy of each.
-async fn survey(
-    database: &Database,
-    cluster: &ClusterFile,
-) -> Result<(Status, Vec<(Shard, Left)>), AdminError> {
-    let status = status(database.rpc(), cluster).await?;
-    if status.distribution.as_ref().is_none_or(|map| map.copies_min > 0) {
-        return Ok((status, Vec::new()));
-    }
-    let read = async |tx: Transaction| {
-        let rows: Vec<_> = tx.scan(SHARDS).try_collect().await?;
-        let shards = rows.iter().map(|(_, value)| Shard::decode(value));
-        shards.collect::<Result<Vec<_>, _>>().map_err(|_| Error::CorruptShardMap)
-    };
-    let shards = as_system(database).run(read).await.map_err(rejected)?;
-    let mut servers = Servers::new(database.rpc());
-    servers.add(&status);
-    servers.seek(shards.iter()).await;
-    let left = servers.ask(shards.iter()).await;
-    Ok((status, shards.into_iter().zip(left).collect()))
-}
-
-/// The servers that are up.
-struct Servers<'a> {
-    rpc: &'a Rpc,
-    addresses: BTreeMap<NodeId, Address>,
-}
-
-impl<'a> Servers<'a> {
-    fn new(rpc: &'a Rpc) -> Self {
-        Self { rpc, addresses: BTreeMap::new() }
-    }
-
-    fn add(&mut self, status: &Status) {
-        let up = status.nodes.iter().filter(|node| node.down_for.is_none());
-        self.addresses.extend(up.map(|node| (node.info.id, node.info.process.address.clone())));
-    }
-
-    /// Adds those of the shards' servers that answer, although the controller may not hear them.
-    async fn seek(&mut self, shards: impl Iterator<Item = &Shard>) {
-        let missing = shards.flat_map(Shard::assignees);
-        let missing = missing.filter(|server| !self.addresses.contains_key(&server.node));
-        let addresses = BTreeSet::from_iter(missing.map(|server| &server.address));
-        let ask = |address| self.rpc.runtime().timeout(SILENCE, self.rpc.call(address, &Identify));
-        let found = join_all(addresses.into_iter().map(ask)).await.into_iter().flatten().flatten();
-        self.addresses.extend(found.map(|it| (it.info.id, it.info.process.address)));
-    }
-
-    async fn ask(&self, shards: impl Iterator<Item = &Shard>) -> Vec<Left> {
-        let answers = stream::iter(shards).map(|shard| self.left_of(shard));
-        answers.buffered(SHARDS_ASKED_AT_ONCE).collect().await
-    }
-
-    async fn left_of(&self, shard: &Shard) -> Left {
-        let address = |server: &Replica| self.addresses.get(&server.node);
-        for server in shard.assignees().filter_map(address) {
-            if self.holds(server, shard.range.clone()).await == Some(true) {
-                return Left::Whole;
-            }
-        }
-        // A node that has been away keeps what nobody else serves, and a clear would reach it too.
-        let ask = async |server| (server, self.holds(server, shard.range.clone()).await);
-        let answers = join_all(self.addresses.values().map(ask)).await;
-        let first = |answer| answers.iter().find(|it| it.1 == answer).map(|it| it.0.clone());
-        if let Some(left) = first(Some(true)).map(Left::Kept).or(first(None).map(Left::Perhaps)) {
-            return left;
-        }
-        // Earlier builds deny a range of which they have a part. A copy that was cut short has an end.
-        for owner in shard.owners.iter().filter_map(address) {
-            for end in ends_of(&shard.range) {
-                if self.holds(owner, end).await != Some(false) {
-                    return Left::Perhaps(owner.clone());
-                }
-            }
-        }
-        Left::Nothing
-    }
-
-    /// Whether the server has all of `range` or nothing. `None` if it has a part, or cannot say.
-    async fn holds(&self, server: &Address, range: KeyRange) -> Option<bool> {
-        let report = call(self.rpc, server, &Holdings { within: range.clone() }).await.ok()?;
-        match report.holding(&range) {
-            Holding::Whole { .. } => Some(true),
-            Holding::Partial | Holding::Unknown => None,
-            Holding::Salvageable | Holding::None => Some(false),
-        }
-    }
-}
-
-/// The first key of a range, and a sliver before its end.
-fn ends_of(KeyRange { begin, end }: &KeyRange) -> [KeyRange; 2] {
-    let near_end = match end.split_last() {
-        Some((&last @ 1.., rest)) => [rest, &[last - 1], &[0xff; 8]].concat(),
-        _ => end[..end.len().saturating_sub(1)].to_vec(),
-    };
-    [KeyRange::single(begin), KeyRange::new(Key::from(near_end).max(begin.clone()), end.clone())]
 }
 
 /// Changes nothing, and says so, if some shard has got other owners or bounds since the plan was made.
@@ -274,7 +156,7 @@ async fn hand_over(tx: Transaction, shards: &[Handover]) -> crate::Result<bool> 
         }
         tx.set(shard_map::assignment_key(heir.node, &range.begin), &range.end);
         let mark = shard_map::written_off_key(&range.begin);
-        if *left == Left::Nothing {
+        if left.is_lost() {
             tx.set(mark, shard_map::encode_number(heir.node.0));
             tx.clear_range(&range.begin, &range.end);
         } else {
@@ -312,10 +194,6 @@ fn could_inherit(status: &Status, node: &NodeStatus) -> bool {
 
 fn is_whole(status: &Status) -> bool {
     status.available && status.distribution.as_ref().is_some_and(|map| map.copies_min > 0)
-}
-
-fn as_system(database: &Database) -> Database {
-    database.with_options(Options { timeout: Some(TIMEOUT), ..Options::system() })
 }
 
 fn overtaken(given_up: usize) -> AdminError {

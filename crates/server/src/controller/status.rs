@@ -16,7 +16,11 @@ use super::{
     roster::{Health, Member, Roster},
     state::Controller,
 };
-use crate::{health::timing::TIMEOUTS_NONCRITICAL, redundancy::Redundancy};
+use crate::{
+    advice::{self, Absence},
+    health::timing::TIMEOUTS_NONCRITICAL,
+    redundancy::Redundancy,
+};
 
 /// An idle generation commits an empty batch at least twice a second.
 const TIMEOUTS_WITHOUT_COMMITS: f32 = 4.0;
@@ -161,22 +165,32 @@ fn missing_storage(
         return Some("one of the storage servers that hold the shard map".into());
     }
     let distribution = distribution.filter(|distribution| distribution.copies_min == 0)?;
-    let down = distribution.servers_in_use.iter().filter(|server| !is_serving(roster, server));
-    let down: Vec<_> = down.map(|server| server.address.as_str()).collect();
-    let is_rebuilding = |m: &Member| m.report.storage.as_ref().is_some_and(|s| s.is_rebuilding);
-    if down.is_empty() && roster.up().any(is_rebuilding) {
-        return Some("a whole copy of some shards, to be rebuilt from damaged ones".into());
+    if distribution.stranded_shards > 0 {
+        let owners =
+            distribution.stranded_on.iter().map(|server| (server, absence(roster, server)));
+        return Some(advice::on_stranded_shards(distribution.stranded_shards, owners));
     }
-    if down.is_empty() {
-        return Some(
-            "an owner of some shards to write its disk again. Free some space, or add nodes".into(),
-        );
+    let reports = || roster.up().map(|member| &member.report);
+    let reason = if reports().any(|it| it.storage.as_ref().is_some_and(|it| it.is_rebuilding)) {
+        "a whole copy of some shards, to be rebuilt from damaged ones"
+    } else if reports().any(|it| it.disk_error.is_some()) {
+        "an owner of some shards to write its disk again. Repair it, free some space, or add nodes"
+    } else {
+        "an owner of some shards to catch up"
+    };
+    Some(reason.into())
+}
+
+/// Why `server` does not serve a shard that the map gives it.
+fn absence(roster: &Roster, server: &Replica) -> Absence {
+    match roster.get(&server.address).filter(|member| member.is_connected()) {
+        None => Absence::Down,
+        Some(member) if member.info.id != server.node => Absence::Replaced,
+        Some(member) if member.report.is_opening_store || member.report.disk_error.is_some() => {
+            Absence::Unopened
+        }
+        Some(_) => Absence::Lacking,
     }
-    Some(format!(
-        "a copy of some shards, which have none that is up. Down: {}. If their data is gone for good, see \
-         `ledgerline force-recover`",
-        down.join(", ")
-    ))
 }
 
 /// Commits that read nothing go on while every copy of a shard is far behind, but nobody can read it.
@@ -208,12 +222,6 @@ fn lagging_storage(roster: &Roster, distribution: Option<&Distribution>) -> Opti
     })
 }
 
-fn is_serving(roster: &Roster, server: &Replica) -> bool {
-    roster
-        .get(&server.address)
-        .is_some_and(|member| member.is_connected() && member.info.id == server.node)
-}
-
 /// Fills in what the cluster can do without. While it waits for something, or refuses commits for want of
 /// room, that is nothing.
 fn add_margins(status: &mut Status, view: &View, space: Space, unknown: &BTreeSet<Address>) {
@@ -224,8 +232,9 @@ fn add_margins(status: &mut Status, view: &View, space: Space, unknown: &BTreeSe
     let mut vital_zones = BTreeSet::from_iter(up.filter_map(|node| node.info.zone.clone()));
     vital_zones.retain(|zone| settled.is_none_or(|it| !it.can_lose(zone)));
     let mut safe_to_remove = status.configuration.excluded.clone();
+    let whole = redundancy.as_ref().filter(|it| it.has_every_shard());
     safe_to_remove.retain(|machine| {
-        redundancy.as_ref().is_some_and(|it| it.is_unused(machine))
+        whole.is_some_and(|it| it.is_unused(machine))
             && view.distributor.iter().all(|distributor| distributor.machine != *machine)
     });
     status.failures_survivable = settled.map_or(0, Redundancy::failures_survivable);

@@ -30,6 +30,8 @@ pub fn status(status: &Status) -> Value {
         "shards_moving": map.map_or(0, |map| map.shards_moving),
         "moved_bytes_per_second": map.map_or(0, |map| map.moved_bytes_per_second),
         "copies_min": map.map(|map| map.copies_min),
+        "stranded_shards": map.map(|map| map.stranded_shards),
+        "stranded_on": map.map_or(Vec::new(), |map| addresses(&map.stranded_on)),
         "fallback_servers": map.map_or(Vec::new(), |map| addresses(&map.fallback_servers)),
         "irreplaceable": map.map_or(Vec::new(), |map| addresses(&map.irreplaceable)),
         "oldest_hold": map.and_then(|map| map.oldest_hold.as_ref()),

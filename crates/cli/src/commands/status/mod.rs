@@ -1,6 +1,7 @@
 //! `ledgerline status`, for people and for programs.
 
 pub mod json;
+pub mod keepers;
 pub mod releases;
 mod text;
 mod zones;
@@ -82,7 +83,9 @@ impl ShowStatus {
                 say!("{json:#}")?
             }
             Ok(status) => {
-                print(std::fmt::from_fn(|f| Report(status).write(f, restore.as_deref())))?
+                let keepers = keepers::describe(&cluster, status).await.into_iter();
+                let last_steps = Vec::from_iter(keepers.map(|(_, step)| step).chain(restore));
+                print(std::fmt::from_fn(|f| Report(status).write(f, &last_steps)))?
             }
             Err(error) if self.json => {
                 let (waiting_for, unheard) = (Some(format!("{error:#}")), cluster.file.seeds);

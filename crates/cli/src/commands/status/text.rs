@@ -31,13 +31,13 @@ pub struct Report<'a>(pub &'a Status);
 
 impl fmt::Display for Report<'_> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        self.write(f, None)
+        self.write(f, &[])
     }
 }
 
 impl Report<'_> {
-    /// Writes the report, with a `last_step` that the status itself does not show.
-    pub fn write(&self, f: &mut Formatter<'_>, last_step: Option<&str>) -> fmt::Result {
+    /// Writes the report, with `last_steps` that the status itself does not show.
+    pub fn write(&self, f: &mut Formatter<'_>, last_steps: &[String]) -> fmt::Result {
         writeln!(f, "{}\n", self.verdict())?;
         if self.0.available && self.0.waiting_for.is_none() {
             for (label, line) in self.facts() {
@@ -47,7 +47,7 @@ impl Report<'_> {
         }
         self.write_nodes(f)?;
         let mut steps = self.next_steps();
-        steps.extend(last_step.map(String::from));
+        steps.extend_from_slice(last_steps);
         if steps.is_empty() {
             return writeln!(f, "\nThere is nothing to do.");
         }
@@ -214,7 +214,7 @@ impl Report<'_> {
         if self.0.distribution.as_ref().is_some_and(|map| (map.copies_min as usize) < COPIES) {
             steps.push("Some data has too few copies: stop no machine until it has three.".into());
         }
-        steps.extend(self.0.distribution.iter().flat_map(steps_for_want_of_room));
+        steps.extend(self.0.distribution.iter().flat_map(|map| self.steps_for_want_of_room(map)));
         steps.extend(shared_hosts(self.0).into_iter().take(ROWS_MAX).map(|names| {
             format!(
                 "{} share one kernel, and count as one machine. Once the cluster has enough other \
@@ -256,6 +256,30 @@ impl Report<'_> {
         let running = drained.filter(|&m| self.up().any(|node| node.info.process.machine == *m));
         steps.extend(running.map(|machine| format!("{machine} is drained, and safe to remove.")));
         steps
+    }
+
+    fn steps_for_want_of_room(&self, map: &Distribution) -> Vec<String> {
+        let irreplaceable = map.irreplaceable.iter().map(|Replica { address, machine, .. }| {
+            let way_out = match self.up().any(|node| node.info.process.machine == *machine) {
+                true => "Repair it, or add a machine.".into(),
+                false => format!(
+                    "Bring it back, or add a machine. If it is gone for good, `ledgerline \
+                     declare-lost {machine}` frees the logs, and leaves its data with fewer than \
+                     three copies."
+                ),
+            };
+            format!(
+                "No machine has room to replace {address}, so the logs keep all that it has missed, \
+                 and commits will STOP when their disks are full. {way_out}"
+            )
+        });
+        let fallback_servers = map.fallback_servers.iter().map(|Replica { address, .. }| {
+            format!(
+                "{address} is meant for the commit pipeline, but holds data until another machine can \
+                 take it. If this lasts, add a machine for storage."
+            )
+        });
+        irreplaceable.chain(fallback_servers).collect()
     }
 
     fn is_margin_short(&self) -> bool {
@@ -331,24 +355,6 @@ fn step_when_unavailable(status: &Status) -> &'static str {
     }
     // Only the cluster knows whether `declare-lost` would help, and it says so itself.
     "Start the machines that are missing, or do as the cluster advises above."
-}
-
-fn steps_for_want_of_room(map: &Distribution) -> impl Iterator<Item = String> {
-    let irreplaceable = map.irreplaceable.iter().map(|Replica { address, machine, .. }| {
-        format!(
-            "No machine has room to replace {address}, so the logs keep all that it has missed, \
-             and commits will STOP when their disks are full. Bring it back, or add a machine. \
-             If it is gone for good, `ledgerline declare-lost {machine}` frees the logs, and \
-             leaves its data with fewer than three copies."
-        )
-    });
-    let fallback_servers = map.fallback_servers.iter().map(|Replica { address, .. }| {
-        format!(
-            "{address} is meant for the commit pipeline, but holds data until another machine can \
-             take it. If this lasts, add a machine for storage."
-        )
-    });
-    irreplaceable.chain(fallback_servers)
 }
 
 fn roles(node: &NodeStatus) -> String {

@@ -1,0 +1,154 @@
+//! What is left of each shard, by the word of the nodes themselves and whatever the shard map says.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use futures::{TryStreamExt, future::join_all};
+use ledgerline_protocol::{
+    Address, ClusterFile, KeyRange,
+    messages::{
+        control::Identify,
+        storage::{Holding, Holdings, HoldingsReport},
+    },
+    shard_map::{Replica, SHARDS, Shard},
+    status::Status,
+};
+use ledgerline_rpc::Rpc;
+
+use super::requests::{AdminError, call, directory, status};
+use crate::{Database, Error, Options, Transaction};
+
+/// The time limit for each transaction. Without the map's own servers, none can finish.
+const TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a node that status does not call up gets to answer. One that does not is left out, and
+/// must pass the [test of life](super::Liveness) before anything is given up.
+const ROLL_CALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The best that is left of a shard, from the worst to the best.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Left {
+    Nothing,
+    /// These nodes may have some rows, in stores that serve nothing.
+    Salvageable(Vec<Replica>),
+    /// These nodes have a part, or cannot say.
+    Perhaps(Vec<Replica>),
+    /// This node has all of it, although the map no longer says so.
+    Kept(Replica),
+    /// An owner or a destination has all of it.
+    Whole,
+}
+
+impl Left {
+    /// Whether no running store has any of the shard, so that it may be given up.
+    pub fn is_lost(&self) -> bool {
+        matches!(self, Self::Nothing | Self::Salvageable(_))
+    }
+
+    /// The nodes with something that the map does not know of, or that is less than a copy.
+    pub fn keepers(&self) -> &[Replica] {
+        match self {
+            Self::Nothing | Self::Whole => &[],
+            Self::Salvageable(nodes) | Self::Perhaps(nodes) => nodes,
+            Self::Kept(node) => std::slice::from_ref(node),
+        }
+    }
+}
+
+/// Every shard that has no whole copy where the map puts it, with what is left of it.
+pub struct Census {
+    pub shards: Vec<(Shard, Left)>,
+    pub(super) status: Status,
+    pub(super) nodes: Nodes,
+}
+
+impl Census {
+    /// Asks nobody while status knows of a copy of each shard.
+    pub async fn take(database: &Database, cluster: &ClusterFile) -> Result<Self, AdminError> {
+        let rpc = database.rpc();
+        let status = status(rpc, cluster).await?;
+        if status.distribution.as_ref().is_none_or(|map| map.copies_min > 0) {
+            return Ok(Self { shards: Vec::new(), status, nodes: Nodes::default() });
+        }
+        let read = async |tx: Transaction| {
+            let rows: Vec<_> = tx.scan(SHARDS).try_collect().await?;
+            let shards = rows.iter().map(|(_, value)| Shard::decode(value));
+            shards.collect::<Result<Vec<_>, _>>().map_err(|_| Error::CorruptShardMap)
+        };
+        let shards = as_system(database).run(read).await.map_err(unreadable)?;
+        let nodes = Nodes::find(rpc, cluster, &status).await;
+        let left = nodes.ask(rpc, &Vec::from_iter(&shards)).await;
+        let shards = shards.into_iter().zip(left).filter(|(_, left)| *left != Left::Whole);
+        Ok(Self { shards: shards.collect(), status, nodes })
+    }
+}
+
+/// The nodes that run.
+#[derive(Default)]
+pub(super) struct Nodes(BTreeMap<Address, Replica>);
+
+impl Nodes {
+    /// Includes those that answer although the controller does not hear them.
+    pub async fn find(rpc: &Rpc, cluster: &ClusterFile, status: &Status) -> Self {
+        let mut nodes = Self::default();
+        nodes.add(status);
+        let mut others = directory(rpc, cluster).await;
+        others.retain(|address, _| !nodes.0.contains_key(address));
+        let ask = |at| rpc.runtime().timeout(ROLL_CALL_TIMEOUT, rpc.call(at, &Identify));
+        let found = join_all(others.keys().map(ask)).await.into_iter().flatten().flatten();
+        nodes.0.extend(found.map(|it| (it.info.process.address.clone(), it.info.replica())));
+        nodes
+    }
+
+    pub fn add(&mut self, status: &Status) {
+        let up = status.nodes.iter().filter(|node| node.down_for.is_none());
+        self.0.extend(up.map(|node| (node.info.process.address.clone(), node.info.replica())));
+    }
+
+    pub fn addresses(&self) -> Vec<Address> {
+        self.0.keys().cloned().collect()
+    }
+
+    /// What is left of each of `shards`, which are in order. Each node is asked once.
+    pub async fn ask(&self, rpc: &Rpc, shards: &[&Shard]) -> Vec<Left> {
+        let (Some(first), Some(last)) = (shards.first(), shards.last()) else { return Vec::new() };
+        let within = KeyRange::new(first.range.begin.clone(), last.range.end.clone());
+        let request = &Holdings { within };
+        let ask = async |node: &Replica| {
+            let report = call(rpc, &node.address, request).await.ok();
+            report.filter(|report| report.inventory.node == node.node)
+        };
+        let reports = join_all(self.0.values().map(ask)).await;
+        let reports = Vec::from_iter(self.0.values().zip(reports));
+        shards.iter().map(|shard| left_of(shard, &reports)).collect()
+    }
+}
+
+fn left_of(shard: &Shard, reports: &[(&Replica, Option<HoldingsReport>)]) -> Left {
+    let assignees = BTreeSet::from_iter(shard.assignees().map(|server| server.node));
+    let (mut whole, mut partial, mut salvageable) = (None, Vec::new(), Vec::new());
+    for &(node, ref report) in reports {
+        match report.as_ref().map_or(Holding::Unknown, |report| report.holding(&shard.range)) {
+            Holding::Whole { .. } if assignees.contains(&node.node) => return Left::Whole,
+            Holding::Whole { .. } => _ = whole.get_or_insert(node),
+            Holding::Partial | Holding::Unknown => partial.push(node.clone()),
+            Holding::Salvageable => salvageable.push(node.clone()),
+            Holding::None => {}
+        }
+    }
+    match whole {
+        Some(keeper) => Left::Kept(keeper.clone()),
+        None if !partial.is_empty() => Left::Perhaps(partial),
+        None if !salvageable.is_empty() => Left::Salvageable(salvageable),
+        None => Left::Nothing,
+    }
+}
+
+pub(super) fn as_system(database: &Database) -> Database {
+    database.with_options(Options { timeout: Some(TIMEOUT), ..Options::system() })
+}
+
+fn unreadable(error: Error) -> AdminError {
+    AdminError::Rejected(format!("cannot read the shard map: {error}"))
+}
