@@ -7,8 +7,8 @@ The operator's process dials each absent node, over connections that belong to n
 
 | what some witness finds | verdict | the command |
 |---|---|---|
-| a node answers under that machine's name, in any founding | running | refuses |
-| a refusal in our protocol, or a port that takes connections | listening | refuses, unless `--assume-gone` names the machine |
+| a node answers under that machine's name, in this founding | running | refuses |
+| a node of another founding, any other refusal in our protocol, or a port that takes connections | listening | refuses, unless `--assume-gone` names the machine |
 | most witnesses find the port closed, or another machine at the address, and none finds the above | stopped | goes on |
 | anything else | silent | refuses, unless `--assume-gone` names the machine |
 
@@ -43,6 +43,7 @@ The only evidence that a network gives is a kernel that refuses the port. The re
 | One witness of a closed port is enough | A firewall that rejects the operator's computer would then speak for a node that all others find silent |
 | All witnesses must find it closed | One broken link would call for `--assume-gone`, and operators would learn to add it always |
 | Let `--assume-gone` overrule an answer too | No forwarder answers under the machine's name. Stop the node |
+| Let nothing overrule a node of another founding | This was the first rule. But a clone's shard map names the original's addresses, so a clone could never write a shard off while its original ran |
 | Enforce the test in `WriteOff` and `Refounding` | The simulator's destroyed machines are silent, so every story would name them all, and test nothing by it. The plans say who answered, and one function in the command line tests the rest |
 
 ## What it costs

@@ -65,7 +65,7 @@ impl Loss {
         ensure!(
             doubts.is_empty(),
             "nothing was changed, since {}. Look at each machine itself, and bring it back or stop \
-             it. If it is gone, and its network only hides that, add --assume-gone {}",
+             it. Only if you know that it is gone from this cluster for good, add --assume-gone {}",
             doubts.join("; "),
             names.join(",")
         );

@@ -61,8 +61,8 @@ async fn a_machine_that_answers_for_another_founding_cannot_be_declared_lost() {
     (0..4).for_each(|node| fixture.cluster.node(node).signal(Signal::CONT));
     await_down(&fixture, &[4]).await;
 
-    let insist = ["declare-lost", "--yes", "node-4", "--assume-gone", "node-4"];
-    fixture.run(&insist).await.fails_with(&["still running", "it answers at"]);
+    let declare = ["declare-lost", "--yes", "node-4"];
+    fixture.run(&declare).await.fails_with(&["still running", "another founding"]);
 }
 
 /// Five nodes for the pipeline, and seven with many shards.

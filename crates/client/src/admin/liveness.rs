@@ -14,7 +14,7 @@ use std::{
 
 use futures::future::join_all;
 use ledgerline_protocol::{
-    Address, ClusterFile, Machine,
+    Address, ClusterFile, FoundingId, Machine,
     messages::control::{Contact, Identify, Seek},
 };
 use ledgerline_rpc::{Rpc, RpcError};
@@ -31,8 +31,9 @@ pub enum Liveness {
     Stopped,
     Silent(String),
     /// Something takes connections for it: a node that is frozen or refuses us, or only a forwarder.
+    /// A node of another founding may have the newest commits, or be the original of this clone.
     Listening(String),
-    /// It answers under its own name.
+    /// It answers under its own name, in this founding.
     Running(String),
 }
 
@@ -40,7 +41,7 @@ impl Liveness {
     /// Tests all the nodes of `machine`.
     pub async fn of_machine(rpc: &Rpc, cluster: &ClusterFile, machine: &Machine) -> Self {
         let known = directory(rpc, cluster).await;
-        // A seed may be a node that has moved, or that only another founding knows.
+        // A seed may be a node that has moved.
         let unnamed = known.iter().filter(|(_, machines)| machines.is_empty());
         let unnamed = Vec::from_iter(unnamed.map(|(address, _)| address.clone()));
         let mut own = known.clone();
@@ -127,13 +128,14 @@ fn judge<'a>(
 
 /// What this process finds at each address, whatever founding the node there belongs to.
 pub async fn dial_all(rpc: &Rpc, addresses: &[Address]) -> BTreeMap<Address, Contact> {
-    let rpc = &rpc.unaffiliated();
+    let (founding, rpc) = (rpc.founding(), &rpc.unaffiliated());
     let addresses = BTreeSet::from_iter(addresses).into_iter();
-    let contacts = addresses.map(async |address| (address.clone(), dial(rpc, address).await));
+    let contacts =
+        addresses.map(async |address| (address.clone(), dial(rpc, founding, address).await));
     join_all(contacts).await.into_iter().collect()
 }
 
-async fn dial(rpc: &Rpc, address: &Address) -> Contact {
+async fn dial(rpc: &Rpc, founding: Option<FoundingId>, address: &Address) -> Contact {
     let runtime = rpc.runtime();
     runtime.look_up(address).await;
     let (identity, is_listening, connection) = futures::join!(
@@ -142,7 +144,10 @@ async fn dial(rpc: &Rpc, address: &Address) -> Contact {
         runtime.timeout(DIAL_TIMEOUT, runtime.connect(address)),
     );
     match (identity, connection) {
-        (Ok(Ok(identity)), _) => Contact::Answers(identity.info.process.machine),
+        (Ok(Ok(identity)), _) => match identity.founding.filter(|it| Some(*it) != founding) {
+            None => Contact::Answers(identity.info.process.machine),
+            Some(other) => Contact::Refuses(format!("it is of another founding, {other}")),
+        },
         (Ok(Err(RpcError::Refused(reason))), _) => Contact::Refuses(reason),
         _ if is_listening == Ok(true) => Contact::Open,
         (_, Ok(Err(error))) if error.kind() == ErrorKind::ConnectionRefused => Contact::Closed,
