@@ -589,10 +589,7 @@ impl Connection {
                         let read = codec::decode(&body).map_err(io::Error::other)?;
                         self.pacing.lock().on_report(read, runtime.now());
                     }
-                    Kind::Pong => {
-                        self.pacing.lock().on_plain_pong();
-                        self.deliver(id, |slot| slot.push(body));
-                    }
+                    Kind::Pong => self.deliver(id, |slot| slot.push(body)),
                     Kind::End => self.deliver(id, |slot| slot.end = Some(RpcError::Lost)),
                     Kind::Version => {
                         let version = codec::decode(&body).map_err(io::Error::other)?;

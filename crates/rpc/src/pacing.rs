@@ -5,10 +5,10 @@
 //! on their way: it grows while reports come promptly, and shrinks when they show a queue.
 //!
 //! A report is a [`Kind::Credit`](crate::frame::Kind) under id zero, which no stream has. A callee paces
-//! nothing until it gets one, and an older one ignores it, so neither end needs to know the other's release.
+//! nothing until it gets one.
 //!
 //! A client's large commit is paced likewise. It follows a ping with the tag [`REPORTS`], and the callee
-//! reports by pongs with that tag. An older one answers with a plain pong, which ends the pacing.
+//! reports by pongs with that tag.
 //!
 //! On a long link the delay varies by itself, and the window would shrink for nothing. So a distant client
 //! asks for no pacing, and a commit is paced only for a part of its five seconds.
@@ -79,8 +79,6 @@ pub(crate) struct Pacing {
     written: u64,
     /// The receiver's last report, if it makes any.
     read: Option<u64>,
-    /// Whether that is only where the ping that asks for reports ends.
-    is_unconfirmed: bool,
     /// No report can be read at present, so none is waited for.
     is_suspended: bool,
     /// What else has come from the receiver while the writer has waited for its next report.
@@ -111,15 +109,7 @@ impl Pacing {
 
     /// Paces what follows `offset`, up to which the receiver has yet to be asked for reports.
     pub fn expect_reports(&mut self, offset: u64) {
-        (self.read, self.is_unconfirmed, self.sends_requests) = (Some(offset), true, true);
-    }
-
-    /// If the pong was for an earlier ping, the first report begins the pacing again.
-    pub fn on_plain_pong(&mut self) {
-        if std::mem::take(&mut self.is_unconfirmed) {
-            (self.read, self.timed) = (None, None);
-            self.writer.take().inspect(|writer| writer.wake_by_ref());
-        }
+        (self.read, self.sends_requests) = (Some(offset), true);
     }
 
     /// The awaited report may be behind megabytes of requests. To send nothing until they have all come
@@ -138,7 +128,7 @@ impl Pacing {
     }
 
     pub fn on_report(&mut self, read: u64, now: Instant) {
-        (self.read, self.is_unconfirmed, self.bytes_before_report) = (Some(read), false, 0);
+        (self.read, self.bytes_before_report) = (Some(read), 0);
         if let Some((_, sent)) = self.timed.take_if(|(begin, _)| read > *begin) {
             self.on_sample(now - sent, now);
         }
