@@ -20,6 +20,12 @@ So `Release::open` is now separate from `Release::check`.
 | Each node raises its own copy | Chosen. It needs no agreement: all nodes arrive at the same number, old and new nodes refuse each other's connections, and no generation outlives the stop |
 | Likewise for any version below the oldest spoken | Lost. A node that is given a release two ahead, by mistake, in a running cluster would mark its folder and could not go back |
 
+**An operator who restarts one node at a time,** as the guide used to say, would get a node that can neither join nor go back. So before a node raises its version, it pings the coordinators and role holders, and exits if one refuses its protocol version.
+A node that the pings miss costs no data, because old and new nodes cannot connect.
+
+**Checked with real builds.** `scripts/write-old-data` has 3cd6cf4 and 7f152596 write five archives of 47 to 90 kB, which `cli/tests/operations/old_releases` opens. The backup's URL goes through `/proc/self/cwd`, so that a running backup survives being unpacked elsewhere.
+`scripts/check-import` carried 1,912 rows over from the real 1aea678, whose folders are refused. It needs that build's binary and library, and so is not in the suite.
+
 **What went.** The stories of an old controller being challenged, and of `force-recover` refusing beside old nodes, guarded only what was deleted, and so did five mutants.
 Three more expected a low margin because logs of version 9 are never repaired. `margins.rs` and `log_copies.rs` check those promises with repairs.
 The other stories of version 9 now play version 11 beside a pretended 12, in `mixed_releases.rs`.

@@ -88,7 +88,7 @@ impl Identity {
             return Err(NodeError::WrongCluster { found: identity.cluster, expected });
         }
         // Before anything is written, and before any role opens its files.
-        identity.raise_cluster_version(&mut file, release).await?;
+        identity.raise_cluster_version(runtime, &mut file, release).await?;
         if !is_saved {
             match former_id(&names, engine).await? {
                 // Saved with the next cluster state. Until then each start finds the identity lost.
@@ -110,6 +110,7 @@ impl Identity {
     /// release which wrote the folder refuses it from now on, even if one twin is damaged.
     async fn raise_cluster_version(
         &mut self,
+        runtime: &Runtime,
         file: &mut TwinFile<Self>,
         release: &Release,
     ) -> Result<(), NodeError> {
@@ -117,6 +118,7 @@ impl Identity {
         let stored = cluster_state.cluster_version;
         let raised = release.open(stored)?;
         if raised != stored {
+            super::old_release::check_is_stopped(runtime, self.cluster, cluster_state).await?;
             Arc::make_mut(cluster_state).cluster_version = raised;
             file.save(self).await?;
             file.save(self).await?;

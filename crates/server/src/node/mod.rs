@@ -12,6 +12,7 @@ mod identity;
 mod load;
 mod membership;
 mod observation;
+mod old_release;
 mod pipeline;
 mod relay;
 mod report;

@@ -73,6 +73,11 @@ pub enum NodeError {
          give each node an --address of its own"
     )]
     AddressTaken { address: Address, machine: Machine },
+    #[error(
+        "{address} still runs the old release, and this upgrade cannot be made one node at a time. \
+         The data folder is unchanged: stop all nodes, and then start them with this release"
+    )]
+    OldReleaseRuns { address: Address },
     #[error(transparent)]
     Incompatible(#[from] Incompatible),
 }
