@@ -50,6 +50,11 @@ pub enum FormatError {
 }
 
 impl FormatError {
+    /// Whether the data is older than the oldest that this build reads.
+    pub fn is_outdated(&self) -> bool {
+        matches!(self, Self::Version { found, known, .. } if found < known)
+    }
+
     pub fn malformed<T: Stored>() -> Self {
         Self::Malformed { name: T::NAME, version: T::VERSION }
     }

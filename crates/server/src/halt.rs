@@ -8,10 +8,14 @@ use std::{fmt::Display, future::pending, io};
 use ledgerline_protocol::{release::Incompatible, stored::FormatError};
 use ledgerline_runtime::Signal;
 
+const IMPORT_ADVICE: &str = ". To upgrade, start a new cluster on empty folders, and copy the data \
+     with `ledgerline import --from OLD.cluster --client-lib OLD/libfdb_c.so`: see docs/upgrades.md";
+
 #[derive(Clone, Debug, thiserror::Error)]
 #[error(
     "{place} is intact, but {reason}. It is left as it is: start this node with the release that \
-     wrote it"
+     wrote it{}",
+    if .reason.is_outdated() { IMPORT_ADVICE } else { "" }
 )]
 pub struct Unreadable {
     place: String,

@@ -37,7 +37,7 @@ pub struct Import {
     /// The source's cluster file. Stop its writers first, and if you can, lock it
     #[arg(long, value_name = "FILE")]
     from: PathBuf,
-    /// The source's libfdb_c.so, of release 7.3 or later
+    /// The source's libfdb_c.so: FoundationDB's, of release 7.3 or later, or an old Ledgerline's
     #[arg(long, value_name = "FILE")]
     client_lib: PathBuf,
     #[command(flatten)]

@@ -19,6 +19,7 @@ use crate::{Fixture, LEDGERLINE, command, increment, old_releases::lock_addresse
 /// A node's data folder, as written by the last build without disk formats of their own. The log
 /// segment is cut short.
 const OLD_FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operations/format-1-folder");
+const IMPORT: &str = "`ledgerline import --from OLD.cluster --client-lib";
 const OLD_CLUSTER: &str = "1f0c83b8e4bcff10";
 
 /// The folders of three nodes of 3cd6cf4, which name their addresses.
@@ -106,15 +107,15 @@ async fn each_part_of_an_old_folder_is_refused() {
         (dir, plan)
     };
     for (prefix, words) in [
-        ("", ["identity.", "version 1"]),
-        ("register", ["register.", "version 1"]),
-        ("log-", ["log-v2-0000000001", "version 2"]),
+        ("", ["identity.", "version 1", IMPORT]),
+        ("register", ["register.", "version 1", IMPORT]),
+        ("log-", ["log-v2-0000000001", "version 2", IMPORT]),
     ] {
         let (_dir, plan) = with_files(prefix, "");
         check_refuses_files(&plan, prefix, &words).await;
     }
     let (_dir, plan) = with_files("", "storage/live");
-    check_refuses_untouched_store(&plan, "live", &["storage", "version 1"]).await;
+    check_refuses_untouched_store(&plan, "live", &["storage", "version 1", IMPORT]).await;
 }
 
 #[tokio::test]
