@@ -33,6 +33,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [backup-stop-too-soon](backup-stop-too-soon.md) | `backup stop` exited with 0 without the present, and released the hold | fixed |
 | [backup-taken-by-clone](backup-taken-by-clone.md) | A copy of a cluster wrote into the original's backup, which then restored a mixture | fixed |
 | [backup-wrong-clock](backup-wrong-clock.md) | One wrong clock made `expire --keep` delete new versions, and `restore --time` give old data | fixed |
+| [bad-cluster-file](bad-cluster-file.md) | A bad cluster file failed the opening of a database, and not its transactions | fixed |
 | [bad-sector](bad-sector.md) | A sector that answers EIO was never repaired or reported, and could stop the cluster | fixed |
 | [blamed-machine-keeps-role](blamed-machine-keeps-role.md) | With as many proxies or resolvers as nodes, a machine that stopped every generation kept its role | fixed |
 | [blank-reply-outruns-survey](blank-reply-outruns-survey.md) | A moved log kept a late member's place if an empty node answered at its own old address, and the last commit was dropped | fixed |
@@ -42,6 +43,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [client-changes-route](client-changes-route.md) | Beside starved machines a client changed its route for ever, and committed nothing | fixed |
 | [client-keeps-bad-link](client-keeps-bad-link.md) | A client stayed on a lossy link to the proxy, and had no commit for over ten seconds | fixed |
 | [client-status-healthy](client-status-healthy.md) | The C API said `Healthy` of a dead cluster | fixed |
+| [cluster-file-corrected](cluster-file-corrected.md) | A client never read its cluster file again | fixed |
 | [cold-reads-throttle-all](cold-reads-throttle-all.md) | A client that overflowed its own share of cold reads stopped the others' commits | fixed |
 | [collector-fills-disk](collector-fills-disk.md) | One range clear made the collector fill the disk, and then it could free nothing | fixed |
 | [collectors-stop-each-other](collectors-stop-each-other.md) | Stores that share a disk below its reserve can, rarely, free nothing after a small clear | fixed |
@@ -51,6 +53,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [copied-range-outlives-dropped-history](copied-range-outlives-dropped-history.md) | After a forced recovery, a replica kept dropped commits in a range that it had just copied | fixed |
 | [copies-fill-narrow-link](copies-fill-narrow-link.md) | On a narrow network with long queues, shard moves made heartbeats late | fixed |
 | [copy-of-dropped-history](copy-of-dropped-history.md) | A store that came back after a forced recovery gave a copier dropped rows, for a moment | fixed |
+| [counter-read-back](counter-read-back.md) | Reading a key after each of many atomic operations was quadratic | fixed |
 | [crowded-machine](crowded-machine.md) | Hundreds of nodes on few cores stay down after the load has gone, and status advised `force-recover` | fixed |
 | [damaged-store-deleted](damaged-store-deleted.md) | Opening a store with a damaged MANIFEST, or without CURRENT, deleted its data | fixed |
 | [dead-machine-counted](dead-machine-counted.md) | While the failure timeout has grown, `failures_survivable` counts a dead machine for several seconds | fixed |
@@ -60,6 +63,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [degraded-under-a-hold](degraded-under-a-hold.md) | Under a hold, one crash of a log left status DEGRADED until the hold moved | fixed |
 | [destination-erases-last-copy](destination-erases-last-copy.md) | A destination with the last copy of a shard was replaced for being away, and erased it | fixed |
 | [discard-on-word-of-memory](discard-on-word-of-memory.md) | Rebuilding nodes discarded their old stores on the word of replicas that had the rows only in memory | fixed |
+| [drain-in-one-transaction](drain-in-one-transaction.md) | Taking and clearing a range's first row, again and again, was quadratic | fixed |
 | [dropped-leap-blocks-recovery](dropped-leap-blocks-recovery.md) | A stopped store whose dropped history had leapt holds up the next recovery | fixed |
 | [dropped-slices-erase-older-rows](dropped-slices-erase-older-rows.md) | After a forced recovery, every replica erased the slices of a dropped batch, with the older rows in them | fixed |
 | [empty-backup-looks-fresh](empty-backup-looks-fresh.md) | A backup that could restore nothing had a lag of 0, and no alert | fixed |
@@ -128,6 +132,8 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [long-queues-delay-heartbeats](long-queues-delay-heartbeats.md) | On a narrow network with long queues, a commit of megabytes could cause a needless recovery | fixed |
 | [lost-coordinator-hides-advice](lost-coordinator-hides-advice.md) | A coordinator that was back after it was declared lost kept `status` from naming a missing one | fixed |
 | [manifest-grows](manifest-grows.md) | RocksDB's MANIFEST grew with uptime, and so did the next start | fixed |
+| [many-adds-to-few-keys](many-adds-to-few-keys.md) | 250,000 adds to 50 keys were too many for a commit | fixed |
+| [mapped-byte-limit](mapped-byte-limit.md) | A mapped range's records did not count against its byte limit | fixed |
 | [mapped-range-tuples](mapped-range-tuples.md) | A stored value killed the application that read it by a mapped range, and the id 2^64 - 1 was missed | fixed |
 | [metadata-version-value](metadata-version-value.md) | A client could put 100 kB of its own in `\xff/metadataVersion` | fixed |
 | [mirrored-certificate](mirrored-certificate.md) | One certificate could pass for two clients | fixed |
@@ -191,6 +197,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [small-commits-wait-for-large](small-commits-wait-for-large.md) | On a narrow network, a commit of megabytes could hold small commits up for over two seconds | fixed |
 | [sockets-linger](sockets-linger.md) | A destroyed database kept its sockets for half a minute | fixed |
 | [sound-log-blamed](sound-log-blamed.md) | A sequencer that loses packets can have a sound log replaced first | fixed |
+| [stamp-ready-with-commit](stamp-ready-with-commit.md) | A versionstamp was not ready when its commit was | fixed |
 | [status-at-version-9](status-at-version-9.md) | Until the upgrade from 3cd6cf4 is finalized, status can forget a dead node, and count too many copies | fixed |
 | [status-forgets-nodes](status-forgets-nodes.md) | Status said healthy with a dead node, and allowed `finalize`. It also kept nodes that were gone | fixed |
 | [stop-fails-late](stop-fails-late.md) | `backup stop` with a client's certificate waited for the snapshot before it refused | fixed |
@@ -222,6 +229,8 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [until-leaves-hold](until-leaves-hold.md) | `changes --until --hold` did not move the hold, so a periodic reader lost changes | fixed |
 | [vital-zones-empty](vital-zones-empty.md) | Without a controller, `vital_zones` said that any zone could be lost | fixed |
 | [wait-gives-up](wait-gives-up.md) | `status --wait` could fail, or print DEGRADED, after its wait had succeeded | fixed |
+| [watch-herd](watch-herd.md) | Many watches of one large value became polling | fixed |
+| [watch-limit-after-cancel](watch-limit-after-cancel.md) | A cancelled watch still counted against the limit | fixed |
 | [watches-starve-gets](watches-starve-gets.md) | 300,000 watches held up their own client's reads for seconds | fixed |
 | [world-readable](world-readable.md) | Any local user could read logs, stores and folder backups | fixed |
 | [write-off-clears-kept-copy](write-off-clears-kept-copy.md) | `force-recover` cleared a lost shard although a former owner had kept it | fixed |

@@ -4,6 +4,9 @@
 //! of its pending futures, and a commit waits for the reads before it. Rust programs get the first
 //! by dropping futures, and do without the second. So an attempt lists its pending futures, and
 //! the process lists its attempts, to fail them all when the network stops.
+//!
+//! They fail within the call that ends the attempt, so the program's next call finds them ready,
+//! and finds that its watches no longer count. Only their callbacks wait for the network thread.
 
 use std::{
     sync::{Arc, Weak},
@@ -11,11 +14,14 @@ use std::{
 };
 
 use futures::future::poll_fn;
-use ledgerline_runtime::{Instant, Runtime};
-use parking_lot::Mutex;
+use ledgerline_runtime::{Instant, Runtime, yield_now};
+use parking_lot::{Mutex, MutexGuard};
 use slab::Slab;
 
-use crate::error::{Code, Result};
+use crate::{
+    error::{Code, Result},
+    tasks::Task,
+};
 
 /// The attempts that have had a pending future. `None` once the network has stopped.
 static ATTEMPTS: Mutex<Option<Slab<Weak<Attempt>>>> = Mutex::new(Some(Slab::new()));
@@ -30,9 +36,11 @@ struct State {
     /// The network has stopped.
     is_stopped: bool,
     deadline: Option<Deadline>,
-    pending: Slab<Waker>,
+    pending: Slab<Arc<dyn Task>>,
     /// How many of the pending futures are reads.
     reads: usize,
+    /// How many wait for the commit: watches, and the versionstamp.
+    outliving: usize,
     has_read_unreadable_key: bool,
     /// The commit, while it waits for the reads.
     commit: Option<Waker>,
@@ -77,7 +85,7 @@ impl Attempt {
     pub fn end(&self, reason: Code) {
         let mut state = self.0.lock();
         state.ended = Some(state.check().err().unwrap_or(reason));
-        state.wake_pending();
+        recheck_pending(state);
     }
 
     /// Ends every attempt, and all of their futures, for good.
@@ -86,7 +94,7 @@ impl Attempt {
         for attempt in attempts.iter().filter_map(|(_, attempt)| attempt.upgrade()) {
             let mut state = attempt.0.lock();
             state.is_stopped = true;
-            state.wake_pending();
+            recheck_pending(state);
         }
     }
 
@@ -110,7 +118,7 @@ impl Attempt {
         let mut state = self.0.lock();
         if state.check().is_ok() {
             state.deadline = deadline;
-            state.wake_pending();
+            recheck_pending(state);
         }
     }
 
@@ -118,8 +126,17 @@ impl Attempt {
         self.0.lock().commits_at_most_once = true;
     }
 
-    pub fn end_commit(&self, has_succeeded: bool) {
-        self.0.lock().committed = Some(has_succeeded);
+    /// The client has just woken the futures that wait for the commit. This lets them run first, so
+    /// that whoever sees the commit end finds its versionstamp ready, and its watches failed if it has.
+    pub async fn end_commit(&self, has_succeeded: bool) {
+        let outliving = {
+            let mut state = self.0.lock();
+            state.committed = Some(has_succeeded);
+            state.outliving
+        };
+        if outliving > 0 {
+            yield_now().await;
+        }
     }
 
     pub fn has_commit_ended(&self) -> bool {
@@ -156,10 +173,12 @@ impl State {
         }
         self.ended.map_or(Ok(()), Err)
     }
+}
 
-    fn wake_pending(&self) {
-        self.pending.iter().for_each(|(_, future)| future.wake_by_ref());
-    }
+fn recheck_pending(state: MutexGuard<'_, State>) {
+    let pending = Vec::from_iter(state.pending.iter().map(|(_, future)| future.clone()));
+    drop(state);
+    pending.into_iter().for_each(Task::recheck);
 }
 
 impl Membership {
@@ -169,7 +188,7 @@ impl Membership {
 
     /// For a future that has to wait. Fails if it may not. Otherwise it is woken when the attempt
     /// ends or its deadline moves, and must wake itself at the deadline that this returns.
-    pub fn wait(&mut self, future: &Waker) -> Result<Option<Deadline>> {
+    pub fn wait(&mut self, future: &Arc<impl Task + 'static>) -> Result<Option<Deadline>> {
         let state = &mut *self.attempt.0.lock();
         if state.listed.is_none() {
             let attempt = Arc::downgrade(&self.attempt);
@@ -185,6 +204,7 @@ impl Membership {
         if self.key.is_none() {
             self.key = Some(state.pending.insert(future.clone()) as u32);
             state.reads += usize::from(self.tie == Tie::Read);
+            state.outliving += usize::from(self.tie == Tie::Outliving);
         }
         Ok(state.deadline.clone().filter(|_| !has_outlived))
     }
@@ -206,6 +226,7 @@ impl Membership {
         if let Some(key) = self.key {
             state.pending.remove(key as usize);
             state.reads -= usize::from(self.tie == Tie::Read);
+            state.outliving -= usize::from(self.tie == Tie::Outliving);
         }
         state.commit.take_if(|_| state.reads == 0).into_iter().for_each(Waker::wake);
     }

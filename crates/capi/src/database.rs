@@ -2,8 +2,6 @@
 
 use std::{
     ffi::c_int,
-    io::ErrorKind,
-    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -11,33 +9,28 @@ use std::{
     time::Duration,
 };
 
-use ledgerline_client::{ClusterFile, Database, Error, Options, Zone};
-use ledgerline_runtime::{Instant, real};
+use ledgerline_client::{Error, Options, Zone};
+use ledgerline_runtime::Instant;
 use parking_lot::Mutex;
 
 use crate::{
+    connection::{Connection, Source},
     error::{Code, Result},
-    network::{self, Network},
+    network,
     options::{self, DatabaseOption},
     settings::{Settings, integer},
 };
 
-const CLUSTER_FILE_VARIABLE: &str = "FDB_CLUSTER_FILE";
-const DEFAULT_CLUSTER_FILES: [&str; 3] =
-    ["ledgerline.cluster", "fdb.cluster", "/etc/foundationdb/fdb.cluster"];
-const ADVISE_AFTER: Duration = Duration::from_secs(2);
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(2);
 const WATCHES_MAX_DEFAULT: usize = 10_000;
 const WATCHES_MAX_LIMIT: i64 = 1_000_000;
 
 /// A database handle. Its transactions keep it alive.
 pub struct FDBDatabase {
-    pub client: Database,
-    pub cluster: ClusterFile,
-    /// The connection string as it was given, which may be in FoundationDB's form.
-    pub connection_string: String,
-    /// `None` if opened from a connection string.
-    pub cluster_path: Option<PathBuf>,
+    source: Source,
+    connection: Mutex<Arc<Connection>>,
+    /// As `DATACENTER_ID` has set it.
+    zone: Mutex<Option<Zone>>,
     defaults: Mutex<Settings>,
     watches: AtomicUsize,
     watches_max: AtomicUsize,
@@ -55,48 +48,30 @@ struct Busyness {
 }
 
 impl FDBDatabase {
-    /// An empty `path` means the default cluster file.
-    pub fn open(path: &Path) -> Result<Self> {
-        let path = if path.as_os_str().is_empty() { default_cluster_file()? } else { path.into() };
-        let text = std::fs::read(&path).map_err(|error| match error.kind() {
-            ErrorKind::NotFound => Code::NO_CLUSTER_FILE,
-            _ => Code::FILE_NOT_READABLE,
-        })?;
-        Self::connect(&text, Some(path))
-    }
-
-    pub fn connect(cluster: &[u8], cluster_path: Option<PathBuf>) -> Result<Self> {
-        let _inside = Network::get()?.tokio()?.enter();
-        let text = String::from_utf8_lossy(cluster);
-        let cluster: ClusterFile = text.parse().map_err(|error| {
-            let source = cluster_path.as_deref().unwrap_or(Path::new("the connection string"));
-            eprintln!("libfdb_c: {}: {error}", source.display());
-            Code::INVALID_CLUSTER_FILE
-        })?;
-        let tls = real::Tls::find(cluster_path.as_deref().unwrap_or(Path::new("")), &cluster)
-            .map_err(|error| {
-                eprintln!("libfdb_c: {error}"); // A number cannot say which file, or why.
-                Code::TLS
-            })?;
+    pub fn open(source: Source) -> Result<Self> {
         let mut defaults = Settings::default();
         defaults.ports_in_addresses = !network::api_predates(630);
-        let client = Database::connect_with(tls, &cluster);
-        let line =
-            text.lines().map(str::trim).find(|line| !line.is_empty() && !line.starts_with('#'));
-        let connection_string = line.unwrap_or_default().to_owned();
-        if !connection_string.starts_with("ledgerline:") {
-            advise_unless_found(&client, connection_string.clone());
-        }
         Ok(Self {
-            client,
-            connection_string,
-            cluster,
-            cluster_path,
+            connection: Arc::new(Connection::open(&source, None)?).into(),
+            source,
+            zone: Mutex::default(),
             defaults: Mutex::new(defaults),
             watches: AtomicUsize::new(0),
             watches_max: AtomicUsize::new(WATCHES_MAX_DEFAULT),
             busyness: Mutex::default(),
         })
+    }
+
+    /// If the source was bad, it is read again.
+    pub fn connection(&self) -> Arc<Connection> {
+        let mut connection = self.connection.lock();
+        if let Err(known) = connection.usable
+            && let Ok(new) = Connection::open(&self.source, Some(known))
+        {
+            self.zone.lock().clone().into_iter().for_each(|zone| new.client.set_zone(Some(zone)));
+            *connection = Arc::new(new);
+        }
+        connection.clone()
     }
 
     pub fn set_option(&self, number: c_int, value: &[u8]) -> Result<()> {
@@ -107,7 +82,9 @@ impl FDBDatabase {
             }
             Some(DatabaseOption::DatacenterId) => {
                 let zone = Zone::new(String::from_utf8_lossy(value));
-                self.client.set_zone((!value.is_empty()).then_some(zone));
+                let zone = (!value.is_empty()).then_some(zone);
+                self.zone.lock().clone_from(&zone);
+                self.connection().client.set_zone(zone);
             }
             None => {}
         }
@@ -130,7 +107,8 @@ impl FDBDatabase {
 
     /// The share of recent time, a second at least, for which the network thread had work.
     pub fn busyness(&self) -> f64 {
-        let (runtime, mut last) = (self.client.runtime(), self.busyness.lock());
+        let runtime = self.connection().client.runtime().clone();
+        let mut last = self.busyness.lock();
         let elapsed = runtime.now() - last.measured_at;
         if elapsed >= Duration::from_secs(1) {
             let busy_total = runtime.usage().busy;
@@ -145,8 +123,9 @@ impl FDBDatabase {
     /// read version, if only to say that it is overloaded.
     pub fn client_status(&self) -> impl Future<Output = String> + use<> {
         let options = Options { timeout: Some(HEALTH_TIMEOUT), ..Options::system() };
-        let version = self.client.with_options(options).begin().read_version();
-        let connection_string = self.connection_string.clone();
+        let connection = self.connection();
+        let version = connection.client.with_options(options).begin().read_version();
+        let connection_string = connection.connection_string();
         async move {
             let healthy = matches!(version.await, Ok(_) | Err(Error::Overloaded));
             serde_json::json!({ "Healthy": healthy, "ConnectionRecord": connection_string })
@@ -159,25 +138,4 @@ impl Drop for WatchPermit {
     fn drop(&mut self) {
         self.0.watches.fetch_sub(1, Relaxed);
     }
-}
-
-/// A file in FoundationDB's form may well be left over from a FoundationDB cluster. The program
-/// would then wait in silence, or get an error that does not say why.
-fn advise_unless_found(client: &Database, connection_string: String) {
-    let (runtime, view) = (client.runtime().clone(), client.view().clone());
-    client.runtime().spawn(async move {
-        if runtime.timeout(ADVISE_AFTER, view.wait_until(Option::is_some)).await.is_err() {
-            eprintln!(
-                "libfdb_c: no Ledgerline cluster has answered to {connection_string}. This library \
-                 cannot talk to FoundationDB: start Ledgerline's nodes with that same cluster \
-                 file, or use the file that they were started with."
-            );
-        }
-    });
-}
-
-fn default_cluster_file() -> Result<PathBuf> {
-    let named = std::env::var_os(CLUSTER_FILE_VARIABLE).filter(|name| !name.is_empty());
-    let found = || DEFAULT_CLUSTER_FILES.iter().map(PathBuf::from).find(|path| path.exists());
-    named.map(PathBuf::from).or_else(found).ok_or(Code::NO_CLUSTER_FILE)
 }

@@ -6,7 +6,7 @@ use std::{
     sync::Once,
 };
 
-pub type Result<T> = std::result::Result<T, Code>;
+pub type Result<T, E = Code> = std::result::Result<T, E>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Code(pub c_int);

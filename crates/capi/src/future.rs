@@ -8,6 +8,8 @@
 //! callbacks. So a callback may use its future even if another thread is destroying it. Invariants:
 //!
 //! - The first outcome wins, be it the task's or a cancellation.
+//! - Its work has let go of what it held before it is ready, and it is ready before a commit that
+//!   waited for it goes on.
 //! - Every callback runs exactly once, with no lock held: at once if the future is ready, else on
 //!   the network thread. Never inside `cancel`, because bindings call that with locks held.
 
@@ -21,10 +23,10 @@ use std::{
             Ordering::{AcqRel, Acquire, Release},
         },
     },
-    task::{Context, Poll},
+    task::Poll,
 };
 
-use futures::task::{ArcWake, waker_ref};
+use futures::task::ArcWake;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use smallvec::SmallVec;
 
@@ -109,17 +111,16 @@ impl FDBFuture {
 
     fn advance(self: &Arc<Self>, state: &mut State) {
         let Some(work) = &mut state.work else { return };
-        let outcome = if state.outcome.is_some() && work.membership.tie != Tie::Read {
-            Err(Code::CANCELLED)
-        } else {
-            match work.poll(&mut Context::from_waker(&waker_ref(self))) {
-                Poll::Ready(outcome) => outcome,
-                Poll::Pending => return,
-            }
-        };
-        let work = state.work.take().expect("it was just polled");
-        work.finish(outcome.as_ref().err().copied());
+        if let Poll::Ready(outcome) = work.poll(self) {
+            self.finish(state, outcome);
+        }
+    }
+
+    fn finish(&self, state: &mut State, outcome: Result<Answer>) {
+        let (membership, error) =
+            (state.work.take().map(Work::into_membership), outcome.as_ref().err().copied());
         self.settle(state, outcome);
+        membership.into_iter().for_each(|membership| membership.finish(error));
     }
 
     fn settle(&self, state: &mut State, outcome: Result<Answer>) {
@@ -132,7 +133,12 @@ impl FDBFuture {
 
     pub fn cancel(self: Arc<Self>) {
         if !self.is_ready() && fork::is_usable() {
-            self.settle(&mut self.state.lock(), Err(Code::CANCELLED));
+            let mut state = self.state.lock();
+            match state.work.as_ref().is_some_and(|work| work.membership.tie == Tie::Read) {
+                true => self.settle(&mut state, Err(Code::CANCELLED)),
+                false => self.finish(&mut state, Err(Code::CANCELLED)),
+            }
+            drop(state);
             ArcWake::wake(self);
         }
     }
@@ -237,6 +243,15 @@ impl Task for FDBFuture {
             drop(state);
             callbacks.into_iter().for_each(|callback| callback.run(&self));
         }
+    }
+
+    fn recheck(self: Arc<Self>) {
+        let mut state = self.state.lock();
+        if let Some(Err(code)) = state.work.as_mut().map(|work| work.membership.wait(&self)) {
+            self.finish(&mut state, Err(code));
+        }
+        drop(state);
+        ArcWake::wake(self);
     }
 }
 

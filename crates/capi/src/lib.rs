@@ -10,6 +10,7 @@
 
 mod answer;
 mod attempt;
+mod connection;
 mod database;
 mod error;
 mod exports;

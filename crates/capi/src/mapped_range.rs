@@ -2,11 +2,16 @@
 //!
 //! FoundationDB follows the entries on a storage server. Here the client does, with many reads at
 //! once, which costs a round trip more and needs nothing from the cluster.
+//!
+//! How large the records are shows only when they come, so a batch reads a little more than it
+//! returns. It reads all as a snapshot, and then adds the conflict ranges of what it returns.
 
-use std::{cell::LazyCell, sync::Arc};
+use std::{cell::LazyCell, collections::VecDeque, sync::Arc};
 
-use futures::future::try_join_all;
-use ledgerline_client::{Key, KeyRange, Page, Scan, Transaction, Value, key_after};
+use futures::future::{try_join, try_join_all};
+use ledgerline_client::{
+    Key, KeyRange, KeySelector, Page, Pending, Scan, SystemKeys, Transaction, Value, key_after,
+};
 use ledgerline_layers::{
     packed_elements,
     tuple::{self, pack, unpack},
@@ -19,8 +24,12 @@ use crate::{
     range::RangeRead,
 };
 
+/// The first lookups show how large records are, and so how many more the batch has room for.
+const LOOKUPS_FIRST: usize = 8;
 const LOOKUPS_AT_ONCE: usize = 128;
-/// A batch ends once its records reach this size.
+/// A lookup stops at so many times its share of the room. It goes on only if the batch reaches it.
+const LOOKUP_SHARES: usize = 4;
+/// A batch ends once its entries and records reach this size, whatever the limits.
 const BATCH_BYTES: usize = 1 << 20;
 
 /// Turns an index entry into the key, or the prefix, of its records.
@@ -115,52 +124,121 @@ fn unescape(mut text: &[u8]) -> Vec<u8> {
 pub fn read(
     client: Transaction,
     attempt: Arc<Attempt>,
-    read: RangeRead,
+    mut read: RangeRead,
     mapper: Mapper,
 ) -> impl Future<Output = Result<Answer>> + Send + 'static {
     let (asked, reverse) = (read.between_pivots(), read.reverse);
-    let index = client.get_range(read.into_scan());
+    let bounds = try_join(resolve(&client, &read.begin), resolve(&client, &read.end));
     async move {
-        let Page { rows: entries, more } = index.await?;
-        let (mut rows, mut bytes) = (Vec::<MappedRow<_>>::new(), 0);
-        for entries in entries.chunks(LOOKUPS_AT_ONCE) {
-            if bytes >= BATCH_BYTES {
-                break;
-            }
-            let ranges = entries.iter().map(|(key, value)| mapper.map(key, value));
-            let ranges = ranges.collect::<Result<Vec<_>>>()?;
-            // These reads start late, and must not become part of the next attempt.
-            let lookups = attempt.unless_ended(|| {
-                Vec::from_iter(ranges.iter().map(|range| client.get_range(Scan::from(range))))
-            })?;
-            let pages = try_join_all(lookups).await?;
-            for ((entry, range), page) in entries.iter().cloned().zip(ranges).zip(pages) {
-                bytes +=
-                    page.rows.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>();
-                rows.push(MappedRow { entry, range, records: page.rows });
-            }
-        }
-        let has_more = |count: usize| more || count < entries.len();
-        let touches_writes = |count: usize| {
-            let index = covered(asked.clone(), &entries[..count], has_more(count), reverse);
-            client.has_written(&index)
-                || rows[..count].last().is_some_and(|row| client.has_written(&row.range))
+        (read.begin, read.end) = bounds.await?;
+        let (resolved, reader) = (read.between_pivots(), client.snapshot());
+        let (mut rows, mut more) = Batch { reader, attempt: &attempt, mapper }.fill(read).await?;
+        let touches_writes = |rows: &[MappedRow<_>], more| {
+            client.has_written(&covered(asked.clone(), rows, more, reverse))
+                || rows.last().is_some_and(|row| client.has_written(&row.range))
         };
-        match (rows.len().min(1)..=rows.len()).find(|&count| touches_writes(count)) {
+        let first_touched = |rows: &[MappedRow<_>], more: bool| {
+            let mut counts = rows.len().min(1)..=rows.len();
+            counts.find(|&count| touches_writes(&rows[..count], more || count < rows.len()))
+        };
+        match first_touched(&rows, more) {
             Some(0 | 1) => return Err(Code::MAPPED_RANGE_READS_WRITES),
-            Some(count) => rows.truncate(count - 1),
+            Some(count) => {
+                rows.truncate(count - 1);
+                more = true;
+            }
             None => {}
         }
-        let more = has_more(rows.len());
-        Ok(Answer::mapped_rows(rows, more))
+        let is_hidden = client.options().system_keys == SystemKeys::Hidden;
+        let readable = if is_hidden { KeyRange::USER } else { KeyRange::ALL };
+        attempt.unless_ended(|| {
+            let index = covered(resolved, &rows, more, reverse);
+            let ranges = rows.iter().map(|row| &row.range).chain([&index]);
+            for range in ranges.filter_map(|range| range.intersection(&readable)) {
+                client.add_read_conflict_range(range.begin, range.end);
+            }
+        })?;
+        // A key that another thread has written meanwhile was left out of those ranges.
+        match first_touched(&rows, more) {
+            Some(_) => Err(Code::MAPPED_RANGE_READS_WRITES),
+            None => Ok(Answer::mapped_rows(rows, more)),
+        }
+    }
+}
+
+/// A selector without an offset that picks the same key.
+fn resolve(client: &Transaction, selector: &KeySelector) -> Pending<KeySelector> {
+    if selector.offset == 1 {
+        return Box::pin(std::future::ready(Ok(selector.clone())));
+    }
+    let key = client.get_key(selector.clone());
+    Box::pin(async { Ok(KeySelector { key: key.await?, or_equal: false, offset: 1 }) })
+}
+
+type Rows = Vec<MappedRow<Vec<(Key, Value)>>>;
+
+struct Batch<'a> {
+    reader: Transaction,
+    attempt: &'a Attempt,
+    mapper: Mapper,
+}
+
+impl Batch<'_> {
+    /// Returns the rows up to the first that reaches a limit, and whether there may be more.
+    async fn fill(&self, mut read: RangeRead) -> Result<(Rows, bool)> {
+        let (rows_max, bytes_max) = (read.limits.rows, read.limits.bytes.min(BATCH_BYTES));
+        let (mut rows, mut bytes) = (Rows::new(), 0);
+        let (mut entries, mut has_more_entries) = (VecDeque::new(), true);
+        while rows.len() < rows_max
+            && bytes < bytes_max
+            && (has_more_entries || !entries.is_empty())
+        {
+            let room = bytes_max - bytes;
+            if entries.is_empty() {
+                read.limits.rows = rows.len().max(LOOKUPS_AT_ONCE).min(rows_max - rows.len());
+                read.limits.bytes = room;
+                let page = self.start(read.to_scan())?.await?;
+                page.rows.last().into_iter().for_each(|(last, _)| read.go_past(last));
+                (entries, has_more_entries) = (page.rows.into(), page.more);
+            }
+            let fitting = (room * rows.len()).checked_div(bytes).map_or(LOOKUPS_FIRST, |it| it + 1);
+            let group = entries.iter().take(fitting.min(LOOKUPS_AT_ONCE));
+            let share = (room * LOOKUP_SHARES).div_ceil(group.len().max(LOOKUP_SHARES));
+            let ranges: Vec<_> =
+                group.map(|(key, value)| self.mapper.map(key, value)).collect::<Result<_>>()?;
+            let lookups =
+                ranges.iter().map(|range| self.start(Scan::from(range).bytes_target(share)));
+            let pages = try_join_all(lookups.collect::<Result<Vec<_>>>()?).await?;
+            for (range, Page { rows: mut records, more }) in ranges.into_iter().zip(pages) {
+                if bytes >= bytes_max {
+                    break;
+                }
+                if let Some((last, _)) = records.last().filter(|_| more) {
+                    let rest = KeyRange::new(key_after(last), range.end.clone());
+                    records.extend(self.start(rest.into())?.await?.rows);
+                }
+                let entry = entries.pop_front().expect("each lookup has its entry");
+                bytes += records
+                    .iter()
+                    .chain([&entry])
+                    .map(|(key, value)| key.len() + value.len())
+                    .sum::<usize>();
+                rows.push(MappedRow { entry, range, records });
+            }
+        }
+        Ok((rows, has_more_entries || !entries.is_empty()))
+    }
+
+    /// These reads start late, and must not become part of the next attempt.
+    fn start(&self, scan: Scan) -> Result<Pending<Page>> {
+        self.attempt.unless_ended(|| self.reader.get_range(scan))
     }
 }
 
 /// The part of the index that a batch has covered. Selectors may have led it beyond `asked`.
-fn covered(asked: KeyRange, entries: &[(Key, Value)], more: bool, reverse: bool) -> KeyRange {
-    let (Some((first, _)), Some((last, _))) = (entries.first(), entries.last()) else {
-        return asked;
-    };
+fn covered<R>(asked: KeyRange, rows: &[MappedRow<R>], more: bool, reverse: bool) -> KeyRange {
+    let (Some(first), Some(last)) = (rows.first(), rows.last()) else { return asked };
+    let (first, last) = (&first.entry.0, &last.entry.0);
     let (begin, end) = (first.min(last).clone(), key_after(first.max(last)));
     KeyRange::new(
         if more && reverse { begin } else { begin.min(asked.begin) },

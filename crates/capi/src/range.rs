@@ -51,8 +51,8 @@ pub struct RangeRead {
 /// A batch's limits, with `usize::MAX` for none.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Limits {
-    rows: usize,
-    bytes: usize,
+    pub rows: usize,
+    pub bytes: usize,
 }
 
 impl Limits {
@@ -76,10 +76,16 @@ impl Limits {
 }
 
 impl RangeRead {
-    pub fn into_scan(self) -> Scan {
-        let scan = Scan::between(self.begin, self.end);
+    pub fn to_scan(&self) -> Scan {
+        let scan = Scan::between(self.begin.clone(), self.end.clone());
         let scan = scan.limit(self.limits.rows).bytes_target(self.limits.bytes);
         if self.reverse { scan.reverse() } else { scan }
+    }
+
+    /// Leaves only the rows that come after `key`.
+    pub fn go_past(&mut self, key: &Key) {
+        let bound = if self.reverse { &mut self.end } else { &mut self.begin };
+        *bound = KeySelector { key: key.clone(), or_equal: !self.reverse, offset: 1 };
     }
 
     /// The range that it reads, if neither selector has an offset.

@@ -9,7 +9,7 @@ use ledgerline_protocol::KEYSPACE_END;
 
 use crate::{
     answer::Answer,
-    database::FDBDatabase,
+    connection::Connection,
     error::{Code, Result},
     network::api_predates,
     range::RangeRead,
@@ -31,12 +31,12 @@ pub fn is_special(key: &[u8]) -> bool {
     KEYSPACE_END <= key && key < SPECIAL_END
 }
 
-pub async fn get(database: Arc<FDBDatabase>, key: Key) -> Result<Answer> {
+pub async fn get(connection: Arc<Connection>, key: Key) -> Result<Answer> {
     let value = match &key[..] {
-        b"\xff\xff/status/json" => Some(status::json(&database).await.to_string().into()),
-        b"\xff\xff/connection_string" => Some(database.connection_string.clone().into()),
+        b"\xff\xff/status/json" => Some(status::json(&connection).await.to_string().into()),
+        b"\xff\xff/connection_string" => Some(connection.connection_string().into()),
         b"\xff\xff/cluster_file_path" => {
-            database.cluster_path.as_ref().map(|path| path.as_os_str().as_bytes().to_vec().into())
+            connection.path.as_ref().map(|path| path.as_os_str().as_bytes().to_vec().into())
         }
         _ if api_predates(630) => return Err(Code::KEY_OUTSIDE_LEGAL_RANGE),
         key if TENANTS.contains(key) => None,

@@ -19,7 +19,7 @@ use ledgerline_protocol::{
 };
 use serde_json::{Map, Value, json};
 
-use crate::database::FDBDatabase;
+use crate::connection::Connection;
 
 /// Rates are measured over this long.
 const SAMPLE: Duration = Duration::from_millis(250);
@@ -36,17 +36,17 @@ struct Survey {
     latency_probe: Value,
 }
 
-pub async fn json(database: &FDBDatabase) -> Value {
-    let client = &database.client;
-    let status = admin::status(client.rpc(), &database.cluster).await;
-    let (coordinators, survey) = join!(coordinators(database), async {
+pub async fn json(connection: &Connection) -> Value {
+    let client = &connection.client;
+    let status = admin::status(client.rpc(), &connection.cluster_file()).await;
+    let (coordinators, survey) = join!(coordinators(connection), async {
         Ok::<_, admin::AdminError>(Survey::take(client, status?).await)
     });
     let status = survey.as_ref().ok().map(|survey| &survey.status);
     let messages = survey.as_ref().err().map(|error| message("no_cluster_controller", error));
     let mut document = json!({
         "client": {
-            "cluster_file": { "path": database.cluster_path.as_deref().and_then(|path| path.to_str()), "up_to_date": status.is_some() },
+            "cluster_file": { "path": connection.path.as_deref().and_then(|path| path.to_str()), "up_to_date": status.is_some() },
             "coordinators": coordinators,
             "database_status": {
                 "available": status.is_some_and(|status| status.available),
@@ -56,7 +56,7 @@ pub async fn json(database: &FDBDatabase) -> Value {
             "timestamp": unix_seconds(),
         },
         "cluster": survey.as_ref().map_or(json!({ "database_available": false }), |survey| {
-            survey.cluster(database)
+            survey.cluster(connection)
         }),
     });
     drop_nulls(&mut document);
@@ -64,10 +64,10 @@ pub async fn json(database: &FDBDatabase) -> Value {
 }
 
 /// The coordinators, and whether this client reaches them.
-async fn coordinators(database: &FDBDatabase) -> Value {
-    let (rpc, view) = (database.client.rpc(), database.client.view().get());
+async fn coordinators(connection: &Connection) -> Value {
+    let (rpc, view) = (connection.client.rpc(), connection.client.view().get());
     let known = view.map(|view| view.cluster_state.coordinators.addresses().cloned().collect());
-    let addresses: Vec<Address> = known.unwrap_or_else(|| database.cluster.seeds.clone());
+    let addresses: Vec<Address> = known.unwrap_or_else(|| connection.client.seeds());
     let reach = |address| rpc.runtime().timeout(PROBE_TIMEOUT, rpc.call(address, &GetMetrics));
     let answers = join_all(addresses.iter().map(reach)).await;
     let reachable = answers.iter().map(|answer| matches!(answer, Ok(Ok(_))));
@@ -91,7 +91,7 @@ impl Survey {
         Self { recent: recent.collect(), status, totals, latency_probe }
     }
 
-    fn cluster(&self, database: &FDBDatabase) -> Value {
+    fn cluster(&self, connection: &Connection) -> Value {
         let status = &self.status;
         let count = |role| self.up().filter(|node| node.roles.contains(&role)).count();
         let excluded = status
@@ -116,7 +116,7 @@ impl Survey {
                 "logs": count(Role::Log),
                 "excluded_servers": Value::from_iter(excluded),
             },
-            "connection_string": database.connection_string,
+            "connection_string": connection.connection_string(),
             "data": self.data(),
             "database_available": status.available,
             "database_lock_state": { "locked": false },
@@ -136,7 +136,7 @@ impl Survey {
             "recovery_state": {
                 "name": if status.available { "fully_recovered" } else { "reading_coordinated_state" },
                 "description": waiting.clone().next().unwrap_or("Recovery complete.".into()),
-                "active_generations": database.client.view().get().map(|view| view.cluster_state.log_sets().count()),
+                "active_generations": connection.client.view().get().map(|view| view.cluster_state.log_sets().count()),
             },
             "workload": self.workload(),
         })

@@ -10,6 +10,8 @@ use parking_lot::Mutex;
 
 pub trait Task: Send + Sync {
     fn run(self: Arc<Self>);
+    /// Fails the task at once if its attempt no longer lets it wait, and schedules it.
+    fn recheck(self: Arc<Self>);
 }
 
 #[derive(Default)]

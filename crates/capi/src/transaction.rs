@@ -16,6 +16,7 @@ use parking_lot::{Mutex, MutexGuard};
 use crate::{
     answer::Answer,
     attempt::{Attempt, Deadline, Membership, Tie},
+    connection::Connection,
     database::FDBDatabase,
     error::{Code, Result},
     fork,
@@ -37,6 +38,7 @@ pub struct FDBTransaction(Mutex<Session>);
 /// One use of a transaction, from its creation or reset, through any number of attempts.
 pub struct Session {
     database: Arc<FDBDatabase>,
+    connection: Arc<Connection>,
     client: Transaction,
     settings: Settings,
     began: Instant,
@@ -75,10 +77,11 @@ impl Drop for Session {
 /// The life cycle.
 impl Session {
     fn new(database: Arc<FDBDatabase>) -> Self {
-        let (client, settings) = (database.client.begin(), database.defaults());
+        let connection = database.connection();
+        let (client, settings) = (connection.client.begin(), database.defaults());
         client.configure(|options| *options = settings.client);
-        let began = database.client.runtime().now();
-        let attempt = Attempt::new(deadline(&database, began, &settings));
+        let began = connection.client.runtime().now();
+        let attempt = Attempt::new(deadline(&connection, began, &settings));
         Self {
             database,
             client,
@@ -88,7 +91,8 @@ impl Session {
             retries: 0,
             progress: Progress::Unused,
             after_commit: None,
-            deferred: Ok(()),
+            deferred: connection.usable,
+            connection,
         }
     }
 
@@ -111,7 +115,7 @@ impl Session {
             attempt.reads_finished().await?;
             // The check keeps a late commit from sending the next attempt's writes.
             let outcome = attempt.unless_ended(|| client.commit())?.await;
-            attempt.end_commit(outcome.is_ok());
+            attempt.end_commit(outcome.is_ok()).await;
             Ok(outcome.map(|_| Answer::Nothing)?)
         };
         self.start(Tie::Plain, Operation::other(commit))
@@ -138,7 +142,8 @@ impl Session {
 
     fn begin_attempt(&mut self, deadline: Option<Deadline>) {
         self.attempt = Attempt::new(deadline);
-        (self.progress, self.after_commit, self.deferred) = (Progress::Unused, None, Ok(()));
+        (self.progress, self.after_commit, self.deferred) =
+            (Progress::Unused, None, self.connection.usable);
         self.configure(self.settings.for_retry(self.database.defaults()));
     }
 
@@ -154,7 +159,11 @@ impl Session {
             let mut settings = session.settings;
             settings.apply(option, value)?;
             if option == TransactionOption::Timeout {
-                session.attempt.set_deadline(deadline(&session.database, session.began, &settings));
+                session.attempt.set_deadline(deadline(
+                    &session.connection,
+                    session.began,
+                    &settings,
+                ));
             }
             session.configure(settings);
             Ok(())
@@ -211,9 +220,9 @@ impl Session {
 }
 
 /// When a transaction that `began` then times out.
-fn deadline(database: &FDBDatabase, began: Instant, settings: &Settings) -> Option<Deadline> {
+fn deadline(connection: &Connection, began: Instant, settings: &Settings) -> Option<Deadline> {
     let at = began + settings.timeout?;
-    Some(Deadline { runtime: database.client.runtime().clone(), at })
+    Some(Deadline { runtime: connection.client.runtime().clone(), at })
 }
 
 /// Reads.
@@ -221,7 +230,7 @@ impl Session {
     pub fn get(&mut self, key: &[u8], snapshot: bool) -> Started {
         if is_special(key) {
             self.deferred.and(self.attempt.check())?;
-            let work = special_keys::get(self.database.clone(), Key::copy_from_slice(key));
+            let work = special_keys::get(self.connection.clone(), Key::copy_from_slice(key));
             return self.start(Tie::Plain, Operation::other(work));
         }
         let read = self.reader(snapshot)?.get(key);
@@ -246,7 +255,7 @@ impl Session {
             let boundaries = special_keys::boundaries(&*self.reader(snapshot)?, read);
             return self.start_read(boundaries, |answer| answer);
         }
-        let read = self.reader(snapshot)?.get_range(read.into_scan());
+        let read = self.reader(snapshot)?.get_range(read.to_scan());
         self.start(Tie::Read, Operation::GetRange(read))
     }
 
@@ -352,7 +361,7 @@ impl Session {
     pub fn read_version(&mut self) -> Started {
         self.deferred.and(self.attempt.check())?;
         let client = match api_predates(700) && self.attempt.has_commit_ended() {
-            true => self.after_commit.get_or_insert_with(|| self.database.client.begin()),
+            true => self.after_commit.get_or_insert_with(|| self.connection.client.begin()),
             false => &self.client,
         };
         let version = client.read_version();

@@ -2,10 +2,15 @@
 
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
     task::{Context, Poll},
 };
 
-use futures::{FutureExt, future::BoxFuture};
+use futures::{
+    FutureExt,
+    future::BoxFuture,
+    task::{ArcWake, waker_ref},
+};
 use ledgerline_client::{Page, Pending, Value, Version};
 use ledgerline_runtime::Instant;
 
@@ -13,6 +18,7 @@ use crate::{
     answer::Answer,
     attempt::{Deadline, Membership},
     error::{Code, Result},
+    tasks::Task,
 };
 
 /// The common operations have variants of their own, which saves boxing the client's future again.
@@ -51,19 +57,20 @@ impl Work {
         Self { operation, membership, timer: None }
     }
 
-    /// The operation is dropped first, so that a commit that waited for it finds it gone.
-    pub fn finish(self, error: Option<Code>) {
-        drop(self.operation);
-        self.membership.finish(error);
+    /// Drops the operation, and with it all that it holds.
+    pub fn into_membership(self) -> Membership {
+        self.membership
     }
 
     /// Ends with the operation, or else with its attempt.
-    pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Result<Answer>> {
+    pub fn poll(&mut self, future: &Arc<impl Task + ArcWake + 'static>) -> Poll<Result<Answer>> {
+        let waker = waker_ref(future);
+        let cx = &mut Context::from_waker(&waker);
         let polled = catch_unwind(AssertUnwindSafe(|| self.operation.poll(cx)));
         if let Poll::Ready(outcome) = polled.unwrap_or(Poll::Ready(Err(Code::INTERNAL))) {
             return Poll::Ready(outcome.map_err(|error| self.membership.reported(error)));
         }
-        while let Some(Deadline { runtime, at }) = self.membership.wait(cx.waker())? {
+        while let Some(Deadline { runtime, at }) = self.membership.wait(future)? {
             self.timer.take_if(|timer| timer.0 != at);
             let start = || Box::new((at, runtime.sleep(at - runtime.now())));
             if self.timer.get_or_insert_with(start).1.poll_unpin(cx).is_pending() {

@@ -6,7 +6,6 @@ use std::{
 };
 
 use futures::{FutureExt, channel::oneshot};
-use ledgerline_protocol::Address;
 use ledgerline_runtime::race;
 
 use crate::{cluster::Cluster, restores::Restores};
@@ -19,13 +18,13 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub fn start(cluster: Cluster, seeds: Vec<Address>) -> Self {
+    pub fn start(cluster: Cluster) -> Self {
         let (in_use, mut unused) = oneshot::channel();
         let connection =
             Self { cluster: Arc::new(cluster), restores: Restores::default(), _in_use: in_use };
         let cluster = connection.cluster.clone();
         connection.cluster.runtime().spawn(async move {
-            let work = AssertUnwindSafe(cluster.run(&seeds)).catch_unwind();
+            let work = AssertUnwindSafe(cluster.run()).catch_unwind();
             if let Err(panic) = race((&mut unused).map(|_| Ok(())), work).await {
                 let runtime = cluster.runtime().clone();
                 runtime.spawn(async move { race(unused.map(drop), cluster.fail_requests()).await });

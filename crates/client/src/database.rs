@@ -18,7 +18,7 @@ const ADVANCE_TIMEOUT: Duration = Duration::from_secs(1);
 /// share one, the better their requests are batched.
 #[derive(Clone)]
 pub struct Database {
-    connection: Arc<Connection>,
+    pub(crate) connection: Arc<Connection>,
     options: Options,
 }
 
@@ -26,19 +26,27 @@ impl Database {
     /// Returns at once. Transactions wait until the cluster has been found.
     pub fn connect(runtime: Runtime, cluster: &ClusterFile) -> Self {
         let rpc = Rpc::new(runtime, cluster.id);
-        Self::start(Cluster::new(rpc, Signal::default()), cluster.seeds.clone())
+        Self::start(Cluster::new(rpc, Signal::default(), cluster.seeds.clone()))
     }
 
     /// For a node, which has connections and follows the view already.
     pub fn attach(rpc: Rpc, view: Signal<Option<Arc<View>>>) -> Self {
-        Self::start(Cluster::new(rpc, view), Vec::new())
+        Self::start(Cluster::new(rpc, view, Vec::new()))
     }
 
-    fn start(cluster: Cluster, seeds: Vec<Address>) -> Self {
-        Self {
-            connection: Arc::new(Connection::start(cluster, seeds)),
-            options: Options::default(),
-        }
+    fn start(cluster: Cluster) -> Self {
+        Self { connection: Arc::new(Connection::start(cluster)), options: Options::default() }
+    }
+
+    /// Looks for the cluster at `file`'s addresses from now on, and transactions that wait go on there.
+    /// Once it has reached a cluster, it does nothing for a file that names another, and returns false.
+    pub fn follow(&self, file: &ClusterFile) -> bool {
+        self.cluster().follow(file)
+    }
+
+    /// The addresses of the cluster file that it goes by.
+    pub fn seeds(&self) -> Vec<Address> {
+        self.cluster().seeds.lock().clone()
     }
 
     /// The same connection, with other defaults for its transactions.
@@ -139,50 +147,6 @@ impl Database {
                 },
             };
             tx.on_error(error).await?;
-        }
-    }
-}
-
-#[cfg(feature = "real")]
-pub use open::OpenError;
-
-#[cfg(feature = "real")]
-mod open {
-    use std::path::{Path, PathBuf};
-
-    use ledgerline_runtime::real;
-
-    use super::{ClusterFile, Database, Zone};
-
-    const ZONE_VARIABLE: &str = "LEDGERLINE_ZONE";
-
-    #[derive(Debug, thiserror::Error)]
-    #[error("cannot open the cluster file {}: {reason}", .path.display())]
-    pub struct OpenError {
-        pub path: PathBuf,
-        pub reason: Box<dyn std::error::Error + Send + Sync>,
-    }
-
-    impl Database {
-        /// Connects to the cluster that a cluster file names. Call it inside a tokio runtime.
-        ///
-        /// It uses TLS if `$LEDGERLINE_CERTIFICATE` names a certificate, or if `ledgerline.pem`
-        /// lies beside the cluster file. `$LEDGERLINE_ZONE` may name the zone that it runs in.
-        pub fn open(path: impl AsRef<Path>) -> Result<Self, OpenError> {
-            let path = path.as_ref();
-            let open = || {
-                let cluster: ClusterFile = std::fs::read_to_string(path)?.parse()?;
-                Ok(Self::connect_with(real::Tls::find(path, &cluster)?, &cluster))
-            };
-            open().map_err(|reason| OpenError { path: path.into(), reason })
-        }
-
-        /// Like [`Self::open`], for a caller that has read the files.
-        pub fn connect_with(tls: Option<real::Tls>, cluster: &ClusterFile) -> Self {
-            let database = Self::connect(real::runtime(tls), cluster);
-            let zone = std::env::var(ZONE_VARIABLE).ok().filter(|zone| !zone.is_empty());
-            database.set_zone(zone.map(Zone::new));
-            database
         }
     }
 }

@@ -35,6 +35,8 @@ mod connection;
 mod database;
 mod error;
 pub mod founding;
+#[cfg(feature = "real")]
+mod open;
 mod options;
 mod position;
 mod restores;
@@ -44,8 +46,6 @@ mod transaction;
 pub use change_feed::{ChangeFeed, ChangeFeedError};
 pub use cluster::Location;
 pub use database::Database;
-#[cfg(feature = "real")]
-pub use database::OpenError;
 pub use error::{BodyError, Error, ErrorKind, Result};
 pub use ledgerline_protocol::{
     Address, ClusterFile, Key, KeyRange, Mutation, MutationKind, Value, Version, Versionstamp,
@@ -55,6 +55,8 @@ pub use ledgerline_protocol::{
         proxy::Priority,
     },
 };
+#[cfg(feature = "real")]
+pub use open::OpenError;
 pub use options::{Options, SystemKeys};
 pub use position::{BadPosition, Position};
 pub use restores::{Continuity, RestoreNotice};

@@ -207,7 +207,7 @@ impl Session {
         mut handle: impl FnMut(Incoming),
     ) -> io::Result<Infallible> {
         let mut reader = FrameReader::new(socket, Lease::for_caller(self.trust));
-        if let Some(reason) = self.greet(runtime, &mut reader, cluster_identity.cluster).await? {
+        if let Some(reason) = self.greet(runtime, &mut reader, cluster_identity.cluster()).await? {
             return Err(self.refuse(runtime, reason).await);
         }
         self.report(|reporter| reporter.on_read(reader.total_bytes()));

@@ -113,7 +113,7 @@ impl Rpc {
 
     /// Separate connections, which belong to no founding yet and so may reach any.
     pub fn unaffiliated(&self) -> Self {
-        Self::new(self.runtime().clone(), self.cluster_identity().cluster)
+        Self::new(self.runtime().clone(), self.cluster_identity().cluster())
     }
 
     /// Other connections of the same process, for bulk work or that which clients cause. Heartbeats
@@ -327,7 +327,7 @@ impl Peer {
         }
         let connection = current.insert(Arc::default()).clone();
         let id = connection.open_slot().expect("a new connection is open");
-        connection.greet(cluster_identity.cluster, *protocols);
+        connection.greet(cluster_identity.cluster(), *protocols);
         connection.name_founding(cluster_identity);
         connection.name_version(cluster_identity, *protocols);
         drop(current);

@@ -7,13 +7,13 @@
 
 use std::sync::{
     OnceLock,
-    atomic::{AtomicU32, Ordering::Relaxed},
+    atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
 };
 
 use ledgerline_protocol::{ClusterId, FoundingId, ProtocolVersion};
 
 pub struct ClusterIdentity {
-    pub cluster: ClusterId,
+    cluster: AtomicU64,
     founding: OnceLock<FoundingId>,
     /// Zero until it is known.
     cluster_version: AtomicU32,
@@ -21,7 +21,24 @@ pub struct ClusterIdentity {
 
 impl ClusterIdentity {
     pub fn new(cluster: ClusterId) -> Self {
-        Self { cluster, founding: OnceLock::new(), cluster_version: AtomicU32::new(0) }
+        Self {
+            cluster: cluster.0.into(),
+            founding: OnceLock::new(),
+            cluster_version: AtomicU32::new(0),
+        }
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        ClusterId(self.cluster.load(Relaxed))
+    }
+
+    /// For a corrected cluster file. It changes nothing once a founding has been joined, and returns
+    /// whether the cluster is now `cluster`. If the join comes between, only that founding is served.
+    pub fn set_cluster(&self, cluster: ClusterId) -> bool {
+        if self.founding().is_none() {
+            self.cluster.store(cluster.0, Relaxed);
+        }
+        self.cluster() == cluster
     }
 
     pub fn founding(&self) -> Option<FoundingId> {

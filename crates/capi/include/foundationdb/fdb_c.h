@@ -276,7 +276,8 @@ struct FDBFuture *fdb_cluster_create_database(struct FDBCluster *cluster,
 fdb_error_t fdb_future_get_database(struct FDBFuture *future, struct FDBDatabase **out_database);
 
 // Without a path, tries $FDB_CLUSTER_FILE, ./ledgerline.cluster, ./fdb.cluster and
-// /etc/foundationdb/fdb.cluster. It does not wait for the cluster.
+// /etc/foundationdb/fdb.cluster. It does not wait for the cluster, and a bad file fails only
+// its transactions.
 fdb_error_t fdb_create_database(const char *cluster_file_path, struct FDBDatabase **out_database);
 
 // `connection_string` is what a cluster file holds.

@@ -13,7 +13,9 @@ use super::{
     fdb_error_t,
     future::pick,
 };
-use crate::{answer::Answer, database::FDBDatabase, error::Code, future::FDBFuture};
+use crate::{
+    answer::Answer, connection::Source, database::FDBDatabase, error::Code, future::FDBFuture,
+};
 
 pub struct FDBCluster(PathBuf);
 
@@ -61,7 +63,7 @@ pub unsafe extern "C" fn fdb_cluster_create_database(
         if bytes(name, name_length)? != b"DB" {
             return Err(Code::INVALID_DATABASE_NAME);
         }
-        let database = FDBDatabase::open(&handle(cluster)?.0)?;
+        let database = FDBDatabase::open(Source::File(handle(cluster)?.0.clone()))?;
         Ok(FDBFuture::ready(Ok(Answer::Database(Arc::new(database)))))
     })
 }

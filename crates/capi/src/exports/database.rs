@@ -10,8 +10,8 @@ use super::{
     fdb_error_t,
 };
 use crate::{
-    answer::Answer, database::FDBDatabase, error::Result, fork, future::FDBFuture,
-    transaction::FDBTransaction,
+    answer::Answer, connection::Source, database::FDBDatabase, error::Result, fork,
+    future::FDBFuture, transaction::FDBTransaction,
 };
 
 /// Spells "Ledgerline", nearly, and is far from any of FoundationDB's.
@@ -23,7 +23,8 @@ unsafe fn usable(database: *mut FDBDatabase) -> Result<Arc<FDBDatabase>> {
 }
 
 /// Without a path, tries $FDB_CLUSTER_FILE, ./ledgerline.cluster, ./fdb.cluster and
-/// /etc/foundationdb/fdb.cluster. It does not wait for the cluster.
+/// /etc/foundationdb/fdb.cluster. It does not wait for the cluster, and a bad file fails only
+/// its transactions.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn fdb_create_database(
     cluster_file_path: *const c_char,
@@ -31,7 +32,7 @@ pub unsafe extern "C" fn fdb_create_database(
 ) -> fdb_error_t {
     status(|| unsafe {
         let path = OsStr::from_bytes(string(cluster_file_path));
-        put_handle(out_database, FDBDatabase::open(path.as_ref())?)
+        put_handle(out_database, FDBDatabase::open(Source::File(path.into()))?)
     })
 }
 
@@ -42,7 +43,8 @@ pub unsafe extern "C" fn fdb_create_database_from_connection_string(
     out_database: *mut *mut FDBDatabase,
 ) -> fdb_error_t {
     status(|| unsafe {
-        put_handle(out_database, FDBDatabase::connect(string(connection_string), None)?)
+        let source = Source::ConnectionString(string(connection_string).into());
+        put_handle(out_database, FDBDatabase::open(source)?)
     })
 }
 

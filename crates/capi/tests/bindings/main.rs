@@ -34,6 +34,12 @@ fn every_option_of_foundationdb_is_honoured_refused_or_changes_no_result() {
 }
 
 #[test]
+fn futures_mapped_batches_and_cluster_files_behave_as_in_foundationdb() {
+    let cluster = Cluster::start();
+    run(&mut python_script(&cluster, TESTS, "test_futures.py"));
+}
+
+#[test]
 fn random_transactions_get_the_answers_that_foundationdb_gave() {
     let cluster = Cluster::start();
     let expected = include_str!("../python/differential.expected");

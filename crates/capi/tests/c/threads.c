@@ -151,7 +151,14 @@ static void chain_callbacks(void) {
 /* Mistakes that a library can notice must come back as errors. */
 static void misuse(void) {
     FDBTransaction *tr;
-    assert(fdb_create_database("/no/such/file", &(FDBDatabase *){0}) == 1515);
+    FDBDatabase *missing;
+    assert(!fdb_create_database("/no/such/file", &missing));
+    assert(!fdb_database_create_transaction(missing, &tr));
+    FDBFuture *version = fdb_transaction_get_read_version(tr);
+    assert(fdb_future_get_error(version) == 1515);
+    fdb_future_destroy(version);
+    fdb_transaction_destroy(tr);
+    fdb_database_destroy(missing);
     assert(fdb_database_create_transaction(NULL, &tr) == 2000);
     assert(!fdb_database_create_transaction(db, &tr));
     assert(fdb_transaction_set_option(tr, 123456, NULL, 0) == 2007);

@@ -247,7 +247,7 @@ class Lifecycle(Case):
     def test_a_malformed_cluster_file_is_refused(self):
         with tempfile.NamedTemporaryFile("w") as file, self.assertRaises(fdb.FDBError) as caught:
             print("127.0.0.1:4500", file=file, flush=True)
-            fdb.open(file.name)
+            fdb.open(file.name)[b"k"]
         self.assertEqual((caught.exception.code, caught.exception.description), (2104, b"Connection string invalid"))
 
     def test_a_cluster_file_of_foundationdbs_opens(self):

@@ -14,6 +14,7 @@
 //! | `read_versions` | the transactions that wait to begin, in `waiting`'s order or for `turns` |
 //! | `commits` | the commits in doubt |
 //! | `storage` | nothing: it queues reads, and retries them. `shard_map` uses it to fill `locations` |
+//! | `watches` | the watches that wait, of which equal ones share a request |
 //! | `dispatch` | the reads in flight |
 
 mod commits;
@@ -31,14 +32,16 @@ mod storage;
 mod turns;
 mod views;
 mod waiting;
+mod watches;
 
 use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use ledgerline_protocol::{Address, View, messages::proxy::Priority};
+use ledgerline_protocol::{Address, ClusterFile, View, messages::proxy::Priority};
 use ledgerline_rpc::Rpc;
 use ledgerline_runtime::{Runtime, Signal};
 pub use locations::Location;
+use parking_lot::Mutex;
 pub(crate) use read_versions::ReadVersion;
 pub(crate) use request::ScanPart;
 pub(crate) use storage::Wanted;
@@ -46,39 +49,63 @@ pub(crate) use turns::TurnWait;
 
 use self::{
     commits::Commits, locations::Locations, pipeline::Pipeline, read_versions::ReadVersions,
-    shard_map::ShardMap, storage::Storage, views::ViewFollower,
+    shard_map::ShardMap, storage::Storage, views::ViewFollower, watches::Watches,
 };
 
 /// Wires the parts together, and runs their background work.
 pub(crate) struct Cluster {
     pub rpc: Rpc,
     pub view: Signal<Option<Arc<View>>>,
+    /// Without any, someone else keeps the view fresh.
+    pub seeds: Mutex<Vec<Address>>,
     pub read_versions: Arc<ReadVersions>,
     pub commits: Commits,
     pub locations: Arc<Locations>,
     pub storage: Storage,
     pub shard_map: ShardMap,
+    pub watches: Watches,
     pipeline: Pipeline,
 }
 
 impl Cluster {
-    pub fn new(rpc: Rpc, view: Signal<Option<Arc<View>>>) -> Self {
+    pub fn new(rpc: Rpc, view: Signal<Option<Arc<View>>>, seeds: Vec<Address>) -> Self {
         let pipeline = Pipeline::new(rpc.clone());
         let commits = Commits::new(pipeline.clone());
         let read_versions = Arc::new(ReadVersions::new(pipeline.clone()));
         let locations = Arc::new(Locations::new(rpc.clone()));
         let storage = Storage::new(pipeline.clone(), read_versions.clone(), locations.clone());
         let shard_map = ShardMap::new(read_versions.clone(), locations.clone(), storage.clone());
-        Self { rpc, view, read_versions, commits, locations, storage, shard_map, pipeline }
+        let watches = Watches::new(storage.clone());
+        Self {
+            rpc,
+            view,
+            seeds: seeds.into(),
+            read_versions,
+            commits,
+            locations,
+            storage,
+            shard_map,
+            watches,
+            pipeline,
+        }
     }
 
     pub fn runtime(&self) -> &Runtime {
         self.rpc.runtime()
     }
 
-    /// The background work, which never ends. Without `seeds`, someone else keeps the view fresh.
-    pub async fn run(&self, seeds: &[Address]) {
-        let views = ViewFollower::new(&self.rpc, seeds, &self.view, &self.pipeline);
+    /// See [`Database::follow`](crate::Database::follow).
+    pub fn follow(&self, file: &ClusterFile) -> bool {
+        let may_follow = self.rpc.cluster_identity().set_cluster(file.id);
+        if may_follow {
+            self.seeds.lock().clone_from(&file.seeds);
+        }
+        may_follow
+    }
+
+    /// The background work, which never ends.
+    pub async fn run(&self) {
+        let views = ViewFollower::new(&self.rpc, &self.seeds, &self.view, &self.pipeline);
         let loops = [
             views.run().boxed(),
             self.adopt_views().boxed(),

@@ -221,8 +221,13 @@ impl Storage {
         }
     }
 
-    /// Ends when `key` is seen to have another value than `value`, at `version` or later.
-    pub async fn watch(&self, version: Version, key: Key, value: Option<Value>) -> Result<()> {
+    /// Waits for a version, from `version` on, at which `key` has another value than `value`.
+    pub(super) async fn watch(
+        &self,
+        version: Version,
+        key: Key,
+        value: Option<Value>,
+    ) -> Result<Version> {
         let mut request = Watch { version, key, value };
         let mut backoff = WATCH_RETRY;
         loop {
@@ -232,7 +237,7 @@ impl Storage {
             let server = &team.servers[best.ok_or(Error::CorruptShardMap)?.1];
             let mut replies = server.peer.stream(&request);
             match self.runtime().timeout(WATCH_RENEWAL, replies.next()).await {
-                Ok(Ok(Ok(_))) => return Ok(()),
+                Ok(Ok(Ok(version))) => return Ok(version),
                 Ok(Ok(Err(ReadError::TooOld))) | Err(_) => backoff = WATCH_RETRY,
                 Ok(_) => {
                     probe("client: a watch lost its replica");

@@ -26,7 +26,7 @@ struct Sources {
 
 pub(super) struct ViewFollower<'a> {
     rpc: &'a Rpc,
-    seeds: &'a [Address],
+    seeds: &'a Mutex<Vec<Address>>,
     view: &'a Signal<Option<Arc<View>>>,
     /// Is told when the cluster refuses this client.
     pipeline: &'a Pipeline,
@@ -36,7 +36,7 @@ pub(super) struct ViewFollower<'a> {
 impl<'a> ViewFollower<'a> {
     pub fn new(
         rpc: &'a Rpc,
-        seeds: &'a [Address],
+        seeds: &'a Mutex<Vec<Address>>,
         view: &'a Signal<Option<Arc<View>>>,
         pipeline: &'a Pipeline,
     ) -> Self {
@@ -47,8 +47,12 @@ impl<'a> ViewFollower<'a> {
         self.rpc.runtime()
     }
 
+    fn seeds(&self) -> Vec<Address> {
+        self.seeds.lock().clone()
+    }
+
     pub async fn run(&self) {
-        if !self.seeds.is_empty() {
+        if !self.seeds().is_empty() {
             join_all((0..COPIES).map(|_| self.keep_following())).await;
         }
     }
@@ -80,7 +84,7 @@ impl<'a> ViewFollower<'a> {
     /// because they are on different machines and are replaced when they fail.
     fn candidates(&self) -> BTreeMap<Address, bool> {
         let mut candidates: BTreeMap<_, _> =
-            self.seeds.iter().map(|seed| (seed.clone(), false)).collect();
+            self.seeds().iter().map(|seed| (seed.clone(), false)).collect();
         if let Some(view) = self.view.get() {
             let pipeline =
                 view.cluster_state.generation.iter().flat_map(|current| current.processes());
@@ -135,7 +139,7 @@ impl<'a> ViewFollower<'a> {
                 Err(RpcError::Lost)
             };
             let view = Arc::new(race(views.next(), lagging).await?);
-            founding::join(self.rpc, self.seeds, Some(view.cluster_state.founding.id)).await;
+            founding::join(self.rpc, &self.seeds(), Some(view.cluster_state.founding.id)).await;
             if self.rpc.founding() != Some(view.cluster_state.founding.id) {
                 // The next request names our founding, and the node then explains its refusal.
                 return Err(RpcError::Lost);
@@ -170,10 +174,10 @@ impl<'a> ViewFollower<'a> {
             _ => None,
         });
         let refusals: Vec<_> = refusals.collect();
-        let from_seeds = refusals.iter().filter(|(node, _)| self.seeds.contains(node)).count();
+        let from_seeds = refusals.iter().filter(|(node, _)| self.seeds().contains(node)).count();
         let is_refused = self.view.read(Option::is_none)
             || refusals.len() > candidates.len() / 2
-            || from_seeds > self.seeds.len() / 2;
+            || from_seeds > self.seeds().len() / 2;
         let refusal = refusals.first().filter(|_| is_refused);
         self.pipeline.set_refusal(refusal.map(|(node, reason)| format!("{node}: {reason}")));
     }

@@ -116,7 +116,13 @@ impl Attempt {
     /// Notes the parts of `range` that the writes in `overlay` had not settled.
     pub fn note_range_read(&mut self, range: &KeyRange, overlay: Option<&Overlay>) {
         match overlay {
-            Some(overlay) => overlay.for_each_unsettled(range, |part| self.note_read(part)),
+            Some(overlay) => {
+                overlay.for_each_unsettled(range, |part| self.note_read(part));
+                // Later writes only settle more, so no later read needs more than this one.
+                if overlay.has_several_effects_in(range) {
+                    self.writes.mark_noted(range.clone());
+                }
+            }
             None => _ = ConflictRange::between(&range.begin, &range.end).map(|r| self.note_read(r)),
         }
     }

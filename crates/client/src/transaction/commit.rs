@@ -1,6 +1,9 @@
 //! The commit, and the futures that wait for it.
 
-use std::pin::pin;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    pin::pin,
+};
 
 use futures::{
     channel::oneshot,
@@ -13,6 +16,7 @@ use ledgerline_protocol::{
 use super::{
     Transaction,
     attempt::{Attempt, Phase, UnarmedWatch},
+    overlay::Effect,
     reads::value_of,
     state::CallContext,
     writes::check_key,
@@ -101,7 +105,7 @@ impl Transaction {
             let connection = self.shared.connection.clone();
             Ok(async move {
                 let (version, value) = armed.await.unwrap_or(Err(Error::Cancelled))?;
-                connection.cluster.storage.watch(version, key, value).await
+                connection.cluster.watches.watch(version, key, value).await
             })
         })
     }
@@ -199,13 +203,20 @@ async fn watched_values(
     if watches.is_empty() {
         return Ok(Vec::new());
     }
-    let values = context.with_attempt(|attempt| {
-        let value = |watch: &UnarmedWatch| {
-            value_of(context.clone(), attempt, version, &watch.key, watch.effect.clone())
-        };
-        Vec::from_iter(watches.iter().map(value))
+    // Each key is fetched once, however many watch it.
+    let unsettled = watches.iter().filter(|it| !it.effect.as_ref().is_some_and(Effect::is_settled));
+    let keys = BTreeSet::from_iter(unsettled.map(|watch| &watch.key));
+    let fetches = context.with_attempt(|attempt| {
+        Vec::from_iter(
+            keys.iter().map(|key| value_of(context.clone(), attempt, version, key, None)),
+        )
     });
-    try_join_all(values?).await
+    let stored = BTreeMap::from_iter(keys.into_iter().zip(try_join_all(fetches?).await?));
+    let value = |UnarmedWatch { key, effect, .. }: &UnarmedWatch| {
+        let stored = stored.get(key).cloned().flatten();
+        effect.iter().fold(stored, |stored, effect| effect.over(stored))
+    };
+    Ok(watches.iter().map(value).collect())
 }
 
 fn conclude(attempt: &mut Attempt, result: Outcome) {

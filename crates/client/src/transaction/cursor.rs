@@ -8,14 +8,16 @@ use super::{
     writes::shorten,
 };
 use crate::{
-    Error, Key, KeyRange, KeySelector, Page, Result, Value,
+    Error, Key, KeyRange, KeySelector, Page, Result, Scan, Value,
     cluster::{ReadVersion, Wanted},
     key_after,
 };
 
 /// Bounds the memory that a selector with a huge offset takes.
 const SELECTOR_PAGE_BYTES: usize = 1 << 20;
-const OWN_ROWS_PER_FETCH_MAX: usize = 4096;
+/// A page's first fetch reaches over no more clears and atomic operations than this, and each
+/// further one over twice as many. So a short page costs little, however many lie beyond it.
+const EFFECTS_PER_FETCH_FIRST: usize = 64;
 
 type Row = (Key, Value);
 
@@ -24,6 +26,8 @@ pub(super) struct ReadView {
     pub version: ReadVersion,
     /// `None` if the read sees no writes.
     pub overlay: Option<Overlay>,
+    /// That of the writes, when the read began.
+    pub revision: u64,
     /// The first key that the transaction may not read.
     pub end: Key,
 }
@@ -61,6 +65,43 @@ impl ReadView {
         Ok((key, cursor.read_part_of(range)))
     }
 
+    /// The first page of a scan from `near`, whose far selector counts onwards from a pivot that lies
+    /// ahead. The rows that it counts are the scan's own, so none beyond the page is read. Also returns
+    /// the range on which the page depends. `None` for any other scan.
+    pub async fn read_counted_page(
+        &self,
+        context: &CallContext,
+        near: &Key,
+        scan: &Scan,
+    ) -> Result<Option<(Page, KeyRange)>> {
+        let (reverse, far) = (scan.reverse, if scan.reverse { &scan.begin } else { &scan.end });
+        let pivot = pivot(far, &self.end);
+        let (all, counted) = match reverse {
+            false if far.offset > 1 && *near <= pivot => {
+                (KeyRange::new(near.clone(), self.end.clone()), far.offset as usize - 1)
+            }
+            true if far.offset <= 0 && *near >= pivot => {
+                (KeyRange::new(Key::new(), near.clone()), far.offset.unsigned_abs() as usize + 1)
+            }
+            _ => return Ok(None),
+        };
+        let mut cursor = Cursor { unread: all.clone(), reverse };
+        let mut to_pivot = Cursor { unread: cursor.up_to(&pivot), reverse };
+        let mut page =
+            self.read_page(context, &mut to_pivot, scan.rows_max, scan.bytes_target).await?;
+        if page.more {
+            return Ok(Some((page, to_pivot.read_part_of(all))));
+        }
+        cursor.advance(pivot);
+        let rows_left = scan.rows_max - page.rows.len();
+        let bytes_left = scan.bytes_target.saturating_sub(bytes_of(&page.rows));
+        let rest = self.read_page(context, &mut cursor, rows_left.min(counted), bytes_left).await?;
+        page.more =
+            rest.more && (rest.rows.len() == rows_left || bytes_of(&rest.rows) >= bytes_left);
+        page.rows.extend(rest.rows);
+        Ok(Some((page, cursor.read_part_of(all))))
+    }
+
     /// Reads on until the page has `rows_max` rows or `bytes_target` bytes, and leaves the cursor
     /// just past the last thing on which the page depends.
     pub async fn read_page(
@@ -73,9 +114,10 @@ impl ReadView {
         let mut page = Filling { rows: Vec::new(), rows_left: rows_max, bytes_left: bytes_target };
         // Stored rows that turned out to be cleared. Asking for as many more each time keeps the
         // number of requests logarithmic.
-        let mut rows_wasted = 0usize;
+        let (mut rows_wasted, mut bytes_wasted) = (0usize, 0usize);
+        let (ahead, mut effects_max) = (cursor.unread.clone(), EFFECTS_PER_FETCH_FIRST);
         while !page.is_full() && !cursor.unread.is_empty() {
-            let reached = match self.next_step(cursor, page.rows_left)? {
+            let reached = match self.next_step(cursor, &page, effects_max)? {
                 Step::Settled(span, effect) => {
                     page.take(Vec::from_iter(effect.over(None).map(|v| (span.begin.clone(), v))));
                     cursor.far_bound_of(span)
@@ -84,14 +126,19 @@ impl ReadView {
                     let wanted = Wanted {
                         reverse: cursor.reverse,
                         rows: page.rows_left.saturating_add(rows_wasted),
-                        bytes: if rows_wasted == 0 { page.bytes_left } else { usize::MAX },
+                        bytes: page.bytes_left.saturating_add(bytes_wasted),
                         is_bulk: context.bulk_scans,
                     };
                     let stored = context.stored_rows(&self.version, &range, wanted).await?;
-                    let fetched = stored.rows.len();
+                    let fetched =
+                        self.overlay.is_some().then(|| (stored.rows.len(), bytes_of(&stored.rows)));
                     let rows =
                         self.merge(stored.rows, cursor.up_to(&stored.reached), cursor.reverse);
-                    rows_wasted += fetched.saturating_sub(rows.len());
+                    if let Some((fetched_rows, fetched_bytes)) = fetched {
+                        rows_wasted += fetched_rows.saturating_sub(rows.len());
+                        bytes_wasted += fetched_bytes.saturating_sub(bytes_of(&rows));
+                    }
+                    effects_max = effects_max.saturating_mul(2);
                     page.take(rows);
                     stored.reached
                 }
@@ -102,26 +149,66 @@ impl ReadView {
                 None => cursor.advance(reached),
             }
         }
+        self.remember_vacancies(context, cursor.read_part_of(ahead), &page.rows, cursor.reverse)?;
         Ok(Page { more: page.is_full() && !page.rows.is_empty(), rows: page.rows })
     }
 
-    fn next_step(&self, cursor: &Cursor, rows_left: usize) -> Result<Step<'_>> {
+    /// Spares later reads the cleared keys between `rows`, which are all that `passed` holds.
+    fn remember_vacancies(
+        &self,
+        context: &CallContext,
+        passed: KeyRange,
+        rows: &[Row],
+        reverse: bool,
+    ) -> Result<()> {
+        let has_clears = |overlay: &&Overlay| {
+            overlay.effects_in(&passed).any(|(_, effect)| matches!(effect, Effect::Cleared))
+        };
+        let Some(overlay) = self.overlay.as_ref().filter(has_clears) else { return Ok(()) };
+        let mut keys = Vec::from_iter(rows.iter().map(|(key, _)| key));
+        if reverse {
+            keys.reverse();
+        }
+        let begins =
+            [passed.begin.clone()].into_iter().chain(keys.iter().map(|key| key_after(key)));
+        let ends = keys.iter().copied().chain([&passed.end]);
+        let gaps = begins.zip(ends).map(|(begin, end)| KeyRange::new(begin, end.clone()));
+        let gaps = gaps.filter(|gap| overlay.has_several_effects_in(gap)).collect();
+        context.with_attempt(|attempt| attempt.writes.mark_vacant(self.revision, gaps))
+    }
+
+    fn next_step(&self, cursor: &Cursor, page: &Filling, effects_max: usize) -> Result<Step<'_>> {
         let Some(overlay) = &self.overlay else { return Ok(Step::Fetch(cursor.unread.clone())) };
         let readable = match cursor.first(overlay.unreadable_in(&cursor.unread)) {
             Some(span) if cursor.is_inside(span) => return Err(Error::Unreadable),
             Some(span) => cursor.up_to(if cursor.reverse { &span.end } else { &span.begin }),
             None => cursor.unread.clone(),
         };
+        if let Some(span) = cursor.first(overlay.vacant_in(&readable))
+            && cursor.is_inside(span)
+        {
+            let span = span.intersection(&readable).expect("it touches the range");
+            return Ok(Step::Settled(span, &Effect::Cleared));
+        }
         Ok(match cursor.first(overlay.effects_in(&readable)) {
             Some((span, effect)) if effect.is_settled() && cursor.is_inside(span) => {
                 Step::Settled(span.intersection(&readable).expect("it touches the range"), effect)
             }
             _ => {
                 // Our own rows may fill the page, and merging those beyond it would be wasted.
-                let mut own =
-                    overlay.effects_in(&readable).filter(|(_, e)| matches!(e, Effect::Set(_)));
-                let skipped = rows_left.min(OWN_ROWS_PER_FETCH_MAX) - 1;
-                let last = if cursor.reverse { own.nth_back(skipped) } else { own.nth(skipped) };
+                let (mut rows, mut bytes, mut others) = (0, 0, 0);
+                let is_last = |(span, effect): &&(KeyRange, Effect)| {
+                    match effect {
+                        Effect::Set(value) => {
+                            (rows, bytes) = (rows + 1, bytes + span.begin.len() + value.len());
+                        }
+                        _ => others += 1,
+                    }
+                    rows >= page.rows_left || bytes >= page.bytes_left || others >= effects_max
+                };
+                let mut effects = overlay.effects_in(&readable);
+                let last =
+                    if cursor.reverse { effects.rfind(is_last) } else { effects.find(is_last) };
                 let bound = last.map(|(span, _)| cursor.far_bound_of(span.clone()));
                 Step::Fetch(bound.map_or_else(|| readable.clone(), |bound| cursor.up_to(&bound)))
             }
@@ -151,6 +238,10 @@ pub(super) fn pivot(selector: &KeySelector, end: &Key) -> Key {
     let mut pivot = selector.pivot();
     pivot.truncate(shorten(&pivot).len());
     if pivot > *end { end.clone() } else { pivot }
+}
+
+fn bytes_of(rows: &[Row]) -> usize {
+    rows.iter().map(|(key, value)| key.len() + value.len()).sum()
 }
 
 /// Both come in key order.

@@ -8,6 +8,7 @@ mod attempt;
 mod claims;
 mod commit;
 mod cursor;
+mod operations;
 mod overlay;
 mod read_cache;
 mod reads;

@@ -1,9 +1,8 @@
 //! What a transaction's writes do to each key: the index behind read-your-writes.
 
 use ledgerline_protocol::{ConflictRange, KEYSPACE_END, Mutation, atomic};
-use rpds::ListSync;
 
-use super::spans::Spans;
+use super::{operations::Operations, spans::Spans};
 use crate::{Key, KeyRange, MutationKind, Value, Version, Versionstamp, key_after};
 
 /// A clone is cheap, and is how a read keeps seeing the writes made before it and no others.
@@ -13,6 +12,10 @@ pub(super) struct Overlay {
     /// Where the outcome depends on the versionstamp. As in FoundationDB, only a clear makes such
     /// keys readable again.
     unreadable: Spans<()>,
+    /// Where reads have found no row among several cleared keys, so that the next can leap over them.
+    vacant: Spans<()>,
+    /// Where the attempt has all the conflict ranges that a read would add between several writes.
+    noted: Spans<()>,
 }
 
 /// All that decides how a versionstamped key shows, apart from the mutation itself.
@@ -29,8 +32,8 @@ pub(super) struct StampedKeys {
 pub(super) enum Effect {
     Cleared,
     Set(Value),
-    /// Atomic operations on the stored value, the latest first.
-    Changed(ListSync<(MutationKind, Value)>),
+    /// Atomic operations on the stored value.
+    Changed(Operations),
 }
 
 impl Effect {
@@ -43,12 +46,7 @@ impl Effect {
         match self {
             Self::Cleared => None,
             Self::Set(value) => Some(value.clone()),
-            Self::Changed(operations) => {
-                let operations: Vec<_> = operations.iter().collect();
-                operations.into_iter().rfold(stored, |value, (kind, operand)| {
-                    atomic::apply(*kind, value.as_deref(), operand).map(Value::from)
-                })
-            }
+            Self::Changed(operations) => operations.over(stored),
         }
     }
 }
@@ -78,14 +76,16 @@ impl Overlay {
             }
             _ => self.after_atomic(kind, key, operand),
         };
+        if !matches!(effect, Effect::Cleared) {
+            self.vacant.remove(&range);
+        }
         self.effects.insert(range, effect);
     }
 
     fn after_atomic(&self, kind: MutationKind, key: &[u8], operand: &[u8]) -> Effect {
-        let operation = || (kind, Value::copy_from_slice(operand));
         match self.effect_on(key) {
-            None => Effect::Changed(ListSync::new_sync().push_front(operation())),
-            Some(Effect::Changed(earlier)) => Effect::Changed(earlier.push_front(operation())),
+            None => Effect::Changed(Operations::new(kind, operand)),
+            Some(Effect::Changed(earlier)) => Effect::Changed(earlier.then(kind, operand)),
             Some(settled) => atomic::apply(kind, settled.over(None).as_deref(), operand)
                 .map_or(Effect::Cleared, |value| Effect::Set(value.into())),
         }
@@ -114,15 +114,46 @@ impl Overlay {
         self.unreadable.touching(range).map(|(range, ())| range)
     }
 
-    /// Gives each part of `range` in which what a read finds depends on what is stored.
-    pub fn for_each_unsettled(&self, range: &KeyRange, mut each: impl FnMut(ConflictRange<'_>)) {
-        let mut from = &range.begin;
-        for (settled, _) in self.effects_in(range).filter(|(_, effect)| effect.is_settled()) {
-            ConflictRange::between(from, &settled.begin).map(&mut each);
-            from = &settled.end;
-        }
-        ConflictRange::between(from, &range.end).map(each);
+    pub fn vacant_in(&self, range: &KeyRange) -> impl DoubleEndedIterator<Item = &KeyRange> {
+        self.vacant.touching(range).map(|(range, ())| range)
     }
+
+    /// Whether it is worth remembering what a read has learned about `range`.
+    pub fn has_several_effects_in(&self, range: &KeyRange) -> bool {
+        self.effects_in(range).nth(1).is_some()
+    }
+
+    pub fn mark_vacant(&mut self, range: KeyRange) {
+        self.vacant.unite(range);
+    }
+
+    pub fn mark_noted(&mut self, range: KeyRange) {
+        self.noted.unite(range);
+    }
+
+    /// Gives each part of `range` in which what a read finds depends on what is stored, unless it has
+    /// been noted.
+    pub fn for_each_unsettled(&self, range: &KeyRange, mut each: impl FnMut(ConflictRange<'_>)) {
+        for_each_gap(range, self.noted.touching(range).map(|(noted, ())| noted), |new| {
+            let new = &new.to_key_range();
+            let settled = self.effects_in(new).filter(|(_, effect)| effect.is_settled());
+            for_each_gap(new, settled.map(|(span, _)| span), &mut each);
+        });
+    }
+}
+
+/// Gives the parts of `range` that lie in none of `spans`, which touch it and come in order.
+fn for_each_gap<'a>(
+    range: &'a KeyRange,
+    spans: impl Iterator<Item = &'a KeyRange>,
+    mut each: impl FnMut(ConflictRange<'_>),
+) {
+    let mut from = &range.begin;
+    for span in spans {
+        ConflictRange::between(from, &span.begin).map(&mut each);
+        from = &span.end;
+    }
+    ConflictRange::between(from, &range.end).map(each);
 }
 
 /// Every key that a well-formed versionstamped key may become, in a commit at `lowest` or later.

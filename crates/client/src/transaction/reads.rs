@@ -93,7 +93,7 @@ impl Transaction {
         self.operate(|context, attempt, options| {
             let mut read =
                 self.range_read(context, reach_of_scan(&scan, options)?, attempt, options);
-            Ok(async move { read.next_page(&scan, &mut None).await })
+            Ok(async move { read.next_page(&scan, None).await })
         })
     }
 
@@ -111,7 +111,7 @@ impl Transaction {
         let pages = stream::try_unfold(Some((read, scan, None)), |state| async move {
             let Some((read, mut scan, mut cursor)) = state else { return Ok(None) };
             let mut read = read?;
-            let Page { rows, more } = read.next_page(&scan, &mut cursor).await?;
+            let Page { rows, more } = read.next_page(&scan, Some(&mut cursor)).await?;
             scan.rows_max -= rows.len();
             scan.bytes_target = (scan.bytes_target * 2).min(STREAM_PAGE_BYTES.1);
             let rest = (more && scan.rows_max > 0).then_some((Ok(read), scan, cursor));
@@ -209,7 +209,12 @@ impl Transaction {
         let version = attempt.read_version(context.cluster(), options);
         RangeRead {
             context,
-            view: ReadView { version, overlay, end: Key::from_static(options.read_end()) },
+            view: ReadView {
+                version,
+                overlay,
+                revision: attempt.writes.revision(),
+                end: Key::from_static(options.read_end()),
+            },
             conflicts: !self.is_snapshot,
             unfinished: (!self.is_snapshot).then(|| attempt.unfinished_reads.insert(reach)),
             seen: SmallVec::new(),
@@ -257,23 +262,44 @@ struct RangeRead {
 }
 
 impl RangeRead {
-    /// The cursor is `None` before the first page.
-    async fn next_page(&mut self, scan: &Scan, cursor: &mut Option<Cursor>) -> Result<Page> {
+    /// A stream passes its cursor, which is `None` before the first page.
+    async fn next_page(
+        &mut self,
+        scan: &Scan,
+        stream: Option<&mut Option<Cursor>>,
+    ) -> Result<Page> {
         let Self { context, view, seen, .. } = self;
         let page = context
             .in_time(pin!(async {
                 if scan.rows_max == 0 {
                     return Ok(Page::default());
                 }
-                let cursor = match cursor {
+                let (is_only_page, mut own) = (stream.is_none(), None);
+                let cursor = match stream.unwrap_or(&mut own) {
                     Some(cursor) => cursor,
-                    None => {
-                        let begin = bound(view, context, &scan.begin, seen).await?;
-                        let end = bound(view, context, &scan.end, seen).await?;
-                        cursor.insert(Cursor {
-                            unread: KeyRange::new(begin, end),
-                            reverse: scan.reverse,
-                        })
+                    cursor => {
+                        let reverse = scan.reverse;
+                        let (near, far) = if reverse {
+                            (&scan.end, &scan.begin)
+                        } else {
+                            (&scan.begin, &scan.end)
+                        };
+                        let near = bound(view, context, near, seen).await?;
+                        if is_only_page
+                            && far.offset != 1
+                            && let Some((page, range)) =
+                                Box::pin(view.read_counted_page(context, &near, scan)).await?
+                        {
+                            seen.push(range);
+                            return Ok(page);
+                        }
+                        let far = bound(view, context, far, seen).await?;
+                        let unread = if reverse {
+                            KeyRange::new(far, near)
+                        } else {
+                            KeyRange::new(near, far)
+                        };
+                        cursor.insert(Cursor { unread, reverse })
                     }
                 };
                 let ahead = cursor.unread.clone();

@@ -62,6 +62,20 @@ impl<T: Clone> Spans<T> {
     }
 }
 
+impl Spans<()> {
+    /// Adds `range`, as one span with those that it overlaps or adjoins.
+    pub fn unite(&mut self, mut range: KeyRange) {
+        let before = self.0.range::<[u8], _>((Unbounded, Excluded(&range.begin[..]))).next_back();
+        if let Some((_, (before, ()))) = before.filter(|(_, (it, ()))| it.end >= range.begin) {
+            range.begin = before.begin.clone();
+        }
+        if let Some((after, ())) = self.at(&range.end) {
+            range.end = after.end.clone();
+        }
+        self.insert(range, ());
+    }
+}
+
 /// The ranges in order, with those that touch merged.
 pub(super) fn coalesce(ranges: &ConflictRanges) -> Vec<KeyRange> {
     let mut ranges: Vec<_> = ranges.iter().map(ConflictRange::to_key_range).collect();

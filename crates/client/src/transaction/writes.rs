@@ -3,19 +3,23 @@
 //! Most transactions never read what they wrote, so the index for that is built only when a read
 //! needs it.
 
-use std::collections::BTreeSet;
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use ledgerline_protocol::{
     ConflictRange, ConflictRanges, ConflictRangesBuilder, METADATA_VERSION_KEY, Mutation,
-    Mutations, MutationsBuilder,
+    Mutations, MutationsBuilder, atomic,
     limits::{VALUE_BYTES_MAX, key_bytes_max},
 };
 
 use super::{
+    operations::merge,
     overlay::{Overlay, StampedKeys, stamped_range},
     spans::{Spans, deduplicate},
 };
-use crate::{Error, MutationKind, Options, Result, Versionstamp};
+use crate::{Error, KeyRange, MutationKind, Options, Result, Versionstamp};
 
 /// Up to this many writes are searched one by one instead of being indexed.
 const UNINDEXED_MAX: usize = 64;
@@ -34,6 +38,8 @@ pub(super) struct Writes {
     unindexed: usize,
     /// How the overlay shows versionstamped keys, if it has any.
     indexed_with: Option<StampedKeys>,
+    /// Rises whenever a read may see other rows than before.
+    revision: u64,
 }
 
 impl Writes {
@@ -43,6 +49,24 @@ impl Writes {
         }
         self.mutations.push(mutation);
         self.unindexed += 1;
+        self.revision += 1;
+    }
+
+    pub fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    /// Takes the ranges in which a read that began at `revision` has found no row.
+    pub fn mark_vacant(&mut self, revision: u64, ranges: Vec<KeyRange>) {
+        if let Some(overlay) = self.overlay.as_mut().filter(|_| revision == self.revision) {
+            ranges.into_iter().for_each(|range| overlay.mark_vacant(range));
+        }
+    }
+
+    pub fn mark_noted(&mut self, range: KeyRange) {
+        if let Some(overlay) = &mut self.overlay {
+            overlay.mark_noted(range);
+        }
     }
 
     pub fn push_conflict(&mut self, range: ConflictRange<'_>) {
@@ -86,6 +110,7 @@ impl Writes {
     fn index(&mut self, stamped: StampedKeys) {
         if self.is_outdated(stamped) {
             (self.overlay, self.indexed_bytes) = (None, 0);
+            self.revision += 1;
         }
         let overlay = self.overlay.get_or_insert_default();
         for mutation in self.mutations.iter_from(self.indexed_bytes) {
@@ -97,12 +122,15 @@ impl Writes {
         (self.indexed_bytes, self.unindexed) = (self.mutations.len(), 0);
     }
 
-    /// Drops the mutations that later ones overwrite, and the conflict ranges that repeat.
+    /// Drops the mutations that later ones overwrite and the conflict ranges that repeat, and
+    /// merges the atomic operations on each key where it can.
     pub fn compact(&mut self) {
         // A clear that is dropped here may still have made a key readable.
         self.index(self.indexed_with.unwrap_or_default());
         let all = std::mem::take(&mut self.mutations).finish();
-        surviving(&all).for_each(|mutation| self.mutations.push(mutation));
+        for (kind, key, operand) in merged(surviving(&all)) {
+            self.mutations.push(Mutation::new(kind, key, &operand));
+        }
         self.indexed_bytes = self.mutations.len();
         deduplicate(&mut self.conflicts);
     }
@@ -134,6 +162,40 @@ fn surviving(mutations: &Mutations) -> impl Iterator<Item = Mutation<'_>> {
         !is_overwritten
     });
     latest_first.into_iter().rev()
+}
+
+/// A mutation's kind, key and operand.
+type Merged<'a> = (MutationKind, &'a [u8], Cow<'a, [u8]>);
+
+/// Merges each atomic operation into the mutation of its key before it, where one can do for both.
+/// No clear of a range may lie between them, and among those that survive none does.
+fn merged<'a>(mutations: impl Iterator<Item = Mutation<'a>>) -> Vec<Merged<'a>> {
+    use MutationKind::{Clear, ClearRange, Set, SetVersionstampedKey};
+    let (mut all, mut latest) = (Vec::<Merged<'_>>::new(), BTreeMap::<_, usize>::new());
+    for Mutation { kind, key, operand } in mutations {
+        if !matches!(kind, ClearRange | SetVersionstampedKey) {
+            let both = latest.get(key).and_then(|&index| match &all[index] {
+                (earlier @ (Set | Clear), _, value) => {
+                    let value = atomic::apply(kind, (*earlier == Set).then_some(value), operand);
+                    Some((
+                        index,
+                        if value.is_some() { Set } else { Clear },
+                        value.unwrap_or_default(),
+                    ))
+                }
+                (earlier, _, first) => {
+                    Some((index, kind, merge((*earlier, first), (kind, operand))?))
+                }
+            });
+            if let Some((index, kind, operand)) = both {
+                all[index] = (kind, key, operand.into());
+                continue;
+            }
+            latest.insert(key, all.len());
+        }
+        all.push((kind, key, operand.into()));
+    }
+    all
 }
 
 /// The keys that a mutation writes. Only the proxy knows them for a versionstamped key.

@@ -6,6 +6,7 @@ mod errors;
 mod failing_pipeline;
 mod failing_storage;
 mod fake_cluster;
+mod growth;
 mod helpers;
 mod read_cache;
 mod read_your_writes;

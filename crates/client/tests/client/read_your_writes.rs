@@ -142,16 +142,38 @@ impl Model {
             1 => Ok(pivot(selector)),
             _ => self.select(selector, seen),
         };
-        let mut path = keys_in(&bound(&bounds[0])?, &bound(&bounds[1])?);
+        let (near, far) = (bound(&bounds[usize::from(reverse)])?, &bounds[usize::from(!reverse)]);
+        // A far selector that counts onwards from a pivot ahead looks only at the page's own rows.
+        let is_counted = !streamed
+            && if reverse {
+                far.offset <= 0 && near >= pivot(far)
+            } else {
+                far.offset > 1 && near <= pivot(far)
+            };
+        let is_counted_row = |key: &Key| (*key < pivot(far)) == reverse;
+        let mut to_count = if reverse { 1 - far.offset } else { far.offset - 1 };
+        let far_key = match is_counted {
+            true => {
+                if reverse {
+                    Key::new()
+                } else {
+                    END
+                }
+            }
+            false => bound(far)?,
+        };
+        let mut path = if reverse { keys_in(&far_key, &near) } else { keys_in(&near, &far_key) };
         if reverse {
             path.reverse();
         }
         let mut page = Page::default();
         for key in path {
-            page.rows.extend(self.look(&key, seen)?.map(|value| (key, value)));
+            let value = self.look(&key, seen)?;
+            to_count -= i32::from(value.is_some() && is_counted_row(&key));
+            page.rows.extend(value.map(|value| (key, value)));
             let size: usize = page.rows.iter().map(|(key, value)| key.len() + value.len()).sum();
             page.more = page.rows.len() == limit || (!streamed && size >= bytes);
-            if page.more {
+            if page.more || (is_counted && to_count == 0) {
                 break;
             }
         }

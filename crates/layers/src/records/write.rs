@@ -95,7 +95,7 @@ impl<R: Record> RecordStore<R> {
     pub fn destroy(&self, transaction: &impl Transaction) {
         transaction.exclusively(|transaction, claims| {
             let everything = range_of(&self.space);
-            claims.retain(|claim| !everything.contains(claim));
+            claims.extract_if(everything.begin.to_vec()..everything.end.to_vec(), |_| true).count();
             // From now on, what a save has read of the store no longer counts.
             claims.insert(self.space.bytes().into());
             transaction.clear_range(everything);
