@@ -114,7 +114,7 @@ pub struct Arguments {
     #[arg(long, default_value = "1")]
     nodes_per_machine: usize,
     /// What each machine can send in a second [default: no limit]
-    #[arg(long, value_parser = ledgerline_cli::units::size)]
+    #[arg(long, value_parser = ledgerline_cli::units::rate)]
     link: Option<ByteSize>,
     #[command(flatten)]
     testbed: Testbed,

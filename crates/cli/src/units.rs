@@ -1,9 +1,10 @@
-//! The times, durations and sizes that users type. Each has one parser, which refuses a form that
-//! common tools read in different ways.
+//! The times, durations and sizes that users type. Each has one parser, which understands its
+//! text exactly or refuses it. Where a slip would be costly, a form that other tools read in another
+//! way is refused too.
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use time::{OffsetDateTime, format_description::well_known::Rfc3339};
 
@@ -20,17 +21,9 @@ pub fn time(text: &str) -> Result<Duration> {
     SystemTime::from(time).duration_since(UNIX_EPOCH).ok().context("expected 1970 or later")
 }
 
-/// A duration with its units, such as `250ms` or `1h 30min`.
+/// A duration with its units, such as `250ms`, `10m` or `1h 30min`.
 pub fn duration(text: &str) -> Result<Duration> {
-    for unit in text.split(|it: char| !it.is_alphabetic()) {
-        match unit {
-            "m" | "M" => bail!("`{unit}` could be minutes or months: write `min`, or days as `d`"),
-            "month" | "months" | "y" | "yr" | "yrs" | "year" | "years" => {
-                bail!("months and years differ in length: give days, such as 31d")
-            }
-            _ => {}
-        }
-    }
+    refuse_unit("M", text)?;
     // humantime would read `1 30s` as 130 s.
     let mut numbers = text.split(char::is_alphabetic);
     ensure!(
@@ -42,28 +35,41 @@ pub fn duration(text: &str) -> Result<Duration> {
     Ok(duration)
 }
 
+/// A [`duration`] for which history is kept. Other backup tools read `6m` as six months.
+pub fn retention(text: &str) -> Result<Duration> {
+    refuse_unit("m", text)?;
+    duration(text)
+}
+
+fn refuse_unit(unit: &str, text: &str) -> Result<()> {
+    ensure!(
+        text.split(|it: char| !it.is_alphabetic()).all(|found| found != unit),
+        "`{unit}` could be minutes or months: write `min` or `months`"
+    );
+    Ok(())
+}
+
 /// A [`duration`] for a flag whose name or help gives the `unit` of a bare number.
 pub fn duration_in(unit: &str, text: &str) -> Result<Duration> {
     let is_bare = !text.contains(char::is_alphabetic);
     duration(&format!("{text}{}", if is_bare { unit } else { "" }))
 }
 
-/// A whole number of bytes, or a size with its unit, such as `32MB` or `1.5GiB`.
+/// A whole number of bytes, or a size with its unit, such as `32MB` or `1.5GiB`. `8G` is `8GB`.
 pub fn size(text: &str) -> Result<ByteSize> {
     let size: ByteSize = text.parse().map_err(anyhow::Error::msg::<String>)?;
-    let unit = text.trim_matches(|it: char| !it.is_alphabetic());
-    let scale = unit.trim_end_matches(['b', 'B']).to_uppercase();
-    match unit.as_bytes() {
-        [] | [b'b' | b'B'] => ensure!(!text.contains('.'), "expected a unit, as in 1.5GB"),
-        [_] => bail!("`{unit}` could count in 1000s or in 1024s: write {scale}B or {scale}iB"),
-        [first, .., b'b'] if first.is_ascii_uppercase() => {
-            bail!("`{unit}` could be bits: give bytes, as in 32MB")
-        }
-        _ => {}
-    }
+    let has_scale = text.contains(|it: char| it.is_alphabetic() && !"bB".contains(it));
+    ensure!(has_scale || !text.contains('.'), "expected a unit, as in 1.5GB");
     // bytesize saturates.
     ensure!(size.as_u64() < u64::MAX, "expected less than 16EiB");
     Ok(size)
+}
+
+/// A [`size`] for each second. Rates are often given in bits, as in `100Mb`.
+pub fn rate(text: &str) -> Result<ByteSize> {
+    let may_be_bits = text.trim_end().ends_with('b') && text.contains(char::is_uppercase);
+    ensure!(!may_be_bits, "that could be bits: give bytes, as in 32MB");
+    size(text)
 }
 
 #[cfg(test)]
@@ -95,24 +101,28 @@ mod tests {
     #[test]
     fn a_duration_is_exact_or_refused() {
         let exact = [("0", 0), ("250ms", 250), ("1.5s", 1500), ("1h 30 min", 5_400_000)];
-        for (text, millis) in exact.into_iter().chain([("14d", 14 * 86_400_000)]) {
+        for (text, millis) in exact.into_iter().chain([("10m", 600_000), ("14d", 14 * 86_400_000)])
+        {
             assert_eq!(duration(text).unwrap(), Duration::from_millis(millis), "{text}");
         }
-        for text in ["6m", "6M", "1h30m", "1month", "1y", "1 30s", "14", "-1s", "1,5s", "99999d"] {
+        for text in ["6M", "1 30s", "14", "-1s", "1,5s", "99999d"] {
             assert!(duration(text).is_err(), "{text}");
         }
+        assert!(retention("6m").is_err() && retention("1y6m").is_err());
+        assert_eq!(retention("6min").unwrap(), Duration::from_mins(6));
         assert_eq!(duration_in("ms", "0.5").unwrap(), Duration::from_micros(500));
         assert_eq!(duration_in("ms", "2s").unwrap(), Duration::from_secs(2));
     }
 
     #[test]
     fn a_size_is_exact_or_refused() {
-        let exact = [("4096", 4096), ("100KB", 100_000), ("8gb", 8_000_000_000), ("2Gi", 2 << 30)];
+        let exact = [("4096", 4096), ("100KB", 100_000), ("8G", 8_000_000_000), ("2Gi", 2 << 30)];
         for (text, bytes) in exact.into_iter().chain([("1.5 GiB", 3 << 29)]) {
             assert_eq!(size(text).unwrap(), ByteSize(bytes), "{text}");
         }
-        for text in ["2G", "512m", "100Mb", "1.5", "1,5GB", "1 000MB", "-1MB", "99999EiB", ""] {
+        for text in ["1.5", "1,5GB", "1 000MB", "-1MB", "99999EiB", ""] {
             assert!(size(text).is_err(), "{text}");
         }
+        assert!(rate("100Mb").is_err() && rate("100MB").is_ok());
     }
 }

@@ -117,7 +117,7 @@ struct Tuning {
     #[arg(long, value_name = "TIME", value_parser = units::duration)]
     replace_after: Option<Duration>,
     /// How long the logs are kept for a backup or a change feed that is behind, such as 1h
-    #[arg(long, value_name = "TIME", value_parser = units::duration)]
+    #[arg(long, value_name = "TIME", value_parser = units::retention)]
     hold_limit: Option<Duration>,
     /// Shards larger than this are split, unless their bounds would then take megabytes on each server
     #[arg(long, value_name = "SIZE", value_parser = parse_shard_size)]
@@ -148,7 +148,7 @@ fn parse_shard_size(text: &str) -> Result<ByteSize> {
 }
 
 fn parse_copy_rate(text: &str) -> Result<ByteSize> {
-    let (rate, least) = (units::size(text)?, ByteSize::mib(1));
+    let (rate, least) = (units::rate(text)?, ByteSize::mib(1));
     ensure!(rate >= least, "expected {least} or more");
     Ok(rate)
 }
