@@ -11,7 +11,8 @@ as in an import, a restore or a forced recovery. The command's own clock was rig
 
 **The limit.** In that one case the readings are exactly those of a backup in which the time did pass, idle and with a right clock. So no reader of the backup can tell the two apart, and one that distrusted both would never expire anything.
 The leap and the jump must agree to 0.2 s and fall between two readings, which are 0.25 s apart while a worker runs. And the command's own clock still keeps the versions, unless it shares the jump, or the jump put a slow clock right.
-To close it, the sequencer would have to record its leaps in the backup, which is a change of format.
+The cluster does know its leaps of over 15 s, for the age of holds. So `expire` without `--from` also counts back by those, and is not fooled. Test: `a_leap_is_no_part_of_the_time_that_is_kept`.
+For `--from` to know them too, the backup would have to store them, which is a change of format.
 
 **Tests.** The last case of `an_expiry_keeps_its_days_whichever_clock_is_wrong`, which failed before, and `no_mixture_of_mishaps_spoils_a_time_at_which_the_clock_was_right`, which found it after 7,000 cases and has passed 300,000 since.
 The case before that one now keeps a second more.

@@ -4,7 +4,9 @@
 
 **How it showed.** To restic, `6m` is six months. Here it deleted all but six minutes.
 
-**Siblings.** humantime reads `1 30s` as 130 s, and a month as 30.44 days. bytesize reads `2G` as 7% less than Docker does, `100Mb` as bytes, and `1.5` as one byte, and saturates. All are now refused, with the form to write.
+**Siblings.** humantime reads `1 30s` as 130 s, and a timeout of `10M` as ten months. bytesize reads a rate of `100Mb` as bytes, and `1.5` as one byte, and saturates. All are now refused, with the form to write.
+
+**Wrong guess.** The first fix refused a bare `m`, and sizes such as `8G`, in every flag. A node with `--memory 8G` would then have stopped starting after an upgrade, for no gain. Only `--keep` and `--hold-limit` refuse `m`.
 
 | who must say yes | outcome |
 |---|---|
@@ -14,4 +16,4 @@
 
 **Tests.** Those of `units.rs`, and the slips in `a_store_that_is_down_shows_in_status_and_leaves_no_gap`.
 
-**Cost.** A node whose flags have `10m` or `8G` does not start until they say `10min` or `8GiB`.
+**Cost.** A node with `--hold-limit 30m` does not start until that says `30min`.

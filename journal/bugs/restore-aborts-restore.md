@@ -9,7 +9,7 @@
 **Fix.** Two rules. The transaction that begins a restore checks that it covers the unfinished one, which needs no clock. And a command holds a lease, which it renews every second (`backup/src/restore/lease.rs`).
 The lease only prevents accidents. A command that is frozen for five seconds loses it, and the checkpoint's id then fences it, as before.
 
-**Sibling.** `expire` deleted the files of a restore into its own cluster. It now keeps that version, once the restore has begun to write.
+**Sibling.** `expire` deleted the files of a restore into its own cluster. It now keeps that version, once the restore has begun to write. And `import` refuses keys that an unfinished restore has.
 
 **Not chosen.** Restores of disjoint ranges side by side. That needs a checkpoint for each, which is a change of format.
 

@@ -38,6 +38,7 @@ pub mod storage;
 mod twin_file;
 
 pub use controller::pipeline_nodes_wanted;
+pub use cursor::Leaps;
 pub use history::VERSION_EPOCH;
 pub use metrics::COMMIT_STEPS;
 use metrics::{Histogram, Metrics};

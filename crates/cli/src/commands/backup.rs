@@ -1,9 +1,8 @@
 //! `ledgerline backup`: starts, watches, stops, verifies and thins out a continuous backup.
 
 use std::{
-    io::{self, IsTerminal},
     ops::RangeInclusive,
-    time::{Duration, SystemTime, UNIX_EPOCH},
+    time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,7 +11,6 @@ use clap::{Args, Subcommand};
 use ledgerline_backup::{
     Catalog, Error, Repository,
     job::{self, Schedule, Status},
-    restore::{self, Unfinished},
 };
 use ledgerline_client::Database;
 use ledgerline_protocol::Version;
@@ -20,10 +18,10 @@ use ledgerline_runtime::{ObjectStores, real};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::ClusterArgs;
+use super::{ClusterArgs, expire::Expire};
 use crate::{
     object_stores::{Location, RealStores},
-    terminal::{Consent, Progress, say},
+    terminal::{Progress, say},
 };
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
@@ -32,8 +30,6 @@ const WORKER_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long `status` waits for the store, to learn what has expired. A worker soon learns that too.
 const STORE_TIMEOUT_IF_RUNNING: Duration = Duration::from_secs(1);
 const STORE_TIMEOUT_IF_STOPPED: Duration = Duration::from_secs(20);
-/// A script needs no `--yes` to keep this much. Less is what a slip of the unit gives.
-const KEEP_UNASKED_MIN: Duration = crate::units::DAY;
 
 #[derive(Subcommand)]
 pub enum Backup {
@@ -72,7 +68,7 @@ pub struct Start {
     #[arg(long, value_name = "TIME", default_value = "24h", value_parser = crate::units::duration)]
     snapshot_every: Duration,
     /// How much a snapshot reads in a second
-    #[arg(long, value_name = "SIZE", default_value = "32MB", value_parser = crate::units::size)]
+    #[arg(long, value_name = "SIZE", default_value = "32MB", value_parser = crate::units::rate)]
     snapshot_rate: ByteSize,
 }
 
@@ -84,27 +80,6 @@ pub struct Source {
     /// The backup. With this, no cluster is needed [default: the cluster's own]
     #[arg(long, value_name = "URL", value_parser = parse_url)]
     from: Option<String>,
-}
-
-#[derive(Args)]
-pub struct Expire {
-    #[command(flatten)]
-    source: Source,
-    #[command(flatten)]
-    before: Cutoff,
-    #[command(flatten)]
-    consent: Consent,
-}
-
-#[derive(Args)]
-#[group(required = true, multiple = false)]
-struct Cutoff {
-    /// Keep every moment of this much time before the backup's end, such as 7d
-    #[arg(long, value_name = "TIME", value_parser = crate::units::duration)]
-    keep: Option<Duration>,
-    /// Keep this version and all after it
-    #[arg(long, value_name = "VERSION")]
-    before: Option<u64>,
 }
 
 pub fn parse_url(text: &str) -> Result<String> {
@@ -268,47 +243,9 @@ async fn verify(catalog: &Catalog) -> Result<()> {
     print_windows(catalog).await
 }
 
-impl Expire {
-    async fn run(self) -> Result<()> {
-        let (mut catalog, database) = self.source.load(ClusterArgs::connect_as_operator).await?;
-        let now = SystemTime::now().duration_since(UNIX_EPOCH)?;
-        let mut before = match self.before.keep {
-            Some(keep) => catalog.start_of_last(keep, now).await?,
-            None => Version(self.before.before.expect("clap requires one of the two")),
-        };
-        if let Some(database) = &database
-            && let Some(Unfinished { goal, .. }) = restore::unfinished(database).await?
-            && goal.backup == catalog.id()
-            && goal.version < before
-        {
-            say!("Version {} stays, for a restore that is unfinished.", goal.version)?;
-            before = goal.version;
-        }
-        let (kept, oldest) = (catalog.oldest_kept(before)?, *catalog.windows()[0].start());
-        if oldest < kept {
-            let clock = catalog.clock(Version(0)).await?;
-            let [from, to] = [oldest, kept].map(|version| moment(version, clock.time_at(version)));
-            say!("This deletes, for good, every moment from {from} until before {to}.")?;
-            let is_routine = self.before.keep >= Some(KEEP_UNASKED_MIN);
-            if !is_routine || io::stdin().is_terminal() {
-                self.consent.ask("expire")?;
-            }
-        }
-        // Not `before`: a snapshot that has been completed meanwhile would let more go than was shown.
-        let deleted = catalog.expire_before(kept).await?;
-        say!("Deleted {deleted} objects.")?;
-        if let Some(database) = database {
-            job::on_expired(&database, &catalog)
-                .await
-                .context("the expiry is done, but the cluster cannot be told")?;
-        }
-        print_windows(&catalog).await
-    }
-}
-
 impl Source {
     /// The backup, and its cluster if that is how it was found.
-    async fn load(
+    pub(super) async fn load(
         &self,
         connect: impl AsyncFn(&ClusterArgs) -> Result<Database>,
     ) -> Result<(Catalog, Option<Database>)> {
@@ -332,7 +269,7 @@ pub fn moment(version: Version, time: Option<Duration>) -> String {
     }
 }
 
-async fn print_windows(catalog: &Catalog) -> Result<()> {
+pub async fn print_windows(catalog: &Catalog) -> Result<()> {
     let clock = catalog.clock(Version(0)).await?;
     for window in catalog.windows() {
         let [from, to] = [window.start(), window.end()].map(|&it| moment(it, clock.time_at(it)));

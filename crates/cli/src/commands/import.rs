@@ -59,9 +59,10 @@ impl Import {
             own.is_none_or(|it: ClusterFile| it.id != target_file.id),
             "that is the same cluster"
         );
+        let target = self.cluster.connect_available().await?;
+        super::restore::check_untouched(&target, &range).await?;
         let library = Library::load_copies(&self.client_lib, 1)?.remove(0);
         let source = library.open(&self.from)?;
-        let target = self.cluster.connect_available().await?;
         let parts = parts(&source, &range).await.context("cannot read the source")?;
         self.make_room(&target, &range).await?;
 

@@ -11,6 +11,7 @@ mod console;
 mod declare_lost;
 mod dev;
 mod drill;
+mod expire;
 mod import;
 mod machines;
 mod node;

@@ -13,7 +13,7 @@ use ledgerline_backup::{
     restore::{self, Goal, Moment, Request, Sizes, Unfinished},
 };
 use ledgerline_client::Database;
-use ledgerline_protocol::Version;
+use ledgerline_protocol::{KeyRange, Version};
 
 use super::{ClusterArgs, backup, range::RangeArgs};
 use crate::{
@@ -121,6 +121,16 @@ async fn abandon(database: &Database) -> Result<()> {
         Some(Goal { range, .. }) => say!("Gave up the restore. Keys in {range} stay half written."),
         None => say!("No restore is unfinished."),
     }?)
+}
+
+/// Fails if writing to `range` could spoil an unfinished restore.
+pub async fn check_untouched(database: &Database, range: &KeyRange) -> Result<()> {
+    match restore::unfinished(database).await?.map(|it| it.goal) {
+        Some(goal) if goal.range.intersection(range).is_some() => {
+            Err(Error::OtherRestore { range: goal.range, version: goal.version }.into())
+        }
+        _ => Ok(()),
+    }
 }
 
 /// What an operator must know of the cluster's unfinished restore, if it has one.

@@ -237,6 +237,8 @@ async fn a_restore_that_was_cut_short_shows_and_outlasts_other_restores_and_expi
 
     eventually(cut_short()).await;
     fixture.run(&restore("bob/")).await.fails_with(&["ada/", "unfinished", "--abandon"]);
+    let import = ["import", "--from", "/dev/null", "--client-lib", "none", "--overwrite"];
+    fixture.run(&import).await.fails_with(&["ada/", "unfinished"]);
     let status = fixture.run(&["backup", "status"]).await.output();
     assert!(status.contains("CUT SHORT") && status.contains("ada/"), "{status}");
     eventually(async { while !fixture.run(&["status"]).await.stdout.contains("CUT SHORT") {} })

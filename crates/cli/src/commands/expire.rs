@@ -1,0 +1,112 @@
+//! `ledgerline backup expire`: deletes a backup's old moments, after showing which.
+
+use std::{
+    io::{self, IsTerminal},
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use anyhow::{Context, Result};
+use clap::Args;
+use ledgerline_backup::{
+    job,
+    restore::{self, Unfinished},
+};
+use ledgerline_client::Options;
+use ledgerline_protocol::Version;
+use ledgerline_server::Leaps;
+
+use super::{
+    ClusterArgs,
+    backup::{Source, moment, print_windows},
+};
+use crate::terminal::{Consent, say};
+
+/// A script needs no `--yes` to keep this much. Less is what a slip of the unit gives.
+const KEEP_UNASKED_MIN: Duration = crate::units::DAY;
+
+#[derive(Args)]
+pub struct Expire {
+    #[command(flatten)]
+    source: Source,
+    #[command(flatten)]
+    before: Cutoff,
+    #[command(flatten)]
+    consent: Consent,
+}
+
+#[derive(Args)]
+#[group(required = true, multiple = false)]
+struct Cutoff {
+    /// Keep every moment of this much time before the backup's end, such as 7d
+    #[arg(long, value_name = "TIME", value_parser = crate::units::retention)]
+    keep: Option<Duration>,
+    /// Keep this version and all after it
+    #[arg(long, value_name = "VERSION")]
+    before: Option<u64>,
+}
+
+impl Expire {
+    pub async fn run(self) -> Result<()> {
+        let (mut catalog, database) = self.source.load(ClusterArgs::connect_as_operator).await?;
+        let now = SystemTime::now().duration_since(UNIX_EPOCH)?;
+        let mut before = match self.before.keep {
+            Some(keep) => catalog.start_of_last(keep, now).await?,
+            None => Version(self.before.before.expect("clap requires one of the two")),
+        };
+        if let (Some(database), Some(keep)) = (&database, self.before.keep) {
+            let system = database.with_options(Options::system());
+            let leaps = system.run(async |tx| Leaps::read(&tx).await).await?;
+            before = before.min(count_back(&leaps, catalog.newest()?, keep));
+        }
+        if let Some(database) = &database
+            && let Some(Unfinished { goal, .. }) = restore::unfinished(database).await?
+            && goal.backup == catalog.id()
+            && goal.version < before
+        {
+            say!("Version {} stays, for a restore that is unfinished.", goal.version)?;
+            before = goal.version;
+        }
+        let (kept, oldest) = (catalog.oldest_kept(before)?, *catalog.windows()[0].start());
+        if oldest < kept {
+            let clock = catalog.clock(Version(0)).await?;
+            let [from, to] = [oldest, kept].map(|version| moment(version, clock.time_at(version)));
+            say!("This deletes, for good, every moment from {from} until before {to}.")?;
+            let is_routine = self.before.keep >= Some(KEEP_UNASKED_MIN);
+            if !is_routine || io::stdin().is_terminal() {
+                self.consent.ask("expire")?;
+            }
+        }
+        // Not `before`: a snapshot that has been completed meanwhile would let more go than was shown.
+        let deleted = catalog.expire_before(kept).await?;
+        say!("Deleted {deleted} objects.")?;
+        if let Some(database) = database {
+            job::on_expired(&database, &catalog)
+                .await
+                .context("the expiry is done, but the cluster cannot be told")?;
+        }
+        print_windows(&catalog).await
+    }
+}
+
+/// The version that lies `span` before `end`, if the cluster's leaps take no time. The backup's own
+/// readings miss a leap that came with a jump of the clock of the same size.
+fn count_back(leaps: &Leaps, end: Version, span: Duration) -> Version {
+    let start = end.minus(span.as_micros() as u64);
+    leaps.skipped.iter().rev().fold(start, |start, &(from, to)| {
+        if start < to { start.minus(to.min(end).since(from)) } else { start }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_leap_is_no_part_of_the_time_that_is_kept() {
+        let skipped = [(10, 1000), (1005, 2000), (3000, 4000)];
+        let skipped = skipped.map(|(from, to)| (Version(from), Version(to))).into();
+        let leaps = Leaps { noted: Version(4001), skipped };
+        let start = |span| count_back(&leaps, Version(2010), Duration::from_micros(span)).0;
+        assert_eq!([4, 12, 20, 99].map(start), [2006, 1003, 5, 0]);
+    }
+}
