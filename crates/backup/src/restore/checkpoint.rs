@@ -173,6 +173,9 @@ impl Checkpoint {
 pub async fn abandon(database: &Database) -> Result<Option<Goal>> {
     let abandon = async |tx: Transaction| {
         let found = Checkpoint::read(&tx).await?;
+        if let Some(checkpoint) = &found {
+            checkpoint.notice(true).write(&tx);
+        }
         tx.clear(CHECKPOINT_KEY);
         tx.clear_range(LANES.begin, LANES.end);
         Ok(found.map(|it| it.goal))

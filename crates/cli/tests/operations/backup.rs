@@ -252,6 +252,9 @@ async fn a_restore_that_was_cut_short_shows_and_outlasts_other_restores_and_expi
 
     eventually(cut_short()).await;
     assert!(fixture.run(&["restore", "--abandon"]).await.output().contains("half written"));
+    let ada = &KeyRange::prefix(b"ada/");
+    let continuity = database.run(async |tx| tx.continuity(ada, Version(0)).await).await;
+    assert_ne!(continuity.unwrap(), ledgerline_client::Continuity::Restoring);
     fixture.run(&restore("bob/")).await.output();
     let beside_another = async {
         fixture.run(&restore("bob/")).await.fails_with(&["another restore is running"]);
