@@ -8,7 +8,7 @@ use std::{
 use futures::{FutureExt, channel::oneshot};
 use ledgerline_runtime::race;
 
-use crate::{cluster::Cluster, restores::Restores};
+use crate::{cluster::Cluster, restore_history::Restores};
 
 pub(crate) struct Connection {
     pub cluster: Arc<Cluster>,

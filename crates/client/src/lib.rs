@@ -39,6 +39,7 @@ pub mod founding;
 mod open;
 mod options;
 mod position;
+mod restore_history;
 mod restores;
 mod scan;
 mod transaction;
@@ -59,7 +60,7 @@ pub use ledgerline_protocol::{
 pub use open::OpenError;
 pub use options::{Options, SystemKeys};
 pub use position::{BadPosition, Position};
-pub use restores::{Continuity, RestoreNotice};
+pub use restore_history::{Continuity, RestoreNotice};
 pub use scan::{KeySelector, Page, Scan};
 pub use transaction::{Claims, Epoch, Transaction};
 

@@ -11,11 +11,10 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use ledgerline_protocol::limits::VERSIONS_PER_SECOND;
-use parking_lot::Mutex;
 
 use crate::{
-    Database, Error, Key, KeyRange, Options, Result, SystemKeys, Transaction, Value, Version,
-    Versionstamp,
+    Continuity, Database, Error, Key, KeyRange, Options, RestoreNotice, Result, SystemKeys,
+    Transaction, Value, Version, Versionstamp,
 };
 
 /// A notice's key is this prefix and its versionstamp. Notices are never changed or removed.
@@ -23,38 +22,6 @@ const NOTICES: KeyRange = KeyRange::of_static(b"\xff/restored/", b"\xff/restored
 const FORMAT: u8 = 1;
 const LEASE_VERSIONS: u64 = VERSIONS_PER_SECOND / 2;
 const LEASE_POLL_EVERY: Duration = Duration::from_millis(50);
-
-/// What restores have done to a range since some version.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Continuity {
-    /// The range has come from what it held at that version by ordinary commits.
-    Unbroken,
-    /// A restore has put the range back to before that version.
-    Rewound,
-    /// A restore of the range has begun and not ended, so the range holds a mixture of versions.
-    Restoring,
-}
-
-/// What a restore tells clients.
-#[derive(Clone, Debug)]
-pub struct RestoreNotice {
-    pub range: KeyRange,
-    /// The version to which the range is put back.
-    pub version: Version,
-    pub is_finished: bool,
-}
-
-/// One client's copy of the notices.
-#[derive(Default)]
-pub(crate) struct Restores(Mutex<Known>);
-
-#[derive(Default)]
-struct Known {
-    /// Every notice that was committed up to this version is in the list.
-    through: Option<Version>,
-    /// With the versions of their commits, oldest first.
-    notices: Vec<(Version, RestoreNotice)>,
-}
 
 impl RestoreNotice {
     /// Write one in the transaction that empties the range, and one in that which ends the restore.
@@ -88,27 +55,6 @@ impl RestoreNotice {
         let (begin, end) = value.split_at_checked(begin_bytes)?;
         let range = KeyRange::new(begin.to_vec(), end.to_vec());
         Some((committed, Self { range, version, is_finished }))
-    }
-}
-
-impl Known {
-    fn continuity(&self, range: &KeyRange, since: Version, at: Version) -> Continuity {
-        let notices = self.notices.iter().rev().filter(|(_, it)| it.range.intersects(range));
-        // Walks back through the history that the range has now, which skips what was rewound.
-        let mut reached = at;
-        for (committed, notice) in notices {
-            if *committed > reached {
-                continue;
-            } else if !notice.is_finished && reached == at {
-                return Continuity::Restoring;
-            } else if since >= *committed {
-                break;
-            } else if since > notice.version {
-                return Continuity::Rewound;
-            }
-            reached = notice.version;
-        }
-        Continuity::Unbroken
     }
 }
 
@@ -148,31 +94,5 @@ impl Transaction {
         let rows = reader.get_range(KeyRange::new(begin, NOTICES.end)).await?.rows;
         let notices: Option<_> = rows.into_iter().map(RestoreNotice::decode).collect();
         notices.ok_or(Error::CorruptRestoreNotice)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::{Continuity::*, *};
-
-    #[test]
-    fn a_version_is_rewound_unless_the_present_history_passes_through_it() {
-        let (ada, bob) = (KeyRange::prefix(b"ada"), KeyRange::prefix(b"bob"));
-        // Back to 10, and then forward again to 20, which the first restore had undone.
-        let notices = [(30, 10, false), (35, 10, true), (50, 20, false), (55, 20, true)];
-        let notices = notices.map(|(committed, version, is_finished)| {
-            let notice =
-                RestoreNotice { range: ada.clone(), version: Version(version), is_finished };
-            (Version(committed), notice)
-        });
-        let known = Known { through: Some(Version(60)), notices: notices.into() };
-        let check = |range, since, at| known.continuity(range, Version(since), Version(at));
-        assert_eq!(check(&ada, 15, 29), Unbroken);
-        assert_eq!([0, 15].map(|since| check(&ada, since, 32)), [Restoring; 2]);
-        let after_one = [10, 11, 34, 35].map(|since| check(&ada, since, 40));
-        assert_eq!(after_one, [Unbroken, Rewound, Rewound, Unbroken]);
-        let after_two = [15, 21, 40, 56].map(|since| check(&ada, since, 60));
-        assert_eq!(after_two, [Unbroken, Rewound, Rewound, Unbroken]);
-        assert_eq!([32, 60].map(|at| check(&bob, 25, at)), [Unbroken; 2]);
     }
 }

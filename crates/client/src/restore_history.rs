@@ -1,0 +1,83 @@
+//! The restores that a client has heard of, and what they mean for a range. `restores` says how it hears.
+
+use ledgerline_protocol::{KeyRange, Version};
+use parking_lot::Mutex;
+
+/// What restores have done to a range since some version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Continuity {
+    /// The range has come from what it held at that version by ordinary commits.
+    Unbroken,
+    /// A restore has put the range back to before that version.
+    Rewound,
+    /// A restore of the range has begun and not ended, so the range holds a mixture of versions.
+    Restoring,
+}
+
+/// What a restore tells clients.
+#[derive(Clone, Debug)]
+pub struct RestoreNotice {
+    pub range: KeyRange,
+    /// The version to which the range is put back.
+    pub version: Version,
+    pub is_finished: bool,
+}
+
+/// One client's copy of the notices.
+#[derive(Default)]
+pub(crate) struct Restores(pub Mutex<Known>);
+
+#[derive(Default)]
+pub(crate) struct Known {
+    /// Every notice that was committed up to this version is in the list.
+    pub through: Option<Version>,
+    /// With the versions of their commits, oldest first.
+    pub notices: Vec<(Version, RestoreNotice)>,
+}
+
+impl Known {
+    pub fn continuity(&self, range: &KeyRange, since: Version, at: Version) -> Continuity {
+        let notices = self.notices.iter().rev().filter(|(_, it)| it.range.intersects(range));
+        // Walks back through the history that the range has now, which skips what was rewound.
+        let mut reached = at;
+        for (committed, notice) in notices {
+            if *committed > reached {
+                continue;
+            } else if !notice.is_finished && reached == at {
+                return Continuity::Restoring;
+            } else if since >= *committed {
+                break;
+            } else if since > notice.version {
+                return Continuity::Rewound;
+            }
+            reached = notice.version;
+        }
+        Continuity::Unbroken
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Continuity::*, *};
+
+    #[test]
+    fn a_version_is_rewound_unless_the_present_history_passes_through_it() {
+        let (ada, bob) = (KeyRange::prefix(b"ada"), KeyRange::prefix(b"bob"));
+        // Back to 10, and then forward again to 20, which the first restore had undone.
+        let notices = [(30, 10, false), (35, 10, true), (50, 20, false), (55, 20, true)];
+        let notices = notices.map(|(committed, version, is_finished)| {
+            let notice =
+                RestoreNotice { range: ada.clone(), version: Version(version), is_finished };
+            (Version(committed), notice)
+        });
+        let known = Known { through: Some(Version(60)), notices: notices.into() };
+        let check = |range, since, at| known.continuity(range, Version(since), Version(at));
+        assert_eq!(check(&ada, 15, 29), Unbroken);
+        assert_eq!([0, 15].map(|since| check(&ada, since, 32)), [Restoring; 2]);
+        let after_one = [10, 11, 34, 35].map(|since| check(&ada, since, 40));
+        assert_eq!(after_one, [Unbroken, Rewound, Rewound, Unbroken]);
+        let after_two = [15, 21, 40, 56].map(|since| check(&ada, since, 60));
+        assert_eq!(after_two, [Unbroken, Rewound, Rewound, Unbroken]);
+        assert_eq!([32, 60].map(|at| check(&bob, 25, at)), [Unbroken; 2]);
+    }
+}
