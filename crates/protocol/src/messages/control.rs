@@ -187,6 +187,9 @@ pub struct Admission {
     /// Some part has nothing to spare, so batch work must give way.
     pub is_crowded: bool,
     pub space: Space,
+    /// The space is spent, and the logs cannot be trimmed until an operator acts. What is left is kept
+    /// for that, so nothing commits unasked.
+    pub is_saving_room: bool,
 }
 
 /// What is left on the disks that commits depend on. The worse compares greater.

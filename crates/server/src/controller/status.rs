@@ -107,10 +107,11 @@ impl Controller {
         };
         let limit = IDLE_BATCH_INTERVAL_MAX + self.timeouts(TIMEOUTS_WITHOUT_COMMITS);
         let sequencer = cluster_state.generation.as_ref().map(|it| roster.health(&it.sequencer));
-        if sequencer != Some(Health::Up) || last_sign.is_none_or(|at| now - at > limit) {
+        let throttle = self.throttle.borrow();
+        let is_late = last_sign.is_none_or(|at| now - at > limit);
+        if sequencer != Some(Health::Up) || is_late && !throttle.admission.is_saving_room {
             return Some("the commit pipeline, which is not committing".into());
         }
-        let throttle = self.throttle.borrow();
         let reason = throttle.reason.as_ref().filter(|_| throttle.admission.space == Space::Spent);
         reason.map(|reason| format!("room, since {reason}"))
     }

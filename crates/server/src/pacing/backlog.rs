@@ -143,7 +143,9 @@ pub fn assess(
         return Throttle::default();
     };
     let advice = if space > Space::Enough { ": free some space" } else { "" };
-    let admission = Admission { backlog, is_crowded: true, space };
+    let is_saving_room =
+        space == Space::Spent && distribution.is_some_and(|it| it.stranded_shards > 0);
+    let admission = Admission { backlog, is_crowded: true, space, is_saving_room };
     Throttle { admission, reason: Some(format!("{cause} on {node}{advice}")) }
 }
 

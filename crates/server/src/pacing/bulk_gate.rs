@@ -114,8 +114,12 @@ mod tests {
 
     #[test]
     fn large_clears_pass_while_a_disk_is_full() {
-        let full =
-            Admission { backlog: Duration::from_secs(1), is_crowded: true, space: Space::Low };
+        let full = Admission {
+            backlog: Duration::from_secs(1),
+            is_crowded: true,
+            space: Space::Low,
+            is_saving_room: false,
+        };
         assert!(BulkGate::default().admits(10 << 20, &full, 6, Instant::default()));
     }
 }

@@ -51,6 +51,9 @@ const INTERVAL: Duration = Duration::from_micros(500);
 const INTERVAL_FOR_EACH_TEAM: Duration = Duration::from_micros(500);
 /// An idle cluster still commits, to keep versions moving and to notice faults.
 const IDLE_INTERVAL: Duration = Duration::from_millis(250);
+/// An empty batch takes a block of each log. While the logs save their last room, such batches follow
+/// a commit only for this many windows, in which storage makes it durable.
+const SETTLING_WINDOWS: u64 = 3;
 /// Bounds the batches that a recovery must copy. The proxies bound their bytes.
 const ROUNDS_IN_FLIGHT_MAX: usize = 32;
 /// A batch takes no more payloads once it has the bytes of so many full ones.
@@ -216,8 +219,17 @@ impl Sequencer {
         };
         // With a longer pause, the versions of an idle cluster would fall behind the clock.
         let idle_interval = IDLE_INTERVAL.min(Duration::from_micros(clock.step_max));
+        let settling = Duration::from_micros(SETTLING_WINDOWS * self.host.settings.window_versions);
+        let mut last_payload = runtime.now();
         loop {
-            _ = runtime.timeout(idle_interval, self.pending.wait_until(Pending::has_ready)).await;
+            let ready = runtime.timeout(idle_interval, self.pending.wait_until(Pending::has_ready));
+            if ready.await.is_ok() {
+                last_payload = runtime.now();
+            } else if runtime.now() - last_payload > settling
+                && self.host.directives.read(|directives| directives.admission.is_saving_room)
+            {
+                continue;
+            }
             pacer.wait_unless(self.pending.wait_until(Pending::is_urgent)).await;
             let rounds_max =
                 if provoke("sequencer: held a round back") { 1 } else { ROUNDS_IN_FLIGHT_MAX };

@@ -10,6 +10,9 @@
 //! - No shard goes to a server whose folder the returning volume may hide. Such a server is *barred*.
 //! - Routine moves wait. Repairs go on, and so do the moves that relieve a full disk.
 //!
+//! The logs grow meanwhile, until commits are refused. The rest of the disks' reserve is then
+//! [kept](ledgerline_protocol::messages::control::Admission::is_saving_room) for the write-off.
+//!
 //! A shard is not stranded if every owner keeps it up to date in a damaged store. No store is away then,
 //! and one row that no disk can read must not fill the logs.
 //!

@@ -168,10 +168,11 @@ impl Planner {
     }
 
     pub(super) fn advance_trim(&mut self) {
-        let trim = match self.is_holding_back() {
-            true => self.map.trim(),
-            false => self.durable_everywhere().min(self.retention.expired),
-        };
+        // Samples are not stored either: their commits would use up the logs' last room.
+        if self.is_holding_back() {
+            return;
+        }
+        let trim = self.durable_everywhere().min(self.retention.expired);
         let steps = if trim < self.map.trim().plus(STEP_BATCHES_MIN) { IDLE_STEPS } else { 1 };
         if trim > self.map.trim() && self.retention.is_steps_past(steps, self.retention.trimmed_at)
         {

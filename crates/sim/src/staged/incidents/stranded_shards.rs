@@ -2,8 +2,9 @@
 
 use std::rc::Rc;
 
-use ledgerline_client::Transaction;
+use ledgerline_client::{Transaction, admin::WriteOff};
 use ledgerline_protocol::messages::control::Configure;
+use ledgerline_runtime::race;
 
 use super::{
     SECOND, TIME_LIMIT,
@@ -13,7 +14,7 @@ use crate::{
     cluster::{Cluster, Machine},
     staged::inspect::status,
     story::Story,
-    world::DiskImage,
+    world::{DiskImage, DiskTrouble},
 };
 
 /// Restarts each machine's node on another store, and returns the stores that they had.
@@ -31,7 +32,7 @@ fn swap_stores(
 }
 
 async fn stranded_shards(story: &Story) -> u64 {
-    status(story).await.distribution.expect("the map can be read").stranded_shards
+    status(story).await.distribution.map_or(u64::MAX, |map| map.stranded_shards)
 }
 
 #[test]
@@ -54,5 +55,43 @@ fn stores_that_were_not_mounted_for_minutes_catch_up_with_all_that_was_committed
         expect_row(story).await;
         assert_eq!(database.run(|tx| tx.get("meanwhile")).await, Ok(Some("yes".into())));
         story.heal().await.unwrap();
+    });
+}
+
+/// Leaves every disk less room than an idle cluster's logs take in a minute. Then waits for longer than the
+/// logs could last by moving from disk to disk.
+async fn fill_the_logs(cluster: &Cluster) {
+    cluster.sleep(5 * SECOND).await;
+    for node in cluster.nodes() {
+        node.drive.borrow().set_trouble(Some(DiskTrouble::Full(900_000)));
+    }
+    cluster.sleep(230 * SECOND).await;
+}
+
+#[test]
+fn logs_that_fill_up_while_a_shard_is_stranded_keep_room_for_its_write_off() {
+    with_owners_and_spares(async |cluster, story, owners, _| {
+        let (database, file) = (&story.operator.database, cluster.file());
+        swap_stores(cluster, owners, &[(); 3].map(|()| DiskImage::default()));
+        fill_the_logs(cluster).await;
+        let plan = WriteOff::plan(database, &file).await.unwrap().unwrap();
+        let read = async {
+            while stranded_shards(story).await > 0 {
+                cluster.sleep(SECOND).await;
+            }
+            assert_eq!(database.run(|tx| tx.get("kept")).await, Ok(None));
+        };
+        let written_off = race(read, async { plan.carry_out(database, &file).await.unwrap() });
+        story.within(TIME_LIMIT / 2, "write the shard off", written_off).await.unwrap();
+    });
+}
+
+#[test]
+fn stores_that_return_to_full_logs_are_served() {
+    with_owners_and_spares(async |cluster, story, owners, _| {
+        let volumes = swap_stores(cluster, owners, &[(); 3].map(|()| DiskImage::default()));
+        fill_the_logs(cluster).await;
+        swap_stores(cluster, owners, &volumes);
+        expect_row(story).await;
     });
 }
