@@ -2,7 +2,7 @@
 
 use std::{cell::Cell, num::NonZeroU64, rc::Rc};
 
-use ledgerline_client::admin;
+use ledgerline_client::{Transaction, admin};
 use ledgerline_engine::Fault;
 use ledgerline_protocol::{
     BatchId, ClusterState, GenerationId, KeyRange, Process, Trust, codec,
@@ -165,23 +165,32 @@ fn the_cluster_state_stays_small_through_many_failures_while_nothing_is_trimmed(
 }
 
 #[test]
-fn too_many_recoveries_break_only_the_hold_that_has_been_kept_through_them() {
+fn a_hold_outlasts_hundreds_of_recoveries_and_its_feed_has_every_commit() {
     let report = run(seed(), Scenario::calm(7), async |cluster, history| {
         let story = Story::found(cluster.clone(), history).await?;
         story.heal().await?;
         let database = &story.operator.database;
-        let mut versions = Vec::new();
-        for (name, recoveries) in [("reader", 30), ("backup", 60)] {
-            versions.push(database.run(|tx| tx.read_version()).await.unwrap());
-            database.hold_changes(name, *versions.last().unwrap()).await.unwrap();
-            recover_times(&cluster, &story, recoveries).await;
+        let held = database.run(|tx| tx.read_version()).await.unwrap();
+        database.hold_changes("reader", held).await.unwrap();
+        for round in 0..30 {
+            let set = async |transaction: Transaction| {
+                transaction.set(format!("round/{round}"), "");
+                Ok(())
+            };
+            database.run(set).await.unwrap();
+            recover_times(&cluster, &story, 10).await;
         }
-        cluster.sleep(30 * SECOND).await;
-        recover_times(&cluster, &story, 20).await;
-        cluster.sleep(5 * SECOND).await;
-        assert!(database.hold_changes("reader", versions[0]).await.is_err());
-        database.hold_changes("backup", versions[1]).await.unwrap();
-        Ok(())
+        cluster.sleep(35 * SECOND).await;
+        database.hold_changes("reader", held).await.unwrap();
+        let present = database.run(|tx| tx.read_version()).await.unwrap();
+        let mut feed = database.changes(KeyRange::new("round/", "round0"), held);
+        let (mut commits, mut through) = (0, held);
+        while through < present {
+            let changes = feed.next().await.unwrap();
+            (commits, through) = (commits + changes.commits.len(), changes.through);
+        }
+        assert_eq!(commits, 30);
+        story.heal().await
     });
     assert_eq!(report.violation, None);
 }
