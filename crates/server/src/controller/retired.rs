@@ -14,7 +14,7 @@ use ledgerline_protocol::{ClusterState, codec};
 
 use super::{roster::Roster, state::Controller};
 
-/// Any cluster is allowed so many, which is more than a hold may keep.
+/// Any cluster is allowed so many.
 const ALLOWED_MIN: usize = 128;
 /// A controller's copies for all nodes take a tenth of a second at a third of a gigabit.
 const SENT_BYTES_MAX: usize = 4 << 20;

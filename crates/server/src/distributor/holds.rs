@@ -1,8 +1,7 @@
 //! Honouring [holds](ledgerline_protocol::holds), and breaking those that cost too much.
 //!
 //! A hold that is within what the logs keep anyway costs nothing, and is never broken. An older one
-//! is, once it is older than the limit or the logs are short of disk or memory, or once it has been kept
-//! through too many recoveries.
+//! is, once it is older than the limit or the logs are short of disk or memory.
 //!
 //! Any client can write holds, so how far the logs are trimmed never waits for a commit that such a
 //! write could abort.
@@ -29,9 +28,6 @@ const BREAK_TIMEOUT: Duration = Duration::from_secs(2);
 /// Each batch that the logs keep counts as this much of a node's memory. A log really keeps about a
 /// tenth of it.
 const MEMORY_BYTES_PER_BATCH: u64 = 1024;
-/// A hold is broken once it needs more retired generations than this. Each is listed in the cluster
-/// state, which a controller must send to every node within a failure timeout.
-const RETIRED_MAX: usize = 100;
 
 pub struct Holds {
     database: Database,
@@ -131,15 +127,11 @@ impl Holds {
     }
 
     fn reason_to_break(&self, host: &Host, leaps: &Leaps, version: Version) -> Option<String> {
-        let (settings, age, cluster_state) =
-            (&host.settings, leaps.age(version), host.cluster_state());
-        let successors = cluster_state.iter().flat_map(|it| it.log_sets().skip(1));
+        let (settings, age) = (&host.settings, leaps.age(version));
         if age <= Duration::from_micros(settings.log_retention_versions) {
             None
         } else if age > settings.hold_limit {
             Some(format!("it was more than {:?} old", settings.hold_limit))
-        } else if successors.filter(|logs| logs.opening.version > version).count() > RETIRED_MAX {
-            Some(format!("the logs had to be kept through over {RETIRED_MAX} recoveries"))
         } else {
             self.shortage.borrow().clone()
         }
