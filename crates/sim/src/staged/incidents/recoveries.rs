@@ -15,14 +15,17 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::race;
 
-use super::{SECOND, seed, stage};
+use parking_lot::Mutex;
+
+use super::{SECOND, play_in_parallel, seed, stage, stage_on};
 use crate::{
     cluster::Cluster,
     faults::Misbehaviour,
     run::run,
     scenario::Scenario,
-    staged::inspect::{machine_at, status, view},
+    staged::inspect::{controller, machine_at, status, view},
     story::Story,
+    world::{Barrier, Link},
 };
 
 /// So it is when the controller keeps recruiting a node that refuses every connection.
@@ -50,6 +53,34 @@ fn generations_that_fail_at_once_make_no_burst_of_recoveries() {
         let recoveries = view(story).cluster_state.ordinal() - before;
         assert!((5..30).contains(&recoveries), "{recoveries} recoveries");
     });
+}
+
+/// The controller's machine refuses new connections. Two machines keep theirs, so it sees just three, and
+/// must recruit its own as a log, which the rest of the pipeline may be unable to dial.
+#[test]
+fn a_controller_that_cannot_be_dialled_makes_no_burst_of_recoveries() {
+    let most = Mutex::new(0);
+    play_in_parallel(0..48, |seed| {
+        let count = Rc::new(Cell::new(0));
+        let counted = count.clone();
+        stage_on(seed, Scenario::calm(5), async move |cluster, story| {
+            let (hidden, network) = (controller(cluster, story), &cluster.network);
+            let others = cluster.machines().into_iter().filter(|it| it.id != hidden.id);
+            let others = cluster.rng.sample(others, 4);
+            let inward =
+                Vec::from_iter(others.iter().map(|it| Link { from: it.id, to: hidden.id }));
+            let before = view(story).cluster_state.ordinal();
+            network.bar_dials(&inward, Barrier::Refuse);
+            others[..2].iter().for_each(|it| network.reset_connections(it.id, 1.0));
+            network.reset_connections(hidden.id, cluster.rng.pick(&[0.0, 0.2, 0.4]));
+            story.demand_progress(cluster.sleep(5 * SECOND)).await.unwrap();
+            counted.set(view(story).cluster_state.ordinal() - before);
+        });
+        assert!(count.get() < 30, "{} recoveries with seed {seed}", count.get());
+        let most = &mut *most.lock();
+        *most = count.get().max(*most);
+    });
+    assert!(most.into_inner() >= 5, "no generation failed at once");
 }
 
 fn sent_bytes(state: &ClusterState) -> usize {
