@@ -235,17 +235,18 @@ impl Found {
         Err(not_found("logs", &missing))
     }
 
-    fn logs_of(&self, logs: &LogSet, team: usize) -> impl Iterator<Item = &Process> {
+    fn logs_of(&self, logs: &LogSet, team: usize) -> impl Iterator<Item = Process> {
         let membership = (logs.generation, team);
-        let members = self.0.iter().filter(move |node| node.logs.contains(&membership));
-        members.map(|node| &node.info.process)
+        self.0.iter().filter_map(move |node| {
+            Some(Process { boot: *node.logs.get(&membership)?, ..node.info.process.clone() })
+        })
     }
 
     /// Names each log that has moved in the place of one that is not where it was.
     fn relocate(&self, logs: &mut LogSet) {
         for index in 0..logs.teams.len() {
             let holders = Vec::from_iter(self.logs_of(logs, index));
-            logs.relocate(index, &holders, |address| self.answers_at(address));
+            logs.relocate(index, &Vec::from_iter(&holders), |address| self.answers_at(address));
         }
     }
 

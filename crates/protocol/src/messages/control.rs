@@ -1,6 +1,10 @@
 //! Finding the cluster, staying in it, and operating it.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -54,8 +58,9 @@ pub struct DiskContents {
     pub cluster_state: Option<Arc<ClusterState>>,
     /// If the node is a coordinator: its register's epoch and contents.
     pub register: Option<(u64, Answer)>,
-    /// The generations of which the node is a log, each with the index of its team.
-    pub logs: Vec<(GenerationId, usize)>,
+    /// The generations of which the node is a log, each with the index of its team. With each is
+    /// the boot that wrote the log, which tells the member even if the node has lost its id.
+    pub logs: BTreeMap<(GenerationId, usize), BootId>,
 }
 
 /// To any node: this cluster state is chosen. A cluster is founded by telling its seeds the first

@@ -57,12 +57,12 @@ impl Controller {
         while let Some(answer) = answers.next().await {
             let Ok(Ok(contents)) = answer else { continue };
             let (process, surveyed) = (contents.info.process, &mut *self.surveyed.borrow_mut());
-            for team in contents.logs {
+            for (team, writer) in contents.logs {
                 surveyed
                     .holders
                     .entry(team)
                     .or_default()
-                    .insert(process.address.clone(), process.clone());
+                    .insert(process.address.clone(), (process.clone(), writer));
             }
             surveyed.boots.insert(process.address, process.boot);
         }
@@ -77,7 +77,8 @@ impl Controller {
         let is_blank = |at: &Address| surveyed.blank.contains(&(logs.generation, at.clone()));
         for (index, team) in logs.teams.iter().enumerate() {
             let found = surveyed.holders.get(&(logs.generation, index));
-            let holders = team.iter().chain(found.into_iter().flat_map(BTreeMap::values));
+            let holders = found.into_iter().flat_map(BTreeMap::values).map(|(holder, _)| holder);
+            let holders = team.iter().chain(holders);
             let mut holders = Vec::from_iter(holders.filter(|holder| self.is_running(holder)));
             // A node at a member's address may be that member, until it has said what it holds. It may
             // also have fetched the batches since.
@@ -97,7 +98,13 @@ impl Controller {
             self.roster.read(|roster| {
                 holders.retain(|it| disks.insert(roster.get(&it.address).map(|it| it.info.id)))
             });
-            relocated.relocate(index, &holders, |address| {
+            let as_written = |holder: &Process| {
+                let found =
+                    found.and_then(|it| it.get(&holder.address)).filter(|it| it.0 == *holder);
+                Process { boot: found.map_or(holder.boot, |it| it.1), ..holder.clone() }
+            };
+            let holders = Vec::from_iter(holders.into_iter().map(as_written));
+            relocated.relocate(index, &Vec::from_iter(&holders), |address| {
                 is_blank(address)
                     || self.roster.read(|roster| roster.get(address).is_some_and(|it| it.is_up()))
             });

@@ -89,8 +89,8 @@ pub struct Assessment {
 #[derive(Default)]
 pub(super) struct Surveyed {
     pub(super) boots: BTreeMap<Address, BootId>,
-    /// For each team of a generation.
-    pub(super) holders: BTreeMap<(GenerationId, usize), BTreeMap<Address, Process>>,
+    /// For each team of a generation. With each holder is the boot that wrote its log.
+    pub(super) holders: BTreeMap<(GenerationId, usize), BTreeMap<Address, (Process, BootId)>>,
     /// The addresses at which a node has answered the present seal without having that generation. A node may
     /// do so before it is surveyed, or even heard.
     pub(super) blank: BTreeSet<(GenerationId, Address)>,

@@ -162,7 +162,7 @@ impl Stored for Index {
     type Layout = IndexLayout;
 
     fn to_layout(&self) -> IndexLayout {
-        let Self { segment: SegmentName { sequence, salt }, ref listings } = *self;
+        let Self { segment: SegmentName { sequence, salt, .. }, ref listings } = *self;
         let listing = |&Listing { stripe, watermark, ref batches }| ListingLayout {
             stripe: stripe.into(),
             watermark: watermark.into(),
@@ -178,6 +178,6 @@ impl Stored for Index {
             Some(Listing { stripe, watermark, batches: batches.collect() })
         };
         let listings = listings.into_iter().map(listing).collect::<Option<_>>()?;
-        Some(Self { segment: SegmentName { sequence, salt }, listings })
+        Some(Self { segment: SegmentName { sequence, salt, writer: None }, listings })
     }
 }

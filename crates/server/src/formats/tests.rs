@@ -257,7 +257,7 @@ fn log_frame() {
         with_batch(Some(ChunkedCommit::Chunk { first: batch_id(4), mutations: mutations.clone() })),
         with_batch(Some(ChunkedCommit::Delivery { first: batch_id(4) })),
     ];
-    let name = SegmentName { sequence: 3, salt: 4 }.file_name().into_bytes();
+    let name = SegmentName { sequence: 3, salt: 4, writer: None }.file_name().into_bytes();
     check(&frames, &[("file-name", name), ("header", segment::header(b"body", 4).to_vec())]);
 }
 
@@ -265,7 +265,7 @@ fn log_frame() {
 fn log_index() {
     let batches = vec![(batch_id(10), 4096, 300)];
     let listings = vec![Listing { stripe: stripe(), watermark: batch_id(9), batches }];
-    check(&[Index { segment: SegmentName { sequence: 3, salt: 4 }, listings }], &[]);
+    check(&[Index { segment: SegmentName { sequence: 3, salt: 4, writer: None }, listings }], &[]);
 }
 
 #[test]

@@ -10,6 +10,8 @@
 //!   every stripe, so sealing needs no write.
 //! - A batch above the watermark stays in memory, so an unbroken log can hand over its whole tail
 //!   even if its disk has failed.
+//! - Another cluster's segments, or a clone's, are never counted, served or erased. Every request names its
+//!   generation, whose id is random, and each segment's [name](segment_name) tells its founding.
 //! - A disk that cannot be read is never taken for an empty one. Only a [bad sector](crate::bad_sectors)
 //!   counts as damage.
 //!
@@ -49,7 +51,7 @@ use std::{
 
 use futures::channel::oneshot;
 use ledgerline_protocol::{
-    BatchId, BatchNumber, ClusterState, GenerationId,
+    BatchId, BatchNumber, BootId, ClusterState, GenerationId, Relation, Version,
     messages::{
         Request,
         log::{
@@ -71,6 +73,7 @@ use self::{
     runs::KeptRuns,
     searches::Searches,
     segment::{Location, Segment},
+    segment_name::Writer,
     store::{Store, Wanted},
     unnamed::Unnamed,
 };
@@ -170,19 +173,28 @@ impl Log {
         ]
     }
 
-    /// The generations of which the log is or was a member, each with the index of its team.
-    pub async fn memberships(&self) -> Vec<(GenerationId, usize)> {
+    /// The generations of which the log is or was a member, each with the index of its team. With each
+    /// is the boot that wrote the stripe, or else this one.
+    pub async fn memberships(&self) -> BTreeMap<(GenerationId, usize), BootId> {
         self.loaded.wait_until(|loaded| *loaded).await;
         let replicas = self.replicas.borrow();
-        replicas.keys().copied().filter(|id| !self.unnamed.contains(*id)).collect()
+        let named = replicas.iter().filter(|(id, _)| !self.unnamed.contains(**id));
+        let boot = |it: &Replica| it.writer.map_or(self.host.info.process.boot, |it| it.boot);
+        named.map(|(id, replica)| (*id, boot(replica))).collect()
     }
 
     /// Leaves out a generation that a forced recovery has ended, whose last commits may be dropped.
+    /// Of what another founding wrote, only the current generation counts: that founding may have gone on.
     pub fn watermark(&self) -> BatchId {
-        let forced = self.host.cluster_state().and_then(|it| history::forced_to_end(&it));
+        let Some(cluster_state) = self.host.cluster_state() else { return BatchId::ORIGIN };
+        let forced = history::forced_to_end(&cluster_state);
+        let is_own = |replica: &&Rc<Replica>| {
+            replica.writer.is_none_or(|writer| writer.founding == cluster_state.founding.id)
+                || cluster_state.generation.iter().any(|it| it.id() == replica.stripe.generation)
+        };
         let replicas = self.replicas.borrow();
-        let kept = replicas.iter().filter(|((id, _), _)| Some(id.ordinal) != forced);
-        kept.map(|(_, replica)| replica.watermark.get()).max().unwrap_or_default()
+        let kept = replicas.values().filter(|it| Some(it.stripe.generation.ordinal) != forced);
+        kept.filter(is_own).map(|replica| replica.watermark.get()).max().unwrap_or_default()
     }
 
     /// See [`NodeReport::log_lacks_through`](ledgerline_protocol::status::NodeReport).
@@ -328,7 +340,9 @@ impl Log {
             return reply.send(&Err(LogError::Sealed));
         }
         let mut replicas = self.replicas.borrow_mut();
-        replicas.entry(id_of(stripe)).or_insert_with(|| Replica::new(stripe, Memory::Unbroken));
+        replicas
+            .entry(id_of(stripe))
+            .or_insert_with(|| Replica::new(stripe, Memory::Unbroken, None));
         let frame = Frame { stripe, watermark: BatchId::ORIGIN, batch: None };
         self.unwritten.update(|unwritten| unwritten.push((frame, Waiter::Open(reply))));
     }
@@ -405,7 +419,9 @@ impl Log {
             let visit = |segment: &Rc<Segment>, index: &Index| {
                 for &Listing { stripe, watermark, ref batches } in index.listings() {
                     let replica = replicas.entry(id_of(stripe));
-                    let replica = replica.or_insert_with(|| Replica::new(stripe, Memory::FromDisk));
+                    let replica = replica.or_insert_with(|| {
+                        Replica::new(stripe, Memory::FromDisk, segment.name.writer)
+                    });
                     replica.raise_watermark(watermark);
                     for &(batch_id, offset, len) in batches {
                         let segment = segment.clone();
@@ -433,7 +449,9 @@ impl Log {
 
     async fn flush(&self, store: &mut Store, unwritten: Vec<(Frame, Waiter)>) {
         let (frames, waiters): (Vec<_>, Vec<_>) = unwritten.into_iter().unzip();
-        let write = self.disk_health.watch(store.append(&frames));
+        let boot = self.host.info.process.boot;
+        let writer = self.host.rpc.founding().map(|founding| Writer { founding, boot });
+        let write = self.disk_health.watch(store.append(&frames, writer));
         let written = self.host.timed(&self.host.metrics.stages.log_sync, write).await;
         let reply = written.as_ref().map(drop).map_err(|error| LogError::Disk(error.to_string()));
         let replica_of =
@@ -453,6 +471,10 @@ impl Log {
 
     fn trim(&self, store: &mut Store) {
         let Some(cluster_state) = self.host.cluster_state() else { return };
+        let relation = |it: Writer| cluster_state.founding.compare_at(it.founding, Version(0));
+        for file in store.disown(|writer| relation(writer) == Some(Relation::Unrelated)) {
+            tracing::warn!(%file, "the log leaves a file of another cluster as it is: move it away");
+        }
         let trim = self.trim.get().max(self.host.directives.read(|directives| directives.trim));
         self.trim.set(trim);
         let unchosen = |generation: &GenerationId| generation.ordinal > cluster_state.ordinal();

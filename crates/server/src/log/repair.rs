@@ -52,7 +52,7 @@ impl Log {
         for other in &others {
             self.is_whole(other, other.committed_end(&cluster_state)?).then_some(())?;
         }
-        let replica = Replica::new(stripe, Memory::FromDisk);
+        let replica = Replica::new(stripe, Memory::FromDisk, None);
         replica.fill_until.set(until);
         self.unnamed.insert(generation, Some(team).filter(|_| !others.is_empty()));
         self.replicas.borrow_mut().insert((generation, team), replica);

@@ -17,6 +17,7 @@ use super::{
     coverage::Coverage,
     filter::MutationFilter,
     segment::Location,
+    segment_name::Writer,
     staged_payloads::StagedPayloads,
 };
 
@@ -26,6 +27,8 @@ const CHECKED_AT_ONCE_MAX: usize = 4096;
 pub struct Replica {
     pub stripe: Stripe,
     pub memory: Memory,
+    /// Who wrote the oldest segment that an earlier boot has left of the stripe.
+    pub writer: Option<Writer>,
     pub sealed: Cell<bool>,
     /// The highest watermark that the log has heard of.
     pub watermark: Signal<BatchId>,
@@ -50,10 +53,11 @@ struct Held {
 }
 
 impl Replica {
-    pub fn new(stripe: Stripe, memory: Memory) -> Rc<Self> {
+    pub fn new(stripe: Stripe, memory: Memory, writer: Option<Writer>) -> Rc<Self> {
         Rc::new(Self {
             stripe,
             memory,
+            writer,
             sealed: Cell::new(memory != Memory::Unbroken),
             watermark: Signal::default(),
             staging: Signal::default(),

@@ -1,6 +1,6 @@
 //! The log's files.
 //!
-//! A segment is named `log-v3-SEQUENCE-SALT`, and holds frames. Each write is padded to whole
+//! A segment has a [name](super::segment_name), and holds frames. Each write is padded to whole
 //! blocks, so that a torn one cannot harm an earlier one. A frame is:
 //!
 //! | bytes | field |
@@ -236,7 +236,7 @@ mod tests {
     fn reading_an_intact_frame_of_an_unknown_version_stops_the_node() {
         let body = [Frame::VERSION + 1];
         let content = Bytes::from([&header(&body, 7)[..], &body].concat());
-        let (name, halt) = (SegmentName { sequence: 1, salt: 7 }, Halt::default());
+        let (name, halt) = (SegmentName { sequence: 1, salt: 7, writer: None }, Halt::default());
         let (len, file) = (content.len(), Arc::new(Fixed(content)));
         let segment = Rc::new(Segment { name, file, halt: halt.clone() });
         assert!(Location { segment, offset: 0, len }.read().now_or_never().is_none());

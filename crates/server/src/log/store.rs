@@ -13,7 +13,7 @@ use super::{
     frame::Frame,
     index::Index,
     segment::{Location, Segment, Write},
-    segment_name::SegmentName,
+    segment_name::{SegmentName, Writer},
 };
 use crate::{Settings, halt::Halt};
 
@@ -113,13 +113,14 @@ impl Store {
         while let Some((_, segment)) = next {
             next = opened.try_next().await?;
             let index = next.as_mut().and_then(|(index, _)| index.take());
-            let (index, bad_blocks) = match index.filter(|index| index.segment == segment.name) {
-                Some(index) => {
-                    probe("log: trusted a segment's index");
-                    (index, 0)
-                }
-                None => segment.scan(&*disk).await?,
-            };
+            let (index, bad_blocks) =
+                match index.filter(|index| index.segment.is_same_segment(segment.name)) {
+                    Some(index) => {
+                        probe("log: trusted a segment's index");
+                        (index, 0)
+                    }
+                    None => segment.scan(&*disk).await?,
+                };
             visit(&segment, &index);
             store.close(segment, index, bad_blocks);
         }
@@ -127,19 +128,24 @@ impl Store {
     }
 
     /// Makes `frames` durable with one write. With none, it only tries whether the disk works.
-    pub async fn append(&mut self, frames: &[Frame]) -> io::Result<Vec<Location>> {
+    pub async fn append(
+        &mut self,
+        frames: &[Frame],
+        writer: Option<Writer>,
+    ) -> io::Result<Vec<Location>> {
         // An earlier build keeps a segment only for the last of a generation's stripes in it.
         let has_other_stripe = |active: &mut Active| {
             frames.iter().any(|Frame { stripe, .. }| {
                 active.index.listing(stripe.generation).is_some_and(|it| it.stripe != *stripe)
             })
         };
-        if let Some(active) = self.active.take_if(has_other_stripe) {
+        let is_unfit = |it: &mut Active| has_other_stripe(it) || it.segment.name.writer != writer;
+        if let Some(active) = self.active.take_if(is_unfit) {
             self.close(active.segment, active.index, 0);
         }
         let mut active = match self.active.take() {
             Some(active) => active,
-            None => self.new_segment().await?,
+            None => self.new_segment(writer).await?,
         };
         let start = active.end;
         assert!(start.is_multiple_of(BLOCK_BYTES as u64), "a torn write could harm the one before");
@@ -197,9 +203,10 @@ impl Store {
         self.unwritten_index = (bad_blocks == 0).then_some(index);
     }
 
-    async fn new_segment(&mut self) -> io::Result<Active> {
+    async fn new_segment(&mut self, writer: Option<Writer>) -> io::Result<Active> {
         self.last_sequence += 1;
-        let name = SegmentName { sequence: self.last_sequence, salt: self.runtime.random() };
+        let name =
+            SegmentName { sequence: self.last_sequence, salt: self.runtime.random(), writer };
         let (file, filled) = match self.spares.pop_front() {
             Some(spare) => {
                 self.disk.rename(&spare.name.file_name(), &name.file_name()).await?;
@@ -213,6 +220,12 @@ impl Store {
             end: 0,
             filled,
         })
+    }
+
+    /// Forgets the segments that a stranger wrote, so that they are never reused or removed.
+    pub fn disown(&mut self, is_stranger: impl Fn(Writer) -> bool) -> Vec<SegmentName> {
+        let is_foreign = |it: &mut Closed| it.segment.name.writer.is_some_and(&is_stranger);
+        self.closed.extract_if(.., is_foreign).map(|closed| closed.segment.name).collect()
     }
 
     /// Gives up the segments that hold nothing wanted, and returns the files to remove.

@@ -300,6 +300,14 @@ impl Drive {
         self.engine = image.engine.snapshot();
     }
 
+    /// Adds the files of `image` whose names begin with `prefix`.
+    #[cfg(test)]
+    pub fn add_files(&self, image: &DiskImage, prefix: &str) {
+        let files = image.files.iter().filter(|(name, _)| name.starts_with(prefix));
+        let copies = files.map(|(name, file)| (name.clone(), Arc::new(file.clone().into())));
+        self.folder.0.lock().files.extend(copies);
+    }
+
     /// Whether corruption is still on the drive, noticed or not.
     pub fn is_corrupt(&self) -> bool {
         let State { files, flips, bad_sectors, .. } = &mut *self.folder.0.lock();

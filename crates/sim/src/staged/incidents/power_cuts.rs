@@ -180,7 +180,7 @@ fn disks_that_all_take_writes_and_fail_reads_for_a_while_lose_nothing() {
 }
 
 /// Five coordinators that store, and five machines for the pipeline, with a commit just made.
-fn with_pipeline_machines(incident: impl AsyncFnOnce(&Rc<Cluster>, &Story) + 'static) {
+pub(super) fn with_pipeline_machines(incident: impl AsyncFnOnce(&Rc<Cluster>, &Story) + 'static) {
     let mut scenario = Scenario::calm(5);
     scenario.machines.fill(vec![NodeClass::Storage]);
     stage(scenario, async move |cluster, story| {
