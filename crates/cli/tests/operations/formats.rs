@@ -304,8 +304,9 @@ async fn what_has_a_good_checksum_but_does_not_decode_is_refused() {
 
     // A frame whose body ends after its version, in a segment whose salt is zero.
     let (newest, content) = files_named(&folder, "log-").pop().unwrap();
-    let format = newest.file_name().unwrap().to_str().unwrap().split('-').nth(1).unwrap();
-    let name = format!("log-{format}-9999999999-0000000000000000");
+    let mut fields = Vec::from_iter(newest.file_name().unwrap().to_str().unwrap().split('-'));
+    fields[2..4].copy_from_slice(&["9999999999", "0000000000000000"]);
+    let name = fields.join("-");
     let at = content.windows(4).position(|magic| magic == b"LLog").unwrap();
     let (len, body) = (1u32.to_le_bytes(), [content[at + 20]]);
     let len_checksum = (codec::checksum(&len) as u32).to_le_bytes();

@@ -17,7 +17,7 @@ use crate::{
     scenario::Scenario,
     staged::inspect::{has_pipeline_role, links_between, machine_at, status, view},
     story::Story,
-    world::{DiskImage, DiskTrouble},
+    world::{DiskImage, DiskTrouble, Drive},
 };
 
 fn logs(cluster: &Cluster, story: &Story) -> Vec<Rc<Machine>> {
@@ -216,12 +216,26 @@ fn logs_that_move_in_a_power_cut_are_found() {
     }
 }
 
+/// Leaves nothing that tells which member a log was: no identity, and segments as earlier releases named them.
+fn remove_hints(drive: &Drive) {
+    drive.remove_files("identity");
+    for name in drive.file_names("log-v4-") {
+        let fields = Vec::from_iter(name.split('-'));
+        drive.rename_file(&name, &format!("log-v3-{}-{}", fields[2], fields[3]));
+    }
+}
+
 /// In a power cut, one log's disk goes to a machine of another name, and another log's is erased.
 /// Returns the machine that is gone.
-fn move_a_log_and_erase_another(cluster: &Rc<Cluster>, story: &Story) -> Rc<Machine> {
+fn move_a_log_and_erase_another(
+    cluster: &Rc<Cluster>,
+    story: &Story,
+    change: fn(&Drive),
+) -> Rc<Machine> {
     let (logs, mut machines) = (logs(cluster, story), cluster.machines());
     machines.iter().for_each(|machine| cluster.cut_power(machine));
     machines.retain(|machine| machine.id != logs[0].id);
+    change(&logs[0].nodes[0].drive.borrow());
     machines.push(move_disk(cluster, &logs[0]));
     logs[1].nodes[0].drive.borrow_mut().restore(&DiskImage::default());
     machines.iter().for_each(|machine| cluster.restore_power(machine));
@@ -258,7 +272,7 @@ fn status_names_a_missing_coordinator_beside_one_that_is_back_after_it_was_decla
 #[test]
 fn a_log_that_moves_beside_one_that_is_erased_is_found() {
     with_pipeline_machines(async |cluster, story| {
-        move_a_log_and_erase_another(cluster, story);
+        move_a_log_and_erase_another(cluster, story, |_| {});
         read_back_and_write(cluster, story).await;
     });
 }
@@ -267,8 +281,7 @@ fn a_log_that_moves_beside_one_that_is_erased_is_found() {
 #[test]
 fn a_log_that_moves_beside_one_that_is_erased_loses_nothing_if_status_is_followed() {
     with_pipeline_machines(async |cluster, story| {
-        logs(cluster, story)[0].nodes[0].drive.borrow().remove_files("identity");
-        let gone = move_a_log_and_erase_another(cluster, story).name.clone();
+        let gone = move_a_log_and_erase_another(cluster, story, remove_hints).name.clone();
         cluster.sleep(10 * SECOND).await;
         let advice = status(story).await.waiting_for.unwrap();
         assert!(advice.contains(gone.as_str()), "{advice}");
@@ -417,7 +430,7 @@ fn a_log_without_a_place_of_its_own_does_not_take_that_of_a_late_one_on_its_mach
             }
             emptied.drive.borrow_mut().restore(&DiskImage::default());
             if !is_place_taken {
-                neighbour.drive.borrow().remove_files("identity");
+                remove_hints(&neighbour.drive.borrow());
             }
             all.iter().filter(|it| it.address != late.address).for_each(|it| cluster.bring_up(it));
             cluster.sleep(10 * SECOND).await;
@@ -455,7 +468,7 @@ fn a_log_that_has_moved_gives_up_the_place_of_a_late_one_when_its_own_turns_out_
         for (node, image) in [old[0], old[1], neighbour].iter().zip(&before) {
             node.drive.borrow_mut().restore(image);
         }
-        neighbour.drive.borrow().remove_files("identity");
+        remove_hints(&neighbour.drive.borrow());
         moved.drive.borrow_mut().restore(&DiskImage::default());
         let prompt =
             all.iter().filter(|it| ![&late.address, &moved.address].contains(&&it.address));
