@@ -35,6 +35,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [backup-wrong-clock](backup-wrong-clock.md) | One wrong clock made `expire --keep` delete new versions, and `restore --time` give old data | fixed |
 | [bad-cluster-file](bad-cluster-file.md) | A bad cluster file failed the opening of a database, and not its transactions | fixed |
 | [bad-sector](bad-sector.md) | A sector that answers EIO was never repaired or reported, and could stop the cluster | fixed |
+| [balancing-onto-blank-owners](balancing-onto-blank-owners.md) | Sound shards were moved to the folders that a returning volume then hid | fixed |
 | [blamed-machine-keeps-role](blamed-machine-keeps-role.md) | With as many proxies or resolvers as nodes, a machine that stopped every generation kept its role | fixed |
 | [blank-reply-outruns-survey](blank-reply-outruns-survey.md) | A moved log kept a late member's place if an empty node answered at its own old address, and the last commit was dropped | fixed |
 | [bypass-hides-key](bypass-hides-key.md) | `BYPASS_UNREADABLE` hid a versionstamped key | fixed |
@@ -85,6 +86,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [force-recover-refuses](force-recover-refuses.md) | `force-recover` refused with three logs gone, or while one owner was up with a useless store | fixed |
 | [force-recover-unconfirmed](force-recover-unconfirmed.md) | `force-recover` and `declare-lost` changed the cluster with neither `--yes` nor a terminal | fixed |
 | [foreign-authority](foreign-authority.md) | `certificates` with one's own authority wrote files that did not verify | fixed |
+| [foreign-log-counted](foreign-log-counted.md) | Another cluster's log segments stopped every recovery, or were erased | fixed |
 | [fork-child-aborts](fork-child-aborts.md) | A child of `fork()` that destroyed or reset the handles that it had inherited could abort or hang | fixed |
 | [forced-end-has-no-batch](forced-end-has-no-batch.md) | After a forced recovery that ended just where the stores were, they all waited for ever | fixed |
 | [forced-past-lost-chunks](forced-past-lost-chunks.md) | A forced recovery kept a commit whose first chunks no log had, and no store could pass it | fixed |
@@ -212,6 +214,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [trickling-sequencer](trickling-sequencer.md) | A sequencer whose links only trickled kept its role, since its complaints waited behind its payloads | fixed |
 | [trim-point-set-back](trim-point-set-back.md) | After a power cut under a hold, status took trimmed batches for lost ones, and lost copies were not made up | fixed |
 | [trim-starts-over](trim-starts-over.md) | The logs are never trimmed while the distributor is replaced more often than every 30 s | fixed |
+| [trimmed-past-only-copies](trimmed-past-only-copies.md) | The logs were trimmed past a shard's only stores, while its owners ran without them | fixed |
 | [turn-idles-hot-key](turn-idles-hot-key.md) | A client's claims of two keys kept a hot key from everybody, at no charge | fixed |
 | [turn-over-any-range](turn-over-any-range.md) | Three requests a second kept any range from everybody | fixed |
 | [turns-slow-blind-writes](turns-slow-blind-writes.md) | Endless turns at a key cost its blind writers nearly two thirds of their commits | fixed |

@@ -16,6 +16,11 @@ But the controller learned of that node by a survey, once a second. The node's b
 **What it does not reach.** An empty node at a member's address counts as that member's erased disk, even if the real one is only late at another address. Beside two old disks that is a third fault.
 Two more of those 200 seeds lost their last commit so: the good disk was late at the address of an old one, which had moved on. The controller then sees just what it sees in [moved-log-beside-blank-one](moved-log-beside-blank-one.md).
 
+**Why no system could.** Take a team A, B, C, D, and a power cut. In one world a commit is on A, B and C. Then A's and B's disks go back to just before it, C's is off, and an empty node runs at C's address.
+In the other, that commit was never sent, and C's disk is erased. Every running process has the same disk and gets the same messages in both, for as long as C's disk stays off.
+The first needs the cluster to wait. The second has one fault, and needs it to go on by itself. An old disk is byte for byte one that was never written further, so no label helps, and a fifth copy only moves the count.
+Losing a commit so takes all three of its copies.
+
 **Second reader,** by running 200 other shuffles: two disks old or erased, nodes late or restarting during the seal, and no other node at the good disk's address. None lost a commit, and 39 failed when blank replies were ignored.
 18 waited either way, and with the fix all of them after the good disk had moved too. That is the cost of the earlier fix.
 

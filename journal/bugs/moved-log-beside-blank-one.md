@@ -25,3 +25,9 @@ Only by reading: `readdress` and `force-recover` use the same rule, and count on
 The changed story has every assertion that it had, and its old scenario must now recover with no command.
 
 **Second reader** of that change, by reading. The old copy that goes unnoticed is outside the promise. A commit is on three logs, and the copy hides only one, so two more must be bad. The guide also forbids starting two copies of a folder.
+
+**Why no system could notice that copy.** In one world a commit is on A, B and C. Then A is erased, B goes back in time, C is off, and a copy of C's folder from before the commit is started.
+In the other, the commit was never sent, A is erased, and C's folder has been moved. The disks that run are byte for byte the same. The second has one fault, and must go on by itself, so the first goes on too.
+That again takes all three copies of the commit.
+
+**Since segments name their writer,** a log tells which member it was even without its identity: [foreign-log-counted](foreign-log-counted.md). The story that follows `status` now renames the segments too.

@@ -11,7 +11,12 @@ That teammate had the last copy of a commit, and started late. The recovery did 
 
 **Test.** `a_log_that_has_moved_to_a_teammates_machine_does_not_take_its_place` failed before, on six of six seeds. The mutant is `relocate-by-machine-first`.
 
-**What it does not reach.** A generation whose log ran 3cd6cf4, and a disk that has lost its node id, give no hint. That, and a place that another disk has taken, was [moved-log-displaces-neighbour](moved-log-displaces-neighbour.md).
+**What it left.** A generation whose log ran 3cd6cf4, and a disk that had lost its node id, gave no hint. That, and a place that another disk has taken, was [moved-log-displaces-neighbour](moved-log-displaces-neighbour.md).
+Such a log could still take a late member's place if its own address was silent too. `status` then named only the machine that was gone, and to declare that lost dropped the late member's commit.
+Now each segment [names the boot that wrote it](foreign-log-counted.md). `a_log_that_has_moved_without_its_identity_takes_its_own_place` fails without that, and the mutant is `relocate-ignores-writer`.
+
+**What no system could reach.** The last generation before an upgrade has segments that name nobody. If such a log also moves and loses its identity, its folder is the same whichever of two silent members it was.
+The cluster waits then, and only `declare-lost` beside two old disks can drop a commit.
 
 **Second reader.** Nothing found. The mutant compiles, and its story fails on three of three seeds. By reading: the new order can put two members on one machine, but `declare-lost` is never refused,
 and a log that is declared lost is still heard if it answers within the failure timeout. Places are worked out afresh while a recovery waits, so a late member gets its own back.

@@ -1,13 +1,13 @@
 # retired-generations
 
-**As it stands:** partly fixed. Holds keep at most 100 retired generations, each takes about 40 bytes to send, and optional recoveries slow down before the list is too long to send.
+**As it stands:** partly fixed. Each retired generation takes about 40 bytes to send, no number of them breaks a hold, and optional recoveries slow down before the list is too long to send.
 There is no bound if role holders keep failing while nothing is trimmed.
 
 **How it showed.** Under a hold, 300 recoveries left 299 retired generations and 39 kB. With 1,200 of them on 180 simulated machines, sending the state took each new controller longer than the failure timeout.
 
 **Cause.** Every recovery added its logs to the list, and only the trim point took any away.
 
-**Fix.** A hold that is older than the logs' usual 30 s is broken once it needs over 100 retired generations, as it is when logs are short of room. That takes a commit, so a generation that
+**The first fix.** A hold that was older than the logs' usual 30 s was broken once it needed over 100 retired generations. That limit is gone: see the end. A generation that
 has added no batch is no longer retired at all (`ClusterState::retire`). And recoveries now [back off](recovery-burst.md) to two a second.
 
 **Tests.** `the_cluster_state_stays_small_through_many_recoveries_under_a_hold` failed before. `a_generation_that_holds_no_batch_of_its_own_is_not_retired` has the rule. No story had more than a few dozen recoveries.
@@ -24,8 +24,7 @@ The run with 180 machines has not been repeated.
 
 **Considered.** Copying old generations into new logs puts ever more work into each recovery. Keeping the list in the logs would hide it from status, and from the search for logs that have moved.
 
-**Cost.** A reader that stays away, or a backup whose store stays down, through 100 recoveries loses its hold before the hour is up. It is told why.
-Twenty entries beyond the allowed length, a machine that is well again can wait for over ten seconds for its roles, and later for far longer. So can `configure`, and a team that lacks its fourth log. A new controller begins that wait again.
+**Cost.** Twenty entries beyond the allowed length, a machine that is well again can wait for over ten seconds for its roles, and later for far longer. So can `configure`, and a team that lacks its fourth log. A new controller begins that wait again.
 For ten nodes, that takes some 6,000 recoveries with nothing trimmed.
 
 **Found by a second reader.** Once the list was over 100 long, for whatever reason, every hold older than 30 s was broken. So one forgotten hold gave a gap to a backup that was only a little behind. Each hold now counts only the generations that it needs itself.
@@ -44,3 +43,9 @@ can keep both the promise and a bound: that takes another place for the list, as
 By the sizes above, the state that stopped 180 machines now takes several thousand failures with nothing trimmed, once the upgrade is finalized. That has not been run.
 
 **Another reader,** by reading. No recovery that commits depend on is put off. While an optional one is, `status` calls the cluster available, but says that it survives no failure.
+
+**The limit on holds is removed.** It dated from before the list was packed, and it gave a backup a gap that the promise on holds does not allow. A hold lasts an hour at most, and recoveries come at two a second at most,
+so a hold adds no more than 7,200 entries, or 290 kB. To reach the size that stopped 180 machines, role holders would have to fail about once a second for that whole hour, which is what is left above.
+`a_hold_outlasts_hundreds_of_recoveries_and_its_feed_has_every_commit` replaces the story of the limit, and `the_cluster_state_stays_small_through_many_recoveries_under_a_hold` passes unchanged.
+
+**What would close it.** Copy the batches of the oldest generations to one team, as short teams are filled, and replace their entries by one. Feed positions name the generation of their version, so they would need another proof of their history first. It has not been built.
