@@ -46,8 +46,10 @@ and one bad row would have filled the logs. So a shard is not stranded if *every
 The write-off has system priority, so full disks do not refuse it. But an idle cluster commits four empty batches a second, and each takes a block of every log: 16 kB a second.
 That uses the last 128 MiB in 2.3 hours, and the whole reserve in nine. Then no log can write, and `force-recover` cannot commit.
 
-So once the space is spent while a shard is stranded, nothing commits unasked. The distributor stores no samples, the backup's worker waits, and the sequencer makes empty batches
+So once the space is spent while a shard is stranded, nothing commits unasked. The distributor stores no samples and reviews no holds, the backup's worker waits, and the sequencer makes empty batches
 only for three windows after a real commit, which storage needs to make it durable. Reads of other shards go on, at the last version. `status` says that it waits for room.
+
+The first story waited only two minutes, and passed without the rule: logs last that long by moving from disk to disk. At four minutes it failed with the rule too, since the review of holds noted the version every few seconds.
 
 A ballast file lost: the logs would first fill to the last block, which stops reads too, and the command would have to reach them with no pipeline. Slower empty batches only move the deadline.
 

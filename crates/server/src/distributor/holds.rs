@@ -75,6 +75,8 @@ impl Holds {
     pub async fn enforce(&self, host: &Host, on_floor: impl Fn(Version)) {
         let interval = Duration::from_micros(host.settings.log_retention_versions / 2);
         loop {
+            // A review commits now and then, to note the version.
+            host.directives.wait_until(|directives| !directives.admission.is_saving_room).await;
             if let Ok(floor) = self.review(host).await {
                 on_floor(floor);
             }
