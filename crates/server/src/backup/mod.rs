@@ -45,9 +45,18 @@ impl Backup {
         Self { host, database, stores, status: RefCell::default(), readings: Default::default() }
     }
 
-    /// Works on the cluster's backup job, whenever there is one, until dropped.
+    /// Works on the cluster's backup job, whenever there is one, until dropped. The work commits every
+    /// second, so it waits while the logs save their last room.
     pub async fn run(&self) {
         let _forget = ForgetStatus(self);
+        let directives = &self.host.directives;
+        loop {
+            directives.wait_until(|it| !it.admission.is_saving_room).await;
+            race(directives.wait_until(|it| it.admission.is_saving_room), self.follow_jobs()).await;
+        }
+    }
+
+    async fn follow_jobs(&self) {
         let mut job = None;
         loop {
             let work = async {

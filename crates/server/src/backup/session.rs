@@ -177,7 +177,6 @@ async fn transact(
     epoch: Option<u64>,
     change: impl AsyncFn(&Transaction, &mut Progress) -> Result<()>,
 ) -> Result<(Status, Version)> {
-    backup.host.directives.wait_until(|directives| !directives.admission.is_saving_room).await;
     let committed = backup.database.try_run(async |tx| {
         let is_own =
             |it: &Status| it.job == *job && epoch.is_none_or(|own| own == it.progress.epoch);

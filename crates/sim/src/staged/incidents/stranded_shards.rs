@@ -11,6 +11,7 @@ use super::{
     last_copies::{expect_row, with_owners_and_spares},
 };
 use crate::{
+    backup::BackupDrill,
     cluster::{Cluster, Machine},
     staged::inspect::status,
     story::Story,
@@ -72,6 +73,7 @@ async fn fill_the_logs(cluster: &Cluster) {
 fn logs_that_fill_up_while_a_shard_is_stranded_keep_room_for_its_write_off() {
     with_owners_and_spares(async |cluster, story, owners, _| {
         let (database, file) = (&story.operator.database, cluster.file());
+        BackupDrill::new(cluster, database).start().await;
         swap_stores(cluster, owners, &[(); 3].map(|()| DiskImage::default()));
         fill_the_logs(cluster).await;
         let plan = WriteOff::plan(database, &file).await.unwrap().unwrap();
