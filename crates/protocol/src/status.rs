@@ -276,7 +276,7 @@ pub struct Distribution {
     /// cannot be written, unless each owner has a damaged one. While there are any, the logs are not
     /// trimmed and balancing waits.
     pub stranded_shards: u64,
-    /// The owners and destinations of those shards.
+    /// The owners of those shards, and their destinations that are not running.
     pub stranded_on: Vec<Replica>,
     /// Every batch up to here is durable on all of its owners, so losing logs cannot lose it.
     pub durable: BatchNumber,

@@ -22,7 +22,7 @@
 use std::collections::BTreeSet;
 
 use ledgerline_protocol::{
-    Key, KeyRange,
+    KeyRange,
     shard_map::{Replica, Shard},
 };
 use ledgerline_runtime::probe;
@@ -62,10 +62,17 @@ impl Planner {
         !shard.assignees().any(has_whole) && !shard.owners.iter().all(has_damaged)
     }
 
-    pub(super) fn count_stranded(&self) -> usize {
+    /// How many shards are stranded, and the servers that an operator should see to. A destination
+    /// that answers is not among them: it only waits for a source.
+    pub(super) fn summarize_stranded(&self) -> (u64, Vec<Replica>) {
         let at_rest = self.map.teams().keys().flat_map(|team| self.stranded_at_rest(team));
-        let shards = at_rest.chain(self.stranded_on_the_move());
-        BTreeSet::<&Key>::from_iter(shards.map(|shard| &shard.range.begin)).len()
+        let (mut shards, mut servers) = (BTreeSet::new(), BTreeSet::new());
+        let is_away = |it: &&Replica| !self.roster.server(it.node).is_running();
+        for shard in at_rest.chain(self.stranded_on_the_move()) {
+            shards.insert(&shard.range.begin);
+            servers.extend(shard.owners.iter().chain(shard.destinations().filter(is_away)));
+        }
+        (shards.len() as u64, servers.into_iter().cloned().collect())
     }
 
     fn stranded_on_the_move(&self) -> impl Iterator<Item = &Shard> {

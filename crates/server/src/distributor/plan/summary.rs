@@ -64,14 +64,15 @@ impl Planner {
         let in_use = in_use.iter().map(|&node| self.roster.server(node));
         let fallback_servers =
             in_use.clone().filter(|server| server.is_fallback() && server.is_staying());
+        let (stranded_shards, stranded_on) = self.summarize_stranded();
         Distribution {
             shards: self.map.len() as u64,
             shards_moving: (waiting + others.count()) as u64,
             moved_bytes_per_second: self.arrivals.bytes_per_second(self.now),
             spreading_backlog: self.spreading_backlog(),
             copies_min: copies_min.unwrap_or(0).min(COPIES) as u32,
-            stranded_shards: self.count_stranded() as u64,
-            stranded_on: self.stranded_on.iter().cloned().collect(),
+            stranded_shards,
+            stranded_on,
             durable: self.durable_on_owners(),
             trim: self.forgettable(),
             servers_in_use: in_use.map(|server| server.replica.clone()).collect(),

@@ -102,3 +102,17 @@ fn owners_that_cannot_write_their_disks_strand_nothing() {
     assert_eq!(model.summary().stranded_shards, 0);
     assert!(model.trim() > trim);
 }
+
+#[test]
+fn a_destination_that_only_waits_for_a_stranded_shard_is_not_reported() {
+    let mut model = settled(9);
+    let newcomer = start_moves_to_a_newcomer(&mut model);
+    let shard = model.shards().into_iter().find(|shard| shard.moving.is_some()).unwrap();
+    shard.owners.iter().for_each(|owner| _ = model.unmount(owner.node.0 as usize, false));
+    model.run(5);
+    assert!(model.shards().contains(&shard));
+    assert_eq!(model.summary().stranded_on, shard.owners);
+    model.kill(newcomer);
+    model.run(1);
+    assert!(model.summary().stranded_on.contains(&model.servers[newcomer].replica));
+}
