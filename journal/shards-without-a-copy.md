@@ -1,6 +1,6 @@
 # Shards without a copy
 
-**The decision.** A shard is *stranded* while no running owner or destination reports a whole, durable copy that the logs reach back to.
+**As it stands.** A shard is *stranded* while no running owner or destination reports a whole, durable copy that the logs reach back to.
 While any is, the distributor holds back everything that could cost it its way back (`distributor/plan/stranded.rs`):
 
 | what | while a shard is stranded |
