@@ -65,6 +65,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [destination-erases-last-copy](destination-erases-last-copy.md) | A destination with the last copy of a shard was replaced for being away, and erased it | fixed |
 | [discard-on-word-of-memory](discard-on-word-of-memory.md) | Rebuilding nodes discarded their old stores on the word of replicas that had the rows only in memory | fixed |
 | [drain-in-one-transaction](drain-in-one-transaction.md) | Taking and clearing a range's first row, again and again, was quadratic | fixed |
+| [dropped-history-returns](dropped-history-returns.md) | Machines that were only off during `force-recover` booted, and new clients read and wrote the dropped history | fixed |
 | [dropped-leap-blocks-recovery](dropped-leap-blocks-recovery.md) | A stopped store whose dropped history had leapt holds up the next recovery | fixed |
 | [dropped-slices-erase-older-rows](dropped-slices-erase-older-rows.md) | After a forced recovery, every replica erased the slices of a dropped batch, with the older rows in them | fixed |
 | [empty-backup-looks-fresh](empty-backup-looks-fresh.md) | A backup that could restore nothing had a lag of 0, and no alert | fixed |

@@ -19,4 +19,8 @@ A copy that starts while the original is off cannot be told from the original at
 
 **Found by a second reader.** A copy that was started by `force-recover` took the running original's manifest for a dropped history's, and so took its backup away.
 A worker now watches such a manifest first. If it grows twice in ten seconds, the worker leaves that backup alone for good. A real forced recovery mends its backup five seconds later for that.
-Test: `a_forced_clone_does_not_take_the_backup_of_a_cluster_that_runs`. While the original is off there can be no fix: the copy's disks and the store are exactly as if the original had moved, or lost its disks.
+Test: `a_forced_clone_does_not_take_the_backup_of_a_cluster_that_runs`.
+
+**The limit.** While the original is off, the copy's disks, its commands and the store are exactly as if the original had moved, or lost its disks. A cluster that has moved must go on with its backup, so the copy does too.
+Every version in the backup still restores a state that one history had, the original's up to the copy and the copy's after it, and the original's `backup status` says that it needs a new one.
+A history that is [read out](../foundings.md#which-founding-serves) is known to be no move, and never writes to its parent's backup: `a_superseded_history_is_read_out_and_takes_neither_newcomers_nor_the_backup`.

@@ -11,7 +11,8 @@ So the first batch has twice the microseconds since 2025 (`server/src/history.rs
 
 **Sibling.** A restore that had to leap went just past the backup's end, where the lost cluster's last seconds lay. It now goes a day further.
 
-**What is left.** If a clock was wrong at `init`, or the earlier cluster had leapt ahead of the time of day, the new cluster may reach the saved version one day. A bare version is then accepted for the 30 seconds that the logs keep, but a position is not: [feed-position-reached-again](feed-position-reached-again.md).
+**The limit.** If a clock was wrong at `init`, or the earlier cluster had leapt ahead of the time of day, the new cluster may reach the saved version one day. A position is then refused, but a bare version is accepted for the 30 seconds that the logs keep.
+No system could tell it from one of its own, since the two requests are the same bytes: [feed-position-reached-again](feed-position-reached-again.md) has the proof.
 
 **Tests.** `a_feed_refuses_a_version_that_is_still_to_come`, `a_feed_refuses_a_version_from_before_an_init_however_long_it_waits`, `a_restored_cluster_refuses_a_feed_from_what_its_backup_lacked`. The simulator's reader never outlived its cluster.
 

@@ -12,10 +12,9 @@ Histories can part only at a recovery, and each recovery draws a new id, so two 
 
 - The cluster state already lists the generation of every batch that the logs keep, so nothing new is stored. A generation whose only batches were all copied to its successor is now listed too.
 - A node names the generation in each stretch, and begins a feed with an empty one at the version that was asked for. The client compares, at every connection, before it passes anything on.
-- A node of protocol version 9 names none, and the client then asks it for its cluster state.
 - `hold_changes` takes a position but does not check it. A hold only keeps logs, and no answer depends on it.
 
-**Wrong guesses.** To name the founding. But `readdress` begins a new one with the same history, a clone shares its predecessor's only up to a version that is recorded nowhere, and a cluster whose disks are all put back keeps its founding.
+**Wrong guesses.** To name the founding. But `readdress` begins a new one with the same history, and a cluster whose disks are all put back keeps its founding.
 And to name the generation from the client's own view after a read version: a newer proxy answers a client whose view is old.
 
 **Tests.** `a_feed_refuses_the_version_of_an_earlier_cluster_that_had_leapt` now saves a position. Four more stories in `staged/histories.rs` have a clone, a cluster that is put back, version 9, and positions that must stay good.

@@ -9,7 +9,8 @@
 **Fix.** The controller sets the status's `is_quorum_lost` while a recovery waits for a team with three logs silent or blank, or for a batch that no log has. The write-off asks the owners what they hold.
 If one has a part of the shard, or cannot say, nothing of that shard is erased, and the command names the node. A server whose quarantined store is still opening no longer says that it lacks a key.
 
-**What is left.** If some stores have made a batch durable that no log has, and others have not, one side must be given up. That cannot be fixed: the batch is gone, and a store keeps only one version.
+**The limit.** If some stores have made a batch durable that no log has, and others have not, no version is left at which all shards can be read. The stores behind cannot get the batch, since its mutations for their shards are on no disk.
+Those ahead cannot go back, since the batch overwrote their only version. A store that kept older ones would only move the bound, as any number of batches may be missing. So one side must be given up, and the recovery waits until an operator stops the stores that are ahead.
 
 **Tests.** `a_recovery_is_forced_without_three_logs_and_a_held_feed_and_a_backup_lose_nothing`, `a_shard_is_written_off_although_an_owner_is_up_with_a_useless_old_disk`. In the earlier stories, the logs' machines were the coordinators' too.
 

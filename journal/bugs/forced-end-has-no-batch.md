@@ -12,7 +12,7 @@
 
 **Cost.** None. No message or format changes.
 
-**What it does not reach.** By reading: such a store that stays off until the cluster has been founded once more. It is kept, and waits or is copied anew, as before.
+**A store that stays off until the cluster has been founded once more** was refused. A founding now records [the last batch that it keeps of each ancestor](../foundings.md#which-founding-serves), so its node follows any descendant, and its store is judged by that batch.
 
 **Second reader,** by reading only. The new case needs the number and the version of the store's batch to be those of the recovery's end. That is all that a log's answer would have shown, so it admits no dropped history that the comparison would refuse.
 

@@ -18,6 +18,7 @@ So the tail is read too, and is cut before such a commit. Running stores could n
 By reading, if a log cannot read a batch of the tail itself, each attempt now takes about five seconds longer to find that out.
 
 **What it does not reach.** By reading: a tail that cannot be read for those five seconds, but can be copied just after, is not checked. Nor is one that an earlier recovery has already taken over.
+If such a tail also has a commit whose first chunks are lost, the stores wait before that commit. They erase nothing and answer nothing wrongly, but the cluster stays unavailable. That could be closed, and has not been.
 
 **Second reader,** by running the first story on 42 seeds, with one team or two. Nothing was dropped that could be kept: not if the first chunks were on bad sectors for a while, if the last log's reads failed,
 if it or the other team came and went during the recovery, or if the stores had the commit. With the chunks gone, the commit was dropped whole, with the one after it.

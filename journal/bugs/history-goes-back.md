@@ -25,8 +25,9 @@ Also `a_store_that_is_ahead_of_a_forced_recovery_does_not_serve_what_was_dropped
 The worker first leapt just past the manifest. The new story found a feed whose saved version was a little later still, and so was accepted.
 In 2 of its first 900 runs it also found that the dropped history's last window, being higher, passed for the present. So `backup stop` now waits until a gap is mended.
 
-**What is left.** If the dropped history had leapt by over nine years, in an import or a restore, and no backup saw it, its versions are above the new ones. A feed refuses them as still to come, but versionstamps are lower than those that were dropped.
-That cannot be fixed: no disk that is left knows of the leap, and it may have gone to any version.
+**The limit.** If the dropped history had leapt by over nine years, in an import or a restore, and no backup saw it, its versions are above the new ones. A feed refuses them as still to come, but versionstamps are lower than those that were dropped.
+No system could avoid that and allow such leaps. Take two runs that differ only in how far the lost machines leapt. The disks that are left are the same, so the recovery picks the same version, and one of the runs can have passed it.
+`history choose` does see the other history's nodes, and leaps past the version at which their last generation opened.
 
 **Cost.** No format or message changes. A controller of 3cd6cf4 does not leap, so run `force-recover` with all nodes on this release. After some twenty forced recoveries, versions pass 2^53, beyond which JavaScript rounds them.
 Until a gap is mended, `backup status` gives the lag in years.

@@ -4,28 +4,34 @@
 //! Until then a process may talk to any, so a connection can be older than what either end knows.
 //! Therefore a caller names its founding before its first request as a member, and the callee
 //! compares it with its own at every frame.
+//!
+//! A process also keeps every founding that it hears of. Once one of those is a successor or a rival of
+//! its own, it is stopped for good, and refuses every caller that names a founding, itself included.
 
 use std::sync::{
     OnceLock,
     atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
 };
 
-use ledgerline_protocol::{ClusterId, FoundingId, ProtocolVersion};
+use ledgerline_protocol::{
+    ClusterId, Founding, FoundingId, ProtocolVersion, Standing, lineage::Heard,
+};
+use ledgerline_runtime::Signal;
 
 pub struct ClusterIdentity {
     cluster: AtomicU64,
     founding: OnceLock<FoundingId>,
+    heard: Signal<Heard>,
+    /// Follows from the two fields above, and spares each frame their lock.
+    why_stopped: OnceLock<String>,
     /// Zero until it is known.
     cluster_version: AtomicU32,
 }
 
 impl ClusterIdentity {
     pub fn new(cluster: ClusterId) -> Self {
-        Self {
-            cluster: cluster.0.into(),
-            founding: OnceLock::new(),
-            cluster_version: AtomicU32::new(0),
-        }
+        let (founding, heard, why_stopped, cluster_version) = Default::default();
+        Self { cluster: cluster.0.into(), founding, heard, why_stopped, cluster_version }
     }
 
     pub fn cluster(&self) -> ClusterId {
@@ -47,7 +53,57 @@ impl ClusterIdentity {
 
     /// Does nothing if the process has joined a founding already.
     pub fn join(&self, founding: FoundingId) {
-        _ = self.founding.set(founding);
+        self.update(|_| _ = self.founding.set(founding));
+    }
+
+    /// Takes in the word of a member of some founding. A mere plan for one must not be heard.
+    pub fn hear(&self, standing: &Standing) {
+        self.update(|heard| heard.add_standing(standing));
+    }
+
+    pub fn hear_of(&self, founding: &Founding) {
+        self.update(|heard| heard.add(founding));
+    }
+
+    fn update(&self, change: impl FnOnce(&mut Heard)) {
+        self.heard.update(|heard| {
+            change(heard);
+            if let Some(reason) = self.founding().and_then(|own| heard.standing(own).why_stopped())
+            {
+                _ = self.why_stopped.set(reason);
+            }
+        });
+    }
+
+    /// That of the founding which this process has joined.
+    pub fn standing(&self) -> Option<Standing> {
+        self.founding().map(|own| self.standing_of(own))
+    }
+
+    pub fn standing_of(&self, id: FoundingId) -> Standing {
+        self.heard.read(|heard| heard.standing(id))
+    }
+
+    /// Whether nothing that this process has heard of would stop `founding`.
+    pub fn may_serve(&self, founding: &Founding) -> bool {
+        self.heard.read(|heard| heard.foundings().all(|it| !founding.compare(it).stops()))
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.why_stopped.get().is_some()
+    }
+
+    /// Waits until this process is stopped, and says why.
+    pub async fn stopped(&self) -> String {
+        self.heard.wait_for(|_| self.why_stopped.get().cloned()).await
+    }
+
+    /// Waits until the successors and rivals of this process's founding are other than those `known`.
+    pub async fn stopped_by_other_than(&self, known: &[Founding]) -> Vec<Founding> {
+        let news = |heard: &Heard| {
+            Some(heard.standing(self.founding()?).stopped_by).filter(|now| now != known)
+        };
+        self.heard.wait_for(news).await
     }
 
     pub(crate) fn cluster_version(&self) -> Option<ProtocolVersion> {
@@ -61,11 +117,17 @@ impl ClusterIdentity {
 
     /// The reason to refuse a caller of founding `theirs`, if there is one.
     pub(crate) fn reason_to_refuse(&self, theirs: Option<FoundingId>) -> Option<String> {
-        let (ours, theirs) = self.founding().zip(theirs).filter(|(ours, theirs)| ours != theirs)?;
-        Some(format!(
-            "the node is of founding {ours}, not {theirs}: the cluster was founded again, by \
-             `init`, `readdress` or `force-recover`. Restart each client of the earlier founding, \
-             and erase the data folder of each of its nodes that stays refused"
-        ))
+        let (ours, theirs) = self.founding().zip(theirs)?;
+        if ours == theirs {
+            return self.why_stopped.get().cloned();
+        }
+        let explain = |id| self.standing_of(id).why_stopped();
+        Some(explain(theirs).or_else(|| explain(ours)).unwrap_or_else(|| {
+            format!(
+                "the node is of history {ours}, not {theirs}: the cluster was founded again, by \
+                 `init` or `readdress`. Restart each client of the earlier history, and see \
+                 `ledgerline history list` about its nodes"
+            )
+        }))
     }
 }

@@ -21,10 +21,14 @@ pub fn repair_or_declare_lost(logs: &[&Process]) -> String {
     )
 }
 
-/// What to tell an operator when three coordinators are silent or blank. The newest cluster state
+/// What to tell an operator when three coordinators are silent, blank or `foreign`. The newest cluster state
 /// may be on those three alone, so the rest cannot go on.
-pub fn on_lost_quorum(silent: &[&Process], blank: &[&Process]) -> String {
-    let causes = [(blank, "Back with an empty disk:"), (silent, "No answer from")];
+pub fn on_lost_quorum(silent: &[&Process], blank: &[&Process], foreign: &[&Process]) -> String {
+    let causes = [
+        (blank, "Back with an empty disk:"),
+        (foreign, "Running, but not of this history:"),
+        (silent, "No answer from"),
+    ];
     let causes = causes.iter().filter(|(nodes, _)| !nodes.is_empty());
     let causes = causes.map(|(nodes, cause)| format!("{cause} {}. ", names(nodes)));
     format!(
@@ -33,7 +37,7 @@ pub fn on_lost_quorum(silent: &[&Process], blank: &[&Process]) -> String {
          If their data is gone, run `ledgerline force-recover`, which goes on from what is left, \
          and first says what may be lost",
         causes.collect::<String>(),
-        silent.len() + blank.len() + 1 - COPIES
+        silent.len() + blank.len() + foreign.len() + 1 - COPIES
     )
 }
 
@@ -44,6 +48,17 @@ pub fn on_mute_coordinators(mute: &[&Process], silent: &[&Process]) -> String {
         "coordinators that run, but do not answer in time: {}. They are frozen, or short of \
          processor time or of a working disk. Relieve or restart them{}",
         names(mute),
+        others.unwrap_or_default()
+    )
+}
+
+/// For coordinators at whose addresses a node answers with a refusal. They are not down.
+pub fn on_foreign_coordinators(foreign: &[&Process], silent: &[&Process]) -> String {
+    let others = (!silent.is_empty()).then(|| format!(". {}", start_or_declare_lost(silent)));
+    format!(
+        "coordinators that run, but refuse this history: {}. See `ledgerline history list`, and \
+         start them with their own data folders, or with empty ones{}",
+        names(foreign),
         others.unwrap_or_default()
     )
 }

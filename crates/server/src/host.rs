@@ -132,6 +132,7 @@ impl Host {
                 .update(|lost| lost.on_cluster_state(&old.cluster_state, &new.cluster_state)),
             None => self.lost.set(Lost::default()),
         }
+        self.rpc.cluster_identity().hear_of(&new.cluster_state.founding);
         self.rpc.cluster_identity().raise_cluster_version(new.cluster_state.cluster_version);
         if let Some(generation) = &new.cluster_state.generation {
             // The one more is the sequencer.
@@ -151,6 +152,7 @@ impl Host {
     pub fn may_move_to(&self, cluster_state: &ClusterState) -> bool {
         let revision = self.cluster_state().map(|own| own.revision);
         self.rpc.founding().is_none_or(|own| cluster_state.founding.succeeds(own, revision))
+            && self.rpc.cluster_identity().may_serve(&cluster_state.founding)
     }
 
     /// Takes in a chosen cluster state, keeping the hints that are known.

@@ -12,6 +12,7 @@ mod declare_lost;
 mod dev;
 mod drill;
 mod expire;
+mod history;
 mod import;
 mod machines;
 mod node;
@@ -25,10 +26,10 @@ mod upgrade;
 
 use std::{net::SocketAddr, path::PathBuf};
 
-use anyhow::{Error, Result};
+use anyhow::{Error, Result, ensure};
 use clap::{Args, Parser};
 use ledgerline_client::{Database, admin::AdminError};
-use ledgerline_protocol::{Address, ClusterFile, status::Status};
+use ledgerline_protocol::{Address, ClusterFile, FoundingId, status::Status};
 use ledgerline_rpc::RpcError;
 use ledgerline_runtime::real::Tls;
 use tokio::runtime::Builder;
@@ -90,6 +91,9 @@ pub enum Command {
     Readdress(refound::Readdress),
     /// Go on from what is left after three machines have lost their disks. May lose data
     ForceRecover(refound::ForceRecover),
+    /// List a cluster's histories after `force-recover`, take one back, or read one out
+    #[command(subcommand)]
+    History(history::HistoryCommand),
     /// Print a script that makes a shell complete these commands
     Completions(completions::Completions),
 }
@@ -125,6 +129,7 @@ impl Command {
             Self::DeclareLost(command) => block_on(command.run()),
             Self::Readdress(command) => block_on(command.run()),
             Self::ForceRecover(command) => block_on(command.run()),
+            Self::History(command) => block_on(command.run()),
         }
     }
 }
@@ -163,6 +168,9 @@ pub struct ClusterArgs {
     /// This process's certificate [default: $LEDGERLINE_CERTIFICATE, or any ledgerline.pem beside the cluster file]
     #[arg(long, value_name = "FILE")]
     certificate: Option<PathBuf>,
+    /// Use this history, which `ledgerline history read-out` has started
+    #[arg(long, value_name = "ID", value_parser = history::parse_id, hide_short_help = true)]
+    history: Option<FoundingId>,
 }
 
 impl ClusterArgs {
@@ -178,7 +186,12 @@ impl ClusterArgs {
     /// A client on the current tokio runtime.
     fn connect(&self) -> Result<Cluster> {
         let (file, tls) = self.load()?;
-        Ok(Cluster { database: Database::connect_with(tls, &file), file })
+        let database = Database::connect_with(tls, &file);
+        if let Some(history) = self.history {
+            database.rpc().cluster_identity().join(history);
+            ensure!(database.rpc().founding() == Some(history), "joined another history first");
+        }
+        Ok(Cluster { database, file })
     }
 
     /// Connects, and fails if no node answers, where a transaction would wait in silence. A cluster

@@ -144,10 +144,18 @@ fn describe(plan: &Refounding) -> io::Result<()> {
   can tell whether there were any. So are the last of this generation, if the logs that are left missed them.
 - Keys whose three copies are all gone are lost. They are listed next, if there are any. If the shard
   map is among them, nothing can be served, and only a backup helps.
-- All nodes restart, and applications are refused until they are restarted too.
-- A node that knows a later state is refused for good, and must be erased.",
+- All nodes restart, and applications are refused until they are restarted too.",
         cluster_state.ordinal()
     )?;
+    match plan.supersedes() {
+        true => say!(
+            "- A node that knows a later state stops serving, and keeps its data: see `ledgerline history`."
+        )?,
+        false => say!(
+            "- This history shares no address with the one that serves the cluster's clients, so it counts as a
+  clone. Any nodes that come back at the old addresses go on by themselves."
+        )?,
+    }
     for machine in &plan.absent_logs {
         say!("- {machine} has a log and does not answer. It is declared lost.")?;
     }

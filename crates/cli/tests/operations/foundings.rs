@@ -82,6 +82,59 @@ async fn after_three_coordinators_lose_their_disks_only_a_forced_recovery_goes_o
     assert!(fixture.shell("get kept; set more yes").await.output().contains("yes"));
 }
 
+/// The id on the first line of `history list` that has `state`.
+async fn history_that_is(fixture: &Fixture, state: &str) -> String {
+    let list = fixture.run(&["history", "list"]).await.output();
+    let line = list.lines().find(|line| line.contains(state));
+    line.unwrap_or_else(|| panic!("{list}")).split(' ').next().unwrap().into()
+}
+
+#[tokio::test]
+async fn a_dropped_history_that_boots_is_stopped_and_can_be_read_out_and_taken_back() {
+    let mut fixture = Fixture::start(|plan| plan.nodes = 5).await;
+    eventually(fixture.cluster.wait_for_full_strength()).await;
+    let view = eventually(fixture.cluster.database().view().wait_for(Option::clone)).await;
+    let (cluster_state, mut nodes) = (&view.cluster_state, [0, 1, 2, 3, 4]);
+    let logs = &cluster_state.generation.as_ref().unwrap().logs.teams[0];
+    let address = |node: usize| &fixture.cluster.nodes()[node].address;
+    // The first two have a copy of the data and a log between them.
+    nodes.sort_by_key(|&node| *address(node) != cluster_state.founders[0].address);
+    nodes[1..].sort_by_key(|&node| logs.iter().all(|log| log.address != *address(node)));
+    let (forced, dropped) = nodes.split_at(2);
+    forced.iter().for_each(|&node| fixture.cluster.node(node).kill());
+    fixture.shell("set who dropped").await.output();
+    dropped.iter().for_each(|&node| fixture.cluster.node(node).kill());
+    for &node in forced {
+        fixture.cluster.restart(node).await.unwrap();
+    }
+    let spare = fixture.cluster.add_node().await.unwrap();
+    let spare = fixture.cluster.nodes()[spare].address.to_string();
+    eventually(async { while !fixture.run(&["force-recover", "--yes", &spare]).await.success {} })
+        .await;
+    fixture.shell("set who forced").await.output();
+
+    for &node in dropped {
+        fixture.cluster.restart(node).await.unwrap();
+    }
+    let is_named = async || fixture.run(&["status"]).await.stdout.contains("has superseded");
+    eventually(async { while !is_named().await {} }).await;
+    assert!(fixture.shell("get who").await.output().contains("forced"));
+    let serving = history_that_is(&fixture, "in service").await;
+    fixture.run(&["history", "choose", &serving, "--yes"]).await.fails_with(&["neither"]);
+
+    let old = history_that_is(&fixture, "superseded by").await;
+    fixture.run(&["history", "read-out", &old]).await.fails_with(&["nothing was changed"]);
+    fixture.run(&["history", "read-out", &old, "--yes"]).await.output();
+    let copy = history_that_is(&fixture, "read out").await;
+    let read = fixture.run(&["shell", "--history", &copy, "--exec", "get who"]).await;
+    assert!(read.output().contains("dropped"));
+    assert!(fixture.shell("get who").await.output().contains("forced"));
+
+    fixture.run(&["history", "choose", &copy]).await.fails_with(&["nothing was changed"]);
+    fixture.run(&["history", "choose", &copy, "--yes"]).await.output();
+    assert!(fixture.shell("get who").await.output().contains("dropped"));
+}
+
 #[tokio::test]
 async fn a_forced_recovery_names_the_keys_without_a_copy_and_serves_the_rest() {
     let (fixture, outcome) = lose_a_team_and_force_a_recovery(true).await;

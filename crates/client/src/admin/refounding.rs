@@ -6,6 +6,8 @@
 //!   generation that acknowledged commits. A *forced* recovery drops all that, and goes on from the
 //!   newest cluster state that is left. It also goes on without three logs of a team, which may have
 //!   been the only ones with the last commits.
+//! - If it is stopped by a successor or a rival, an operator may choose it over those, or read it out
+//!   beside them. Both are forced too, since some of its nodes may have gone over to the others.
 //!
 //! Nodes and clients of a dropped history may turn up later, and must not mix with the new one. So
 //! the result is a new [founding](ledgerline_protocol::lineage). A node moves to it with its data, and restarts, only if it
@@ -15,16 +17,21 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use futures::future::join_all;
 use ledgerline_protocol::{
-    Address, ClusterFile, ClusterState, Coordinators, LogSet, Machine, Process,
+    Address, BatchId, ClusterFile, ClusterState, Coordinators, Founding, FoundingId, LogSet,
+    Machine, Process, ProtocolRange,
     limits::COPIES,
-    lineage::BranchKind,
+    lineage::{Branch, BranchKind},
     messages::control::{DiskContents, Learn, Survey},
 };
 use ledgerline_rpc::Rpc;
 
+use super::histories::{Histories, History};
 use super::requests::{
     AdminError, POLL, any_success, appoint, call, declare_lost, known_nodes, status,
 };
+
+/// The newest are kept. It takes only one node of a superseded history to tell all its others.
+const FORMER_ADDRESSES_MAX: usize = 64;
 
 /// A plan, which changes nothing until it is carried out.
 pub struct Refounding {
@@ -54,7 +61,9 @@ impl Refounding {
         let last = found.latest_proposal(known).unwrap_or(known);
         found.check_all_of(&known.coordinators)?;
         found.check_all_of(&last.coordinators)?;
-        let plan = found.continue_from(last, BranchKind::Beside)?;
+        let is_read_out = last.founding.is_read_out();
+        let kind = if is_read_out { BranchKind::ReadOut } else { BranchKind::Beside };
+        let plan = found.continue_from(last, kind, Vec::new())?;
         plan.cluster_state.generation.iter().try_for_each(|it| found.check_logs(&it.logs))?;
         Ok(plan)
     }
@@ -69,21 +78,85 @@ impl Refounding {
             return Err(needless("a forced recovery"));
         }
         let found = Found::survey(rpc, cluster, others).await?;
-        let mut plan = found.continue_from(found.newest_cluster_state()?, BranchKind::Replacing)?;
-        plan.cluster_state.founding.forced_generation = Some(plan.cluster_state.ordinal());
+        let last = found.newest_cluster_state()?;
+        let known = addresses_of(last);
+        // If no address is shared, no client or node of either history can come upon the other.
+        let is_in_place = known.iter().any(|at| cluster.seeds.contains(at) || found.answers_at(at));
+        let kind = match is_in_place {
+            _ if last.founding.is_read_out() => BranchKind::ReadOut,
+            true => BranchKind::Replacing,
+            false => BranchKind::Beside,
+        };
+        let mut plan = found.force_from(last, kind, Vec::new())?;
+        plan.add_former_addresses(known.into_iter().chain(&cluster.seeds));
         plan.forced_with = Some(others.to_vec());
-        for logs in plan.cluster_state.generation.iter().map(|generation| &generation.logs) {
-            if (0..logs.teams.len()).any(|team| found.logs_of(logs, team).next().is_none()) {
-                return Err(AdminError::Rejected(
-                    "no log of one team was found, and without any the stores cannot be brought to \
-                     one version: start one, or restore a backup into a new cluster"
-                        .into(),
-                ));
-            }
-            let absent = logs.teams.iter().flatten().filter(|log| !found.answers_at(&log.address));
-            plan.absent_logs.extend(absent.map(|log| log.machine.clone()));
-        }
         Ok(plan)
+    }
+
+    /// Plans to go on from founding `id`, which is stopped or read out, and to supersede every other
+    /// founding that stands in its place.
+    pub fn choose(
+        histories: &Histories,
+        cluster: &ClusterFile,
+        id: FoundingId,
+    ) -> Result<Self, AdminError> {
+        let found = Found::of_stopped(histories, id)?;
+        let mut last = found.newest_proposal()?.clone();
+        let branches = last.founding.branches.iter_mut().rev();
+        for branch in branches.take_while(|it| it.kind == BranchKind::ReadOut) {
+            branch.kind = BranchKind::Replacing;
+        }
+        let own = &last.founding;
+        // Two that have yet to begin do not stop each other, but would later.
+        let is_opponent = |other: &Founding| {
+            let [mut own, mut other] = [own.clone(), other.clone()];
+            [&mut own, &mut other].into_iter().for_each(|it| it.begin(BatchId::ORIGIN));
+            own.compare(&other).stops()
+        };
+        let opponents = histories.heard.foundings().filter(|it| is_opponent(it));
+        let overruled = opponents.flat_map(Founding::path);
+        let overruled = BTreeSet::from_iter(overruled.filter(|&id| own.path().all(|it| it != id)));
+        let mut plan =
+            found.force_from(&last, BranchKind::Replacing, overruled.iter().copied().collect())?;
+        let opening = |it: &ClusterState| it.log_sets().last().map(|logs| logs.opening.version);
+        for other in overruled.into_iter().map(|id| histories.history(id)) {
+            let Some(theirs) = other.cluster_state() else { continue };
+            plan.add_former_addresses(addresses_of(theirs));
+            let lead =
+                opening(theirs).unwrap_or_default().since(opening(&last).unwrap_or_default());
+            let extra_leap = &mut plan.cluster_state.founding.extra_leap;
+            *extra_leap = lead.max(*extra_leap);
+        }
+        plan.add_former_addresses(addresses_of(&last).into_iter().chain(&cluster.seeds));
+        Ok(plan)
+    }
+
+    /// Plans to start founding `id`, which is stopped, beside whichever serves.
+    pub fn read_out(histories: &Histories, id: FoundingId) -> Result<Self, AdminError> {
+        let found = Found::of_stopped(histories, id)?;
+        let last = found.newest_proposal()?;
+        if last.founding.is_read_out() {
+            return Err(AdminError::Rejected(format!("history {id} is being read out already")));
+        }
+        found.force_from(last, BranchKind::ReadOut, Vec::new())
+    }
+
+    /// Whether the parent stops serving for good. If not, this may be a clone of it.
+    pub fn supersedes(&self) -> bool {
+        self.branch().kind == BranchKind::Replacing
+    }
+
+    pub fn branch(&self) -> &Branch {
+        self.cluster_state.founding.branches.last().expect("a plan has a parent")
+    }
+
+    fn add_former_addresses<'a>(&mut self, addresses: impl IntoIterator<Item = &'a Address>) {
+        if self.supersedes() {
+            let (former, mut seen) =
+                (&mut self.cluster_state.founding.former_addresses, BTreeSet::new());
+            let all = addresses.into_iter().cloned().chain(std::mem::take(former));
+            *former = all.filter(|it| seen.insert(it.clone())).take(FORMER_ADDRESSES_MAX).collect();
+        }
     }
 
     /// The nodes that have answered.
@@ -108,14 +181,19 @@ impl Refounding {
             }
         }
         let learn = Learn(Arc::new(self.cluster_state.clone()));
-        let moved = join_all(self.nodes.iter().map(|node| call(rpc, node, &learn))).await;
+        // A node that has already heard of the new founding refuses the members of its parent.
+        let rpc = rpc.unaffiliated();
+        let moved = join_all(self.nodes.iter().map(|node| call(&rpc, node, &learn))).await;
         // One node is enough: the others ask why it refuses them, and follow.
         if !moved.contains(&Ok(true)) {
             any_success(moved)?;
             return Err(AdminError::Rejected("the cluster has changed meanwhile".into()));
         }
-        let rpc = rpc.unaffiliated();
         rpc.cluster_identity().join(self.cluster_state.founding.id);
+        // The seeds may all be of another founding.
+        let mut seeds = BTreeSet::from_iter(self.cluster_state.coordinators.addresses());
+        seeds.extend(&cluster.seeds);
+        let cluster = &ClusterFile { seeds: seeds.into_iter().cloned().collect(), ..*cluster };
         loop {
             match status(&rpc, cluster).await {
                 Ok(status)
@@ -134,6 +212,12 @@ impl Refounding {
             rpc.runtime().sleep(POLL).await;
         }
     }
+}
+
+/// Those of the coordinators, and then those of the logs, newest first.
+fn addresses_of(cluster_state: &ClusterState) -> Vec<&Address> {
+    let logs = cluster_state.log_sets().rev().flat_map(|logs| logs.teams.iter().flatten());
+    cluster_state.coordinators.addresses().chain(logs.map(|log| &log.address)).collect()
 }
 
 fn needless(what: &str) -> AdminError {
@@ -164,10 +248,33 @@ impl Found {
         let mut addresses = known_nodes(rpc, cluster).await;
         addresses.extend(others.iter().cloned());
         let answers = join_all(addresses.iter().map(|node| call(rpc, node, &Survey))).await;
-        any_success(answers.clone())?;
+        let Histories { nodes, heard } = Histories::of(answers)?;
+        let mut foundings = nodes.iter().flat_map(|node| &node.standing).map(|it| it.founding.id);
+        if let Some(reason) = foundings.find_map(|id| heard.standing(id).why_stopped()) {
+            return Err(AdminError::Rejected(reason));
+        }
+        Self::of(rpc.runtime().protocols(), nodes)
+    }
+
+    /// The nodes of founding `id`, provided that it does not serve the cluster's clients.
+    fn of_stopped(histories: &Histories, id: FoundingId) -> Result<Self, AdminError> {
+        let History { standing, nodes } = histories.history(id);
+        if nodes.is_empty() {
+            return Err(AdminError::Rejected(format!(
+                "no node of history {id} answers: start them, and name those that the cluster file \
+                 does not"
+            )));
+        }
+        if standing.stopped_by.is_empty() && !standing.founding.is_read_out() {
+            let reason = format!("history {id} is neither superseded nor has a rival");
+            return Err(AdminError::Rejected(reason));
+        }
+        Self::of(ProtocolRange::OWN, nodes.into_iter().cloned().collect())
+    }
+
+    fn of(own: ProtocolRange, nodes: Vec<DiskContents>) -> Result<Self, AdminError> {
         // This program would leave out whatever it does not know of the cluster state.
-        let own = rpc.runtime().protocols();
-        let known = answers.iter().flatten().filter_map(|it| it.cluster_state.as_ref());
+        let known = nodes.iter().filter_map(|it| it.cluster_state.as_ref());
         if let Some(version) =
             known.map(|it| it.cluster_version).max().filter(|&it| it > own.newest)
         {
@@ -177,7 +284,7 @@ impl Found {
             )));
         }
         let mut disks = BTreeSet::new();
-        Ok(Self(answers.into_iter().flatten().filter(|it| disks.insert(it.info.id)).collect()))
+        Ok(Self(nodes.into_iter().filter(|it| disks.insert(it.info.id)).collect()))
     }
 
     fn answers_at(&self, address: &Address) -> bool {
@@ -188,6 +295,10 @@ impl Found {
         let records = self.0.iter().filter_map(|node| node.cluster_state.as_deref());
         let newest = records.max_by_key(|cluster_state| cluster_state.revision);
         newest.ok_or(AdminError::Rejected("no node that answers knows the cluster".into()))
+    }
+
+    fn newest_proposal(&self) -> Result<&ClusterState, AdminError> {
+        self.newest_cluster_state().map(|known| self.latest_proposal(known).unwrap_or(known))
     }
 
     /// The cluster state in the register of `known`, if that is newer. It may have been chosen.
@@ -250,10 +361,35 @@ impl Found {
         }
     }
 
+    /// Goes on from `last` with whichever of its logs are left.
+    fn force_from(
+        &self,
+        last: &ClusterState,
+        kind: BranchKind,
+        overruled: Vec<FoundingId>,
+    ) -> Result<Refounding, AdminError> {
+        let mut plan = self.continue_from(last, kind, overruled)?;
+        let founding = &mut plan.cluster_state.founding;
+        (founding.forced_generation, founding.extra_leap) = (Some(last.ordinal()), 0);
+        for logs in plan.cluster_state.generation.iter().map(|generation| &generation.logs) {
+            if (0..logs.teams.len()).any(|team| self.logs_of(logs, team).next().is_none()) {
+                return Err(AdminError::Rejected(
+                    "no log of one team was found, and without any the stores cannot be brought to \
+                     one version: start one, or restore a backup into a new cluster"
+                        .into(),
+                ));
+            }
+            let absent = logs.teams.iter().flatten().filter(|log| !self.answers_at(&log.address));
+            plan.absent_logs.extend(absent.map(|log| log.machine.clone()));
+        }
+        Ok(plan)
+    }
+
     fn continue_from(
         &self,
         last: &ClusterState,
         kind: BranchKind,
+        overruled: Vec<FoundingId>,
     ) -> Result<Refounding, AdminError> {
         let mut nodes: Vec<_> = self.0.iter().map(|node| &node.info).collect();
         nodes.sort_by_key(|node| last.configuration.excluded.contains(&node.process.machine));
@@ -264,11 +400,14 @@ impl Found {
             AdminError::Rejected(reason.into())
         })?;
         let mut cluster_state = ClusterState {
-            founding: last.founding.child(&coordinators, last.revision, kind, Vec::new()),
+            founding: last.founding.child(&coordinators, last.revision, kind, overruled),
             revision: last.revision + 1,
             coordinators,
             ..last.clone()
         };
+        if kind != BranchKind::Replacing {
+            cluster_state.founding.former_addresses.clear();
+        }
         let current = cluster_state.generation.iter_mut().map(|generation| &mut generation.logs);
         cluster_state.retired.iter_mut().chain(current).for_each(|logs| self.relocate(logs));
         let nodes = nodes.iter().map(|node| node.process.address.clone()).collect();

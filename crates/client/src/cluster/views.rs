@@ -53,7 +53,13 @@ impl<'a> ViewFollower<'a> {
 
     pub async fn run(&self) {
         if !self.seeds().is_empty() {
-            join_all((0..COPIES).map(|_| self.keep_following())).await;
+            let follow = async {
+                join_all((0..COPIES).map(|_| self.keep_following())).await;
+                unreachable!("the followers never end")
+            };
+            let reason = race(self.rpc.cluster_identity().stopped(), follow).await;
+            self.pipeline.set_refusal(Some(reason));
+            std::future::pending().await
         }
     }
 
@@ -139,10 +145,13 @@ impl<'a> ViewFollower<'a> {
                 Err(RpcError::Lost)
             };
             let view = Arc::new(race(views.next(), lagging).await?);
-            founding::join(self.rpc, &self.seeds(), Some(view.cluster_state.founding.id)).await;
-            if self.rpc.founding() != Some(view.cluster_state.founding.id) {
-                // The next request names our founding, and the node then explains its refusal.
-                return Err(RpcError::Lost);
+            let theirs = &view.cluster_state.founding;
+            self.rpc.cluster_identity().hear_of(theirs);
+            founding::join(self.rpc, &self.seeds(), Some(theirs)).await;
+            if self.rpc.founding() != Some(theirs.id) {
+                // Otherwise the next request names our founding, and the node explains its refusal.
+                let reason = founding::why_not_join(self.rpc, theirs.id);
+                return Err(reason.map_or(RpcError::Lost, RpcError::Refused));
             }
             self.rpc.cluster_identity().raise_cluster_version(view.cluster_state.cluster_version);
             self.sources.lock().failures.remove(node);

@@ -18,24 +18,22 @@ pub struct Standing {
 impl Standing {
     /// What an operator needs to know, if the founding is stopped.
     pub fn why_stopped(&self) -> Option<String> {
-        let own = self.founding.id;
-        let with = |relation| {
-            let found = self.stopped_by.iter().filter(|it| self.founding.compare(it) == relation);
-            found.max_by_key(|it| it.branches.len()).map(|it| it.id)
-        };
-        if let Some(successor) = with(Relation::Successor) {
-            return Some(format!(
-                "the cluster was founded again: history {successor} has superseded history {own}, \
-                 which serves nothing and keeps its data. Restart its clients. `ledgerline history \
-                 list` shows how to read it out, take it back or reuse its machines"
-            ));
-        }
-        let rival = with(Relation::Rival)?;
-        Some(format!(
-            "the cluster was founded again twice from the same history, as {own} and {rival}. Each \
-             may have commits that the other lacks, so neither serves until you choose one: see \
-             `ledgerline history list`"
-        ))
+        let all = || self.stopped_by.iter().chain([&self.founding]);
+        let is_last = |one: &&Founding| all().all(|it| one.compare(it) != Relation::Successor);
+        let last = self.stopped_by.iter().find(is_last).or(self.stopped_by.first())?;
+        let (own, id) = (self.founding.id, last.id);
+        Some(match all().filter(is_last).find(|it| last.compare(it) == Relation::Rival) {
+            Some(Founding { id: rival, .. }) => format!(
+                "the cluster was founded again twice from the same history, as {id} and {rival}. \
+                 Each may have commits that the other lacks, so neither serves until you choose one: \
+                 see `ledgerline history list`"
+            ),
+            None => format!(
+                "the cluster was founded again: history {id} has superseded history {own}, which \
+                 serves nothing and keeps its data. Restart its clients. `ledgerline history list` \
+                 shows how to read it out, take it back or reuse its machines"
+            ),
+        })
     }
 }
 
@@ -62,11 +60,6 @@ impl Heard {
 
     pub fn standing(&self, id: FoundingId) -> Standing {
         let founding = self.0.get(&id).cloned().unwrap_or_else(|| Founding::bare(id));
-        self.standing_of(founding)
-    }
-
-    /// Likewise for a founding that has not been added.
-    pub fn standing_of(&self, founding: Founding) -> Standing {
         let stopped_by = self.foundings().filter(|it| founding.compare(it).stops());
         Standing { stopped_by: stopped_by.cloned().collect(), founding }
     }

@@ -124,9 +124,10 @@ fn what_was_heard_in_more_detail_is_not_forgotten() {
     let mut heard = Heard::default();
     [&one, &planned(&root(), 2, Replacing, &[])].into_iter().for_each(|it| heard.add(it));
     assert_eq!(heard.standing(one.id).why_stopped(), None);
+    assert!(heard.standing(root().id).why_stopped().unwrap().contains("superseded"));
     for founding in [other.clone(), planned(&root(), 2, Replacing, &[]), Founding::bare(other.id)] {
         heard.add(&founding);
         assert!(heard.standing(one.id).why_stopped().unwrap().contains("choose one"));
     }
-    assert!(heard.standing(root().id).why_stopped().unwrap().contains("superseded"));
+    assert!(heard.standing(root().id).why_stopped().unwrap().contains("choose one"));
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Address, Ballot, BatchNumber, BootId, ClusterState, FoundingId, GenerationId, Machine, NodeId,
-    Process, ProtocolVersion, Version, View,
+    Process, ProtocolVersion, Standing, Version, View,
     messages::coordinator::Answer,
     status::{Distribution, NodeInfo, NodeReport, NodeStatus},
 };
@@ -27,9 +27,13 @@ pub struct GetStatus {
     pub forwarded: bool,
 }
 
-/// To any node: the founding that it belongs to, unless it has joined none yet.
+/// To any node: the standing of the founding that it belongs to, unless it has joined none yet.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetFounding;
+
+/// Like [`GetFounding`], from a node of any founding, which tells its own standing first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExchangeStandings(pub Standing);
 
 /// To any node: its own metrics.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,6 +59,7 @@ pub struct Survey;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DiskContents {
     pub info: NodeInfo,
+    pub standing: Option<Standing>,
     pub cluster_state: Option<Arc<ClusterState>>,
     /// If the node is a coordinator: its register's epoch and contents.
     pub register: Option<(u64, Answer)>,

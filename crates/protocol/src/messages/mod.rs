@@ -86,8 +86,9 @@ requests! {
     12 Operator Call   control::Seek => std::collections::BTreeMap<crate::Address, control::Contact>;
     13 Node     Call   control::TimeSample => Option<std::time::Duration>;
     14 Node     Call   control::Padding => ();
+    16 Node     Call   control::ExchangeStandings => Option<crate::Standing>;
     17 Operator Call   control::Survey => control::DiskContents;
-    18 Client   Call   control::GetFounding => Option<crate::FoundingId>;
+    18 Client   Call   control::GetFounding => Option<crate::Standing>;
     19 Client   Call   control::GetMetrics => crate::metrics::NodeMetrics;
 
     20 Node     Call   coordinator::AskCoordinator => coordinator::CoordinatorReply;

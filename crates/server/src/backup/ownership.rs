@@ -10,10 +10,13 @@
 use ledgerline_backup::Result;
 use ledgerline_client::Transaction;
 use ledgerline_protocol::{
-    Version,
+    Founding, Version,
+    lineage::BranchPoint,
     stored::{self, Stored},
 };
 use serde::{Deserialize, Serialize};
+
+use crate::history::FORCED_LEAP_MIN;
 
 pub const KEY: &[u8] = b"\xff/backup/announced";
 const EPOCH_STEP_MAX: u64 = 1 << 20;
@@ -65,8 +68,14 @@ impl Announcements {
     }
 
     /// Judges the manifest of `epoch`, whose `highest` version is given.
-    pub fn origin(&self, epoch: u64, highest: Version, forced_generation: Option<u64>) -> Origin {
-        if self.epochs.iter().any(|&(own, through)| own == epoch && highest <= through) {
+    pub fn origin(&self, epoch: u64, highest: Version, founding: &Founding) -> Origin {
+        let forced_generation = founding.forced_generation;
+        let is_announced =
+            self.epochs.iter().any(|&(own, through)| own == epoch && highest <= through);
+        if founding.is_read_out() && !(is_announced && is_after_branch(epoch, founding)) {
+            // The parent's backup belongs to the history that serves.
+            Origin::OtherCluster
+        } else if is_announced {
             Origin::Own
         } else if forced_generation.is_some() && forced_generation != self.forced_generation {
             Origin::Dropped
@@ -97,6 +106,12 @@ impl Announcements {
         self.forced_generation = forced_generation;
         self.epochs.drain(..self.epochs.len().saturating_sub(EPOCHS_KEPT));
     }
+}
+
+/// Whether `epoch` was given out after the leap that began `founding`. Epochs keep up with versions.
+fn is_after_branch(epoch: u64, founding: &Founding) -> bool {
+    let point = founding.branches.last().map(|branch| branch.point);
+    matches!(point, Some(BranchPoint::At(end)) if Version(epoch) > end.version.plus(FORCED_LEAP_MIN))
 }
 
 #[derive(Serialize, Deserialize)]
@@ -130,6 +145,10 @@ impl Stored for Announcements {
 mod tests {
     use super::*;
 
+    fn forced(forced_generation: Option<u64>) -> Founding {
+        Founding { forced_generation, ..Founding::default() }
+    }
+
     #[test]
     fn the_stored_manifest_stays_known_however_many_writes_fail() {
         let mut announced = Announcements::default();
@@ -140,18 +159,21 @@ mod tests {
             announced.announce(epoch, Version(30), Some(stored));
         }
         assert_eq!(announced.epochs.len(), EPOCHS_MAX);
-        assert_eq!(announced.origin(stored, Version(20), None), Origin::Own);
-        assert_eq!(announced.origin(stored, Version(21), None), Origin::OtherCluster);
+        assert_eq!(announced.origin(stored, Version(20), &forced(None)), Origin::Own);
+        assert_eq!(announced.origin(stored, Version(21), &forced(None)), Origin::OtherCluster);
     }
 
     #[test]
     fn manifests_of_an_earlier_release_are_taken_also_after_a_rollback() {
         let mut announced = Announcements::default();
         let upgraded = announced.next_epoch(3, Version(10), 0);
-        assert_eq!(announced.origin(3, Version(5), None), Origin::Own);
-        assert_eq!(announced.origin(3, Version(5), Some(1)), Origin::Dropped);
-        assert_eq!(announced.origin(upgraded + 1, Version(15), None), Origin::OtherCluster);
+        assert_eq!(announced.origin(3, Version(5), &forced(None)), Origin::Own);
+        assert_eq!(announced.origin(3, Version(5), &forced(Some(1))), Origin::Dropped);
+        assert_eq!(
+            announced.origin(upgraded + 1, Version(15), &forced(None)),
+            Origin::OtherCluster
+        );
         announced.next_epoch(upgraded + 1, Version(20), 0);
-        assert_eq!(announced.origin(upgraded + 1, Version(15), None), Origin::Own);
+        assert_eq!(announced.origin(upgraded + 1, Version(15), &forced(None)), Origin::Own);
     }
 }

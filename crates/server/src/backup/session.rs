@@ -114,7 +114,8 @@ async fn adopt(
         Ok::<_, Error>((Announcements::read(&tx).await?, tx.read_version().await?))
     });
     let ((announced, present), highest) = (read.await?, manifest.highest_version());
-    match announced.origin(epoch, highest, forced_generation(backup)) {
+    let founding = backup.host.wait_for_cluster_state(|it| Some(it.founding.clone())).await;
+    match announced.origin(epoch, highest, &founding) {
         Origin::OtherCluster => return Err(Error::OtherCluster),
         Origin::Own if highest <= present => {}
         Origin::Dropped if is_growing(backup, repository, highest).await? => {

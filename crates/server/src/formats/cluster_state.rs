@@ -1,16 +1,18 @@
-//! The cluster's state as the `identity` and `register` formats hold it, and the ids that other
-//! formats share with it.
+//! The cluster's state as the `identity` and `register` formats hold it.
 
 use bytes::Bytes;
 use ledgerline_protocol::{
-    Address, BatchId, BatchNumber, BootId, ClusterState, Configuration, Coordinators, Generation,
-    GenerationId, LogSet, Machine, NodeId, Process, ResolverPartition, Version,
+    Address, BatchNumber, BootId, ClusterState, Configuration, Coordinators, Generation, LogSet,
+    Machine, NodeId, Process, ResolverPartition,
     limits::{COPIES, LOG_TEAM_SIZE},
     shard_map::ReplicaLayout,
 };
 use serde::{Deserialize, Serialize};
 
-use super::lineage::{FoundingLayout, LoadFounding};
+use super::{
+    ids::{BatchIdLayout, GenerationIdLayout},
+    lineage::{FoundingLayout, LoadFounding},
+};
 
 #[derive(Serialize, Deserialize)]
 pub struct ClusterStateLayout<F = FoundingLayout> {
@@ -222,42 +224,6 @@ impl From<&Process> for ProcessLayout {
 impl From<ProcessLayout> for Process {
     fn from(ProcessLayout { address, machine, boot }: ProcessLayout) -> Self {
         Self { address: Address::new(address), machine: Machine::new(machine), boot: BootId(boot) }
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct GenerationIdLayout {
-    ordinal: u64,
-    attempt: u64,
-}
-
-impl From<GenerationId> for GenerationIdLayout {
-    fn from(GenerationId { ordinal, attempt }: GenerationId) -> Self {
-        Self { ordinal, attempt }
-    }
-}
-
-impl From<GenerationIdLayout> for GenerationId {
-    fn from(GenerationIdLayout { ordinal, attempt }: GenerationIdLayout) -> Self {
-        Self { ordinal, attempt }
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct BatchIdLayout {
-    number: u64,
-    version: u64,
-}
-
-impl From<BatchId> for BatchIdLayout {
-    fn from(BatchId { number, version }: BatchId) -> Self {
-        Self { number: number.0, version: version.0 }
-    }
-}
-
-impl From<BatchIdLayout> for BatchId {
-    fn from(BatchIdLayout { number, version }: BatchIdLayout) -> Self {
-        Self { number: BatchNumber(number), version: Version(version) }
     }
 }
 

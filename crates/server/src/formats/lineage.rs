@@ -6,7 +6,7 @@ use ledgerline_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::cluster_state::BatchIdLayout;
+use super::ids::BatchIdLayout;
 
 /// A founding's layout in some version of those formats.
 pub trait LoadFounding {

@@ -10,7 +10,7 @@ use ledgerline_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::cluster_state::{BatchIdLayout, GenerationIdLayout};
+use super::ids::{BatchIdLayout, GenerationIdLayout};
 use crate::log::{
     frame::Frame,
     index::{Index, Listing},

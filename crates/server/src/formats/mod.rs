@@ -19,6 +19,7 @@
 //!    see "Changing a stored format" in CONTRIBUTING.md. If none has, delete the sample.
 
 mod cluster_state;
+mod ids;
 mod known_node;
 mod lineage;
 mod log;

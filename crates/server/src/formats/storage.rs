@@ -9,7 +9,7 @@ use ledgerline_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::cluster_state::BatchIdLayout;
+use super::ids::BatchIdLayout;
 use crate::storage::parts::{Manifest, Operations};
 
 #[derive(Serialize, Deserialize)]

@@ -79,8 +79,7 @@ fn check_earlier<T: Stored>(version: u8) {
     let path = sample_path::<T>(version);
     let sample = fs::read_to_string(&path).unwrap_or_default();
     for value in sample.lines().filter_map(|line| line.strip_prefix("value ")) {
-        let byte = |at| u8::from_str_radix(&value[at..at + 2], 16).unwrap();
-        let bytes = Vec::from_iter((0..value.len()).step_by(2).map(byte));
+        let bytes = unhex(value);
         let rewrite = |bytes: &[u8]| stored::decode::<T>(bytes).map(|value| stored::encode(&value));
         let again = rewrite(&bytes).unwrap_or_else(|it| panic!("{}: {it}", path.display()));
         assert_eq!(rewrite(&again), Ok(again));
@@ -131,6 +130,11 @@ fn type_name(format: &Format) -> String {
 
 fn hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+fn unhex(text: &str) -> Vec<u8> {
+    let byte = |at| u8::from_str_radix(&text[at..at + 2], 16).unwrap();
+    (0..text.len()).step_by(2).map(byte).collect()
 }
 
 // Every field of a sample differs from its neighbours, so that swapping two changes the bytes.
@@ -229,6 +233,19 @@ fn identity() {
     };
     let file = twin_file::encode(5, &identity(None));
     check(&[identity(None), identity(Some(cluster_state(30)))], &[("twin-file", file)]);
+}
+
+#[test]
+fn an_identity_of_version_6_keeps_its_parent_and_the_rest_of_its_cluster_state() {
+    let sample = fs::read_to_string(sample_path::<Identity>(6)).unwrap();
+    let value = sample.lines().rev().find_map(|line| line.strip_prefix("value ")).unwrap();
+    let identity = stored::decode::<Identity>(&unhex(value)).unwrap();
+    let (parent, kind, point) = (FoundingId(14), BranchKind::Replacing, BranchPoint::Unrecorded);
+    let branches = vec![Branch { parent, revision: 15, kind, point, overruled: Vec::new() }];
+    let founding =
+        Founding { branches, forced_generation: Some(16), ..Founding::bare(FoundingId(13)) };
+    let expected = ClusterState { founding, ..ClusterState::clone(&cluster_state(30)) };
+    assert_eq!(identity.cluster_state.as_deref(), Some(&expected));
 }
 
 #[test]

@@ -50,11 +50,14 @@ impl Node {
     }
 
     pub(super) async fn status(&self, GetStatus { forwarded }: GetStatus) -> Status {
-        if let Some(controller) = self.controller.get() {
+        let stopped = self.host.rpc.cluster_identity().standing().and_then(|it| it.why_stopped());
+        if let Some(controller) = self.controller.get().filter(|_| stopped.is_none()) {
             controller.await_roll_call().await;
             return controller.status();
         }
-        if let Some(controller) = self.host.controller.get().filter(|_| !forwarded) {
+        if let Some(controller) =
+            self.host.controller.get().filter(|_| !forwarded && stopped.is_none())
+        {
             let reply = self.host.rpc.call(&controller, &GetStatus { forwarded: true });
             if let Ok(Ok(status)) = self.host.runtime.timeout(TIMEOUT, reply).await {
                 return status;
@@ -64,9 +67,10 @@ impl Node {
         let own = NodeStatus { info, down_for: None, problem: None, roles: Vec::new(), report };
         let disk_reserve_bytes = self.host.settings.disk_reserve_bytes;
         let mut status = Status { nodes: vec![own], disk_reserve_bytes, ..Status::default() };
-        match self.host.cluster_state() {
-            Some(cluster_state) => self.diagnose(cluster_state, &mut status).await,
-            None => {
+        match (stopped, self.host.cluster_state()) {
+            (Some(reason), _) => status.waiting_for = Some(format!("an operator, since {reason}")),
+            (None, Some(cluster_state)) => self.diagnose(cluster_state, &mut status).await,
+            (None, None) => {
                 let advice = "a seed that knows the cluster. If it is new, run `ledgerline init`";
                 status.waiting_for = Some(advice.into());
             }
@@ -90,7 +94,7 @@ impl Node {
         status.available = is_committing;
         let (mut voters, mut refusal) = (0, None);
         let (mut silent, mut blank) = (Vec::<&Process>::new(), Vec::new());
-        let (mut mute, mut absent) = (Vec::new(), Vec::new());
+        let (mut mute, mut absent, mut foreign) = (Vec::new(), Vec::new(), Vec::new());
         for (member, (reply, pong, is_listening)) in members.iter().zip(replies) {
             match reply {
                 Ok(Ok(CoordinatorReply::Answer(answer))) if answer.is_blank => blank.push(member),
@@ -98,7 +102,7 @@ impl Node {
                 Ok(Ok(_)) => voters += 1,
                 Ok(Err(error @ RpcError::Refused(_))) => {
                     refusal = Some(format!(". {} {error}", member.address));
-                    silent.push(member);
+                    foreign.push(member);
                 }
                 // Some other node has its address.
                 Ok(Err(_)) if pong == Ok(Ok(())) => silent.push(member),
@@ -115,9 +119,10 @@ impl Node {
             lost.depletes(&cluster_state)
                 && lost.coordinators.contains(&self.host.info.process.machine)
         });
-        status.is_quorum_lost = silent.len() + blank.len() >= COPIES && !is_given_up;
+        status.is_quorum_lost =
+            silent.len() + blank.len() + foreign.len() >= COPIES && !is_given_up;
         let reason = if status.is_quorum_lost {
-            advice::on_lost_quorum(&silent, &blank)
+            advice::on_lost_quorum(&silent, &blank, &foreign)
         } else if is_given_up {
             // This may be the only seed that is left, so it names those that are not there at all.
             self.host
@@ -131,6 +136,8 @@ impl Node {
             }
         } else if voters < needed && !mute.is_empty() {
             advice::on_mute_coordinators(&mute, &silent)
+        } else if voters < needed && !foreign.is_empty() {
+            advice::on_foreign_coordinators(&foreign, &silent)
         } else if voters >= needed || silent.is_empty() {
             "the coordinators to elect a controller".into()
         } else {
@@ -145,7 +152,12 @@ impl Node {
         status.generation = cluster_state.ordinal();
         status.cluster_version = Some(cluster_state.cluster_version);
         status.configuration = cluster_state.configuration.clone();
-        status.unheard = silent.iter().chain(&mute).map(|member| member.address.clone()).collect();
+        status.unheard = silent
+            .iter()
+            .chain(&mute)
+            .chain(&foreign)
+            .map(|member| member.address.clone())
+            .collect();
         if cluster_state.coordinators.includes(self.host.address()) {
             status.nodes[0].roles.push(Role::Coordinator);
         }

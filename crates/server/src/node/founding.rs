@@ -5,26 +5,24 @@
 //! - A node with an empty folder joins the founding of its seeds, whoever spoke to it first.
 //! - A running node never changes its founding. To follow one that takes over its data, it rewrites its folder
 //!   and restarts.
+//! - A node that has heard of a successor or a rival of its founding saves that, and so stays stopped.
 
 use std::{sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use ledgerline_client::founding;
-use ledgerline_protocol::{
-    Address, ClusterState,
-    messages::control::{DiskContents, Identify},
-};
-use ledgerline_rpc::RpcError;
+use ledgerline_protocol::{ClusterState, messages::control::DiskContents};
 use ledgerline_runtime::{probe, race};
 
-use super::{identity::Identity, state::Node};
+use super::{identity::Identity, state::Node, supersession::note_contacts};
 use crate::twin_file::TwinFile;
 
 const SAVE_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// While the seeds know only foundings that are stopped.
+const JOIN_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// How long to wait for a cluster state to be saved. A seed is told it every few seconds, and its
 /// disk may never take it.
 const REMEMBER_TIMEOUT: Duration = Duration::from_secs(10);
-const INQUIRY_TIMEOUT: Duration = Duration::from_secs(1);
-const REFUSAL_LOGGED_EVERY: Duration = Duration::from_secs(60);
 
 impl Node {
     /// Saves each new cluster state. Ends when the folder has moved to another founding, and the
@@ -32,9 +30,14 @@ impl Node {
     pub(super) async fn keep_identity(&self, mut file: TwinFile<Identity>, mut identity: Identity) {
         let host = &self.host;
         if identity.founding.is_none() {
-            let offered = host.offered.wait_for(Option::clone).await;
-            let founding = founding::of_seeds(&host.rpc, &self.cluster.seeds).await;
-            let founding = founding.unwrap_or(offered.founding.id);
+            let (offered, founding) = loop {
+                let offered = host.offered.wait_for(Option::clone).await;
+                let seeds = &self.cluster.seeds;
+                match founding::of_seeds(&host.rpc, seeds, Some(&offered.founding)).await {
+                    Some(founding) => break (offered, founding),
+                    None => host.runtime.sleep(JOIN_RETRY_DELAY).await,
+                }
+            };
             identity.founding = Some(founding);
             self.save_both_copies(&mut file, &identity).await;
             tracing::info!(%founding, "joined the cluster");
@@ -48,12 +51,25 @@ impl Node {
             let newer = |it: &Arc<ClusterState>| (Some(it.revision) > saved).then(|| it.clone());
             let successor =
                 |it: &Option<Arc<ClusterState>>| it.clone().filter(|it| host.may_move_to(it));
-            let cluster_state =
-                race(host.wait_for_cluster_state(newer), host.offered.wait_for(successor)).await;
+            let learned =
+                race(host.offered.wait_for(successor), host.wait_for_cluster_state(newer));
+            let stopped = host.rpc.cluster_identity().stopped_by_other_than(&identity.stopped_by);
+            let cluster_state = match race(stopped.map(Err), learned.map(Ok)).await {
+                Ok(cluster_state) => cluster_state,
+                Err(stopped_by) => {
+                    probe("node: its history is superseded, or has a rival");
+                    (identity.stopped_by, identity.cluster_state) =
+                        (stopped_by, host.cluster_state());
+                    self.save_both_copies(&mut file, &identity).await;
+                    continue;
+                }
+            };
             identity.cluster_state = Some(cluster_state.clone());
+            note_contacts(&mut identity.contacts, &cluster_state);
             if identity.founding.replace(cluster_state.founding.id)
                 != Some(cluster_state.founding.id)
             {
+                identity.stopped_by.clear();
                 let forced = |it: &ClusterState| it.founding.forced_generation;
                 if host.cluster_state().and_then(|old| forced(&old)) != forced(&cluster_state) {
                     host.inherited.mark_all().await;
@@ -101,20 +117,7 @@ impl Node {
     pub(super) async fn disk_contents(&self) -> DiskContents {
         let logs = self.log.memberships().await;
         let (info, cluster_state) = (self.host.info.clone(), self.host.cluster_state());
-        DiskContents { info, cluster_state, register: self.coordinator.inspect(), logs }
-    }
-
-    /// Asks a node that refuses this one whether it has moved to a founding that this one can join
-    /// too.
-    pub(super) async fn on_refused(&self, by: &Address, error: RpcError) {
-        let (host, now) = (&self.host, self.host.runtime.now());
-        if self.refusal_logged.get().is_none_or(|last| now - last >= REFUSAL_LOGGED_EVERY) {
-            self.refusal_logged.set(Some(now));
-            tracing::error!("{by} {error}");
-        }
-        let inquiry = self.any_founding.call(by, &Identify);
-        if let Ok(Ok(identity)) = host.runtime.timeout(INQUIRY_TIMEOUT, inquiry).await {
-            identity.cluster_state.into_iter().for_each(|cluster_state| host.learn(cluster_state));
-        }
+        let standing = self.host.rpc.cluster_identity().standing();
+        DiskContents { info, standing, cluster_state, register: self.coordinator.inspect(), logs }
     }
 }

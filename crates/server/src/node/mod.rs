@@ -20,6 +20,7 @@ mod router;
 mod seek;
 mod setup;
 mod state;
+mod supersession;
 
 use std::{cell::Cell, rc::Rc, sync::Arc, time::Duration};
 
@@ -92,6 +93,7 @@ pub async fn run(
     let inherited = Inherited::load(runtime.clone(), disk.clone()).await?;
     let host = Rc::new(new_host(rpc, info, settings, inherited, handle.storage_lag.clone()));
     identity.cluster_state.iter().for_each(|cluster_state| host.learn(cluster_state.clone()));
+    identity.stopped_by.iter().for_each(|founding| host.rpc.cluster_identity().hear_of(founding));
 
     Tasks::run(&host.runtime.clone(), async |tasks| {
         let coordinator =
@@ -124,7 +126,8 @@ pub async fn run(
             storage,
         });
         tasks.spawn(node.clone().accept(listener));
-        node.check_address().await?;
+        futures::join!(node.check_address(), node.ask_contacts(&identity.contacts)).0?;
+        tasks.spawn(node.clone().spread_standing());
         tasks.spawn(node.clone().stay_member());
         tasks.spawn(stalls::watch(node.host.clone()));
         tasks.spawn(probes::run(node.host.clone(), tasks.clone()));

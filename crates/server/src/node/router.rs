@@ -9,9 +9,9 @@ use ledgerline_protocol::{
         Request,
         changes::{FollowChanges, HoldChanges},
         control::{
-            Complain, Configure, DeclareLost, FindController, FollowView, GetFounding, GetMetrics,
-            GetStatus, Heartbeat, Identify, Identity, Learn, Padding, Probe, ReportDistribution,
-            Seek, Survey, TimeSample,
+            Complain, Configure, DeclareLost, ExchangeStandings, FindController, FollowView,
+            GetFounding, GetMetrics, GetStatus, Heartbeat, Identify, Identity, Learn, Padding,
+            Probe, ReportDistribution, Seek, Survey, TimeSample,
         },
         coordinator::AskCoordinator,
         proxy::{Commit, GetReadVersion, ResolveCommits},
@@ -32,6 +32,8 @@ impl Node {
             // Drop the request at once: if it waited, it could be of another founding than the node
             // then joins.
             30.. if self.host.rpc.founding().is_none() => None,
+            // Only a caller that names no founding gets this far.
+            DeclareLost::TAG | 20.. if self.host.rpc.cluster_identity().is_stopped() => None,
             70.. => {
                 self.storage.handle(incoming);
                 Some(())
@@ -180,9 +182,12 @@ impl Node {
             Survey::TAG => incoming.call().map(|(Survey, reply)| {
                 self.tasks.spawn(async move { reply.send(&this.disk_contents().await) })
             }),
-            GetFounding::TAG => {
-                incoming.call().map(|(GetFounding, reply)| reply.send(&host.rpc.founding()))
-            }
+            GetFounding::TAG => incoming
+                .call()
+                .map(|(GetFounding, reply)| reply.send(&host.rpc.cluster_identity().standing())),
+            ExchangeStandings::TAG => incoming
+                .call()
+                .map(|(ExchangeStandings(theirs), reply)| reply.send(&self.on_exchange(&theirs))),
             Learn::TAG => incoming.call().map(|(Learn(cluster_state), reply)| {
                 self.tasks.spawn(async move {
                     this.on_learn(cluster_state).await.inspect(|has_joined| reply.send(has_joined));

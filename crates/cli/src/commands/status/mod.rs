@@ -84,7 +84,9 @@ impl ShowStatus {
             }
             Ok(status) => {
                 let keepers = keepers::describe(&cluster, status).await.into_iter();
-                let last_steps = Vec::from_iter(keepers.map(|(_, step)| step).chain(restore));
+                let stopped = super::history::describe_stopped_nodes(&cluster, status).await;
+                let last_steps =
+                    Vec::from_iter(keepers.map(|(_, step)| step).chain(stopped).chain(restore));
                 print(std::fmt::from_fn(|f| Report(status).write(f, &last_steps)))?
             }
             Err(error) if self.json => {

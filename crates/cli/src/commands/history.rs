@@ -1,0 +1,205 @@
+//! `ledgerline history`: what an operator can do with a history that is superseded, or has a rival.
+
+use std::{collections::BTreeSet, io, time::Duration};
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+use ledgerline_client::{
+    admin::{Histories, History, Refounding},
+    founding,
+};
+use ledgerline_protocol::{Address, FoundingId, Relation, lineage::BranchPoint, status::Status};
+use tokio::time::timeout;
+
+use super::{Cluster, ClusterArgs, parse_address};
+use crate::terminal::{Consent, say};
+
+const AVAILABLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Subcommand)]
+pub enum HistoryCommand {
+    /// Show each history that the nodes know, whether it serves, and its nodes
+    List(Nodes),
+    /// Go on from a history that is superseded or has a rival, and stop the others. Their data is kept
+    Choose(Change),
+    /// Start such a history beside the one that serves, for commands that name it with --history
+    ReadOut(Change),
+}
+
+#[derive(Args)]
+pub struct Nodes {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// More nodes to ask, if the list misses some
+    #[arg(value_name = "HOST:PORT", value_delimiter = ',', value_parser = parse_address)]
+    others: Vec<Address>,
+}
+
+#[derive(Args)]
+pub struct Change {
+    /// The history, as `ledgerline history list` names it
+    #[arg(value_parser = parse_id)]
+    id: FoundingId,
+    #[command(flatten)]
+    nodes: Nodes,
+    #[command(flatten)]
+    consent: Consent,
+}
+
+impl HistoryCommand {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Self::List(nodes) => Ok(list(&nodes.survey().await?.1)?),
+            Self::Choose(change) => change.choose().await,
+            Self::ReadOut(change) => change.read_out().await,
+        }
+    }
+}
+
+impl Nodes {
+    async fn survey(&self) -> Result<(Cluster, Histories)> {
+        let cluster = self.cluster.connect()?;
+        let histories =
+            Histories::survey(cluster.database.rpc(), &cluster.file, &self.others).await?;
+        Ok((cluster, histories))
+    }
+}
+
+impl Change {
+    async fn choose(&self) -> Result<()> {
+        let (cluster, histories) = self.nodes.survey().await?;
+        let plan = Refounding::choose(&histories, &cluster.file, self.id)?;
+        describe(&plan, &histories)?;
+        for &other in &plan.branch().overruled {
+            say!(
+                "- History {other} stops, and all that only it has committed leaves the cluster. Its \
+                 nodes keep their data: {}.",
+                names(&histories.history(other))
+            )?;
+        }
+        say!("- Applications are refused until they are restarted.")?;
+        self.consent.ask("switch histories")?;
+        let id = carry_out(&plan, &cluster).await?;
+        say!("The cluster commits again, as history {id}. Restart its applications.")?;
+        Ok(advise_on_seeds(&plan, &cluster)?)
+    }
+
+    async fn read_out(&self) -> Result<()> {
+        let (cluster, histories) = self.nodes.survey().await?;
+        let plan = Refounding::read_out(&histories, self.id)?;
+        describe(&plan, &histories)?;
+        say!("- No other history changes, and no application can join this one.")?;
+        self.consent.ask("yes")?;
+        let id = carry_out(&plan, &cluster).await?;
+        say!(
+            "It runs as history {id}. Read it with, for example, `ledgerline shell --history {id}`."
+        )?;
+        Ok(advise_on_seeds(&plan, &cluster)?)
+    }
+}
+
+async fn carry_out(plan: &Refounding, cluster: &Cluster) -> Result<FoundingId> {
+    let id = plan.cluster_state().founding.id;
+    let late =
+        || format!("done, but it is not available yet: see `ledgerline status --history {id}`");
+    let work = plan.carry_out(cluster.database.rpc(), &cluster.file);
+    timeout(AVAILABLE_TIMEOUT, work).await.with_context(late)??;
+    Ok(id)
+}
+
+fn describe(plan: &Refounding, histories: &Histories) -> io::Result<()> {
+    let parent = histories.history(plan.branch().parent);
+    say!(
+        "History {} goes on from generation {}, under a new id:
+- Its nodes restart: {}.
+- If a node that is not among them knows a later generation, the commits of that are left out. So
+  first start every node of this history.",
+        plan.branch().parent,
+        plan.cluster_state().ordinal(),
+        names(&parent)
+    )?;
+    for machine in &plan.absent_logs {
+        say!("- {machine} had a log, and is not among them. The history goes on without it.")?;
+    }
+    Ok(())
+}
+
+fn advise_on_seeds(plan: &Refounding, cluster: &Cluster) -> io::Result<()> {
+    if plan.nodes().iter().any(|node| cluster.file.seeds.contains(node)) {
+        return Ok(());
+    }
+    say!("The cluster file names none of its nodes. Put {} first in it.", plan.nodes()[0])
+}
+
+fn list(histories: &Histories) -> io::Result<()> {
+    let all = histories.all();
+    for history in &all {
+        let founding = &history.standing.founding;
+        let opponents = history.standing.stopped_by.iter().map(|it| match founding.compare(it) {
+            Relation::Rival => format!("a rival of {}", it.id),
+            _ => format!("superseded by {}", it.id),
+        });
+        let state = match Vec::from_iter(opponents).join(", ") {
+            reasons if !reasons.is_empty() => format!("stopped, {reasons}"),
+            _ if founding.is_read_out() => "read out".into(),
+            _ => "in service".into(),
+        };
+        say!("{}  {state}", founding.id)?;
+        match founding.branches.last().map(|branch| (branch.parent, branch.point)) {
+            Some((parent, BranchPoint::At(end))) => {
+                say!("  branched from {parent} after version {}", end.version)?
+            }
+            Some((parent, _)) => say!("  branched from {parent}")?,
+            None => {}
+        }
+        if let Some(cluster_state) = history.cluster_state() {
+            say!("  generation {}", cluster_state.ordinal())?;
+        }
+        say!("  nodes: {}", names(history))?;
+    }
+    if all.iter().any(|it| !it.standing.stopped_by.is_empty() && !it.nodes.is_empty()) {
+        say!(
+            "
+A stopped history keeps its data.
+- To see that data: ledgerline history read-out ID
+- To go on from it, and stop the others: ledgerline history choose ID
+- To give it up: stop its nodes, erase their data folders, and start them. They join as new ones."
+        )?;
+    }
+    Ok(())
+}
+
+/// Tells why nodes that `status` misses stay away, if they run a history that this one has superseded.
+pub(super) async fn describe_stopped_nodes(cluster: &Cluster, status: &Status) -> Option<String> {
+    let rpc = cluster.database.rpc();
+    let own = rpc.cluster_identity().standing().map(|it| it.founding);
+    let own = own.filter(|it| !it.former_addresses.is_empty())?;
+    let mut missing = BTreeSet::from_iter(own.former_addresses.iter().chain(&status.unheard));
+    for node in &status.nodes {
+        match node.down_for {
+            Some(_) => missing.insert(&node.info.process.address),
+            None => missing.remove(&node.info.process.address),
+        };
+    }
+    let mut found = founding::survey(rpc, &Vec::from_iter(missing.into_iter().cloned())).await;
+    found.retain(|_, theirs| own.compare(&theirs.founding) == Relation::Superseded);
+    (!found.is_empty()).then(|| {
+        format!(
+            "{} run already, but in a history that this one has superseded. They serve nothing, and \
+             keep their data: see `ledgerline history list`.",
+            Vec::from_iter(found.keys().map(Address::as_str)).join(", ")
+        )
+    })
+}
+
+fn names(history: &History) -> String {
+    let nodes = history.nodes.iter().map(|node| &node.info.process);
+    let names = Vec::from_iter(nodes.map(|it| format!("{} (machine {})", it.address, it.machine)));
+    if names.is_empty() { "none answers".into() } else { names.join(", ") }
+}
+
+pub fn parse_id(text: &str) -> Result<FoundingId, &'static str> {
+    let id = u64::from_str_radix(text, 16).ok().map(FoundingId);
+    id.filter(|id| id.to_string() == text)
+        .ok_or("expected the 16 hex digits of `ledgerline history list`")
+}

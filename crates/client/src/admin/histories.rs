@@ -1,0 +1,76 @@
+//! Finding all histories of a cluster, for an operator who must choose one or read one out.
+
+use std::collections::BTreeSet;
+
+use futures::future::join_all;
+use ledgerline_protocol::{
+    Address, ClusterFile, ClusterState, FoundingId, Standing,
+    lineage::Heard,
+    messages::control::{DiskContents, Survey},
+};
+use ledgerline_rpc::Rpc;
+
+use super::requests::{AdminError, any_success, call, known_nodes};
+
+/// What the nodes in reach say, whatever their foundings.
+pub struct Histories {
+    pub(super) nodes: Vec<DiskContents>,
+    pub(super) heard: Heard,
+}
+
+/// One founding, as far as the nodes in reach know it.
+pub struct History<'a> {
+    pub standing: Standing,
+    /// Its nodes that have answered. There are none if it is known only by hearsay.
+    pub nodes: Vec<&'a DiskContents>,
+}
+
+impl History<'_> {
+    pub fn cluster_state(&self) -> Option<&ClusterState> {
+        let known = self.nodes.iter().filter_map(|node| node.cluster_state.as_deref());
+        known.max_by_key(|cluster_state| cluster_state.revision)
+    }
+}
+
+impl Histories {
+    /// Asks the nodes in the cluster file, those at `others`, and all that their answers name.
+    pub async fn survey(
+        rpc: &Rpc,
+        cluster: &ClusterFile,
+        others: &[Address],
+    ) -> Result<Self, AdminError> {
+        let mut next = known_nodes(rpc, cluster).await;
+        next.extend(others.iter().cloned());
+        let (rpc, mut asked, mut answers) = (rpc.unaffiliated(), BTreeSet::new(), Vec::new());
+        while !next.is_empty() {
+            answers.extend(join_all(next.iter().map(|node| call(&rpc, node, &Survey))).await);
+            asked.append(&mut next);
+            for known in answers.iter().flatten().filter_map(|node| node.cluster_state.as_ref()) {
+                let members = known.processes().map(|process| &process.address);
+                let named = members.chain(&known.founding.former_addresses);
+                next.extend(named.filter(|it| !asked.contains(*it)).cloned());
+            }
+        }
+        Self::of(answers)
+    }
+
+    pub(super) fn of(answers: Vec<Result<DiskContents, AdminError>>) -> Result<Self, AdminError> {
+        any_success(answers.clone())?;
+        let (nodes, mut heard) = (Vec::from_iter(answers.into_iter().flatten()), Heard::default());
+        nodes.iter().flat_map(|node| &node.standing).for_each(|it| heard.add_standing(it));
+        Ok(Self { nodes, heard })
+    }
+
+    /// Ancestors come before their descendants.
+    pub fn all(&self) -> Vec<History<'_>> {
+        let mut all = Vec::from_iter(self.heard.foundings().map(|it| self.history(it.id)));
+        all.sort_by_key(|it| it.standing.founding.branches.len());
+        all
+    }
+
+    pub fn history(&self, id: FoundingId) -> History<'_> {
+        let is_member = |node: &&DiskContents| node.standing.iter().any(|it| it.founding.id == id);
+        let nodes = self.nodes.iter().filter(is_member).collect();
+        History { standing: self.heard.standing(id), nodes }
+    }
+}
