@@ -198,7 +198,7 @@ async fn progress(database: &Database) -> Progress {
 }
 
 /// Starts copies of the disks at other addresses, and makes them the seeds.
-fn start_copies(cluster: &Rc<Cluster>, disks: &[DiskImage]) -> Vec<Rc<Machine>> {
+pub(super) fn start_copies(cluster: &Rc<Cluster>, disks: &[DiskImage]) -> Vec<Rc<Machine>> {
     let copies = Vec::from_iter(disks.iter().map(|_| cluster.add_machine(&[NodeClass::Any])));
     cluster.set_seeds(&Vec::from_iter(copies.iter().map(|it| it.nodes[0].address.clone())));
     for (copy, disk) in copies.iter().zip(disks) {
