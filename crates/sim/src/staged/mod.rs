@@ -26,6 +26,8 @@ mod progress;
 mod scale;
 #[cfg(test)]
 mod status;
+#[cfg(test)]
+mod supersession;
 mod throttling;
 mod two_bad_machines;
 

@@ -1,0 +1,361 @@
+//! Stories in which the machines that a forced recovery did without come back with their history.
+
+use std::{future::pending, rc::Rc};
+
+use ledgerline_client::{
+    Database, Error,
+    admin::{self, Histories, Refounding},
+};
+use ledgerline_protocol::{Address, FoundingId, Trust, Version, status::NodeClass};
+use ledgerline_runtime::race;
+
+use super::{
+    foundings::{application, cluster_state, erase, get, on_seeds, set},
+    incidents::SECOND,
+    inspect::links_between,
+};
+use crate::{
+    backup::BackupDrill,
+    cluster::{Cluster, Machine},
+    operator::Operator,
+    scenario::Scenario,
+    story::Story,
+    world::{Barrier, Link},
+};
+
+type Machines = Vec<Rc<Machine>>;
+
+fn play(plot: impl AsyncFn(&Rc<Cluster>, &Story) + Copy + 'static) {
+    on_seeds(8, Scenario::calm(5), plot);
+}
+
+/// A cluster whose key is "dropped" in the history of `dropped`, and "new" in that of `forced`.
+struct Fork {
+    dropped: Machines,
+    dropped_id: FoundingId,
+    forced: Machines,
+    forced_id: FoundingId,
+}
+
+/// Two machines with a copy of the data and a log go off, and the other three go on. Then those go off,
+/// and the two are forced on with a spare. The first of each side has a copy of the data.
+async fn fork(cluster: &Rc<Cluster>, story: &Story) -> Fork {
+    let database = &story.operator.database;
+    set(database, "old").await.unwrap();
+    let (before, mut forced) = (cluster_state(database), cluster.machines());
+    let logs = &before.generation.as_ref().unwrap().logs.teams[0];
+    let lacks_copy = |it: &Rc<Machine>| before.founders.iter().all(|at| at.machine != it.name);
+    forced.sort_by_key(lacks_copy);
+    forced[1..].sort_by_key(|it| logs.iter().all(|log| log.machine != it.name));
+    let mut dropped = forced.split_off(2);
+    dropped.sort_by_key(lacks_copy);
+    cut_power(cluster, &forced);
+    cluster.sleep(3 * SECOND).await;
+    set(database, "dropped").await.unwrap();
+    cut_power(cluster, &dropped);
+    let forced_id = force_with_spare(cluster, &mut forced, "new").await;
+    Fork { dropped, dropped_id: before.founding.id, forced, forced_id }
+}
+
+async fn force_with_spare(cluster: &Rc<Cluster>, side: &mut Machines, value: &str) -> FoundingId {
+    restore_power(cluster, side);
+    side.push(cluster.add_machine(&[NodeClass::Any]));
+    cluster.sleep(3 * SECOND).await;
+    let (operator, file) = (Operator::new(cluster), cluster.file());
+    let plan = Refounding::force(operator.database.rpc(), &file, &addresses(side)).await.unwrap();
+    assert!(plan.supersedes());
+    let id = carry_out(cluster, plan).await;
+    set(&application(cluster), value).await.unwrap();
+    id
+}
+
+async fn carry_out(cluster: &Rc<Cluster>, plan: Refounding) -> FoundingId {
+    plan.carry_out(Operator::new(cluster).database.rpc(), &cluster.file()).await.unwrap();
+    plan.cluster_state().founding.id
+}
+
+async fn survey(cluster: &Rc<Cluster>) -> Histories {
+    Histories::survey(Operator::new(cluster).database.rpc(), &cluster.file(), &[]).await.unwrap()
+}
+
+async fn choose(cluster: &Rc<Cluster>, id: FoundingId) -> FoundingId {
+    let plan = Refounding::choose(&survey(cluster).await, &cluster.file(), id);
+    carry_out(cluster, plan.unwrap()).await
+}
+
+fn cut_power(cluster: &Cluster, machines: &[Rc<Machine>]) {
+    machines.iter().for_each(|machine| cluster.cut_power(machine));
+}
+
+fn restore_power(cluster: &Rc<Cluster>, machines: &[Rc<Machine>]) {
+    machines.iter().for_each(|machine| cluster.restore_power(machine));
+}
+
+fn addresses(machines: &[Rc<Machine>]) -> Vec<Address> {
+    machines.iter().map(|machine| machine.nodes[0].address.clone()).collect()
+}
+
+fn links(these: &[Rc<Machine>], those: &[Rc<Machine>]) -> Vec<Link> {
+    these.iter().flat_map(|machine| links_between(machine, those.iter().map(|it| it.id))).collect()
+}
+
+async fn assert_reads(database: &Database, value: &str) {
+    assert_eq!(get(database).await, Ok(Some(value.into())));
+}
+
+#[track_caller]
+fn assert_refused<T: std::fmt::Debug>(outcome: Result<T, Error>, words: &str) {
+    assert!(matches!(&outcome, Err(Error::Refused(why)) if why.contains(words)), "{outcome:?}");
+}
+
+async fn assert_status_says(cluster: &Rc<Cluster>, words: &str) {
+    let status = admin::status(Operator::new(cluster).database.rpc(), &cluster.file()).await;
+    let status = status.unwrap();
+    assert!(!status.available && !status.is_quorum_lost);
+    assert!(status.waiting_for.as_ref().is_some_and(|it| it.contains(words)), "{status:?}");
+}
+
+async fn present(database: &Database) -> Version {
+    database.run(|tx| tx.read_version()).await.unwrap()
+}
+
+/// Runs `work` while a client of the dropped history, which cannot reach the new one, tries to commit.
+async fn beside_old_client(
+    cluster: &Cluster,
+    story: &Story,
+    fork: &Fork,
+    work: impl Future<Output = ()>,
+) {
+    let old = &story.operator;
+    fork.forced.iter().for_each(|it| cluster.network.cut(&links_between(it, [old.machine])));
+    let write = async {
+        loop {
+            assert!(set(&old.database, "lost").await.is_err(), "the dropped history committed");
+            cluster.sleep(SECOND / 100).await;
+        }
+    };
+    race(work, write).await;
+}
+
+#[test]
+fn machines_that_were_only_off_commit_nothing_when_they_boot() {
+    play(async |cluster, story| {
+        let fork = fork(cluster, story).await;
+        let boot = async {
+            restore_power(cluster, &fork.dropped);
+            for _ in 0..20 {
+                assert_reads(&application(cluster), "new").await;
+                cluster.sleep(SECOND / 4).await;
+            }
+        };
+        beside_old_client(cluster, story, &fork, boot).await;
+        assert_refused(get(&story.operator.database).await, "superseded");
+    });
+}
+
+/// The new history cannot dial the three, and their cluster file names none of its nodes.
+#[test]
+fn a_history_that_boots_finds_its_successor_among_its_former_members() {
+    play(async |cluster, story| {
+        let fork = fork(cluster, story).await;
+        let links = links(&fork.forced, &fork.dropped);
+        let outward = links.into_iter().filter(|it| fork.forced.iter().any(|at| at.id == it.from));
+        cluster.network.bar_dials(&Vec::from_iter(outward), Barrier::Drop);
+        cluster.set_seeds(&addresses(&fork.dropped));
+        restore_power(cluster, &fork.dropped);
+        beside_old_client(cluster, story, &fork, cluster.sleep(10 * SECOND)).await;
+        assert_refused(get(&application(cluster)).await, "superseded");
+    });
+}
+
+#[test]
+fn a_history_stays_stopped_through_a_power_cut_although_its_successor_is_gone() {
+    play(async |cluster, story| {
+        let fork = fork(cluster, story).await;
+        restore_power(cluster, &fork.dropped);
+        cluster.sleep(3 * SECOND).await;
+        cut_power(cluster, &cluster.machines());
+        restore_power(cluster, &fork.dropped);
+        let newcomer = cluster.add_machine(&[NodeClass::Any]);
+        beside_old_client(cluster, story, &fork, cluster.sleep(10 * SECOND)).await;
+        assert_refused(get(&application(cluster)).await, "superseded");
+        assert_status_says(cluster, "ledgerline history").await;
+        let (operator, file) = (Operator::new(cluster), cluster.file());
+        assert!(Refounding::readdress(operator.database.rpc(), &file, &[]).await.is_err());
+
+        // The empty node has not joined them, and so can join the successor.
+        restore_power(cluster, &fork.forced);
+        cluster.sleep(10 * SECOND).await;
+        let histories = survey(cluster).await;
+        let members = histories.history(fork.forced_id).nodes;
+        assert!(members.iter().any(|it| it.info.process.machine == newcomer.name));
+    });
+}
+
+#[test]
+fn a_history_that_was_cut_off_gets_no_newcomer_and_stops_when_it_is_reached() {
+    play(async |cluster, story| {
+        let (fork, old) = (fork(cluster, story).await, &story.operator);
+        let partition = links(&fork.forced, &fork.dropped);
+        cluster.network.cut(&partition);
+        fork.forced.iter().for_each(|it| cluster.network.cut(&links_between(it, [old.machine])));
+        restore_power(cluster, &fork.dropped);
+        // With all five coordinators of its last state, it could start by itself.
+        for machine in &fork.forced[..2] {
+            let (file, name) = (cluster.file(), machine.name.clone());
+            cluster.sleep(2 * SECOND).await;
+            _ = admin::declare_lost(old.database.rpc(), &file, name).await;
+        }
+        while get(&old.database).await != Ok(Some("dropped".into())) {
+            cluster.sleep(SECOND).await;
+        }
+        for _ in 0..10 {
+            assert_reads(&application(cluster), "new").await;
+        }
+
+        // This client hears from the successor only after it has joined the majority.
+        let machine = cluster.network.add_machine();
+        let far = Vec::from_iter(fork.forced.iter().flat_map(|it| links_between(it, [machine])));
+        cluster.network.slow_down(&far, SECOND / 4);
+        let late = cluster.connect(&cluster.director, machine, Trust::Client);
+        cluster.sleep(3 * SECOND).await;
+        assert_refused(get(&late).await, "superseded");
+
+        cluster.network.heal(&partition);
+        cluster.sleep(5 * SECOND).await;
+        beside_old_client(cluster, story, &fork, cluster.sleep(5 * SECOND)).await;
+    });
+}
+
+#[test]
+fn a_superseded_history_can_be_taken_back_and_so_can_the_one_that_it_then_supersedes() {
+    play(async |cluster, story| {
+        let fork = fork(cluster, story).await;
+        let new = application(cluster);
+        restore_power(cluster, &fork.dropped);
+        cluster.sleep(60 * SECOND).await;
+        let refusal = Refounding::choose(&survey(cluster).await, &cluster.file(), fork.forced_id);
+        assert!(refusal.is_err(), "it serves already");
+        let mut highest = present(&new).await;
+        for (id, value) in [(fork.dropped_id, "dropped"), (fork.forced_id, "new")] {
+            choose(cluster, id).await;
+            let database = application(cluster);
+            assert_reads(&database, value).await;
+            assert_refused(set(&new, "lost").await, "founded again");
+            let before = std::mem::replace(&mut highest, present(&database).await);
+            assert!(before < highest, "the versions went back");
+        }
+    });
+}
+
+#[test]
+fn a_superseded_history_is_read_out_and_takes_neither_newcomers_nor_the_backup() {
+    play(async |cluster, story| {
+        BackupDrill::new(cluster, &story.operator.database).start().await;
+        let fork = fork(cluster, story).await;
+        restore_power(cluster, &fork.dropped);
+        cluster.sleep(20 * SECOND).await;
+        let plan = Refounding::read_out(&survey(cluster).await, fork.dropped_id).unwrap();
+        cut_power(cluster, &fork.forced);
+        cluster.sleep(SECOND).await;
+        let backup = || cluster.bucket.tamper(|objects| objects.clone());
+        let before = backup();
+        let (id, reader) = (carry_out(cluster, plan).await, application(cluster));
+        reader.rpc().cluster_identity().join(id);
+        assert_reads(&reader, "dropped").await;
+        assert_refused(get(&application(cluster)).await, "read out");
+        cluster.sleep(30 * SECOND).await;
+        assert!(backup() == before, "it wrote to the backup of the history that serves");
+
+        restore_power(cluster, &fork.forced);
+        cluster.sleep(10 * SECOND).await;
+        assert_reads(&application(cluster), "new").await;
+        assert_reads(&reader, "dropped").await;
+        choose(cluster, id).await;
+        assert_reads(&application(cluster), "dropped").await;
+    });
+}
+
+#[test]
+fn two_histories_with_one_parent_wait_for_an_operator() {
+    play(async |cluster, story| {
+        let fork = fork(cluster, story).await;
+        cut_power(cluster, &fork.forced);
+        let mut rival = fork.dropped[..2].to_vec();
+        force_with_spare(cluster, &mut rival, "rival").await;
+        restore_power(cluster, &fork.forced);
+        restore_power(cluster, &fork.dropped[2..]);
+        cluster.sleep(5 * SECOND).await;
+        assert_refused(get(&application(cluster)).await, "founded again");
+        assert_status_says(cluster, "choose one").await;
+
+        choose(cluster, fork.forced_id).await;
+        assert_reads(&application(cluster), "new").await;
+        cut_power(cluster, &rival);
+        rival.iter().for_each(|machine| erase(machine));
+        restore_power(cluster, &rival);
+        cluster.sleep(10 * SECOND).await;
+        let histories = survey(cluster).await.all().into_iter().map(|it| it.nodes.len()).max();
+        assert_eq!(histories, Some(6), "erased nodes join the chosen history");
+    });
+}
+
+/// Starts copies of the `originals`' disks elsewhere, as the seeds.
+fn start_copies(cluster: &Rc<Cluster>, originals: &[Rc<Machine>]) -> Machines {
+    let disks = Vec::from_iter(originals.iter().map(|it| it.nodes[0].drive.borrow().image()));
+    super::histories::start_copies(cluster, &disks)
+}
+
+/// Neither side may stop the other, whoever hears of whom.
+async fn assert_both_serve(cluster: &Rc<Cluster>, originals: &[Rc<Machine>], old: &Database) {
+    let clone = application(cluster);
+    set(&clone, "clone").await.unwrap();
+    cluster.set_seeds(&addresses(originals));
+    restore_power(cluster, originals);
+    cluster.sleep(20 * SECOND).await;
+    while get(old).await.is_err() {
+        cluster.sleep(SECOND).await;
+    }
+    assert_reads(old, "original").await;
+    assert_reads(&clone, "clone").await;
+}
+
+#[test]
+fn a_forced_clone_at_other_addresses_does_not_stop_its_original() {
+    play(async |cluster, story| {
+        let (old, originals) = (&story.operator.database, cluster.machines());
+        set(old, "original").await.unwrap();
+        cut_power(cluster, &originals);
+        start_copies(cluster, &originals);
+        cluster.sleep(3 * SECOND).await;
+        let operator = Operator::new(cluster);
+        let plan = Refounding::force(operator.database.rpc(), &cluster.file(), &[]).await.unwrap();
+        carry_out(cluster, plan).await;
+        assert_both_serve(cluster, &originals, old).await;
+    });
+}
+
+#[test]
+fn an_original_loses_no_node_to_a_clone_that_has_one_of_its_addresses() {
+    play(async |cluster, story| {
+        let (old, mut originals) = (&story.operator.database, cluster.machines());
+        set(old, "original").await.unwrap();
+        cluster.sleep(SECOND).await;
+        cut_power(cluster, &originals);
+        let taken = originals.split_off(4);
+        let copies = start_copies(cluster, &originals);
+        restore_power(cluster, &taken);
+        cluster.sleep(3 * SECOND).await;
+        let (operator, file) = (Operator::new(cluster), cluster.file());
+        let plan = Refounding::readdress(operator.database.rpc(), &file, &addresses(&taken)).await;
+        carry_out(cluster, plan.unwrap()).await;
+        assert_eq!(cluster.file().seeds, addresses(&copies));
+        let give_up_the_fifth = async {
+            cluster.sleep(15 * SECOND).await;
+            let (operator, name) = (Operator::new(cluster), taken[0].name.clone());
+            admin::declare_lost(operator.database.rpc(), &cluster.file(), name).await.unwrap();
+            pending().await
+        };
+        race(assert_both_serve(cluster, &originals, old), give_up_the_fifth).await;
+    });
+}
