@@ -57,4 +57,4 @@ Each place in storage, a node's start and the engine that destroys rows or files
 | the collector's removal of value files, and `trash` | the store's own index; a rename that was already decided | never in quarantine; not looked at anew |
 | saving an identity, and renaming the label | the label, or the seeds | a wrong id erases nothing that others lack. [An unknown store is moved away](bugs/guessed-id-erases-store.md) |
 
-A store does not name its cluster or its node. [A file beside it does](bugs/foreign-store-served.md), so a node refuses another's `storage`.
+[A store's header](store-identity.md) names its cluster, node and history, and only a node's own stores are ever erased.

@@ -5,7 +5,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 
 | bug | what happened | now |
 |---|---|---|
-| [bare-store-is-not-refused](bare-store-is-not-refused.md) | A folder with only a store that cannot be opened is not refused | open |
+| [bare-store-is-not-refused](bare-store-is-not-refused.md) | A folder with only a store that cannot be opened was not refused | fixed |
 | [busy-node-taken-for-dead](busy-node-taken-for-dead.md) | On overbooked cores, a node that works on a large commit can be taken for dead | open |
 | [busy-queues-slow-hot-key](busy-queues-slow-hot-key.md) | A hot key is hardly served while thousands of transactions wait for a saturated client or cluster | open |
 | [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | A clear of older rows did not help storage that had no room for the rows before it. Behind a full window it still does not | partly fixed |

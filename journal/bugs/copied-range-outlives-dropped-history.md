@@ -22,7 +22,8 @@ Earlier stories left a store ahead by 15 s, and none was copying.
 
 **Cost.** Such a store is rebuilt. After a forced recovery, a store that restarts counts for what it had just copied only once it has caught up with that. No message or format changes.
 
-**What it does not reach.** A replica that went through a forced recovery under an earlier build keeps such rows. `ledgerline check` finds that it differs.
+**What no system can reach.** A replica that went on through a forced recovery under 3cd6cf4 keeps such rows. Rows carry no version, the store's position has long been in the new history, and the logs have forgotten both.
+Nor can a vote decide, since two of three replicas may have copied them. `ledgerline check` finds that the replicas differ.
 
 **Second reader.** By running, a last copy that was ahead of its store, and of the history that was kept, was served: `a_last_copy_that_was_just_made_outlives_a_forced_recovery_that_keeps_it`.
 By reading, every snapshot has the version of a batch or the one before, so none of the kept history is dropped, and a drop is written with the position that passes it.

@@ -9,7 +9,7 @@ The dropped commits had to include a leap of over nine years, as in an import or
 
 **Fix.**
 
-- A node marks its stores as *inherited*, by two empty files, before it moves to a forced founding (`server/src/inherited.rs`). A store loses its mark, durably, before it applies a batch of the new history.
+- A node marks its stores as *inherited*, by two empty files, before it moves to a forced founding (now [its header](../store-identity.md) says so instead). A store loses its mark, durably, before it applies a batch of the new history.
   Once the forced recovery is over, a marked store reports no position.
 - The controller that forces a recovery forgets the reports that are beyond its leap. A successor never hears them.
 

@@ -28,3 +28,6 @@ Forty crashes at random moments find nothing now: `a_node_with_a_wrong_label_doe
 
 **Second reader** of the move to `unknown-1`, on real processes. Another cluster's store without `CURRENT`, alone in a new node's folder, was deleted at de3fcf1, and is now kept with its rows. The node joins as a new one, and is not refused.
 The story that was changed for this is stricter, by reading: it had demanded that the store be discarded in the end, and now demands that it stays.
+
+**Since then** no id is guessed: it is in [the store's header](../store-identity.md). A store in a bare folder [is refused](bare-store-is-not-refused.md), and only one without a header goes to `unknown-1`.
+The two stories about bare folders are now `a_nameless_store_is_kept_whether_or_not_others_serve_every_shard` and `a_nameless_store_that_cannot_be_opened_is_never_deleted`.

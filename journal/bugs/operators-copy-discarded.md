@@ -6,12 +6,10 @@
 
 **Cause.** The engine took every folder whose name begins with `quarantine` or `set-aside-` for its own.
 
-**Fix.** It takes only those with no suffix, or with a dot or a hyphen and a number below 65,536 (`rocks/folder.rs`).
+**The first fix** took only the names that the engine itself gives. That left a copy named `quarantine.2`.
 
-**Test.** `an_operators_copy_of_a_quarantined_store_is_not_discarded_with_it` failed before.
+**The fix as it stands.** [A store's header](../store-identity.md) names the folder in which the node has put it. One that is found in another is a person's copy, which is reported, and never served or erased.
 
-**Cost.** None.
+**Tests.** `a_copy_and_a_foreign_store_in_quarantine_are_neither_served_nor_erased` and `only_the_names_that_a_node_gives_are_places`. The mutant is `header-copy-taken`.
 
-**What it does not reach.** A copy that is named as the engine would name it, such as `quarantine.2`. The guide says to copy to elsewhere.
-
-**Second reader,** by reading, and by running the engine's tests: nothing found.
+**What no system can reach.** A copy that was named `quarantine.2` before the first start under this release. Earlier releases left just such folders themselves, with the same files.

@@ -13,6 +13,6 @@ Such a store is promised to be kept until the node has its shards again, since a
 
 **Cost.** If the label names no node, such a folder is refused until its `storage` is removed, as the guide says.
 
-**What it does not reach.** A folder that has lost its label too, and has no log and no register, still joins as a new node if its store cannot be opened. [leftover-store](leftover-store.md) says why it is not refused.
+**What that left.** A folder that had lost its label too still joined as a new node. It [is refused now](bare-store-is-not-refused.md), and the id is read from [the store's header](../store-identity.md) without opening the store.
 
 **Second reader.** By running, such a node deleted its store: [guessed-id-erases-store](guessed-id-erases-store.md). By reading, the only new refusal is the one under Cost.

@@ -14,6 +14,10 @@
 
 **Cost.** After a forced recovery, a sound store is copied anew if no log has its own batch and a longer pause or a leap follows just that one. If it is a last copy, it is kept but waits. No message or format changes.
 
-**What it does not reach.** Two histories that have leapt to within those 15 s of each other, at the very batch that no log can give.
+**What that left.** Two histories that had leapt to within those 15 s of each other, at the very batch that no log could give. Now [a store's header](../store-identity.md) names its founding,
+and each founding records the last batch that it keeps of its parent. That decides without the logs. They are asked only about a store or a branch of an earlier release.
+
+**What no system can reach.** The same coincidence, for a store that has been away since an earlier release forced a recovery. That release recorded neither the store's founding nor the branch point, and the logs have forgotten the batch.
+So two clusters whose disks are the same in every bit can differ in whether that batch was kept. To distrust all such stores would give up sound last copies.
 
 **Second reader,** by running. The cost was wider than said: a forced recovery often ends at just such a batch, and then no store went on. See [forced-end-has-no-batch](forced-end-has-no-batch.md).

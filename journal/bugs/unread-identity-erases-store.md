@@ -15,7 +15,8 @@ So does one whose identity files have been removed, if it has a store. If the la
 
 **Cost.** A label that is made by hand must name the node's own id, or else the operator must remove the store. One that is copied from another folder as it is gave two nodes one id: [copied-label-erases-store](copied-label-erases-store.md).
 
-**What it does not reach.** A node that runs 3cd6cf4 still erases its store. A store that could not be opened did not count as one: [unopened-store-gets-new-id](unopened-store-gets-new-id.md).
+**What that left.** A node of 3cd6cf4 still erased its store, but cannot be part of a cluster of this release. A store that could not be opened did not count as one: [unopened-store-gets-new-id](unopened-store-gets-new-id.md).
+The id is now in [the store's header](../store-identity.md) too, so a label that names no node is enough.
 
 **Second reader.** By running, three things, which are fixed:
 

@@ -9,18 +9,24 @@
 //! a `_cached` one that answers inline or reports [`Cached::Cold`], and one that awaits the disk.
 //!
 //! `RocksEngine` (feature `rocksdb`) is the real one, and [`ModelDisk`] gives the simulator's.
+//! An engine knows only its own store: [`Custody`] keeps a node's stores apart, and moves or erases them.
 
+mod custody;
 mod model;
+#[cfg(feature = "folders")]
+mod pool;
 #[cfg(feature = "rocksdb")]
 mod rocks;
 mod rows;
 
 use std::ops::{ControlFlow, Range};
-use std::rc::Rc;
 use std::sync::Arc;
 
 use futures::future::LocalBoxFuture;
 
+#[cfg(feature = "folders")]
+pub use custody::folders::{Folders, create_leftovers};
+pub use custody::{Custody, Header, Listing, Place};
 pub use model::{Fault, Immediate, ModelDisk, Operation, Timing};
 #[cfg(feature = "rocksdb")]
 pub use rocks::{Footprint, RocksEngine};
@@ -33,7 +39,7 @@ pub const KEY_END: &[u8] = b"\xff\xff\xff";
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum EngineError {
     /// Some stored data failed its checksum, is gone, or is in a bad sector. The rest may be readable:
-    /// [`Engine::put_in_quarantine`] and copy afresh. In quarantine a bad sector is [`Self::Io`], since
+    /// move it to [`Place::Quarantine`] and copy afresh. In quarantine a bad sector is [`Self::Io`], since
     /// it may be readable later.
     #[error("stored data is corrupt: {0}")]
     Corrupt(String),
@@ -48,6 +54,15 @@ pub enum EngineError {
     UnknownLayout { found: u8, known: u8 },
     #[error("the engine is not open")]
     Closed,
+}
+
+impl From<std::io::Error> for EngineError {
+    fn from(error: std::io::Error) -> Self {
+        match error.kind() {
+            std::io::ErrorKind::StorageFull | std::io::ErrorKind::QuotaExceeded => Self::DiskFull,
+            _ => Self::Io(error.to_string()),
+        }
+    }
 }
 
 pub type Result<T> = std::result::Result<T, EngineError>;
@@ -98,7 +113,7 @@ pub trait Batch: Send + Sync {
     }
 }
 
-/// The owner has at most one `open`, `wipe`, `write` or `make_durable` under way at a time. Reads
+/// The owner has at most one `open`, `close`, `write` or `make_durable` under way at a time. Reads
 /// may overlap them, and see each row as it is either before or after a write that has not
 /// succeeded yet. Whatever changes the disk does so in the order of the calls, even if it has been
 /// dropped.
@@ -108,32 +123,8 @@ pub trait Engine {
     /// last write that survived. A store that it finds damaged is left as it is.
     fn open(&self) -> Pending<Option<Vec<u8>>>;
 
-    /// Durably destroys all contents, and leaves the engine closed.
-    fn wipe(&self) -> Pending<()>;
-
-    /// Like [`Self::wipe`], but the contents are kept, beside any that were quarantined before.
-    fn put_in_quarantine(&self) -> Pending<()>;
-
-    /// An engine over each store that was quarantined, oldest first. They take writes despite bad blocks.
-    fn quarantined(&self) -> Pending<Vec<Rc<dyn Engine>>>;
-
-    /// Ends once an opening has found files that it could not tell from a crash's leftovers, and has
-    /// kept them. They may have writes that the store has lost, which only a person can get back.
-    fn has_set_aside(&self) -> LocalBoxFuture<'static, ()> {
-        Box::pin(std::future::pending())
-    }
-
-    /// Durably destroys all that was quarantined or set aside.
-    fn discard_quarantined(&self) -> Pending<()>;
-
-    /// Moves all that was quarantined or set aside to where nothing opens or destroys it.
-    fn disown_quarantined(&self) -> Pending<()>;
-
-    /// Whose the stores are said to be. There are several names only if a person has mixed two folders.
-    fn owners(&self) -> Pending<Vec<String>>;
-
-    /// Durably makes `name`, which must be fit for a file's name, the only owner. No wipe removes it.
-    fn set_owner(&self, name: String) -> Pending<()>;
+    /// Closes the store, as a crash would, and leaves its files alone until the next `open`.
+    fn close(&self) -> Pending<()>;
 
     /// Appends the value of `key` to `value`, and says whether there was one.
     fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>>;

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use futures::executor::block_on;
-use ledgerline_engine::{Engine, EngineError, RocksEngine, SimpleBatch};
+use ledgerline_engine::{Custody, Engine, EngineError, Place, RocksEngine, SimpleBatch};
 use tempfile::TempDir;
 
 const MEMORY_BYTES: usize = 4 << 20;
@@ -134,8 +134,10 @@ fn a_bad_sector_that_the_collector_meets_is_damage() {
 #[test]
 fn a_bad_sector_in_quarantine_is_no_damage_since_it_may_pass() {
     let (folder, engine, table) = filled(100, "sst");
-    block_on(engine.put_in_quarantine()).unwrap();
-    let old = block_on(engine.quarantined()).unwrap().remove(0);
+    block_on(engine.close()).unwrap();
+    let stores = engine.into_custody();
+    block_on(stores.rename(Place::Live, Place::Quarantine(1))).unwrap();
+    let old = stores.damaged(Place::Quarantine(1), 1);
     let table = folder.path().join("quarantine").join(table.file_name().unwrap());
     let heal = || FAULTS.lock().unwrap().retain(|it| it.path != table.canonicalize().unwrap());
 

@@ -5,8 +5,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use futures::{FutureExt, executor::block_on};
-use ledgerline_engine::{Engine, EngineError, RocksEngine, SimpleBatch};
+use futures::executor::block_on;
+use ledgerline_engine::{Custody, Engine, EngineError, Header, Place, RocksEngine, SimpleBatch};
 
 const MEMORY_BYTES: usize = 32 << 20;
 
@@ -37,15 +37,27 @@ fn stored_bytes(folder: &Path) -> [u64; 2] {
     })
 }
 
+async fn open_in_quarantine(engine: RocksEngine) -> Result<Option<Vec<u8>>, EngineError> {
+    let stores = engine.into_custody();
+    stores.rename(Place::Live, Place::Quarantine(1)).await.unwrap();
+    stores.damaged(Place::Quarantine(1), 1).open().await
+}
+
+/// The folders of leftovers, with their headers.
+fn leftovers(folder: &Path) -> Vec<(Place, Result<Option<Header>, EngineError>)> {
+    let listing = block_on(RocksEngine::new(folder, MEMORY_BYTES).into_custody().list()).unwrap();
+    listing.stores.into_iter().filter(|(place, _)| matches!(place, Place::Leftovers(_))).collect()
+}
+
 /// Opens the store as storage does, with a quarantine if it is corrupt, and closes it again.
 async fn check_that_opening_deletes_nothing(folder: &Path) {
     let (before, engine) = (stored_bytes(folder), RocksEngine::new(folder, MEMORY_BYTES));
     let opened = engine.open().await;
     if let Err(EngineError::Corrupt(_)) = opened {
-        engine.put_in_quarantine().await.unwrap();
-        _ = engine.quarantined().await.unwrap()[0].open().await;
+        _ = open_in_quarantine(engine).await;
+    } else {
+        drop(engine);
     }
-    drop(engine);
     assert_eq!(stored_bytes(folder), before, "bytes of tables and of values, after {opened:?}");
 }
 
@@ -89,8 +101,7 @@ fn contents(store: &Path) -> BTreeMap<std::ffi::OsString, Vec<u8>> {
 fn open_without_change(folder: &Path) -> [EngineError; 2] {
     let (before, engine) = (contents(&folder.join("live")), RocksEngine::new(folder, MEMORY_BYTES));
     let sound = block_on(engine.open()).unwrap_err();
-    block_on(engine.put_in_quarantine()).unwrap();
-    let damaged = block_on(block_on(engine.quarantined()).unwrap()[0].open()).unwrap_err();
+    let damaged = block_on(open_in_quarantine(engine)).unwrap_err();
     assert!(contents(&folder.join("quarantine")) == before, "a file has changed");
     [sound, damaged]
 }
@@ -195,9 +206,14 @@ fn what_a_cut_manifest_has_lost_outlasts_later_writes_until_it_is_discarded() {
         before.retain(|name, _| {
             name.to_str().unwrap().ends_with(".sst") || name.to_str().unwrap().ends_with(".values")
         });
+        let header = |place| Header { place, owner: b"mine".into() };
+        let stores = RocksEngine::new(folder.path(), MEMORY_BYTES).into_custody();
+        block_on(stores.write_header(Place::Live, header(Place::Live))).unwrap();
         let engine = RocksEngine::new(folder.path(), MEMORY_BYTES);
         let has_lost = block_on(engine.open()).unwrap() != Some(vec![4]);
-        assert_eq!(engine.has_set_aside().now_or_never().is_some(), has_lost);
+        let aside = Place::Leftovers(1);
+        let expected = Vec::from_iter(has_lost.then(|| (aside, Ok(Some(header(aside))))));
+        assert_eq!(leftovers(folder.path()), expected);
         let rows = [(numbered_key(0), Some(vec![8; 9000]))].into();
         block_on(engine.write(Arc::new(SimpleBatch { clears: Vec::new(), rows }), vec![9]))
             .unwrap();
@@ -206,7 +222,7 @@ fn what_a_cut_manifest_has_lost_outlasts_later_writes_until_it_is_discarded() {
 
         let engine = RocksEngine::new(folder.path(), MEMORY_BYTES);
         assert_eq!(block_on(engine.open()).unwrap(), Some(vec![9]));
-        assert_eq!(engine.has_set_aside().now_or_never().is_some(), has_lost);
+        assert_eq!(leftovers(folder.path()), expected);
         // An open index deletes its old bookkeeping in the background.
         drop(engine);
         let folders = || fs::read_dir(folder.path()).unwrap().flatten();
@@ -216,8 +232,8 @@ fn what_a_cut_manifest_has_lost_outlasts_later_writes_until_it_is_discarded() {
         }
         let engine = RocksEngine::new(folder.path(), MEMORY_BYTES);
         block_on(engine.open()).unwrap();
-        block_on(engine.discard_quarantined()).unwrap();
-        assert!(engine.has_set_aside().now_or_never().is_none() && folders().count() == 1);
+        block_on(stores.erase(aside)).unwrap();
+        assert!(leftovers(folder.path()).is_empty() && folders().count() == 1);
     }
 }
 
@@ -264,7 +280,7 @@ fn a_crash_while_files_are_set_aside_loses_none() {
         }
         let engine = RocksEngine::new(folder.path(), MEMORY_BYTES);
         block_on(engine.open()).unwrap();
-        assert!(engine.has_set_aside().now_or_never().is_some());
+        assert!(!leftovers(folder.path()).is_empty());
         drop(engine);
         let folders = fs::read_dir(folder.path()).unwrap().flatten();
         let kept = Vec::from_iter(folders.flat_map(|it| contents(&it.path()).into_values()));

@@ -49,6 +49,7 @@ pub fn log_segment(bytes: &[u8]) {
 pub fn small_files(bytes: &[u8]) {
     _ = twin_file::decode::<Identity>(bytes);
     _ = twin_file::decode::<Register>(bytes);
+    _ = stored::decode::<storage::StoreHeader>(bytes);
     _ = storage::parts::decode_manifest(bytes);
     let (key, value) = bytes.split_at(bytes.len().saturating_sub(8));
     storage::parts::SizeSample::new().load(key, value);

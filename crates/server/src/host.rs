@@ -20,7 +20,6 @@ use crate::{
     Histogram, Metrics, Settings,
     crowding::Crowding,
     halt::{Halt, Reason},
-    inherited::Inherited,
     links::Prober,
     lost::Lost,
 };
@@ -49,7 +48,6 @@ pub struct Host {
     pub controller: Signal<Option<Address>>,
     /// What an operator has declared about the machines in `view`'s cluster state.
     pub lost: Signal<Lost>,
-    pub inherited: Inherited,
     pub halt: Halt,
     pub stalls: Cell<Stalls>,
     /// The longest of the last few seconds.

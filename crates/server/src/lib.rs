@@ -19,7 +19,6 @@ mod halt;
 mod health;
 mod history;
 mod host;
-mod inherited;
 mod link_speed;
 mod links;
 mod log;

@@ -197,12 +197,12 @@ impl Cluster {
         if let Some(costs) = self.scenario.hardware.costs {
             process.charge_for_cpu(costs.cpu);
         }
-        let (disk, engine) = node.drive.borrow().mount(&process);
+        let disk = node.drive.borrow().mount(&process).0;
         let hardware = Hardware {
             runtime: process.runtime_speaking(&self.network, id, Trust::Node, node.protocols.get()),
             listener: self.network.listen(id, node.address.clone()),
             disk,
-            engine,
+            stores: node.drive.borrow().stores(),
             object_stores: Arc::new(self.bucket.clone()),
         };
         let options = NodeOptions {
@@ -224,7 +224,7 @@ impl Cluster {
             }
             cluster.take_down(&node);
             // The operator does as the error says, but only for what a fault has done.
-            if matches!(outcome, Err(NodeError::DataWithoutIdentity))
+            if matches!(outcome, Err(NodeError::DataWithoutIdentity { .. }))
                 && node.drive.borrow().has_lost_label()
             {
                 node.drive.borrow_mut().restore(&DiskImage::default());

@@ -5,7 +5,7 @@
 //! cold read costs at most one request to the disk.
 //!
 //! ```text
-//!  this module: threads ─▶ folder ─▶ store ─▶ reads ────────────────────┬─▶ index (RocksDB)
+//!  this module: threads ─▶  slot  ─▶ store ─▶ reads ────────────────────┬─▶ index (RocksDB)
 //!                                      └────▶ collector ─▶ writer ──────┴─▶ values
 //!                                             (when)        ├ usage: how much of each file is live
 //!                                                           └ sweep: which files to empty
@@ -18,16 +18,15 @@ mod budget;
 mod claim;
 mod collector;
 mod deleter;
-mod folder;
 mod footprint;
 mod hit_rate;
 mod index;
 mod inspection;
 mod manifest;
-mod pool;
 mod room;
 mod sectors;
 mod set_aside;
+mod slot;
 mod store;
 mod sweep;
 mod turn;
@@ -41,16 +40,19 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures::{FutureExt, TryFutureExt, future::LocalBoxFuture};
 use rust_rocksdb::{ErrorKind, ReadOptions, ReadTier};
 
 use self::budget::Budget;
-use self::folder::Slot;
 pub use self::footprint::Footprint;
 use self::hit_rate::HitRate;
-use self::pool::Pool;
+use self::slot::Slot;
 use self::store::Store;
-use crate::{Batch, Cached, Direction, Engine, EngineError, Limit, Pending, Result, Rows, Visitor};
+use crate::custody::folders::path_of;
+use crate::pool::Pool;
+use crate::{
+    Batch, Cached, Direction, Engine, EngineError, Folders, Limit, Pending, Place, Result, Rows,
+    Visitor,
+};
 
 pub struct RocksEngine {
     own: Arc<Slot>,
@@ -63,7 +65,7 @@ pub struct RocksEngine {
 }
 
 impl RocksEngine {
-    /// A closed engine that keeps its files in `folder` and uses about `memory_bytes`. It takes the
+    /// A closed engine that keeps the live store of `folder`, and uses about `memory_bytes`. It takes the
     /// disk's reserve to be half as much.
     pub fn new(folder: impl Into<PathBuf>, memory_bytes: usize) -> Self {
         Self::for_node(folder, memory_bytes, memory_bytes as u64 / 2, || {})
@@ -81,13 +83,32 @@ impl RocksEngine {
     ) -> Self {
         let budget = Budget { memory_bytes, disk_reserve_bytes };
         Self {
-            own: Arc::new(Slot::live(folder.into(), budget, tidy)),
+            own: Arc::new(Slot::live(path_of(&folder.into(), Place::Live), budget, tidy)),
             readers: Arc::new(Pool::new("engine-read", budget.reader_threads())),
             urgent_readers: Arc::new(Pool::new("engine-urgent", budget.reader_threads())),
             writer: Arc::new(Pool::new("engine-write", 1)),
             cache_only: index::read_options(ReadTier::BlockCache),
             hit_rate: HitRate::default(),
         }
+    }
+
+    /// The custody of all stores in this engine's folder. Their engines share its threads.
+    pub fn into_custody(self) -> Folders {
+        let root = self.own.path.parent().expect("a store is in a folder of stores").into();
+        let live = Rc::new(self);
+        let damaged = move |live: &Self, path, sharers| Self {
+            own: Arc::new(live.own.damaged(path, sharers)),
+            readers: live.readers.clone(),
+            urgent_readers: live.urgent_readers.clone(),
+            writer: live.writer.clone(),
+            cache_only: index::read_options(ReadTier::BlockCache),
+            hit_rate: HitRate::default(),
+        };
+        Folders::new(
+            root,
+            live.clone(),
+            Box::new(move |path, sharers| Rc::new(damaged(&live, path, sharers))),
+        )
     }
 
     pub fn footprint(&self) -> Pending<Footprint> {
@@ -119,56 +140,12 @@ impl Engine for RocksEngine {
         self.writer.run(move || slot.open())
     }
 
-    fn wipe(&self) -> Pending<()> {
+    fn close(&self) -> Pending<()> {
         let slot = self.own.clone();
-        self.writer.run(move || slot.wipe())
-    }
-
-    fn put_in_quarantine(&self) -> Pending<()> {
-        let slot = self.own.clone();
-        self.writer.run(move || slot.put_in_quarantine())
-    }
-
-    fn quarantined(&self) -> Pending<Vec<Rc<dyn Engine>>> {
-        let (readers, urgent_readers) = (self.readers.clone(), self.urgent_readers.clone());
-        let (slot, writer) = (self.own.clone(), self.writer.clone());
-        let engine = move |own| -> Rc<dyn Engine> {
-            Rc::new(Self {
-                own,
-                readers: readers.clone(),
-                urgent_readers: urgent_readers.clone(),
-                writer: writer.clone(),
-                cache_only: index::read_options(ReadTier::BlockCache),
-                hit_rate: HitRate::default(),
-            })
-        };
-        let slots = self.writer.run(move || slot.quarantined());
-        slots.map_ok(|slots| slots.into_iter().map(engine).collect()).boxed_local()
-    }
-
-    fn has_set_aside(&self) -> LocalBoxFuture<'static, ()> {
-        let set_aside = self.own.set_aside.clone();
-        std::future::poll_fn(move |context| set_aside.poll(context)).boxed_local()
-    }
-
-    fn discard_quarantined(&self) -> Pending<()> {
-        let slot = self.own.clone();
-        self.writer.run(move || slot.discard_all_quarantined())
-    }
-
-    fn disown_quarantined(&self) -> Pending<()> {
-        let slot = self.own.clone();
-        self.writer.run(move || slot.disown_all_quarantined())
-    }
-
-    fn owners(&self) -> Pending<Vec<String>> {
-        let slot = self.own.clone();
-        self.writer.run(move || slot.owners())
-    }
-
-    fn set_owner(&self, name: String) -> Pending<()> {
-        let slot = self.own.clone();
-        self.writer.run(move || slot.set_owner(&name))
+        self.writer.run(move || {
+            slot.close();
+            Ok(())
+        })
     }
 
     fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>> {
@@ -223,15 +200,6 @@ impl From<rust_rocksdb::Error> for EngineError {
             Self::Corrupt(message)
         } else {
             Self::Io(message)
-        }
-    }
-}
-
-impl From<std::io::Error> for EngineError {
-    fn from(error: std::io::Error) -> Self {
-        match error.kind() {
-            std::io::ErrorKind::StorageFull | std::io::ErrorKind::QuotaExceeded => Self::DiskFull,
-            _ => Self::Io(error.to_string()),
         }
     }
 }

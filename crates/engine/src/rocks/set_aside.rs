@@ -12,16 +12,15 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use rust_rocksdb::DB;
 
 use super::usage::Usage;
 use super::values::ValueFiles;
 use crate::Result;
+use crate::custody::folders;
 
-/// The folders are named by this, a hyphen and a number.
-pub(super) const PREFIX: &str = "set-aside";
 /// The last bytes of a table.
 const TABLE_MAGIC: u64 = 0x88e2_41b7_85f4_cff7;
 
@@ -40,7 +39,7 @@ pub(super) fn unknown_files(index: &DB, store: &Path, has_values: bool) -> Resul
     if tables.iter().all(|table| is_whole(table).is_ok_and(|is_whole| !is_whole)) {
         return Ok(());
     }
-    let folder = new_folder(store.parent().expect("a store is in the engine's folder"))?;
+    let folder = folders::create_leftovers(store)?;
     let there = |path: &Path| folder.join(path.file_name().expect("it is a file"));
     if has_values {
         let (known, values) = (Usage::load_files(index)?, ValueFiles::open(store)?);
@@ -68,12 +67,4 @@ fn is_whole(table: &Path) -> io::Result<bool> {
     let Some(offset) = file.metadata()?.len().checked_sub(8) else { return Ok(false) };
     file.read_exact_at(&mut end, offset)?;
     Ok(end == TABLE_MAGIC.to_le_bytes())
-}
-
-fn new_folder(parent: &Path) -> io::Result<PathBuf> {
-    let mut paths = (1..).map(|number: u64| parent.join(format!("{PREFIX}-{number}")));
-    let free = paths.find(|path| !path.exists()).expect("the names never end");
-    fs::create_dir(&free)?;
-    File::open(parent)?.sync_all()?;
-    Ok(free)
 }

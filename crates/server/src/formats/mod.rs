@@ -5,6 +5,7 @@
 //! | `identity`, `register` | [twin files](crate::twin_file) | [`node`], [`cluster_state`], [`lineage`] |
 //! | `log-frame`, `log-index` | [log segments](crate::log::segment) | [`log`] |
 //! | `manifest` | the engine's metadata | [`storage`] |
+//! | `store-header` | each store's header | [`storage`] |
 //! | `known-node` | system keys | [`known_node`] |
 //! | `shard`, `shard-map` | system keys | [`ledgerline_protocol::shard_map`], as clients read them |
 //!

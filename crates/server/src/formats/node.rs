@@ -23,13 +23,15 @@ pub struct IdentityLayout<F = FoundingLayout> {
     state: Option<ClusterStateLayout<F>>,
     stopped_by: Vec<F>,
     contacts: Vec<String>,
+    has_adopted_stores: bool,
 }
 
 type SixthIdentityLayout = (u64, Option<u64>, u64, Option<ClusterStateLayout<SixthFoundingLayout>>);
 
 impl<F: LoadFounding> IdentityLayout<F> {
     fn load(self) -> Option<Identity> {
-        let Self { cluster, founding, node, state, stopped_by, contacts } = self;
+        let Self { cluster, founding, node, state, stopped_by, contacts, has_adopted_stores } =
+            self;
         Some(Identity {
             cluster: ClusterId(cluster),
             founding: founding.map(FoundingId),
@@ -40,6 +42,7 @@ impl<F: LoadFounding> IdentityLayout<F> {
             },
             stopped_by: stopped_by.into_iter().map(F::load).collect::<Option<_>>()?,
             contacts: contacts.into_iter().map(Address::new).collect(),
+            has_adopted_stores,
         })
     }
 }
@@ -50,7 +53,15 @@ impl Stored for Identity {
     type Layout = IdentityLayout;
 
     fn to_layout(&self) -> IdentityLayout {
-        let Self { cluster, founding, node, cluster_state, stopped_by, contacts } = self;
+        let Self {
+            cluster,
+            founding,
+            node,
+            cluster_state,
+            stopped_by,
+            contacts,
+            has_adopted_stores,
+        } = self;
         IdentityLayout {
             cluster: cluster.0,
             founding: founding.map(|id| id.0),
@@ -58,6 +69,7 @@ impl Stored for Identity {
             state: cluster_state.as_deref().map(Into::into),
             stopped_by: stopped_by.iter().map(Into::into).collect(),
             contacts: contacts.iter().map(Address::to_string).collect(),
+            has_adopted_stores: *has_adopted_stores,
         }
     }
 
@@ -68,8 +80,17 @@ impl Stored for Identity {
     fn decode_earlier(version: u8, layout: &[u8]) -> Option<Result<Self, FormatError>> {
         (version == 6).then(|| {
             let load = |(cluster, founding, node, state): SixthIdentityLayout| {
-                let (stopped_by, contacts) = Default::default();
-                IdentityLayout { cluster, founding, node, state, stopped_by, contacts }.load()
+                let (stopped_by, contacts, has_adopted_stores) = Default::default();
+                IdentityLayout {
+                    cluster,
+                    founding,
+                    node,
+                    state,
+                    stopped_by,
+                    contacts,
+                    has_adopted_stores,
+                }
+                .load()
             };
             let identity = codec::decode(layout).ok().and_then(load);
             identity.ok_or(FormatError::Malformed { name: Self::NAME, version })

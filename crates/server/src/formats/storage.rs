@@ -1,15 +1,16 @@
-//! The metadata that storage keeps in its engine.
+//! The metadata that storage keeps in its engine, and in each store's header.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_protocol::{
-    KeyRange, Version, codec,
+    ClusterId, FoundingId, KeyRange, NodeId, Version, codec,
     stored::{FormatError, Stored},
 };
 use serde::{Deserialize, Serialize};
 
 use super::ids::BatchIdLayout;
+use crate::storage::StoreHeader;
 use crate::storage::parts::{Manifest, Operations};
 
 #[derive(Serialize, Deserialize)]
@@ -80,5 +81,30 @@ impl Stored for Manifest {
                 });
             manifest.ok_or(FormatError::Malformed { name: Self::NAME, version })
         })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct StoreHeaderLayout {
+    cluster: u64,
+    node: u64,
+    founding: Option<u64>,
+}
+
+impl Stored for StoreHeader {
+    const NAME: &'static str = "store-header";
+    const VERSION: u8 = 1;
+    type Layout = StoreHeaderLayout;
+
+    fn to_layout(&self) -> StoreHeaderLayout {
+        let Self { cluster, node, founding } = self;
+        StoreHeaderLayout { cluster: cluster.0, node: node.0, founding: founding.map(|id| id.0) }
+    }
+
+    fn from_layout(
+        StoreHeaderLayout { cluster, node, founding }: StoreHeaderLayout,
+    ) -> Option<Self> {
+        let founding = founding.map(FoundingId);
+        Some(Self { cluster: ClusterId(cluster), node: NodeId(node), founding })
     }
 }

@@ -41,6 +41,7 @@ use crate::{
         segment_name::SegmentName,
     },
     node::Identity,
+    storage::StoreHeader,
     storage::parts::{Manifest, Operations, SizeSample, encode_manifest},
     twin_file,
 };
@@ -229,6 +230,7 @@ fn identity() {
         node: NodeId(12),
         stopped_by: cluster_state.iter().map(|_| founding(14)).collect(),
         contacts: cluster_state.iter().map(|_| process(13).address).collect(),
+        has_adopted_stores: cluster_state.is_some(),
         cluster_state,
     };
     let file = twin_file::encode(5, &identity(None));
@@ -246,6 +248,12 @@ fn an_identity_of_version_6_keeps_its_parent_and_the_rest_of_its_cluster_state()
         Founding { branches, forced_generation: Some(16), ..Founding::bare(FoundingId(13)) };
     let expected = ClusterState { founding, ..ClusterState::clone(&cluster_state(30)) };
     assert_eq!(identity.cluster_state.as_deref(), Some(&expected));
+}
+
+#[test]
+fn store_header() {
+    let header = |founding| StoreHeader { cluster: ClusterId(11), node: NodeId(12), founding };
+    check(&[header(None), header(Some(FoundingId(13)))], &[]);
 }
 
 #[test]

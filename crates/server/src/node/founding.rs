@@ -70,10 +70,6 @@ impl Node {
                 != Some(cluster_state.founding.id)
             {
                 identity.stopped_by.clear();
-                let forced = |it: &ClusterState| it.founding.forced_generation;
-                if host.cluster_state().and_then(|old| forced(&old)) != forced(&cluster_state) {
-                    host.inherited.mark_all().await;
-                }
                 self.save_both_copies(&mut file, &identity).await;
                 probe("node: moved to a new founding");
                 tracing::warn!(founding = %cluster_state.founding.id, "the cluster goes on as a new founding: restarting");

@@ -1,19 +1,15 @@
 //! Whose data a folder holds.
 //!
 //! The identity's twin files say so, and both can be damaged. So the *name* of an empty file, the
-//! label, repeats the cluster, the founding and the node id. A node whose identity is damaged goes on
-//! under that id, since under a new one it would own no shard, and erase its store. So does one whose
-//! identity has been removed, if it has a store, even one that cannot be opened. A store never runs under a
-//! new id, and a folder with neither identity nor label is used only if it holds no data that can be read.
-//! A store there that cannot be read may be of any cluster, so it is moved out of the way, and never deleted.
-//!
-//! Stores do not say whose they are either, so the engine's folder has a label of its own.
+//! label, repeats the cluster, the founding and the node id, and each store has a header of its own.
+//! A node that has lost its identity goes on as the node of its stores, unless the label contradicts them.
+//! With no store it is a new node, and with no label either it must hold no data at all.
 
 use std::{io, sync::Arc};
 
-use ledgerline_engine::Engine;
+use ledgerline_engine::{Custody, Listing, Place};
 use ledgerline_protocol::{
-    Address, ClusterId, ClusterState, Founding, FoundingId, NodeId, Release,
+    Address, ClusterId, ClusterState, Founding, FoundingId, NodeId, Release, stored::FormatError,
 };
 use ledgerline_runtime::{Disk, Runtime};
 
@@ -22,12 +18,14 @@ use crate::{
     coordinator::acceptor::Register,
     halt::Unreadable,
     log::segment_name::SegmentName,
-    storage::{self, Stores},
+    storage::{StoreHeader, Survey, SurveyError},
     twin_file::TwinFile,
 };
 
 const LABEL_PREFIX: &str = "founding-";
 const NODE_INFIX: &str = "-node-";
+/// Files of 7f152596, whose job a store's header does now.
+const OLD_MARK_PREFIX: &str = "inherited-";
 
 /// What a node remembers of itself.
 pub(crate) struct Identity {
@@ -43,13 +41,16 @@ pub(crate) struct Identity {
     pub stopped_by: Vec<Founding>,
     /// The addresses of recent coordinators and logs, newest first. A forced recovery needs such a log.
     pub contacts: Vec<Address>,
+    /// Whether the stores that an earlier release left have been given their headers. From then on, a store
+    /// without one has come from elsewhere.
+    pub has_adopted_stores: bool,
 }
 
 impl Identity {
     pub(super) async fn load(
         runtime: &Runtime,
         disk: &dyn Disk,
-        engine: &dyn Engine,
+        stores: &dyn Custody,
         expected: ClusterId,
         release: &Release,
     ) -> Result<(TwinFile<Self>, Self), NodeError> {
@@ -58,29 +59,39 @@ impl Identity {
         let is_saved = saved.is_some();
         let mut identity = saved.unwrap_or_else(|| {
             let node = NodeId(runtime.random());
-            let (founding, cluster_state, stopped_by, contacts) = Default::default();
-            Self { cluster: expected, founding, node, cluster_state, stopped_by, contacts }
+            let (founding, cluster_state, stopped_by, contacts, has_adopted_stores) =
+                Default::default();
+            Self {
+                cluster: expected,
+                founding,
+                node,
+                cluster_state,
+                stopped_by,
+                contacts,
+                has_adopted_stores,
+            }
         });
+        // A disk that fails must not keep a node that knows itself from starting.
+        let listing = match stores.list().await {
+            Err(error) if !is_saved => return Err(io::Error::other(error).into()),
+            listing => listing.ok(),
+        };
+        let found = listing.as_ref().filter(|_| !is_saved).map(Found::among).transpose()?;
         let labels = Vec::from_iter(names.iter().filter_map(|name| parse_label(name)));
-        match (identity.founding, &labels[..]) {
-            (None, &[(cluster, founding)]) => {
+        match (identity.founding, &labels[..], found) {
+            (None, &[(cluster, founding)], _) => {
                 (identity.cluster, identity.founding) = (cluster, Some(founding));
             }
-            (None, _) if !is_saved => {
-                if has_log_or_register(disk, &names).await? {
-                    return Err(NodeError::DataWithoutIdentity);
-                }
-                match storage::find_stores(engine).await? {
-                    Stores::Usable => return Err(NodeError::DataWithoutIdentity),
-                    Stores::Unusable => {
-                        engine.disown_quarantined().await.map_err(io::Error::other)?;
-                        tracing::warn!(
-                            "the data folder has a store that cannot be opened, and nothing says whose it is: \
-                             it stays in `storage/unknown-*` until you delete it"
-                        );
+            (None, _, Some(found)) => {
+                let data = match found {
+                    _ if has_log_or_register(disk, &names).await? => {
+                        Some("a log or a register".into())
                     }
-                    Stores::None => {}
-                }
+                    Found::Named(header) => Some(format!("the store of {header}")),
+                    Found::Nameless => Some("a store".into()),
+                    Found::Nothing => None,
+                };
+                data.map_or(Ok(()), |data| Err(NodeError::DataWithoutIdentity { data }))?;
             }
             _ => {}
         }
@@ -89,18 +100,29 @@ impl Identity {
         }
         // Before anything is written, and before any role opens its files.
         identity.raise_cluster_version(runtime, &mut file, release).await?;
-        if !is_saved {
-            match former_id(&names, engine).await? {
-                // Saved with the next cluster state. Until then each start finds the identity lost.
-                Some(node) => identity.node = node,
-                // It has no store. A label that is left must go before the id is saved.
-                None => {
-                    engine.set_owner(identity.owner()).await.map_err(io::Error::other)?;
-                    file.save(&identity).await?
-                }
+        // A former id is saved with the next cluster state. Until then each start finds the identity lost.
+        let labelled = names.iter().find_map(|name| labelled_node(name));
+        match found {
+            Some(Found::Named(header)) => identity.node = labelled.unwrap_or(header.node),
+            Some(Found::Nameless) => {
+                identity.node = labelled.ok_or(NodeError::StoreWithoutNodeId)?
             }
+            Some(Found::Nothing) => {
+                identity.has_adopted_stores = true;
+                file.save(&identity).await?;
+            }
+            None => {}
         }
-        identity.claim_stores(engine, is_saved).await?;
+        if let Some(listing) = listing
+            && identity.claim_stores(stores, listing).await?
+            && !std::mem::replace(&mut identity.has_adopted_stores, true)
+            && is_saved
+        {
+            _ = file.save(&identity).await;
+        }
+        for name in names.iter().filter(|name| name.starts_with(OLD_MARK_PREFIX)) {
+            _ = disk.remove(name).await;
+        }
         // An older release keeps no label. A full disk must not keep the node from starting.
         _ = identity.replace_labels(disk, &names).await;
         Ok((file, identity))
@@ -127,31 +149,33 @@ impl Identity {
         Ok(())
     }
 
-    fn owner(&self) -> String {
-        format!("cluster-{}{NODE_INFIX}{}", self.cluster, self.node)
+    /// Refuses another node's live store, and says whether all the node's own have their headers now.
+    async fn claim_stores(
+        &self,
+        stores: &dyn Custody,
+        listing: Listing,
+    ) -> Result<bool, NodeError> {
+        let Some(mut survey) = self.survey(listing)? else { return Ok(false) };
+        if survey.check_layouts(stores).await.map_err(io::Error::from)? {
+            let Ok(listing) = stores.list().await else { return Ok(false) };
+            let Some(again) = self.survey(listing)? else { return Ok(false) };
+            survey = again;
+        }
+        // A full disk must not keep the node from starting.
+        Ok(survey.adopt(stores).await.is_ok() && survey.mend(stores).await.is_ok())
     }
 
-    /// Refuses stores of another node, which may be of an earlier founding. If the id is only a guess, they
-    /// need only be of this cluster.
-    async fn claim_stores(&self, engine: &dyn Engine, is_id_saved: bool) -> Result<(), NodeError> {
-        // A disk that fails must not keep the node from starting.
-        let Ok(owners) = engine.owners().await else { return Ok(()) };
-        let expected = self.owner();
-        // A guess is not written down, or the stores would be refused once the true id is back.
-        let any_node = format!("cluster-{}", self.cluster);
-        let is_of_cluster = |it: &String| it.split(NODE_INFIX).next() == Some(&any_node);
-        match owners.iter().find(|it| **it != expected && **it != any_node) {
-            Some(_) if !is_id_saved && owners.iter().all(is_of_cluster) => {
-                engine.set_owner(any_node).await.map_err(io::Error::other)?
-            }
-            Some(found) => return Err(NodeError::ForeignStore { found: found.clone(), expected }),
-            // An older release keeps no label. A full disk must not keep the node from starting.
-            None if owners.is_empty() => {
-                _ = engine.set_owner(if is_id_saved { expected } else { any_node }).await
-            }
-            None => {}
+    /// `None` if the disk does not give a header.
+    fn survey(&self, listing: Listing) -> Result<Option<Survey>, NodeError> {
+        let own = StoreHeader { cluster: self.cluster, node: self.node, founding: self.founding };
+        match Survey::of(listing, own, self.cluster_state.as_deref(), !self.has_adopted_stores) {
+            Ok(survey) => match survey.refusal {
+                Some(why) => Err(NodeError::ForeignStore { own: own.to_string(), why }),
+                None => Ok(Some(survey)),
+            },
+            Err(SurveyError::Disk(_)) => Ok(None),
+            Err(SurveyError::NotUnderstood(reason)) => Err(not_understood(reason).into()),
         }
-        Ok(())
     }
 
     pub(super) async fn save_label(&self, disk: &dyn Disk) -> io::Result<()> {
@@ -185,17 +209,34 @@ fn labelled_node(name: &str) -> Option<NodeId> {
     u64::from_str_radix(node, 16).ok().map(NodeId)
 }
 
-/// The id under which a node with no intact identity goes on, unless it is to be a new one.
-async fn former_id(names: &[String], engine: &dyn Engine) -> Result<Option<NodeId>, NodeError> {
-    let labelled = names.iter().find_map(|name| labelled_node(name));
-    if labelled.is_some() && names.iter().any(|name| name.starts_with("identity.")) {
-        return Ok(labelled);
+/// What the stores say of a node that has lost its identity.
+#[derive(Clone, Copy)]
+enum Found {
+    Nothing,
+    Nameless,
+    /// The live store's header, or else that of the next.
+    Named(StoreHeader),
+}
+
+impl Found {
+    fn among(listing: &Listing) -> io::Result<Self> {
+        let mut found = Self::Nothing;
+        for (_, header) in listing.stores.iter().filter(|it| !matches!(it.0, Place::Unknown(_))) {
+            match header.clone().map_err(io::Error::other)? {
+                Some(header) => {
+                    return Ok(Self::Named(
+                        StoreHeader::decode(&header).map_err(not_understood)?.1,
+                    ));
+                }
+                None => found = Self::Nameless,
+            }
+        }
+        Ok(found)
     }
-    let is_labelled = names.iter().any(|name| parse_label(name).is_some());
-    if is_labelled && storage::find_stores(engine).await? != Stores::None {
-        return labelled.map(Some).ok_or(NodeError::StoreWithoutNodeId);
-    }
-    Ok(None)
+}
+
+fn not_understood(reason: FormatError) -> io::Error {
+    Unreadable::new(StoreHeader::NAME_IN_ERRORS, reason).into()
 }
 
 /// Another release's data is an error.

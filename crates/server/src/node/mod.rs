@@ -55,7 +55,6 @@ use crate::{
     distributor,
     health::{probes, stalls},
     host::Host,
-    inherited::Inherited,
     log::Log,
     memory::Share,
     proxy::ClientLines,
@@ -78,20 +77,16 @@ pub async fn run(
     handle: NodeHandle,
 ) -> Result<Exit, NodeError> {
     let NodeOptions { cluster, address, machine, zone, class, settings } = options;
-    let Hardware { runtime, listener, disk, engine, object_stores } = hardware;
+    let Hardware { runtime, listener, disk, stores, object_stores } = hardware;
     let release = Release::speaking(runtime.protocols());
-    let (file, identity) = Identity::load(&runtime, &*disk, &*engine, cluster.id, &release).await?;
+    let (file, identity) = Identity::load(&runtime, &*disk, &*stores, cluster.id, &release).await?;
     let (rpc, mut loopback) = Rpc::with_loopback(runtime.clone(), cluster.id, address.clone());
     identity.founding.inspect(|&founding| rpc.cluster_identity().join(founding));
     let has_lost_identity = file.is_empty();
-    if has_lost_identity && identity.founding.is_some() {
-        address::check_labelled_id(rpc.separate(), &cluster, identity.node, &address).await?;
-    }
     let process = Process { address, machine, boot: BootId::new(identity.node, runtime.random()) };
     let info = NodeInfo { id: identity.node, process, class, zone, release };
     tracing::info!(node = %info.id, boot = %info.process.boot, release = info.release.name, "starting");
-    let inherited = Inherited::load(runtime.clone(), disk.clone()).await?;
-    let host = Rc::new(new_host(rpc, info, settings, inherited, handle.storage_lag.clone()));
+    let host = Rc::new(new_host(rpc, info, settings, handle.storage_lag.clone()));
     identity.cluster_state.iter().for_each(|cluster_state| host.learn(cluster_state.clone()));
     identity.stopped_by.iter().for_each(|founding| host.rpc.cluster_identity().hear_of(founding));
 
@@ -99,8 +94,14 @@ pub async fn run(
         let coordinator =
             Coordinator::start(host.clone(), tasks.clone(), &*disk, has_lost_identity).await?;
         let database = Database::attach(host.rpc.clone(), host.view.clone());
-        let storage =
-            Storage::start(host.clone(), tasks.clone(), database.clone(), engine, disk.clone());
+        let storage = Storage::start(
+            host.clone(),
+            tasks.clone(),
+            database.clone(),
+            stores,
+            !identity.has_adopted_stores,
+            disk.clone(),
+        );
         let node = Rc::new(Node {
             coordinator,
             controller: Signal::default(),
@@ -154,13 +155,7 @@ pub async fn run(
     .await
 }
 
-fn new_host(
-    rpc: Rpc,
-    info: NodeInfo,
-    settings: Settings,
-    inherited: Inherited,
-    storage_lag: Signal<Duration>,
-) -> Host {
+fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Duration>) -> Host {
     let directives = Directives {
         hold: Duration::ZERO,
         failure_timeout: settings.failure_timeout,
@@ -194,7 +189,6 @@ fn new_host(
         directives: Signal::new(directives),
         controller: Signal::default(),
         lost: Signal::default(),
-        inherited,
         halt: Default::default(),
         stalls: Cell::default(),
         present_stall: Cell::default(),

@@ -2,13 +2,13 @@
 
 use std::{io, rc::Rc, sync::Arc};
 
-use ledgerline_engine::Engine;
+use ledgerline_engine::Custody;
 use ledgerline_protocol::{
     Address, ClusterFile, ClusterId, Machine, Zone, release::Incompatible, status::NodeClass,
 };
 use ledgerline_runtime::{Disk, Listener, ObjectStores, Runtime};
 
-use crate::{Settings, halt::Reason};
+use crate::{Settings, halt::Reason, storage::Stranger};
 
 pub struct NodeOptions {
     pub cluster: ClusterFile,
@@ -25,7 +25,7 @@ pub struct Hardware {
     pub runtime: Runtime,
     pub listener: Box<dyn Listener>,
     pub disk: Arc<dyn Disk>,
-    pub engine: Rc<dyn Engine>,
+    pub stores: Rc<dyn Custody>,
     pub object_stores: Arc<dyn ObjectStores>,
 }
 
@@ -48,26 +48,21 @@ pub enum NodeError {
     )]
     WrongCluster { found: ClusterId, expected: ClusterId },
     #[error(
-        "the data folder has a store, a log or a register, but no intact `identity.0` or \
-         `identity.1`, and no `founding-` file, to say whose it is: put one back, or erase the whole folder"
+        "the data folder has {data}, but no intact `identity.0` or `identity.1`, and no `founding-` file: \
+         put one back, or erase the whole folder"
     )]
-    DataWithoutIdentity,
+    DataWithoutIdentity { data: String },
     #[error(
-        "the data folder has a store, but no intact `identity.0` or `identity.1`, and its `founding-` \
-         file names no node: add `-node-ID` to that name, with the id that this node logged at its \
-         last start, or remove the folder `storage` if other nodes have its shards"
+        "the data folder has a store without a header, no intact `identity.0` or `identity.1`, and a \
+         `founding-` file that names no node: add `-node-ID` to that name, with the id that this node logged \
+         at its last start, or remove the folder `storage` if other nodes have its shards"
     )]
     StoreWithoutNodeId,
     #[error(
-        "the folder `storage` is of {found}, but this is {expected}: put this node's own back, or move \
-         that one away. If you know that it has the data of this very cluster, remove its file `owner-{found}`"
+        "this is {own}, and the folder `storage/live` is not its own, since {why}. It is left as it is: \
+         put this node's own back, or move that one out of the data folder"
     )]
-    ForeignStore { found: String, expected: String },
-    #[error(
-        "the data folder has no intact `identity.0` or `identity.1`, and its `founding-` file names the \
-         node that runs at {address}: after `-node-`, put the id that this node logged at its last start"
-    )]
-    IdTaken { address: Address },
+    ForeignStore { own: String, why: Stranger },
     #[error(
         "another node, on machine {machine}, already answers at {address}: \
          give each node an --address of its own"

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::poll_immediate;
 use ledgerline_client::Database;
 use ledgerline_protocol::messages::log::{ChunkedCommit, Entry};
-use ledgerline_protocol::{BatchNumber, ClusterState, Mutation, Mutations, Version};
+use ledgerline_protocol::{BatchNumber, ClusterState, Mutation, Mutations, Relation, Version};
 use ledgerline_runtime::{Instant, Signal, probe, race, yield_now};
 
 use super::applier::Applier;
@@ -66,7 +66,20 @@ impl<'s> Follower<'s> {
         let lost = self.give_up_on_lost_entry(&lost_after, database);
         let following = self.follow_logs(&lost_after, database);
         // The first is asked first, so no entry of one history is applied on top of another.
-        race(self.give_up_on_dropped_history(database), race(following, lost)).await
+        let other = self.shared.host.wait_for_cluster_state(|it| self.ending_by_lineage(it));
+        race(race(other, self.give_up_on_dropped_history(database)), race(following, lost)).await
+    }
+
+    /// Why the store cannot go on, if it is past the point where the node's history has left its own.
+    fn ending_by_lineage(&self, cluster_state: &ClusterState) -> Option<Ending> {
+        match self.shared.lineage(cluster_state)? {
+            Relation::Same | Relation::Ancestor => None,
+            Relation::Superseded => {
+                tracing::warn!("storage has commits that its cluster's history has dropped");
+                Some(Ending::Trimmed)
+            }
+            Relation::Successor | Relation::Rival | Relation::Unrelated => Some(Ending::Foreign),
+        }
     }
 
     /// A store that was out of reach during a forced recovery may have more than was kept.
@@ -92,35 +105,52 @@ impl<'s> Follower<'s> {
         Ending::Trimmed
     }
 
-    /// If both histories have leapt, only the logs can tell which one the store is of. To be called
-    /// once the `next` batch has come, which shows that the store's own number is committed.
+    /// To be called once the `next` batch has come, before that is applied.
     async fn check_position(&self, next: Version) -> Result<(), NoEntry> {
+        let Shared { host, own, is_position_checked, changed, .. } = self.shared;
+        let cluster_state = host.cluster_state().expect("it has named the logs");
+        if let Some(ending) = self.ending_by_lineage(&cluster_state) {
+            self.shared.end(ending);
+            return pending().await;
+        }
+        if !is_position_checked.get() && self.shared.lineage(&cluster_state).is_none() {
+            self.compare_with_logs(next, &cluster_state).await?;
+        }
+        is_position_checked.set(true);
+        own.join_founding(host).await;
+        changed.set(());
+        Ok(())
+    }
+
+    /// With no branch point to go by, only the logs can tell which history the store is of. That the `next`
+    /// batch has come shows that the store's own number is committed.
+    async fn compare_with_logs(
+        &self,
+        next: Version,
+        cluster_state: &ClusterState,
+    ) -> Result<(), NoEntry> {
         let (host, applied) = (&self.shared.host, self.shared.store.borrow().applied());
-        let was_forced = || host.cluster_state().is_some_and(|it| history::was_forced(&it));
-        let is_leap_from_it =
-            |it: Arc<ClusterState>| history::leap_after(applied, &it.founding).version == next;
-        if !self.shared.is_position_checked.get() && was_forced() {
-            match Box::pin(is_other_batch(host, applied)).await {
-                Ok(false) => {}
-                Ok(true) => {
-                    tracing::warn!("storage has commits that a forced recovery has dropped");
-                    return Err(NoEntry::Trimmed);
-                }
-                // A forced recovery has ended with the store's own batch.
-                Err(_) if host.cluster_state().is_some_and(is_leap_from_it) => {}
-                // The logs cannot tell, but another history would hardly come so close.
-                Err(_) if (1..=LEAP_MIN).contains(&next.since(applied.version)) => {}
-                Err(_) => {
-                    host.runtime.sleep(ASK_AGAIN_AFTER).await;
-                    return Err(NoEntry::Lost);
-                }
+        match is_other_batch(host, applied).await {
+            Ok(false) => Ok(()),
+            Ok(true) if !history::was_forced(cluster_state) => {
+                self.shared.end(Ending::Foreign);
+                pending().await
+            }
+            Ok(true) => {
+                tracing::warn!("storage has commits that a forced recovery has dropped");
+                Err(NoEntry::Trimmed)
+            }
+            // A forced recovery has ended with the store's own batch.
+            Err(_) if history::leap_after(applied, &cluster_state.founding).version == next => {
+                Ok(())
+            }
+            // The logs cannot tell, but another history would hardly come so close.
+            Err(_) if (1..=LEAP_MIN).contains(&next.since(applied.version)) => Ok(()),
+            Err(_) => {
+                host.runtime.sleep(ASK_AGAIN_AFTER).await;
+                Err(NoEntry::Lost)
             }
         }
-        self.shared.is_position_checked.set(true);
-        if let Some(slot) = self.shared.slot.filter(|_| self.shared.is_inherited()) {
-            Box::pin(host.inherited.unmark(slot)).await;
-        }
-        Ok(())
     }
 
     /// A snapshot has the version of a batch, or the last before that. If `entries`, which come next, pass
@@ -230,7 +260,9 @@ impl<'s> Follower<'s> {
             if self.shared.large_entry_since.get().is_some() {
                 self.shared.large_entry_since.set(None);
             }
-            self.check_position(entries[0].batch_id.version).await?;
+            if !self.shared.is_of_own_founding() {
+                Box::pin(self.check_position(entries[0].batch_id.version)).await?;
+            }
             self.check_snapshots(&entries)?;
             let last = entries.last().expect("the cursor has no end");
             self.delay_for_drill(last.batch_id.version).await;

@@ -17,6 +17,7 @@ mod assignment;
 mod cache;
 mod copy;
 mod follow;
+mod header;
 mod heads;
 mod holdings;
 mod hot_prefixes;
@@ -30,7 +31,9 @@ mod server;
 mod shared;
 mod size_sample;
 mod store;
+mod stores;
 mod surplus;
+mod survey;
 mod traffic;
 mod unreadable;
 mod watches;
@@ -43,7 +46,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_client::{Database, Options};
-use ledgerline_engine::{Direction, Engine, EngineError, Limit, Pending};
+use ledgerline_engine::{Custody, Direction, Engine, EngineError, Limit, Place};
 use ledgerline_protocol::messages::Request;
 use ledgerline_protocol::messages::storage::{
     Digest, Fetch, Get, Holdings, Measure, ReadError, Scan, Watch,
@@ -57,23 +60,26 @@ use ledgerline_runtime::{Disk, Signal, Tasks, probe, provoke, race};
 use self::assignment::Assignment;
 use self::cache::Cache;
 use self::copy::CopyLimiter;
+pub use self::header::{StoreHeader, Stranger};
 use self::persist::DISK_RETRY_AFTER;
-pub use self::persist::{Stores, find_stores};
 use self::quarantine::Quarantine;
 use self::reads::Read;
 use self::server::Server;
 use self::shared::Ending;
 use self::size_sample::SizeSample;
 use self::store::Manifest;
+use self::stores::Stores;
+pub(crate) use self::survey::{Survey, SurveyError};
 use crate::cursor;
 use crate::host::Host;
-use crate::inherited::Slot;
 use crate::memory::Share;
 
 pub struct Storage {
     host: Rc<Host>,
     tasks: Tasks,
     database: Database,
+    stores: Rc<Stores>,
+    /// That of the live store.
     engine: Rc<Cache>,
     assignment: Signal<Option<Assignment>>,
     copy_limiter: CopyLimiter,
@@ -94,18 +100,21 @@ impl Storage {
         host: Rc<Host>,
         tasks: Tasks,
         database: Database,
-        engine: Rc<dyn Engine>,
+        custody: Rc<dyn Custody>,
+        is_upgrading: bool,
         disk: Arc<dyn Disk>,
     ) -> Rc<Self> {
         let database = database.with_options(Options::system());
         let assignment = Signal::default();
         let share = host.settings.memory(Share::Cache) as u64;
-        let cache = Cache::new(engine, share.min(host.settings.cache_bytes_max) as usize);
+        let cache = Cache::new(custody.live(), share.min(host.settings.cache_bytes_max) as usize);
         tasks.spawn(cache.clone().keep_filling());
         let engine = Rc::new(cache);
+        let stores = Rc::new(Stores::new(host.clone(), custody, engine.clone(), is_upgrading));
         let quarantine = Quarantine::new(
             host.clone(),
             database.clone(),
+            stores.clone(),
             engine.clone(),
             disk,
             assignment.clone(),
@@ -114,6 +123,7 @@ impl Storage {
             host,
             tasks: tasks.clone(),
             database,
+            stores,
             engine,
             assignment,
             copy_limiter: CopyLimiter::default(),
@@ -249,7 +259,7 @@ impl Storage {
     async fn run(self: Rc<Self>) {
         let mut may_found = true;
         loop {
-            let quarantined = self.retry_forever(|| self.engine.quarantined()).await;
+            let quarantined = self.retry_forever(|| self.stores.quarantined()).await;
             let new = || self.server().ok();
             let ending = race(
                 self.quarantine.keep(&quarantined, &new),
@@ -257,12 +267,8 @@ impl Storage {
             )
             .await;
             tracing::warn!(reason = %ending, "storage quarantines its store, and starts afresh");
-            let is_first = self.quarantine.is_empty();
             self.quarantine.expect_store();
-            if is_first && !self.host.inherited.is_marked(Slot::Current) {
-                self.host.inherited.unmark(Slot::Quarantined).await;
-            }
-            self.retry_forever(|| self.engine.put_in_quarantine()).await;
+            self.retry_forever(|| self.stores.put_in_quarantine()).await;
         }
     }
 
@@ -278,11 +284,15 @@ impl Storage {
                 _ => None,
             };
             self.state.replace(State::Opening(error));
-            *may_found &= !matches!(ending, Ending::Emptied | Ending::Trimmed);
+            *may_found &= !matches!(ending, Ending::Emptied | Ending::Trimmed | Ending::Foreign);
             match &ending {
                 Ending::Emptied => {
                     probe("storage: gave up its last shard");
-                    self.retry_forever(|| self.engine.wipe()).await;
+                    self.retry_forever(|| self.stores.wipe()).await;
+                    continue;
+                }
+                Ending::Foreign => {
+                    self.retry_forever(|| self.stores.disown(Place::Live)).await;
                     continue;
                 }
                 Ending::Trimmed => {
@@ -307,7 +317,10 @@ impl Storage {
     }
 
     /// Repeats an operation on the engine until it succeeds. Only for when no server is running.
-    async fn retry_forever<T>(&self, attempt: impl Fn() -> Pending<T>) -> T {
+    async fn retry_forever<T, F>(&self, attempt: impl Fn() -> F) -> T
+    where
+        F: Future<Output = Result<T, EngineError>>,
+    {
         loop {
             match attempt().await {
                 Ok(done) => return done,
@@ -318,11 +331,17 @@ impl Storage {
     }
 
     async fn live(&self, may_found: bool) -> Result<Ending, Ending> {
+        let own = self.stores.live().await?;
         let metadata = persist::open(&self.host.halt, &*self.engine).await?;
+        self.stores.look_for_leftovers().await;
         self.state.replace(State::Opening(None));
         let manifest = match &metadata {
             Some(metadata) => persist::load_manifest(&self.host.halt, metadata).await?,
-            None => self.first_manifest(may_found).await,
+            None => {
+                let manifest = self.first_manifest(may_found).await;
+                own.join_founding(&self.host).await;
+                manifest
+            }
         };
         if !manifest.deferred.is_empty() {
             let error = "a store with deferred keys has been taken out of quarantine";
@@ -330,9 +349,9 @@ impl Storage {
         }
         let sizes = self.load_sizes().await?;
         Ok(Tasks::run(&self.host.runtime, async |tasks| {
-            let (host, engine) = (self.host.clone(), self.engine.clone());
+            let host = self.host.clone();
             let bytes = host.settings.memory(Share::Window);
-            let server = Server::new(host, tasks.clone(), engine, manifest, sizes, bytes, None);
+            let server = Server::new(host, tasks.clone(), own, manifest, sizes, bytes);
             self.state.replace(State::Serving(server.clone()));
             let is_copying_halted = self.quarantine.is_copying_halted.clone();
             server.run(&self.database, metadata, &self.assignment, is_copying_halted).await

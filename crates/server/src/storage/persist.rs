@@ -1,13 +1,11 @@
 //! Handing segments to the engine, and riding out a disk that is full or failing.
 
 use std::cell::RefCell;
-use std::io;
 use std::mem::take;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use ledgerline_engine::{Batch, Engine, EngineError};
 use ledgerline_protocol::BatchId;
 use ledgerline_protocol::stored::{self, FormatError};
@@ -17,12 +15,12 @@ use super::range_map::RangeSet;
 use super::shared::{Ending, Shared};
 use super::store::{Manifest, Source, Unwritten, early_clears, merged};
 use super::window::Segment;
-use crate::halt::{Halt, Unreadable};
+use crate::halt::Halt;
 
 pub const DISK_RETRY_AFTER: Duration = Duration::from_secs(1);
 const COLLECTING_TIME: Duration = Duration::from_secs(3);
 const ROWS_COUNTED_IN_A_STEP: usize = 1024;
-const STORE: &str = "a store in the folder `storage`";
+pub const STORE: &str = "a store in the folder `storage`";
 
 pub fn encode_manifest(manifest: &Manifest) -> Vec<u8> {
     stored::with_checksum(stored::encode(manifest))
@@ -38,41 +36,9 @@ pub async fn open(halt: &Halt, engine: &dyn Engine) -> Result<Option<Vec<u8>>, E
     halt.unless_understood(STORE, understood(engine.open().await)).await
 }
 
-/// The best that an engine has.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Stores {
-    None,
-    /// What only a person could salvage.
-    Unusable,
-    /// A store that would answer reads, if only from quarantine.
-    Usable,
-}
-
-/// Another release's store is an error.
-pub async fn find_stores(engine: &dyn Engine) -> io::Result<Stores> {
-    // `None` if the store is too damaged to be opened.
-    let has_data = async |engine: &dyn Engine| -> io::Result<Option<bool>> {
-        match understood(engine.open().await).map_err(|it| Unreadable::new(STORE, it))? {
-            Err(EngineError::Corrupt(_)) => Ok(None),
-            opened => Ok(Some(opened.map_err(io::Error::other)?.is_some())),
-        }
-    };
-    match has_data(engine).await? {
-        Some(true) => return Ok(Stores::Usable),
-        Some(false) => {}
-        None => engine.put_in_quarantine().await.map_err(io::Error::other)?,
-    }
-    let mut has_any = engine.has_set_aside().now_or_never().is_some();
-    for quarantined in engine.quarantined().await.map_err(io::Error::other)? {
-        if has_data(&*quarantined).await? == Some(true) {
-            return Ok(Stores::Usable);
-        }
-        has_any = true;
-    }
-    Ok(if has_any { Stores::Unusable } else { Stores::None })
-}
-
-fn understood<T>(opened: Result<T, EngineError>) -> Result<Result<T, EngineError>, FormatError> {
+pub fn understood<T>(
+    opened: Result<T, EngineError>,
+) -> Result<Result<T, EngineError>, FormatError> {
     match opened {
         Err(EngineError::UnknownLayout { found, known }) => {
             Err(FormatError::Version { name: "engine", found, known })

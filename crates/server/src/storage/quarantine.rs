@@ -35,7 +35,7 @@ use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, future::join_all};
 use ledgerline_client::Database;
-use ledgerline_engine::{Engine, EngineError};
+use ledgerline_engine::EngineError;
 use ledgerline_protocol::limits::COPIES;
 use ledgerline_protocol::messages::storage::{Digest, Fetch, Holdings, ReadError, Scan};
 use ledgerline_protocol::status::StorageReport;
@@ -52,6 +52,7 @@ use super::server::Server;
 use super::shared::Ending;
 use super::size_sample::SizeSample;
 use super::store::{Manifest, Store};
+use super::stores::{OwnStore, Stores};
 use crate::cursor;
 use crate::host::Host;
 use crate::memory::Share;
@@ -68,7 +69,8 @@ const CROWD: usize = 4;
 pub struct Quarantine {
     host: Rc<Host>,
     database: Database,
-    /// The engine of the new store, which keeps the old ones.
+    stores: Rc<Stores>,
+    /// The engine of the new store.
     engine: Rc<Cache>,
     /// The node's disk, which is only asked how full it is.
     disk: Arc<dyn Disk>,
@@ -95,12 +97,13 @@ impl Quarantine {
     pub fn new(
         host: Rc<Host>,
         database: Database,
+        stores: Rc<Stores>,
         engine: Rc<Cache>,
         disk: Arc<dyn Disk>,
         assignment: Signal<Option<Assignment>>,
     ) -> Self {
         let (is_copying_halted, states) = Default::default();
-        Self { host, database, engine, disk, assignment, is_copying_halted, states }
+        Self { host, database, stores, engine, disk, assignment, is_copying_halted, states }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -158,12 +161,12 @@ impl Quarantine {
     }
 
     /// Serves from `engines` until they are no longer needed, and then discards them. Never ends.
-    pub async fn keep<T>(&self, engines: &[Rc<dyn Engine>], new: NewServer<'_>) -> T {
+    pub async fn keep<T>(&self, engines: &[Rc<OwnStore>], new: NewServer<'_>) -> T {
         if !engines.is_empty() {
             self.states.replace(vec![State::Opening; engines.len()]);
             // A store that is not understood must stop the node before it can be discarded.
             for engine in engines {
-                if let Ok(Some(metadata)) = open(&self.host.halt, &**engine).await {
+                if let Ok(Some(metadata)) = open(&self.host.halt, &*engine.engine).await {
                     _ = load_manifest(&self.host.halt, &metadata).await;
                 }
             }
@@ -179,7 +182,7 @@ impl Quarantine {
         }
         self.states.take();
         loop {
-            self.engine.has_set_aside().await;
+            self.stores.has_leftovers().await;
             tracing::info!(
                 "storage keeps files that its index does not know, until it has caught up"
             );
@@ -190,7 +193,7 @@ impl Quarantine {
     }
 
     async fn discard(&self) {
-        while self.engine.discard_quarantined().await.is_err() {
+        while self.stores.discard_quarantined().await.is_err() {
             self.host.runtime.sleep(DISK_RETRY_AFTER).await;
         }
     }
@@ -294,10 +297,10 @@ impl Quarantine {
         std::mem::replace(&mut self.states.borrow_mut()[index], state)
     }
 
-    async fn serve(&self, index: usize, engine: &Rc<dyn Engine>) {
+    async fn serve(&self, index: usize, own: &Rc<OwnStore>) {
         let mut last = None;
         loop {
-            let (Ok(ending) | Err(ending)) = self.live(index, engine).await;
+            let (Ok(ending) | Err(ending)) = self.live(index, own).await;
             let was = self.set_state(index, State::Opening);
             if last.replace(ending.to_string()) != last {
                 let store = index + 1;
@@ -307,6 +310,9 @@ impl Quarantine {
                 (Ending::Trimmed, State::Serving(server)) => Some(server.persister.durable()),
                 (Ending::Engine(EngineError::Corrupt(_)) | Ending::Emptied, State::Opening) => {
                     Some(Manifest::of_all_keys())
+                }
+                (Ending::Foreign, _) => {
+                    self.stores.disown(own.place).await.ok().map(|()| Manifest::default())
                 }
                 _ => None,
             };
@@ -318,15 +324,14 @@ impl Quarantine {
         }
     }
 
-    async fn live(&self, index: usize, engine: &Rc<dyn Engine>) -> Result<Ending, Ending> {
-        let metadata = open(&self.host.halt, &**engine).await?.ok_or(Ending::Emptied)?;
+    async fn live(&self, index: usize, own: &Rc<OwnStore>) -> Result<Ending, Ending> {
+        let metadata = open(&self.host.halt, &*own.engine).await?.ok_or(Ending::Emptied)?;
         let manifest = load_manifest(&self.host.halt, &metadata).await?;
         Ok(Tasks::run(&self.host.runtime, async |tasks| {
-            let (host, engine, sizes) = (self.host.clone(), engine.clone(), SizeSample::new());
+            let (host, own, sizes) = (self.host.clone(), own.clone(), SizeSample::new());
             // They share one window, and all start again whenever one is added.
             let bytes = host.settings.memory(Share::Window) / self.states.borrow().len();
-            let server =
-                Server::new(host, tasks.clone(), engine, manifest, sizes, bytes, Some(index));
+            let server = Server::new(host, tasks.clone(), own, manifest, sizes, bytes);
             self.set_state(index, State::Serving(server.clone()));
             server.keep_up(&self.database, Some(metadata)).await
         })

@@ -14,7 +14,6 @@
 use std::rc::Rc;
 
 use ledgerline_client::Database;
-use ledgerline_engine::Engine;
 use ledgerline_protocol::messages::storage::{Measure, Measurement};
 use ledgerline_protocol::status::StorageReport;
 use ledgerline_protocol::{BatchId, KeyRange};
@@ -30,6 +29,7 @@ use super::reads::Reads;
 use super::shared::{Ending, Shared};
 use super::size_sample::SizeSample;
 use super::store::{Manifest, Store};
+use super::stores::OwnStore;
 use super::unreadable;
 use crate::host::Host;
 
@@ -45,15 +45,14 @@ impl Server {
     pub fn new(
         host: Rc<Host>,
         tasks: Tasks,
-        engine: Rc<dyn Engine>,
+        own: Rc<OwnStore>,
         manifest: Manifest,
         sizes: SizeSample,
         budget_bytes: usize,
-        quarantine_index: Option<usize>,
     ) -> Rc<Self> {
         let store =
             Store::new(manifest.clone(), sizes, host.settings.window_versions, budget_bytes);
-        let shared = Rc::new(Shared::new(host, engine, store, quarantine_index));
+        let shared = Rc::new(Shared::new(host, own, store));
         Rc::new(Self {
             reads: Rc::new(Reads::new(shared.clone(), tasks.clone())),
             shards: Rc::new(Shards::new(shared.clone())),
@@ -74,7 +73,12 @@ impl Server {
         let Self { shared, shards, .. } = &**self;
         shared.store.borrow_mut().stagger(shared.host.runtime.random_fraction());
         let copier = Copier::new(shared.clone(), shards.clone(), is_copying_halted);
-        self.tasks.spawn(copier.run(database.clone()));
+        let (shared, copying) = (shared.clone(), copier.run(database.clone()));
+        self.tasks.spawn(async move {
+            // No row of this founding's history goes into a store whose header names another.
+            shared.wait_for(|_| shared.is_of_own_founding().then_some(())).await;
+            copying.await
+        });
         let assignment = assignment.clone();
         self.spawn(async move |server| server.shards.follow_assignments(&assignment).await);
         self.keep_up(database, on_disk).await

@@ -6,17 +6,17 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use ledgerline_engine::{Engine, EngineError};
+use ledgerline_engine::{Engine, EngineError, Place};
 use ledgerline_protocol::messages::storage::ReadError;
-use ledgerline_protocol::{KeyRange, Version};
+use ledgerline_protocol::{ClusterState, KeyRange, Relation, Version, lineage::BranchPoint};
 use ledgerline_runtime::{Instant, Signal};
 
 use super::store::Store;
+use super::stores::OwnStore;
 use super::traffic::Traffic;
 use crate::health::verdicts::FAILURE_TIMEOUT_MAX;
 use crate::history;
 use crate::host::Host;
-use crate::inherited::Slot;
 
 /// A disk error costs a node its roles, so one failed read is only logged.
 const READ_ERROR_REPORTED_AFTER: Duration = Duration::from_secs(2);
@@ -29,6 +29,8 @@ pub enum Ending {
     Engine(#[from] EngineError),
     #[error("the logs no longer reach back to its data")]
     Trimmed,
+    #[error("it is of a history that this cluster never had")]
+    Foreign,
     #[error("its engine lost writes that were not durable yet")]
     RolledBack,
     #[error("it has no shards left")]
@@ -40,9 +42,8 @@ pub struct Shared {
     pub engine: Rc<dyn Engine>,
     /// Whether the engine is one that was quarantined, and is expected to have bad blocks.
     pub is_quarantined: bool,
-    /// Where the store's mark of a forced recovery is. Quarantined stores after the first have none.
-    pub slot: Option<Slot>,
-    /// Whether the store's position has been compared with the logs.
+    pub own: Rc<OwnStore>,
+    /// Whether the store's position is known to be in this founding's history.
     pub is_position_checked: Cell<bool>,
     /// The versions of the snapshots that were on disk ahead of that position, until the stream has
     /// reached them. A forced recovery may have kept the position, and dropped those.
@@ -69,17 +70,35 @@ struct FailingReads {
 }
 
 impl Shared {
-    /// Whether the store has followed nothing since a forced recovery that is over. One that has no
-    /// mark must show that again in each life.
+    /// Whether the store's header names the node's founding, as it does before it applies a batch of that.
+    pub fn is_of_own_founding(&self) -> bool {
+        self.own.founding().is_some_and(|it| self.host.rpc.founding() == Some(it))
+    }
+
+    /// What the store's commits are to the node's history. `None` if the founding's first recovery has yet
+    /// to decide that, or if an earlier release has not recorded it.
+    pub fn lineage(&self, cluster_state: &ClusterState) -> Option<Relation> {
+        let store = self.store.borrow();
+        // After a forced recovery, snapshots are judged one by one: see `doubtful_ranges`.
+        let snapshots =
+            store.held().entries().iter().filter(|_| !history::was_forced(cluster_state));
+        let newest = snapshots.map(|(_, it)| *it).fold(store.applied().version, Ord::max);
+        cluster_state.founding.compare_at(self.own.founding()?, newest)
+    }
+
+    /// Whether the store's position may be of another history, and so proves nothing to a recovery.
     pub fn is_inherited(&self) -> bool {
-        let Some(slot) = self.slot else { return self.may_be_of_dropped_history() };
-        self.host.inherited.is_marked(slot)
-            && self.host.cluster_state().is_some_and(|it| history::forced_to_end(&it).is_some())
+        let Some(cluster_state) = self.host.cluster_state() else { return false };
+        let branch = self.own.founding().and_then(|it| cluster_state.founding.branch_from(it));
+        match self.lineage(&cluster_state) {
+            Some(relation) => !matches!(relation, Relation::Same | Relation::Ancestor),
+            None if branch.is_some_and(|it| it.point == BranchPoint::Undecided) => false,
+            None => history::forced_to_end(&cluster_state).is_some(),
+        }
     }
 
     pub fn may_be_of_dropped_history(&self) -> bool {
         !self.is_position_checked.get()
-            && self.host.cluster_state().is_none_or(|it| history::was_forced(&it))
     }
 
     /// The held ranges whose snapshots may be of a dropped history, with their versions.
@@ -93,24 +112,17 @@ impl Shared {
         store.held().entries().iter().filter(|(_, it)| unchecked.contains(it)).cloned().collect()
     }
 
-    pub fn new(
-        host: Rc<Host>,
-        engine: Rc<dyn Engine>,
-        store: Store,
-        quarantine_index: Option<usize>,
-    ) -> Self {
+    pub fn new(host: Rc<Host>, own: Rc<OwnStore>, store: Store) -> Self {
+        let is_quarantined = own.place != Place::Live;
         let snapshots = store.held().entries().iter().map(|(_, version)| *version);
-        let is_sealed = |it| it == Store::SEALED && quarantine_index.is_some();
+        let is_sealed = |it| it == Store::SEALED && is_quarantined;
         let ahead = snapshots.filter(|it| *it > store.applied().version && !is_sealed(*it));
         let ahead = BTreeSet::from_iter(ahead);
         Self {
-            is_quarantined: quarantine_index.is_some(),
-            slot: match quarantine_index {
-                None => Some(Slot::Current),
-                Some(0) => Some(Slot::Quarantined),
-                Some(_) => None,
-            },
-            is_position_checked: Cell::new(false),
+            is_quarantined,
+            is_position_checked: Cell::new(
+                own.founding().is_some_and(|it| host.rpc.founding() == Some(it)),
+            ),
             unchecked_snapshots: RefCell::new(ahead),
             store: RefCell::new(store),
             changed: Signal::default(),
@@ -121,7 +133,8 @@ impl Shared {
             failing_reads: RefCell::default(),
             ending: Signal::default(),
             host,
-            engine,
+            engine: own.engine.clone(),
+            own,
         }
     }
 

@@ -1562,9 +1562,9 @@ fn slices_of_a_dropped_batch_are_not_served_and_the_older_rows_in_them_are_not_e
             // The shard is not taken for whole, and not given up while parts of it are served.
             assert!(!WriteOff::obstacles(&database, &cluster.file()).await.unwrap().is_empty());
             stores.iter().for_each(|store| cluster.cut_power(store));
-            for live in stores.iter().map(|store| engine_of(store)) {
-                let mut found = Vec::new();
-                for engine in live.quarantined().await.unwrap().into_iter().chain([live]) {
+            for store in &stores {
+                let (engines, mut found) = (store.nodes[0].drive.borrow().engines(), Vec::new());
+                for engine in engines {
                     engine.open().await.unwrap();
                     found.extend(engine.get_urgently(vec![b"k".to_vec()]).await.unwrap());
                 }
@@ -1617,8 +1617,8 @@ fn a_store_is_not_erased_on_the_word_of_a_map_that_a_forced_recovery_has_set_bac
             cluster.restore_power(last);
             cluster.sleep(20 * SECOND).await;
             cluster.cut_power(last);
-            let (live, mut found) = (drive.borrow().mount(&cluster.director).1, Vec::new());
-            for engine in live.quarantined().await.unwrap().into_iter().chain([live]) {
+            let (engines, mut found) = (drive.borrow().engines(), Vec::new());
+            for engine in engines {
                 engine.open().await.unwrap();
                 found.extend(engine.get_urgently(vec![b"k".to_vec()]).await.unwrap());
             }
@@ -1684,8 +1684,8 @@ fn sealed_slices_outlive_crashes_and_are_discarded_once_a_sound_replica_is_back(
         race(crash, read).await;
         for store in &stores {
             cluster.cut_power(store);
-            let (live, mut found) = (engine_of(store), Vec::new());
-            for engine in live.quarantined().await.unwrap().into_iter().chain([live]) {
+            let (engines, mut found) = (store.nodes[0].drive.borrow().engines(), Vec::new());
+            for engine in engines {
                 engine.open().await.unwrap();
                 found.extend(engine.get_urgently(vec![b"k".to_vec()]).await.unwrap());
             }

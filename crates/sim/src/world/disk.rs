@@ -18,7 +18,7 @@ use futures::{
     channel::oneshot,
     future::{BoxFuture, LocalBoxFuture},
 };
-use ledgerline_engine::{Engine, Fault, ModelDisk, Operation, Timing};
+use ledgerline_engine::{Custody, Engine, Fault, ModelDisk, Operation, Timing};
 use ledgerline_runtime::{Disk, File, probe};
 use parking_lot::Mutex;
 
@@ -115,9 +115,23 @@ impl Drive {
 
     /// The folder and the engine, as `process` is given them.
     pub fn mount(&self, process: &Process) -> (Arc<dyn Disk>, Rc<dyn Engine>) {
-        let timing = EngineTiming { folder: self.folder.clone(), cold_chance: self.cold_chance };
         let mount = Mount { folder: self.folder.clone(), process: process.clone() };
-        (Arc::new(mount), self.engine.engine(Rc::new(timing)))
+        (Arc::new(mount), self.stores().live())
+    }
+
+    pub fn stores(&self) -> Rc<dyn Custody> {
+        self.engine.custody(self.timing())
+    }
+
+    fn timing(&self) -> Rc<dyn Timing> {
+        Rc::new(EngineTiming { folder: self.folder.clone(), cold_chance: self.cold_chance })
+    }
+
+    /// Those of the quarantined stores, and then that of the live one.
+    #[cfg(test)]
+    pub fn engines(&self) -> Vec<Rc<dyn Engine>> {
+        let stores = self.quarantined_stores().into_iter().chain([self.engine.clone()]);
+        stores.map(|store| store.engine(self.timing())).collect()
     }
 
     pub fn crash(&self) {
@@ -284,8 +298,13 @@ impl Drive {
     }
 
     #[cfg(test)]
+    pub fn all_stores(&self) -> Vec<ModelDisk> {
+        [self.engine.stores(|_| true), vec![self.engine.clone()]].concat()
+    }
+
+    #[cfg(test)]
     pub fn disowned_stores(&self) -> Vec<ModelDisk> {
-        self.engine.disowned()
+        self.engine.stores(|place| matches!(place, ledgerline_engine::Place::Unknown(_)))
     }
 
     /// Only while no process has the drive mounted.
@@ -306,6 +325,18 @@ impl Drive {
         let files = image.files.iter().filter(|(name, _)| name.starts_with(prefix));
         let copies = files.map(|(name, file)| (name.clone(), Arc::new(file.clone().into())));
         self.folder.0.lock().files.extend(copies);
+    }
+
+    /// Copies the live store of `image` alone. Only while no process has the drive mounted.
+    #[cfg(test)]
+    pub fn copy_live_store(&self, image: &DiskImage, to: ledgerline_engine::Place) {
+        self.engine.copy_live_store(&image.engine, to);
+    }
+
+    /// See [`ModelDisk::remove_headers`]. Only while no process has the drive mounted.
+    #[cfg(test)]
+    pub fn remove_headers(&self, owner_files: &[String]) {
+        self.engine.remove_headers(owner_files);
     }
 
     /// Whether corruption is still on the drive, noticed or not.

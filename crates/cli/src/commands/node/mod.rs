@@ -188,7 +188,7 @@ impl Node {
             runtime,
             listener: Box::new(listener),
             disk,
-            engine: Rc::new(engine),
+            stores: Rc::new(engine.into_custody()),
             object_stores: Arc::new(RealStores::HASTY),
         };
         tokio::spawn(warn_once_started(handle.clone(), tls.is_some()));

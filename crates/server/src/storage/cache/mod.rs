@@ -25,7 +25,7 @@ use std::ops::{ControlFlow, Range};
 use std::rc::Rc;
 use std::sync::{Arc, Weak};
 
-use futures::{FutureExt, future::LocalBoxFuture};
+use futures::FutureExt;
 use ledgerline_engine::{
     Batch, Cached, Direction, Engine, KEY_END, Limit, Pending, Result, Rows, Visitor,
 };
@@ -166,38 +166,9 @@ impl Engine for Cache {
         .boxed_local()
     }
 
-    fn wipe(&self) -> Pending<()> {
+    fn close(&self) -> Pending<()> {
         self.0.begin_change(None);
-        self.0.engine.wipe()
-    }
-
-    fn put_in_quarantine(&self) -> Pending<()> {
-        self.0.begin_change(None);
-        self.0.engine.put_in_quarantine()
-    }
-
-    fn quarantined(&self) -> Pending<Vec<Rc<dyn Engine>>> {
-        self.0.engine.quarantined()
-    }
-
-    fn has_set_aside(&self) -> LocalBoxFuture<'static, ()> {
-        self.0.engine.has_set_aside()
-    }
-
-    fn discard_quarantined(&self) -> Pending<()> {
-        self.0.engine.discard_quarantined()
-    }
-
-    fn disown_quarantined(&self) -> Pending<()> {
-        self.0.engine.disown_quarantined()
-    }
-
-    fn owners(&self) -> Pending<Vec<String>> {
-        self.0.engine.owners()
-    }
-
-    fn set_owner(&self, name: String) -> Pending<()> {
-        self.0.engine.set_owner(name)
+        self.0.engine.close()
     }
 
     fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>> {

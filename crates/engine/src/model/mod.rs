@@ -1,5 +1,7 @@
 //! An in-memory engine for the simulator: deterministic, and as unhelpful as the contract allows.
 
+mod custody;
+
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
@@ -7,9 +9,12 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use futures::future::{LocalBoxFuture, ready};
+use futures::future::LocalBoxFuture;
 
-use crate::{Batch, Cached, Direction, Engine, EngineError, Limit, Pending, Result, Rows, Visitor};
+use crate::{
+    Batch, Cached, Direction, Engine, EngineError, Header, Limit, Pending, Place, Result, Rows,
+    Visitor,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Operation {
@@ -93,10 +98,10 @@ struct Disk {
     write_error: Option<EngineError>,
     /// Counts crashes and openings, so that work begun before one has no effect after it.
     epoch: u64,
-    /// The stores that were quarantined, oldest first.
-    quarantine: Vec<ModelDisk>,
-    disowned: Vec<ModelDisk>,
-    owner: Option<String>,
+    header: Option<Header>,
+    /// The live store has the others.
+    others: BTreeMap<Place, ModelDisk>,
+    owner_files: Vec<String>,
 }
 
 #[derive(Clone)]
@@ -121,51 +126,36 @@ impl ModelDisk {
         let mut disk = self.0.borrow_mut();
         let survivors = random % (disk.unsynced.len() as u64 + 1);
         disk.close(survivors as usize);
-        disk.quarantine.iter().for_each(|quarantine| quarantine.crash(random));
+        disk.others.values().for_each(|other| other.crash(random));
     }
 
     /// An independent disk that holds what is durable on this one now.
     pub fn snapshot(&self) -> Self {
         let mut copy = self.0.borrow().clone();
         copy.close(0);
-        copy.quarantine = copy.quarantine.iter().map(Self::snapshot).collect();
+        copy.others.values_mut().for_each(|other| *other = other.snapshot());
         Self(Rc::new(RefCell::new(copy)))
     }
 
     pub fn inject(&self, fault: Fault) {
         let mut disk = self.0.borrow_mut();
-        for quarantine in disk.quarantine.iter().filter(|_| !fault.is_damage()) {
-            quarantine.inject(fault.clone());
+        for other in disk.others.values().filter(|_| !fault.is_damage()) {
+            other.inject(fault.clone());
         }
         disk.faults.push(fault);
-    }
-
-    /// The stores in quarantine, oldest first. Damage reaches one only if it is injected there.
-    pub fn quarantined(&self) -> Vec<Self> {
-        self.0.borrow().quarantine.clone()
-    }
-
-    pub fn disowned(&self) -> Vec<Self> {
-        self.0.borrow().disowned.clone()
-    }
-
-    /// Adds what is durable in the live store of `other` to the quarantine, as an earlier run might have.
-    pub fn add_to_quarantine(&self, other: &Self) {
-        let store = other.snapshot().0.borrow_mut().take_store().expect("its device works");
-        self.0.borrow_mut().quarantine.push(Self(Rc::new(RefCell::new(store))));
     }
 
     /// Ends the faults that leave no damage behind.
     pub fn heal(&self) {
         let mut disk = self.0.borrow_mut();
         disk.faults.retain(Fault::is_lasting);
-        disk.quarantine.iter().for_each(Self::heal);
+        disk.others.values().for_each(Self::heal);
     }
 
     /// Whether injected corruption is still on the disk.
     pub fn is_corrupt(&self) -> bool {
-        let disk = self.0.borrow();
-        disk.faults.iter().any(Fault::is_damage) || disk.quarantine.iter().any(Self::is_corrupt)
+        self.0.borrow().faults.iter().any(Fault::is_damage)
+            || self.quarantined().iter().any(Self::is_corrupt)
     }
 }
 
@@ -189,7 +179,8 @@ impl Disk {
         let faults = self.faults.clone();
         self.faults.retain(|fault| !fault.is_damage());
         let (rows, metadata) = (std::mem::take(&mut self.rows), self.metadata.take());
-        Ok(Self { rows, metadata, faults, is_quarantined: true, ..Self::default() })
+        let header = self.header.take();
+        Ok(Self { rows, metadata, header, faults, is_quarantined: true, ..Self::default() })
     }
 
     fn put(&mut self, key: Vec<u8>, value: Option<Vec<u8>>) -> Option<Vec<u8>> {
@@ -336,44 +327,9 @@ impl Engine for ModelEngine {
         })
     }
 
-    fn wipe(&self) -> Pending<()> {
-        self.run(Operation::Open, |disk| disk.take_store().map(drop))
-    }
-
-    fn put_in_quarantine(&self) -> Pending<()> {
-        self.run(Operation::Open, |disk| {
-            let store = disk.take_store()?;
-            disk.quarantine.push(ModelDisk(Rc::new(RefCell::new(store))));
-            Ok(())
-        })
-    }
-
-    fn quarantined(&self) -> Pending<Vec<Rc<dyn Engine>>> {
-        let timing = self.timing.clone();
-        self.run(Operation::Open, move |disk| {
-            disk.check_device()?;
-            Ok(disk.quarantine.iter().map(|store| store.engine(timing.clone())).collect())
-        })
-    }
-
-    fn discard_quarantined(&self) -> Pending<()> {
-        self.run(Operation::Open, |disk| disk.check_device().map(|()| disk.quarantine.clear()))
-    }
-
-    fn disown_quarantined(&self) -> Pending<()> {
-        self.run(Operation::Open, |disk| {
-            disk.check_device().map(|()| disk.disowned.append(&mut disk.quarantine))
-        })
-    }
-
-    fn owners(&self) -> Pending<Vec<String>> {
-        let disk = self.disk.0.borrow();
-        ready(disk.check_device().map(|()| Vec::from_iter(disk.owner.clone()))).boxed_local()
-    }
-
-    fn set_owner(&self, name: String) -> Pending<()> {
-        let mut disk = self.disk.0.borrow_mut();
-        ready(disk.check_device().map(|()| disk.owner = Some(name))).boxed_local()
+    fn close(&self) -> Pending<()> {
+        self.disk.0.borrow_mut().close(0);
+        async { Ok(()) }.boxed_local()
     }
 
     fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>> {

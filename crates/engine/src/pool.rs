@@ -18,7 +18,7 @@ const IDLE_MAX: Duration = Duration::from_secs(2);
 type Job = Box<dyn FnOnce() + Send>;
 
 /// Starts jobs in the order given. Callers bound the queue, by bounding what they have pending.
-pub(super) struct Pool {
+pub(crate) struct Pool {
     name: &'static str,
     threads_max: usize,
     shared: Arc<Shared>,

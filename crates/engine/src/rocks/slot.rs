@@ -1,0 +1,68 @@
+//! The folder of one store, which may be open.
+
+use std::path::PathBuf;
+
+use parking_lot::RwLock;
+
+use super::budget::Budget;
+use super::sectors;
+use super::store::{Condition, Store};
+use crate::Result;
+use crate::custody::folders;
+
+pub(super) struct Slot {
+    pub path: PathBuf,
+    condition: Condition,
+    budget: Budget,
+    tidy: fn(),
+    /// Locked for writing only to open and close.
+    pub store: RwLock<Option<Store>>,
+}
+
+impl Slot {
+    pub fn live(path: PathBuf, budget: Budget, tidy: fn()) -> Self {
+        Self { path, condition: Condition::Sound, budget, tidy, store: RwLock::default() }
+    }
+
+    /// The slot of a damaged store beside this one. All `sharers` together get a quarter of the memory.
+    pub fn damaged(&self, path: PathBuf, sharers: usize) -> Self {
+        let budget = Budget { memory_bytes: self.budget.memory_bytes / 4 / sharers, ..self.budget };
+        Self { condition: Condition::Damaged, ..Self::live(path, budget, self.tidy) }
+    }
+
+    pub fn open(&self) -> Result<Option<Vec<u8>>> {
+        let mut open = self.store.write();
+        *open = None;
+        let attempt = || Store::open(&self.path, self.budget, self.condition, self.tidy);
+        let (store, metadata) = match self.condition {
+            Condition::Sound => {
+                folders::create_store(&self.path)?;
+                sectors::read(&self.path, attempt)?
+            }
+            Condition::Damaged => attempt()?,
+        };
+        *open = Some(store);
+        Ok(metadata)
+    }
+
+    pub fn close(&self) {
+        *self.store.write() = None;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn all_quarantined_stores_together_get_a_quarter_of_the_memory() {
+        let budget = Budget { memory_bytes: 240 << 20, disk_reserve_bytes: 0 };
+        let live = Slot::live(PathBuf::new(), budget, || ());
+        for sharers in 1..=6 {
+            assert_eq!(
+                live.damaged(PathBuf::new(), sharers).budget.memory_bytes * sharers,
+                60 << 20
+            );
+        }
+    }
+}
