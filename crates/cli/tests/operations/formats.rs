@@ -115,7 +115,10 @@ async fn each_part_of_an_old_folder_is_refused() {
         check_refuses_files(&plan, prefix, &words).await;
     }
     let (_dir, plan) = with_files("", "storage/live");
-    check_refuses_untouched_store(&plan, "live", &["storage", "version 1", IMPORT]).await;
+    let store = || files_named(&plan.data_dir(0).join("storage/live"), "");
+    let (before, outcome) = (store(), run(&plan.argv(0)[1..]).await);
+    assert!(!outcome.success && outcome.stderr.contains("has a store, but no"), "{outcome:#?}");
+    assert!(store() == before, "the store changed");
 }
 
 #[tokio::test]

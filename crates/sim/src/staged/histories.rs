@@ -870,11 +870,19 @@ fn a_store_does_not_serve_a_dropped_history_if_both_have_leapt() {
 /// The number that the store had reached happens to be the last that the logs have trimmed.
 #[test]
 fn a_store_does_not_serve_a_dropped_history_if_the_logs_cannot_give_its_own_batch() {
+    [true, false].into_iter().for_each(return_with_a_batch_that_is_trimmed);
+}
+
+/// Without a header the store names no founding, so no branch point tells about it.
+fn return_with_a_batch_that_is_trimmed(has_header: bool) {
     let mut scenario = Scenario::calm(14);
     scenario.machines[..10].fill(vec![NodeClass::Pipeline]);
     scenario.machines[10..].fill(vec![NodeClass::Storage]);
-    play(scenario, async |cluster, story| {
+    play(scenario, async move |cluster, story| {
         let ahead = leave_a_store_ahead(cluster, story, Some(Version(1 << 55))).await;
+        if !has_header {
+            ahead.nodes[0].drive.borrow().remove_headers(&["this-node".into()]);
+        }
         let database = force_recovery_without(cluster, story, &ahead).await;
         database.advance_version_past(Version(1 << 56)).await.unwrap();
         cluster.sleep(80 * SECOND).await;

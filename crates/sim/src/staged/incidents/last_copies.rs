@@ -154,13 +154,12 @@ fn a_node_with_the_label_of_one_that_is_down_does_not_erase_its_last_copy() {
 }
 
 #[test]
-fn a_store_that_cannot_be_opened_in_a_bare_folder_is_kept_whether_or_not_others_serve_every_shard()
-{
+fn a_nameless_store_is_kept_whether_or_not_others_serve_every_shard() {
     with_owners_and_spares(async |cluster, story, owners, _| {
         let node = &owners[0].nodes[0];
         owners[1..].iter().for_each(|owner| cluster.cut_power(owner));
         cluster.take_down(node);
-        node.drive.borrow().remove_files("");
+        node.drive.borrow().remove_headers(&[]);
         node.drive.borrow().corrupt_engine(Fault::CorruptMetadata);
         for _ in 0..2 {
             cluster.bring_up(node);
@@ -184,7 +183,7 @@ fn stores_of_unknown_nodes_hold_up_no_write_off() {
         owners.iter().for_each(|owner| cluster.destroy(owner));
         for node in spares.iter().map(|it| &it.nodes[0]) {
             cluster.take_down(node);
-            node.drive.borrow().remove_files("");
+            node.drive.borrow().remove_headers(&[]);
             node.drive.borrow().corrupt_engine(Fault::CorruptMetadata);
             cluster.bring_up(node);
         }
@@ -296,12 +295,12 @@ fn a_destination_with_a_copy_is_not_replaced_on_the_word_of_the_last_owner() {
 
 /// For all that the node can tell, it is the last copy of another cluster's data.
 #[test]
-fn a_store_that_cannot_be_opened_in_a_bare_folder_is_never_deleted() {
+fn a_nameless_store_that_cannot_be_opened_is_never_deleted() {
     with_owners_and_spares(async |cluster, story, owners, _| {
         let node = &owners[0].nodes[0];
         for stores in 1..=2 {
             cluster.take_down(node);
-            node.drive.borrow().remove_files("");
+            node.drive.borrow().remove_headers(&[]);
             node.drive.borrow().corrupt_engine(Fault::CorruptMetadata);
             cluster.bring_up(node);
             cluster.sleep(TIME_LIMIT / 2).await;
@@ -311,9 +310,7 @@ fn a_store_that_cannot_be_opened_in_a_bare_folder_is_never_deleted() {
     });
 }
 
-/// Known issue: bare-store-is-not-refused.
 #[test]
-#[should_panic(expected = "the node has joined")]
 fn a_store_that_cannot_be_opened_in_a_bare_folder_is_refused() {
     with_owners_and_spares(async |cluster, story, owners, _| {
         let node = &owners[0].nodes[0];
@@ -325,6 +322,8 @@ fn a_store_that_cannot_be_opened_in_a_bare_folder_is_refused() {
         let mut nodes = status(story).await.nodes;
         nodes.retain(|it| it.info.process.address == node.address && it.down_for.is_none());
         assert!(nodes.is_empty(), "the node has joined");
+        assert!(node.drive.borrow().has_corrupt_store(), "the store is gone");
+        assert!(node.drive.borrow().quarantined_stores().is_empty(), "the store has moved");
     });
 }
 

@@ -216,9 +216,10 @@ fn logs_that_move_in_a_power_cut_are_found() {
     }
 }
 
-/// Leaves nothing that tells which member a log was: no identity, and segments as earlier releases named them.
+/// Leaves nothing that tells which member a log was: no identity, no store, and segments as earlier releases named them.
 fn remove_hints(drive: &Drive) {
     drive.remove_files("identity");
+    drive.copy_live_store(&DiskImage::default(), ledgerline_engine::Place::Live);
     for name in drive.file_names("log-v4-") {
         let fields = Vec::from_iter(name.split('-'));
         drive.rename_file(&name, &format!("log-v3-{}-{}", fields[2], fields[3]));
