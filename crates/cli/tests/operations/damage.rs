@@ -3,6 +3,7 @@
 use std::{fs, path::Path, process::Command, time::Duration};
 
 use ledgerline_client::Scan;
+use ledgerline_engine::{Custody, Header, RocksEngine};
 use ledgerline_protocol::status::Status;
 
 use crate::{Fixture, eventually, increment};
@@ -112,6 +113,11 @@ async fn every_store_in_quarantine_serves_what_is_intact_unless_it_is_outdated()
         copy_store(&folder.join("live"), &folder.join("quarantine"));
         fs::rename(folder.join("outdated"), folder.join("quarantine.2")).unwrap();
         fs::rename(folder.join("live"), folder.join("quarantine.3")).unwrap();
+        // As the node would have, when it put them there.
+        let stores = RocksEngine::new(folder, 16 << 20).into_custody();
+        for (place, header) in stores.list().await.unwrap().stores {
+            stores.write_header(place, Header { place, ..header.unwrap().unwrap() }).await.unwrap();
+        }
         flip_a_bit_of(&values[100], &folder.join("quarantine"));
         flip_a_bit_of(&values[500], &folder.join("quarantine.3"));
         fixture.cluster.restart(node).await.unwrap();
