@@ -76,6 +76,7 @@ fn a_log_that_has_moved_without_its_identity_takes_its_own_place() {
                 log.nodes[0].drive.borrow_mut().restore(image);
             }
             logs[0].nodes[0].drive.borrow().remove_files("identity");
+            logs[0].nodes[0].drive.borrow_mut().replace_stores(&DiskImage::default());
             machines.retain(|machine| ![logs[0].id, logs[3].id].contains(&machine.id));
             machines.push(move_disk(cluster, &logs[0]));
             machines.iter().for_each(|machine| cluster.restore_power(machine));
