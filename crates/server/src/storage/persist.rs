@@ -14,13 +14,13 @@ use ledgerline_runtime::{probe, provoke, yield_now};
 use super::range_map::RangeSet;
 use super::shared::{Ending, Shared};
 use super::store::{Manifest, Source, Unwritten, early_clears, merged};
+pub use super::stores::DISK_RETRY_AFTER;
+use super::survey::{STORE, understood};
 use super::window::Segment;
 use crate::halt::Halt;
 
-pub const DISK_RETRY_AFTER: Duration = Duration::from_secs(1);
 const COLLECTING_TIME: Duration = Duration::from_secs(3);
 const ROWS_COUNTED_IN_A_STEP: usize = 1024;
-pub const STORE: &str = "a store in the folder `storage`";
 
 pub fn encode_manifest(manifest: &Manifest) -> Vec<u8> {
     stored::with_checksum(stored::encode(manifest))
@@ -34,17 +34,6 @@ pub fn decode_manifest(metadata: &[u8]) -> Result<Option<Manifest>, FormatError>
 /// [`Engine::open`], which stops the node if another release wrote the store.
 pub async fn open(halt: &Halt, engine: &dyn Engine) -> Result<Option<Vec<u8>>, EngineError> {
     halt.unless_understood(STORE, understood(engine.open().await)).await
-}
-
-pub fn understood<T>(
-    opened: Result<T, EngineError>,
-) -> Result<Result<T, EngineError>, FormatError> {
-    match opened {
-        Err(EngineError::UnknownLayout { found, known }) => {
-            Err(FormatError::Version { name: "engine", found, known })
-        }
-        opened => Ok(opened),
-    }
 }
 
 /// Stops the node if the manifest is intact but not understood.

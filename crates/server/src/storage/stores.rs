@@ -7,16 +7,18 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_engine::{Custody, Engine, Place, Result};
 use ledgerline_protocol::{ClusterState, FoundingId};
 use ledgerline_runtime::{Signal, probe};
 
 use super::header::{StoreHeader, Stranger};
-use super::persist::DISK_RETRY_AFTER;
 use super::survey::{Survey, SurveyError};
 use crate::history;
 use crate::host::Host;
+
+pub const DISK_RETRY_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Stores {
     host: Rc<Host>,

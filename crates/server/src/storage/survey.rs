@@ -5,8 +5,9 @@ use ledgerline_protocol::ClusterState;
 use ledgerline_protocol::stored::FormatError;
 
 use super::header::{Owner, StoreHeader, Stranger, VOUCHER, Verdict, judge};
-use super::persist::{STORE, understood};
 use crate::halt::Unreadable;
+
+pub const STORE: &str = "a store in the folder `storage`";
 
 #[derive(Default)]
 pub struct Survey {
@@ -101,6 +102,18 @@ impl Survey {
     /// Replaces any damaged copy of an own store's header. Only for when no store is in use.
     pub async fn mend(&self, custody: &dyn Custody) -> Result<(), EngineError> {
         write_headers(&self.own, custody).await
+    }
+}
+
+/// Tells a store of another release from what an opening may otherwise give.
+pub fn understood<T>(
+    opened: Result<T, EngineError>,
+) -> Result<Result<T, EngineError>, FormatError> {
+    match opened {
+        Err(EngineError::UnknownLayout { found, known }) => {
+            Err(FormatError::Version { name: "engine", found, known })
+        }
+        opened => Ok(opened),
     }
 }
 
