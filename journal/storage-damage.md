@@ -43,6 +43,7 @@ removes an owner only when three others hold the shard durably.
 
 ## What erases rows
 
+This was so at 7f152596. The first four rows now go through [one gate](erasing.md).
 Each place in storage, a node's start and the engine that destroys rows or files, and the word that it goes by.
 
 | what | on whose word | if that is stale, or of another history or cluster |

@@ -27,6 +27,7 @@ The third copy is then begun only when the second is made, and until then that d
 
 **Option that lost.** To make such a destination an owner. An owner's inventory counts whatever its stamp, so one that had never heard of the move would pass for a copy.
 
-**What it does not reach.** A distributor that runs an earlier build. A destination is turned away once two others have the shard, or to leave a place for one that works while another that is away stays.
+**What was left, and is closed** by [the gate](../erasing.md). A destination can still be turned away, once two others have the shard or to leave a place for one that works. But it then keeps what it has until two of the shard's nodes say that they have it,
+so the distributor's word erases nothing. No distributor of an earlier build can join a cluster.
 
 **Second reader** of that fix. On real processes, 31 rows that one destination alone had were all served after it had been off for 40 s, and the write-off of the rest ended. That case is the first fix's. The second was only read, and its story played.

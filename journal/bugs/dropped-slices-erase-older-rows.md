@@ -16,8 +16,8 @@ It is discarded by the usual rules, once its shards have been copied or written 
 
 **Cost.** Such a node copies all its shards again, and not one range, and does not count as a copy meanwhile. No message or format changes.
 
-**What it does not reach.** If every replica has sealed a range, its older rows are only kept for a person to salvage: the store cannot tell them from those that the dropped batch changed.
-That shard is [not written off](write-off-misses-middle.md) while they run. One that is started afterwards ends its quarantine, so copy the folder first.
+**What was left, and is closed** by [the gate](../erasing.md). A store with sealed rows was deleted once their shard had been written off. It is now set aside, and `ledgerline salvage` reads the sealed rows too.
+No system could serve them as the cluster's own: the store has one value for each key, and those that the dropped batch replaced exist nowhere.
 
 **Second reader,** by reading only. No flaw was found.
 

@@ -26,7 +26,8 @@ This replaces the guard of [guessed-id-erases-store](guessed-id-erases-store.md)
 **Cost.** One look-up and two requests to each replica for every such shard, one shard after another. With a store that cannot be read, that is every shard of the cluster: in the simulator, at round trips of 0.5 ms, 28 s for 10,000 and 110 s for 40,000. A node that returns after it was replaced has such a store.
 While one of them has no sound replica that answers, the node frees no space by dropping shards or deleting its quarantine. No message or format changes.
 
-**What it does not reach.** The rows are only kept for a person to salvage. The cluster does not use them, and `force-recover` does not look for them before it writes the shard off.
+**What was left, and is closed** by [the gate](../erasing.md). The rows were only kept until a write-off, which then had them deleted. They are now set aside, and `ledgerline salvage` prints or loads them. The cluster cannot use them by itself, since the commits between that store and the logs are gone.
+A map under 16 s old was still believed: `a_range_is_not_dropped_on_the_word_of_a_map_that_is_seconds_old`. Every drop now asks the shard's nodes, so the fix above and its file are gone, and its first option has won after all.
 
 **Second reader,** by running. A write-off cleared a kept copy even if it was up to date: [write-off-clears-kept-copy](write-off-clears-kept-copy.md).
 

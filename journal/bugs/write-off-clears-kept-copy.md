@@ -19,7 +19,9 @@ The older test there had demanded the loss of keys that could be saved. It now f
 
 **Cost.** One request to every node for each lost shard. No message or format changes.
 
-**What it does not reach.** A former owner whose store is older than the logs answers nothing, so its rows are only there to be salvaged. A keeper that is excluded or has a bad disk is named, and does not get the shard.
+**What was left, and is closed** by [the gate](../erasing.md). A former owner whose store is older than the logs answers nothing, and the write-off made it delete that store. It now sets it aside, for `ledgerline salvage`:
+`a_store_older_than_the_logs_is_set_aside_whether_it_returns_before_a_write_off_or_after`. A keeper that is out of reach during the command is no longer cleared when it returns: `an_owner_that_was_away_during_a_write_off_sets_its_rows_aside`.
+A keeper with a bad disk is named, and keeps its rows.
 
 **Second reader,** by running. **The fix lost rows in one case, which is fixed too.** If the keeper had the shard only in quarantine, it deleted that store as soon as it got the shard back, before it had copied it.
 The shard was no longer surplus, and what is assigned late did not count for the old store. Now it counts, if that store had to keep it (`storage/quarantine.rs`).
@@ -29,7 +31,7 @@ On 20 seeds each, the newest row came back if the keeper had missed commits, had
 No old row came back from a shard that had been written off before, or from a store older than the logs. A keeper of a dropped history was only read: its store is given up once it is compared with the logs.
 
 On real processes, one run in 17 of `a_forced_recovery_takes_what_former_owners_still_have_on_their_disks` ended with a survivor named for having a part of a shard. We did not trace which part.
-That refusal is meant, and loses nothing, so the test now allows it. A second reader agrees, since any other failure still fails it. The test passes without the fix too: only the story does not.
+That refusal is meant, and loses nothing, so the test now allows it. A second reader agrees, since any other failure still fails it. The test passed without the fix too, so it was replaced by one that stages a former owner with the whole shard, and demands its rows.
 `a_shard_that_was_written_off_to_a_node_that_had_kept_it_is_not_cleared_again` no longer reaches a write-off. By reading, it now shows that a shard that is given back gets no mark.
 
 **Seen by reading, and not tried.** The command does not ask how far a keeper has got. One that can never catch up gets the shard too, and is not named. Stop it, and run the command again.

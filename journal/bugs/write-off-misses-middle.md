@@ -18,7 +18,7 @@ The simulator missed it because its one story of sealed slices had them in the m
 
 **Cost.** More shards wait for their servers to be stopped before they can be given up, and the cluster is `UNAVAILABLE` meanwhile. No layout changes.
 
-**What it does not reach.** A server of an earlier build is still asked only about the ends.
+**What was left, and is closed** by [the gate](../erasing.md). No server of an earlier build can join a cluster, and `Holdings` lists every part that a node has. A part on a node that was stopped for the write-off is set aside when that node returns.
 
 **Second reader.** Ran the first case again on real processes: all 244 sampled rows that were served stayed so, and nothing was given up. The command names one node for each shard, although three had parts.
 Following its advice showed [holed-shard-blocks-repairs](holed-shard-blocks-repairs.md). A feared dead end, in which each new destination copies a part and must be stopped in turn, did not occur in the simulator: such a shard gets no destinations.

@@ -14,9 +14,10 @@ After that it copies like any other, from its own quarantine too.
 
 **Tests.** `a_shard_that_was_written_off_is_not_cleared_again_when_its_only_owner_finds_damage`, and the stories in `write_offs.rs`. The mutant is `write-off-mark-stays`.
 
-**Cost.** If the new owner crashes between its clear and the sync that follows, the shard has no copy again. `force-recover` then ends by saying that the cluster is not available yet, and must be run again. No message or format changes.
+**Cost.** If the new owner crashes between its clear and the sync that follows, the shard had no copy again, and `force-recover` had to be run again. It now replays the shard from the logs: `a_write_off_ends_although_its_new_owner_crashes_before_it_has_synced_the_shard`. No message or format changes.
 
-**What it does not reach.** A new owner that runs an earlier build. And a blind write that commits between the command's clear and the new owner's is cleared with the shard: see [write-off-drops-commits](write-off-drops-commits.md). No read has seen it, and the command has not ended.
+**What was left, and is closed** by [the gate](../erasing.md). No node of an earlier build can join a cluster. The command no longer clears the range, so there is one clear, the new owner's.
+A blind write that commits before that clear is written off with the shard's other rows. No system could do otherwise and still give commits one order: the write-off is a clear at one version within the command's run, and that write is before it, like one made just before the command. The command says so.
 
 **Second reader,** by running. A crash the moment that the new owner had the shard, and damage later, cleared a confirmed row: `a_shard_that_was_written_off_is_not_cleared_again_after_its_new_owner_has_crashed` failed on two of two seeds. That led to the present fix.
 `a_shard_can_be_written_off_again_wherever_its_new_owner_crashes` crashes it at six moments, and finds no wait without end.

@@ -17,6 +17,7 @@
 
 #![cfg(test)]
 
+mod erasing;
 mod fence;
 mod generation;
 mod register;

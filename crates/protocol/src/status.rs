@@ -232,6 +232,10 @@ pub struct StorageReport {
     /// Whether the server keeps a damaged or outdated store, until it has copied all its shards
     /// afresh.
     pub is_rebuilding: bool,
+    /// The stores that are kept for `ledgerline salvage`.
+    pub set_aside: Vec<String>,
+    /// The folders in `storage` that are not the node's own stores. Only a person removes them.
+    pub unknown_folders: Vec<String>,
     pub bytes: u64,
     /// Whether the server holds far more data than it can cache.
     pub is_beyond_memory: bool,

@@ -96,7 +96,7 @@ impl FollowChanges {
     }
 }
 
-fn is_broken_pipe(error: &io::Error) -> bool {
+pub fn is_broken_pipe(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::BrokenPipe
 }
 

@@ -20,6 +20,7 @@ mod prepare;
 mod range;
 mod refound;
 mod restore;
+mod salvage;
 mod shell;
 mod status;
 mod upgrade;
@@ -94,6 +95,9 @@ pub enum Command {
     /// List a cluster's histories after `force-recover`, take one back, or read one out
     #[command(subcommand)]
     History(history::HistoryCommand),
+    /// Read out or discard the stores that nodes have set aside after a forced recovery
+    #[command(subcommand)]
+    Salvage(salvage::Salvage),
     /// Print a script that makes a shell complete these commands
     Completions(completions::Completions),
 }
@@ -130,6 +134,7 @@ impl Command {
             Self::Readdress(command) => block_on(command.run()),
             Self::ForceRecover(command) => block_on(command.run()),
             Self::History(command) => block_on(command.run()),
+            Self::Salvage(command) => block_on(command.run()),
         }
     }
 }

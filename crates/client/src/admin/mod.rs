@@ -5,6 +5,7 @@ mod histories;
 mod liveness;
 mod refounding;
 mod requests;
+mod salvage;
 mod write_off;
 
 pub use self::{
@@ -13,5 +14,6 @@ pub use self::{
     liveness::{Liveness, dial_all},
     refounding::Refounding,
     requests::{AdminError, configure, declare_lost, found, metrics, newest_view, status},
+    salvage::{Loaded, SetAsideStore},
     write_off::WriteOff,
 };

@@ -4,9 +4,8 @@
 //! deposes the distributor, whose successor makes the other copies in the usual way. The new owner
 //! removes the mark as it starts the shard. If it then loses it, only an operator can give it up again.
 //!
-//! The transaction also clears the range, for a former owner that comes back, which clients may
-//! still ask. The new owner clears it once more, and has it from that very version on. So backups
-//! and change feeds have exactly what the cluster has.
+//! The new owner clears the range, and has it from that very version on. So backups and change feeds
+//! have exactly what the cluster has. A node that has older rows after all sets them aside.
 //!
 //! Nothing is given up that can still be reached. The servers themselves are asked what they have,
 //! for the plan, and again before each transaction. One that has kept a whole shard from an earlier
@@ -158,7 +157,6 @@ async fn hand_over(tx: Transaction, shards: &[Handover]) -> crate::Result<bool> 
         let mark = shard_map::written_off_key(&range.begin);
         if left.is_lost() {
             tx.set(mark, shard_map::encode_number(heir.node.0));
-            tx.clear_range(&range.begin, &range.end);
         } else {
             tx.clear(mark);
         }

@@ -132,4 +132,6 @@ requests! {
     74 Operator Call   storage::Digest => Result<storage::Digested, storage::ReadError>;
     75 Operator Call   storage::Holdings => storage::HoldingsReport;
     76 Node     Call   storage::Fetch => Result<storage::Chunk, storage::ReadError>;
+    77 Operator Call   storage::ReadSetAside => Result<storage::Salvaged, String>;
+    78 Operator Call   storage::DiscardSetAside => Result<(), String>;
 }

@@ -254,3 +254,25 @@ pub struct InventoryReport {
     /// The parts of `lacking` that no quarantined store keeps up to date either.
     pub lacking_in_quarantine: Vec<KeyRange>,
 }
+
+/// Some rows from the start of `range`, in the store that is set aside as `name`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadSetAside {
+    pub name: String,
+    pub range: KeyRange,
+    /// Leaves out the rows that no write-off has cleared in the cluster.
+    pub is_written_off_only: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Salvaged {
+    pub rows: Rows,
+    /// Where to go on, unless the range has nothing more. Then there are no rows either.
+    pub next: Option<Key>,
+}
+
+/// Erases the store that is set aside as `name`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DiscardSetAside {
+    pub name: String,
+}

@@ -11,6 +11,7 @@
 //! | `\xff/assigned/` node, begin | the end of a shard of which that node is an owner or a destination |
 //! | `\xff/stamp/` node | the last [`Revision`] that changed which keys are assigned to that node |
 //! | `\xff/written-off/` begin | a node: the shard has lost every copy, and this new owner starts it empty. Removed once it has done so, or the shard has other owners |
+//! | `\xff/write-offs/` versionstamp, begin | the end of a range that this commit started empty: see [`WrittenOff`] |
 //! | `\xff/vacated/` begin | for the distributor alone: the machines whose places the shard has not filled |
 //! | `\xff/trim` | the trim point, a batch number |
 //! | `\xff/trim-samples` | for the distributor alone: some batches, and when each is old enough to be trimmed |
@@ -26,7 +27,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::layout::ReplicaLayout;
 use crate::{
-    Address, Key, KeyRange, Machine, NodeId, Value, Zone,
+    Address, Key, KeyRange, Machine, NodeId, Value, Version, Versionstamp, Zone,
     stored::{self, FormatError},
 };
 
@@ -75,6 +76,37 @@ pub struct Move {
     pub id: Revision,
     /// The owners once the move is over. Those that are not owners yet are its destinations.
     pub team: Vec<Replica>,
+}
+
+/// The record of a commit that cleared a range, because an operator had written it off. It stays for ever,
+/// since a node with older rows may return at any time.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WrittenOff {
+    pub range: KeyRange,
+    pub version: Version,
+}
+
+impl WrittenOff {
+    pub const KEYS: KeyRange = KeyRange::of_static(b"\xff/write-offs/", b"\xff/write-offs0");
+
+    /// The keys of the records that are later than `version`.
+    pub fn keys_after(version: Version) -> KeyRange {
+        let first = version.0.saturating_add(1).to_be_bytes();
+        KeyRange::new([&Self::KEYS.begin[..], &first].concat(), Self::KEYS.end)
+    }
+
+    /// The key to set with a versionstamp. Its value is the range's end.
+    pub fn unstamped_key(begin: &[u8]) -> Key {
+        let offset = (Self::KEYS.begin.len() as u32).to_le_bytes();
+        [&Self::KEYS.begin[..], &[0; Versionstamp::BYTES], begin, &offset].concat().into()
+    }
+
+    /// `None` unless the row is such a record.
+    pub fn decode(key: &[u8], value: &[u8]) -> Option<Self> {
+        let (stamp, begin) = key.strip_prefix(&Self::KEYS.begin[..])?.split_first_chunk()?;
+        let range = KeyRange::new(Key::copy_from_slice(begin), Key::copy_from_slice(value));
+        Some(Self { range, version: Versionstamp::from_bytes(*stamp).version })
+    }
 }
 
 pub fn shard_key(begin: &[u8]) -> Key {

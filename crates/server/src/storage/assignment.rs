@@ -1,9 +1,7 @@
 //! Learning from the shard map which ranges this server should hold, and letting go of the others.
 //!
-//! A range may be dropped only on the word of a map that is newer than its acquisition. That holds
-//! here by construction: ranges are acquired only because of an earlier reading, every reading is
-//! at a fresh read version, and the server acts only on the last one, whose stamp it reports.
-//! After a start or a gap in the readings that is not enough: see [`surplus`](super::surplus).
+//! The server goes by the last reading of the map, whose stamp it reports. What it holds beyond that is
+//! *surplus*, which it keeps up with the stream, and serves, until the [`gate`] lets it go.
 
 use std::cell::{Ref, RefCell};
 use std::rc::Rc;
@@ -11,10 +9,11 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use ledgerline_client::{Database, Pending, Transaction};
-use ledgerline_protocol::shard_map::{self, Revision};
+use ledgerline_protocol::shard_map::{self, Revision, WrittenOff};
 use ledgerline_protocol::{KeyRange, NodeId, RangeList};
-use ledgerline_runtime::{Instant, Signal, probe};
+use ledgerline_runtime::{Signal, probe};
 
+use super::gate::{self, Case, Permit, Verdict, inquiry::Inquiry};
 use super::range_map::RangeSet;
 use super::shared::{Ending, Shared};
 use crate::{host::Host, settings::WATCH_POLL};
@@ -27,8 +26,6 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 pub struct Assignment {
     pub stamp: Revision,
     pub ranges: Rc<RangeSet>,
-    /// Whether all other ranges may be erased.
-    pub may_erase: bool,
 }
 
 pub fn is_founder(host: &Host) -> bool {
@@ -37,26 +34,15 @@ pub fn is_founder(host: &Host) -> bool {
     })
 }
 
-/// Keeps `latest` up to date. With `may_erase`, it ends at a reading that comes after a long gap, which may not erase.
-pub async fn track(
-    host: Rc<Host>,
-    database: Database,
-    latest: Signal<Option<Assignment>>,
-    may_erase: bool,
-) {
+/// Keeps `latest` up to date.
+pub async fn track(host: Rc<Host>, database: Database, latest: Signal<Option<Assignment>>) {
     host.wait_for_cluster_state(|cluster_state| cluster_state.generation.as_ref().map(drop)).await;
-    let mut last_read = host.runtime.now();
-    let is_late = |last_read: Instant| host.runtime.now() - last_read > 2 * WATCH_POLL;
     loop {
         let known = latest.get();
         let reading = database.run(|tx| read(tx, host.info.id, is_founder(&host), known.clone()));
         match reading.await {
-            Ok((stamp, ranges, _)) if may_erase && is_late(last_read) => {
-                return latest.set(Some(Assignment { stamp, ranges, may_erase: false }));
-            }
             Ok((stamp, ranges, stamp_changed)) => {
-                last_read = host.runtime.now();
-                let assignment = Assignment { stamp, ranges, may_erase };
+                let assignment = Assignment { stamp, ranges };
                 if known.as_ref() != Some(&assignment) {
                     latest.set(Some(assignment));
                 }
@@ -102,24 +88,26 @@ async fn read(
 pub struct Shards {
     shared: Rc<Shared>,
     /// The assignment that the server goes by.
-    assignment: RefCell<Option<Assignment>>,
+    assignment: Signal<Option<Assignment>>,
+    /// The surplus that others are being asked about, less what has been assigned again since.
+    withdrawn: RefCell<RangeSet>,
     /// What is assigned but not held. A server may have thousands of ranges, too many to compare
     /// for each chunk that it copies.
     missing: RefCell<RangeSet>,
     /// The ranges that the stream carries: all that are held or assigned. With them is their
     /// edition, which counts their changes.
-    followed: Signal<(u64, RangeList)>,
+    followed: Signal<(u64, RangeSet)>,
 }
 
 impl Shards {
     pub fn new(shared: Rc<Shared>) -> Self {
-        let held = shared.store.borrow().held().without([]).ranges().collect();
-        let followed = Signal::new((0, held));
-        Self { shared, assignment: RefCell::default(), missing: RefCell::default(), followed }
+        let followed = Signal::new((0, shared.store.borrow().held().without([])));
+        let (assignment, withdrawn, missing) = Default::default();
+        Self { shared, assignment, withdrawn, missing, followed }
     }
 
     pub fn assignment(&self) -> Option<Assignment> {
-        self.assignment.borrow().clone()
+        self.assignment.get()
     }
 
     pub fn assigned(&self) -> Rc<RangeSet> {
@@ -136,7 +124,14 @@ impl Shards {
 
     /// The ranges to read from the logs, after their edition.
     pub fn followed(&self) -> (u64, RangeList) {
-        self.followed.get()
+        let (edition, mut ranges) = self.followed.get();
+        ranges.insert(WrittenOff::KEYS, ());
+        (edition, ranges.ranges().collect())
+    }
+
+    /// Whether any range is held or assigned.
+    pub fn has_any(&self) -> bool {
+        self.followed.read(|(_, ranges)| !ranges.is_empty())
     }
 
     /// Ends once the followed ranges are no longer those of `edition`.
@@ -144,52 +139,86 @@ impl Shards {
         self.followed.wait_until(|(current, _)| *current != edition).await;
     }
 
-    /// Goes by each new assignment, until there has been nothing to hold for a while.
-    pub async fn follow_assignments(&self, latest: &Signal<Option<Assignment>>) -> Ending {
-        // Transactions under way may still read what has been dropped.
-        let linger = Duration::from_micros(self.shared.host.settings.window_versions / 5);
+    /// Goes by each new assignment. Never ends.
+    pub async fn follow_assignments<T>(&self, latest: &Signal<Option<Assignment>>) -> T {
         loop {
-            let is_news = |latest: &Assignment| self.assignment.borrow().as_ref() != Some(latest);
-            let news = latest.wait_for(|latest| latest.clone().filter(is_news));
-            let is_empty = self
-                .assignment
-                .borrow()
-                .as_ref()
-                .is_some_and(|it| it.may_erase && it.ranges.is_empty());
-            let assignment = match is_empty {
-                true => self.shared.host.runtime.timeout(linger, news).await,
-                false => Ok(news.await),
-            };
-            let Ok(assignment) = assignment else { return Ending::Emptied };
-            // Other ranges need another subscription. On a narrow link, the entry would be begun again and again.
-            self.shared.after_large_entry().await;
-            self.shared.between_entries().await;
-            self.adopt(assignment);
+            let is_news = |latest: &Assignment| self.assignment().as_ref() != Some(latest);
+            let assignment = latest.wait_for(|latest| latest.clone().filter(is_news)).await;
+            self.until_ranges_may_change().await;
+            tracing::debug!(stamp = assignment.stamp, "storage has a new assignment");
+            let assigned = assignment.ranges.clone();
+            self.withdrawn.replace_with(|withdrawn| withdrawn.without(assigned.ranges()));
+            self.assignment.set(Some(assignment));
+            let mut store = self.shared.store.borrow_mut();
+            store.cancel_copies(|range| assigned.max_over(range).is_none());
+            self.missing.replace(assigned.without(store.held().ranges()));
+            store.drain_for(&self.missing.borrow());
+            drop(store);
+            self.on_ranges_changed();
         }
     }
 
-    /// Drops at once what is no longer assigned: in a bulk load, every moment costs more writes.
-    fn adopt(&self, assignment: Assignment) {
-        let (assigned, mut store) = (assignment.ranges.clone(), self.shared.store.borrow_mut());
-        tracing::debug!(stamp = assignment.stamp, "storage has a new assignment");
-        let mut kept = RangeSet::clone(&assigned);
-        if !assignment.may_erase {
-            store.held().ranges().for_each(|range| kept.insert(range.clone(), ()));
+    /// Drops the surplus as soon as the gate allows: in a bulk load, every moment costs more writes. Ends
+    /// when there has been nothing to hold for a while.
+    pub async fn drop_surplus(&self, database: &Database) -> Ending {
+        let Shared { host, store, .. } = &*self.shared;
+        // Transactions under way may still read what has been dropped.
+        let linger = Duration::from_micros(host.settings.window_versions / 5);
+        let mut inquiry = Inquiry::new(host, database);
+        loop {
+            let assignment = self.assignment.wait_for(Clone::clone).await;
+            let news = self.assignment.wait_until(|it| it.as_ref() != Some(&assignment));
+            self.withdrawn.replace(store.borrow().held().without(assignment.ranges.ranges()));
+            if !self.withdrawn.borrow().is_empty() {
+                match self.judge_surplus(&mut inquiry).await {
+                    Some(permit) => self.drop_ranges(&permit),
+                    None => _ = host.runtime.timeout(inquiry.retry_after(), news).await,
+                }
+            } else if !assignment.ranges.is_empty() {
+                news.await;
+            } else if host.runtime.timeout(linger, news).await.is_err()
+                && let Verdict::Erase(permit) =
+                    gate::judge(&Case::Emptied { holds: &store.borrow().manifest() })
+            {
+                return Ending::Emptied(permit);
+            }
         }
-        self.assignment.replace(Some(assignment));
-        store.cancel_copies(|range| assigned.max_over(range).is_none());
-        let surplus = store.held().without(kept.ranges());
-        for range in surplus.ranges() {
-            probe("storage: dropped a range");
-            store.drop_range(range);
+    }
+
+    /// Returns between two entries.
+    async fn judge_surplus(&self, inquiry: &mut Inquiry<'_>) -> Option<Permit> {
+        // The versions of a dropped history say nothing of what has been written off since.
+        if self.shared.may_be_of_dropped_history() {
+            return None;
         }
-        self.missing.replace(assigned.without(store.held().ranges()));
-        store.drain_for(&self.missing.borrow());
-        if !surplus.is_empty() {
-            store.watches.wake_all();
-        }
-        drop(store);
-        let ranges = kept.ranges().collect();
+        let (ranges, applied) =
+            (self.withdrawn.borrow().clone(), self.shared.store.borrow().applied());
+        let mut evidence = inquiry.ask(&ranges, applied.version).await.ok()?;
+        self.until_ranges_may_change().await;
+        evidence.age = inquiry.age();
+        let (holds, withdrawn) = (&self.shared.store.borrow().manifest(), &self.withdrawn.borrow());
+        let verdict = gate::judge(&Case::Surplus { holds, withdrawn, evidence: &evidence });
+        inquiry.on_verdict(&verdict);
+        verdict.permit()
+    }
+
+    fn drop_ranges(&self, permit: &Permit) {
+        probe("storage: dropped a range");
+        self.shared.store.borrow_mut().drop_ranges(permit);
+        self.shared.store.borrow().watches.wake_all();
+        self.on_ranges_changed();
+    }
+
+    /// Other ranges need another subscription. On a narrow link, a large entry would be begun again and again.
+    async fn until_ranges_may_change(&self) {
+        self.shared.after_large_entry().await;
+        self.shared.between_entries().await;
+    }
+
+    fn on_ranges_changed(&self) {
+        let mut ranges = RangeSet::clone(&self.assigned());
+        let surplus = self.shared.store.borrow().held().without(ranges.ranges());
+        surplus.ranges().for_each(|range| ranges.insert(range.clone(), ()));
         if self.followed.read(|(_, followed)| *followed != ranges) {
             self.followed.update(|followed| *followed = (followed.0 + 1, ranges));
         }

@@ -10,11 +10,15 @@ use std::time::Duration;
 use futures::future::poll_immediate;
 use ledgerline_client::Database;
 use ledgerline_protocol::messages::log::{ChunkedCommit, Entry};
-use ledgerline_protocol::{BatchNumber, ClusterState, Mutation, Mutations, Relation, Version};
+use ledgerline_protocol::shard_map::WrittenOff;
+use ledgerline_protocol::{
+    BatchNumber, ClusterState, Mutation, MutationKind, Mutations, Relation, Version,
+};
 use ledgerline_runtime::{Instant, Signal, probe, race, yield_now};
 
 use super::applier::Applier;
 use super::assignment::Shards;
+use super::gate;
 use super::reads::Reads;
 use super::shared::{Ending, Shared};
 use crate::cursor::{Assembler, Cursor, Hedges, LEAP_MIN, NoEntry, Reader, is_other_batch};
@@ -269,6 +273,11 @@ impl<'s> Follower<'s> {
             let mut applied = 0;
             for (index, entry) in entries.iter().enumerate() {
                 self.count_traffic(entry);
+                for write_off in write_offs_in(entry) {
+                    applier.apply_all(&entries[applied..index]).await;
+                    applied = index;
+                    self.spare_rows(&write_off).await;
+                }
                 if let Some(commit_chunks) = assembler.on_entry(entry, &cursor, self).await? {
                     applier.apply_all(&entries[applied..index]).await;
                     applier.deliver(commit_chunks, entry).await;
@@ -278,6 +287,22 @@ impl<'s> Follower<'s> {
                 }
             }
             applier.apply_all(&entries[applied..]).await;
+        }
+    }
+
+    /// Keeps the clear of `write_off`, in the next entry, from the store's rows. The store goes into
+    /// quarantine, where it seals them, and from there is set aside.
+    async fn spare_rows(&self, write_off: &WrittenOff) {
+        let holds = self.shared.store.borrow().manifest();
+        for range in gate::rows_before(&holds, write_off) {
+            tracing::warn!(%range, "storage has rows that an operator has written off");
+            if !self.shared.is_quarantined {
+                self.shared.end(Ending::WrittenOff);
+                return pending().await;
+            }
+            probe("storage: sealed rows that were written off");
+            self.shared.store.borrow_mut().seal(&range);
+            self.shared.changed.set(());
         }
     }
 
@@ -305,4 +330,9 @@ impl<'s> Follower<'s> {
             traffic.on_write(key, key.len() + operand.len());
         }
     }
+}
+
+fn write_offs_in(entry: &Entry) -> impl Iterator<Item = WrittenOff> {
+    let sets = entry.mutations.iter().filter(|mutation| mutation.kind == MutationKind::Set);
+    sets.filter_map(|Mutation { key, operand, .. }| WrittenOff::decode(key, operand))
 }

@@ -26,7 +26,10 @@ impl Storage {
             quarantine::State::Serving(server) => served(&server, within).unwrap_or_else(unknown),
             quarantine::State::Unserved(left) => unserved(StoreState::Unserved, &left, within),
         });
-        let stores = live.into_iter().chain(quarantined).collect();
+        let set_aside = self.set_aside.list().into_iter();
+        let set_aside =
+            set_aside.map(|(name, holds)| unserved(StoreState::SetAside(name), &holds, within));
+        let stores = live.into_iter().chain(quarantined).chain(set_aside).collect();
         HoldingsReport { inventory: self.inventory(), stores }
     }
 

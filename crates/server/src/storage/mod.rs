@@ -17,6 +17,7 @@ mod assignment;
 mod cache;
 mod copy;
 mod follow;
+mod gate;
 mod header;
 mod heads;
 mod holdings;
@@ -28,11 +29,11 @@ mod quarantine;
 mod range_map;
 mod reads;
 mod server;
+mod set_aside;
 mod shared;
 mod size_sample;
 mod store;
 mod stores;
-mod surplus;
 mod survey;
 mod traffic;
 mod unreadable;
@@ -49,7 +50,7 @@ use ledgerline_client::{Database, Options};
 use ledgerline_engine::{Custody, Direction, Engine, EngineError, Limit, Place};
 use ledgerline_protocol::messages::Request;
 use ledgerline_protocol::messages::storage::{
-    Digest, Fetch, Get, Holdings, Measure, ReadError, Scan, Watch,
+    Digest, DiscardSetAside, Fetch, Get, Holdings, Measure, ReadError, ReadSetAside, Scan, Watch,
 };
 use ledgerline_protocol::metrics::HotPrefix;
 use ledgerline_protocol::status::StorageReport;
@@ -65,6 +66,7 @@ use self::persist::DISK_RETRY_AFTER;
 use self::quarantine::Quarantine;
 use self::reads::Read;
 use self::server::Server;
+use self::set_aside::SetAside;
 use self::shared::Ending;
 use self::size_sample::SizeSample;
 use self::store::Manifest;
@@ -85,6 +87,7 @@ pub struct Storage {
     copy_limiter: CopyLimiter,
     state: RefCell<State>,
     quarantine: Quarantine,
+    set_aside: Rc<SetAside>,
 }
 
 #[derive(Clone)]
@@ -111,10 +114,12 @@ impl Storage {
         tasks.spawn(cache.clone().keep_filling());
         let engine = Rc::new(cache);
         let stores = Rc::new(Stores::new(host.clone(), custody, engine.clone(), is_upgrading));
+        let set_aside = Rc::new(SetAside::new(stores.clone()));
         let quarantine = Quarantine::new(
             host.clone(),
             database.clone(),
             stores.clone(),
+            set_aside.clone(),
             engine.clone(),
             disk,
             assignment.clone(),
@@ -129,9 +134,11 @@ impl Storage {
             copy_limiter: CopyLimiter::default(),
             state: RefCell::new(State::Opening(None)),
             quarantine,
+            set_aside,
         });
         tasks.spawn(storage.clone().run());
-        tasks.spawn(storage.clone().track_assignment());
+        let Self { host, database, assignment, .. } = &*storage;
+        tasks.spawn(assignment::track(host.clone(), database.clone(), assignment.clone()));
         storage
     }
 
@@ -159,7 +166,8 @@ impl Storage {
 
     pub fn report(&self) -> StorageReport {
         let report = self.server().ok().map(|server| server.report(&self.engine));
-        self.quarantine.add_to(report)
+        let (set_aside, unknown_folders) = (self.set_aside.names(), self.stores.strangers());
+        StorageReport { set_aside, unknown_folders, ..self.quarantine.add_to(report) }
     }
 
     pub fn hot_prefixes(&self) -> Vec<HotPrefix> {
@@ -216,6 +224,21 @@ impl Storage {
                     responder.send(&self.holdings(&within));
                 }
             }
+            ReadSetAside::TAG => {
+                if let Some((request, responder)) = incoming.call::<ReadSetAside>() {
+                    let (set_aside, database) = (self.set_aside.clone(), self.database.clone());
+                    self.tasks.spawn(async move {
+                        responder.send(&set_aside.read(&database, request).await)
+                    });
+                }
+            }
+            DiscardSetAside::TAG => {
+                if let Some((DiscardSetAside { name }, responder)) = incoming.call() {
+                    let set_aside = self.set_aside.clone();
+                    self.tasks
+                        .spawn(async move { responder.send(&set_aside.discard(&name).await) });
+                }
+            }
             _ => {}
         }
     }
@@ -259,13 +282,11 @@ impl Storage {
     async fn run(self: Rc<Self>) {
         let mut may_found = true;
         loop {
+            self.retry_forever(|| self.set_aside.look()).await;
             let quarantined = self.retry_forever(|| self.stores.quarantined()).await;
-            let new = || self.server().ok();
-            let ending = race(
-                self.quarantine.keep(&quarantined, &new),
-                self.serve_until_unusable(&mut may_found),
-            )
-            .await;
+            let ending =
+                race(self.quarantine.keep(quarantined), self.serve_until_unusable(&mut may_found))
+                    .await;
             tracing::warn!(reason = %ending, "storage quarantines its store, and starts afresh");
             self.quarantine.expect_store();
             self.retry_forever(|| self.stores.put_in_quarantine()).await;
@@ -284,18 +305,21 @@ impl Storage {
                 _ => None,
             };
             self.state.replace(State::Opening(error));
-            *may_found &= !matches!(ending, Ending::Emptied | Ending::Trimmed | Ending::Foreign);
+            *may_found &= !matches!(
+                ending,
+                Ending::Emptied(_) | Ending::Trimmed | Ending::WrittenOff | Ending::Foreign
+            );
             match &ending {
-                Ending::Emptied => {
+                Ending::Emptied(permit) => {
                     probe("storage: gave up its last shard");
-                    self.retry_forever(|| self.stores.wipe()).await;
+                    self.retry_forever(|| self.stores.wipe(permit)).await;
                     continue;
                 }
                 Ending::Foreign => {
                     self.retry_forever(|| self.stores.disown(Place::Live)).await;
                     continue;
                 }
-                Ending::Trimmed => {
+                Ending::Trimmed | Ending::WrittenOff => {
                     probe("storage: fell behind the trim point");
                     if self.engine.open().await != Ok(None) {
                         return ending;
@@ -389,10 +413,13 @@ impl Storage {
     }
 }
 
-/// The parts that need no cluster, for the benchmark and the fuzzer.
+/// The parts that need no cluster, for the benchmark, the fuzzer and the model check.
 #[doc(hidden)]
 pub mod parts {
     pub use super::cache::Cache;
+    pub mod gate {
+        pub use super::super::gate::{ANSWER_AGE_MAX, Case, Evidence, RangeSet, Verdict, judge};
+    }
     pub use super::persist::{decode_manifest, encode_manifest};
     pub use super::size_sample::SizeSample;
     pub use super::store::{Bases, Manifest, Operations, Store, Unwritten};

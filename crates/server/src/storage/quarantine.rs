@@ -6,49 +6,43 @@
 //! the old store up with the stream, and answers for what is intact: to clients, to other servers'
 //! copiers, and to this one's.
 //!
-//! - What was quarantined is discarded when **this server itself** holds, durably and up to date, all
-//!   that has been assigned to it throughout. That relies on no other server. What is assigned later
-//!   does not count: the old store never had it, or was free to drop it, as any server would have. The exception
-//!   is a shard that it had to keep, and that an operator gives back to it.
-//! - If the disk has no room for both, copying halts, and it is discarded once **two other
-//!   servers** have read without fault all that is assigned, and their disks have caught up. They never answer
-//!   that from a store that is quarantined, and only such a store is discarded, so two damaged servers
-//!   cannot rely on each other.
+//! - The [`gate`] says when the old store can go. For a shard that the node owns, that is once the new
+//!   store has it. If the disk has no room for both, copying halts, and two other nodes are asked to read
+//!   the shards back instead.
 //! - The new store may be damaged too before it is complete. It then joins the old one, with a server of
 //!   its own, and so on. They are discarded together.
 //! - Each server takes memory and reads the logs, so with [`CROWD`] stores the word of two other servers
 //!   is sought whatever the room. Failing that, each further store waits twice as long for its turn.
 //!   A fixed limit would leave a damaged store live for ever, where it stops at its first bad block.
-//! - Neither rule applies before the node's [`surplus`](super::surplus) has been found elsewhere.
 //! - An old store never counts as a copy: the inventory tells only of the new store.
 //! - It holds back the trim point while it follows the stream, or it could not go on answering. So it
 //!   does while a disk error keeps it from opening, since that may pass.
 //!
-//! Files that the engine has set aside answer nothing, and are discarded by the first of those rules.
+//! Files that the engine's index does not know answer nothing, and count as a store that may have any key.
 
-use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::cell::{Cell, RefCell};
 use std::future::pending;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{FutureExt, StreamExt, future::join_all};
+use futures::{FutureExt, future::join_all};
 use ledgerline_client::Database;
 use ledgerline_engine::EngineError;
-use ledgerline_protocol::limits::COPIES;
-use ledgerline_protocol::messages::storage::{Digest, Fetch, Holdings, ReadError, Scan};
+use ledgerline_protocol::messages::storage::{Fetch, ReadError, Scan};
 use ledgerline_protocol::status::StorageReport;
-use ledgerline_protocol::{BatchId, Key, KeyRange};
+use ledgerline_protocol::{BatchId, BatchNumber, KeyRange, Relation, Version};
 use ledgerline_runtime::{Disk, Signal, Tasks, probe, race};
 
 use super::assignment::Assignment;
 use super::cache::Cache;
-use super::copy;
+use super::gate::inquiry::{self, Inquiry};
+use super::gate::{self, Case, Permit, Verdict};
 use super::persist::{DISK_RETRY_AFTER, load_manifest, open};
 use super::range_map::RangeSet;
 use super::reads::Read;
 use super::server::Server;
+use super::set_aside::SetAside;
 use super::shared::Ending;
 use super::size_sample::SizeSample;
 use super::store::{Manifest, Store};
@@ -58,11 +52,9 @@ use crate::host::Host;
 use crate::memory::Share;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
-const DIGEST_TIMEOUT: Duration = Duration::from_secs(2);
-/// After this many failures in a row, what the others have read so far is too old to go by.
-const ATTEMPTS: u32 = 10;
+const SETTLING_TIME: Duration = Duration::from_secs(30);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
-/// So many stores are more than bad luck.
+/// With this many stores, other nodes are asked to read the shards back even if the disk has room.
 const CROWD: usize = 4;
 
 /// The stores that were quarantined, if there are any.
@@ -70,6 +62,7 @@ pub struct Quarantine {
     host: Rc<Host>,
     database: Database,
     stores: Rc<Stores>,
+    set_aside: Rc<SetAside>,
     /// The engine of the new store.
     engine: Rc<Cache>,
     /// The node's disk, which is only asked how full it is.
@@ -79,6 +72,8 @@ pub struct Quarantine {
     pub is_copying_halted: Signal<bool>,
     /// Of each store, oldest first.
     states: RefCell<Vec<State>>,
+    /// Whether one of them has turned out to be of a history that was superseded.
+    has_dropped_commits: Cell<bool>,
 }
 
 #[derive(Clone)]
@@ -90,20 +85,29 @@ pub enum State {
     Unserved(Manifest),
 }
 
-/// Gives the server of the new store, while there is one.
-type NewServer<'a> = &'a dyn Fn() -> Option<Rc<Server>>;
-
 impl Quarantine {
     pub fn new(
         host: Rc<Host>,
         database: Database,
         stores: Rc<Stores>,
+        set_aside: Rc<SetAside>,
         engine: Rc<Cache>,
         disk: Arc<dyn Disk>,
         assignment: Signal<Option<Assignment>>,
     ) -> Self {
-        let (is_copying_halted, states) = Default::default();
-        Self { host, database, stores, engine, disk, assignment, is_copying_halted, states }
+        let (is_copying_halted, states, has_dropped_commits) = Default::default();
+        Self {
+            host,
+            database,
+            stores,
+            set_aside,
+            engine,
+            disk,
+            assignment,
+            is_copying_halted,
+            states,
+            has_dropped_commits,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -125,10 +129,6 @@ impl Quarantine {
     /// Whether it is still unknown what some old store holds.
     pub fn is_opening(&self) -> bool {
         self.states.borrow().iter().any(|state| matches!(state, State::Opening))
-    }
-
-    pub fn are_all_serving(&self) -> bool {
-        self.states.borrow().iter().all(|state| matches!(state, State::Serving(_)))
     }
 
     /// Whether some old store cannot say what it has, but may again.
@@ -160,80 +160,145 @@ impl Quarantine {
         StorageReport { holds_map, is_rebuilding: !self.is_empty(), ..report.unwrap_or_default() }
     }
 
-    /// Serves from `engines` until they are no longer needed, and then discards them. Never ends.
-    pub async fn keep<T>(&self, engines: &[Rc<OwnStore>], new: NewServer<'_>) -> T {
-        if !engines.is_empty() {
-            self.states.replace(vec![State::Opening; engines.len()]);
-            // A store that is not understood must stop the node before it can be discarded.
-            for engine in engines {
-                if let Ok(Some(metadata)) = open(&self.host.halt, &*engine.engine).await {
-                    _ = load_manifest(&self.host.halt, &metadata).await;
-                }
-            }
-            let needless = race(self.rebuilt(new), self.confirmed_by_others(engines.len()));
-            let serving = engines.iter().enumerate().map(|(index, it)| self.serve(index, it));
-            let serving = join_all(serving).map(drop);
-            race(needless, race(self.watch_free_space(), serving)).await;
-            self.states.replace(vec![State::Unserved(Manifest::default())]);
-            self.discard().await;
-            self.is_copying_halted.set(false);
-            probe("storage: discarded what it had quarantined");
-            tracing::info!("storage no longer needs the store that it had quarantined");
-        }
-        self.states.take();
+    /// Serves from `engines` until they are no longer needed, and then discards them or sets them aside. Never ends.
+    pub async fn keep<T>(&self, mut engines: Vec<Rc<OwnStore>>) -> T {
         loop {
-            self.stores.has_leftovers().await;
-            tracing::info!(
-                "storage keeps files that its index does not know, until it has caught up"
-            );
-            self.rebuilt(new).await;
-            self.discard().await;
-            tracing::info!("storage no longer needs the files that it had set aside");
-        }
-    }
-
-    async fn discard(&self) {
-        while self.stores.discard_quarantined().await.is_err() {
-            self.host.runtime.sleep(DISK_RETRY_AFTER).await;
-        }
-    }
-
-    async fn rebuilt(&self, new: NewServer<'_>) {
-        // A founder holds all the keys from the start, but as they were before the first commit.
-        let present = cursor::watermark(&self.host).await;
-        let first = self.assignment.wait_for(Clone::clone).await;
-        // Once the node may erase, the set of ranges to wait for only shrinks, so that shards which keep
-        // arriving cannot put off the end for ever.
-        let mut awaited = RangeSet::clone(&first.ranges);
-        let (mut kept, mut may_erase) = (RangeSet::default(), first.may_erase);
-        loop {
-            // What is given back is no longer surplus, although nobody else has it yet.
-            if !may_erase {
-                for old in self.servers() {
-                    let store = old.shared.store.borrow();
-                    store.held().ranges().for_each(|range| kept.insert(range.clone(), ()));
-                }
-                kept.ranges().for_each(|range| awaited.insert(range.clone(), ()));
-            }
-            if let Some(latest) = self.assignment.get() {
-                awaited = awaited.without(awaited.without(latest.ranges.ranges()).ranges());
-            }
-            let holds_all = |server: Rc<Server>| {
-                let durable = server.persister.safely_held();
-                server.shared.check_engine().is_ok()
-                    && durable.position >= present
-                    && awaited.without(durable.held.ranges()).is_empty()
+            let permit = if engines.is_empty() {
+                self.states.take();
+                self.is_copying_halted.set(false);
+                self.has_dropped_commits.set(false);
+                self.stores.has_leftovers().await;
+                tracing::info!(
+                    "storage keeps files that its index does not know, until it has caught up"
+                );
+                self.released().await
+            } else {
+                let permit = self.serve_until_released(&engines).await;
+                self.states.replace(vec![State::Unserved(Manifest::default())]);
+                probe("storage: discarded what it had quarantined");
+                permit
             };
-            may_erase = self.assignment.get().is_some_and(|latest| latest.may_erase);
-            if may_erase && (awaited.is_empty() || new().is_some_and(holds_all)) {
-                return;
+            let removal = match &permit {
+                Some(permit) => self.stores.discard_quarantined(permit).await,
+                None => self.set_aside.take_quarantined().await,
+            };
+            // A permit does not keep. What a failing disk has left is served and judged anew.
+            engines = if removal.is_ok() { Vec::new() } else { self.list_again().await };
+        }
+    }
+
+    async fn list_again(&self) -> Vec<Rc<OwnStore>> {
+        self.expect_store();
+        loop {
+            self.host.runtime.sleep(DISK_RETRY_AFTER).await;
+            if let (Ok(()), Ok(engines)) =
+                (self.set_aside.look().await, self.stores.quarantined().await)
+            {
+                return engines;
             }
+        }
+    }
+
+    async fn serve_until_released(&self, engines: &[Rc<OwnStore>]) -> Option<Permit> {
+        self.states.replace(vec![State::Opening; engines.len()]);
+        // A store that is not understood must stop the node before it can be discarded.
+        for engine in engines {
+            if let Ok(Some(metadata)) = open(&self.host.halt, &*engine.engine).await {
+                _ = load_manifest(&self.host.halt, &metadata).await;
+            }
+        }
+        let serving = engines.iter().enumerate().map(|(index, it)| self.serve(index, it));
+        let serving = async { join_all(serving).await.remove(0) };
+        let released = async {
+            // Only an open store can show that it is of a superseded history.
+            if engines.iter().any(|it| it.founding() != self.host.rpc.founding()) {
+                self.settle(Version(0)).await;
+            }
+            self.released().await
+        };
+        race(released, race(self.watch_free_space(), serving)).await
+    }
+
+    /// Waits until the old stores need serve nothing, and gives the gate's permit if they may be erased.
+    async fn released(&self) -> Option<Permit> {
+        // A founder holds all the keys from the start, but as they were before the first commit.
+        let since = cursor::watermark(&self.host).await.number;
+        let read_back = RefCell::default();
+        let judging = async {
+            let mut inquiry = Inquiry::new(&self.host, &self.database);
+            let mut sealed_through = Version(0);
+            loop {
+                match self.judge(&mut inquiry, since, &read_back).await {
+                    Some(Verdict::Erase(permit)) => return Some(permit),
+                    Some(Verdict::SetAside { written_off_at })
+                        if written_off_at > sealed_through =>
+                    {
+                        sealed_through = written_off_at;
+                        self.settle(sealed_through).await;
+                    }
+                    Some(Verdict::SetAside { .. }) => {
+                        probe("storage: set aside what it had quarantined");
+                        tracing::warn!(
+                            "storage sets aside rows that the cluster no longer has: see `ledgerline salvage`"
+                        );
+                        return None;
+                    }
+                    Some(Verdict::Keep(_)) | None => {
+                        self.host.runtime.sleep(inquiry.retry_after()).await
+                    }
+                }
+            }
+        };
+        race(judging, self.have_others_read_back(&read_back)).await
+    }
+
+    async fn judge(
+        &self,
+        inquiry: &mut Inquiry<'_>,
+        since: BatchNumber,
+        read_back: &RefCell<RangeSet>,
+    ) -> Option<Verdict> {
+        let held =
+            self.manifests().into_iter().flat_map(|it| Vec::from_iter(it.held.ranges().cloned()));
+        let evidence = &inquiry.ask(&held.collect(), Version(0)).await.ok()?;
+        let (stores, read_back) = (&self.manifests(), &read_back.borrow());
+        let has_dropped_commits = self.has_dropped_commits.get();
+        let verdict = gate::judge(&Case::Quarantine {
+            stores,
+            has_dropped_commits,
+            since,
+            read_back,
+            evidence,
+        });
+        inquiry.on_verdict(&verdict);
+        Some(verdict)
+    }
+
+    /// What the old stores may have on disk.
+    fn manifests(&self) -> Vec<Manifest> {
+        let manifest = |state| match state {
+            State::Opening => Manifest::of_all_keys(),
+            State::Serving(server) => server.persister.durable(),
+            State::Unserved(manifest) => manifest,
+        };
+        let leftovers =
+            self.stores.has_leftovers().now_or_never().map(|()| Manifest::of_all_keys());
+        self.states().into_iter().map(manifest).chain(leftovers).collect()
+    }
+
+    /// Gives the stores a while to open, and to have all up to `version` on disk.
+    async fn settle(&self, version: Version) {
+        let is_behind = |old: &Rc<Server>| old.persister.durable_position().version < version;
+        let deadline = self.host.runtime.now() + SETTLING_TIME;
+        while (self.is_opening() || self.servers().iter().any(is_behind))
+            && self.host.runtime.now() < deadline
+        {
             self.host.runtime.sleep(LOOK_EVERY).await;
         }
     }
 
     /// Halts copying well before the disk is so full that commits are refused. Never ends.
-    async fn watch_free_space(&self) {
+    async fn watch_free_space<T>(&self) -> T {
         loop {
             let is_short = self.disk.free_bytes() < 2 * self.host.settings.disk_reserve_bytes;
             if self.is_copying_halted.get() != is_short {
@@ -244,60 +309,28 @@ impl Quarantine {
         }
     }
 
-    async fn confirmed_by_others(&self, stores: usize) {
-        let present = cursor::watermark(&self.host).await;
+    /// While the node cannot wait for its own copies, keeps in `read_back` what two others have lately read.
+    async fn have_others_read_back<T>(&self, read_back: &RefCell<RangeSet>) -> T {
+        let Self { host, database, .. } = self;
         loop {
-            self.is_copying_halted.wait_until(|is_halted| *is_halted || stores >= CROWD).await;
-            // Check the whole assignment, since the new store may itself be quarantined meanwhile.
-            let assignment =
-                self.assignment.wait_for(|it| it.clone().filter(|it| it.may_erase)).await;
-            let ranges = futures::stream::iter(assignment.ranges.ranges());
-            if ranges.all(|range| self.others_can_read(range.clone(), present)).await {
-                return probe("storage: had no room to rebuild, and relied on others");
-            }
-            self.host.runtime.sleep(ASK_AGAIN_AFTER).await;
-        }
-    }
-
-    async fn others_can_read(&self, mut range: KeyRange, since: BatchId) -> bool {
-        let mut failures = 0;
-        while !range.is_empty() && failures < ATTEMPTS {
-            match self.others_read_start_of(&range, since).await {
-                Some(end) => (range.begin, failures) = (end, 0),
-                None => {
-                    failures += 1;
-                    self.host.runtime.sleep(LOOK_EVERY).await;
+            let is_crowded = self.states.borrow().len() >= CROWD;
+            self.is_copying_halted.wait_until(|is_halted| *is_halted || is_crowded).await;
+            for range in self.assignment.wait_for(Clone::clone).await.ranges.ranges() {
+                if inquiry::read_back(host, database, range.clone()).await {
+                    probe("storage: had no room to rebuild, and relied on others");
+                    read_back.borrow_mut().insert(range.clone(), ());
                 }
             }
+            host.runtime.sleep(ASK_AGAIN_AFTER).await;
+            read_back.take();
         }
-        range.is_empty()
-    }
-
-    /// The key up to which two other servers have read `range`. Their disks must have got as far as `since`:
-    /// a founder's fresh store can answer from memory, out of logs that are about to be trimmed.
-    async fn others_read_start_of(&self, range: &KeyRange, since: BatchId) -> Option<Key> {
-        // The map itself may be in stores that wait like this.
-        let job = self.database.run(|tx| copy::look_up(tx, range.clone()));
-        let job = self.host.runtime.timeout(DIGEST_TIMEOUT, job).await.ok()?.ok()??;
-        let request = Digest { version: job.version, range: job.range };
-        let Host { runtime, rpc, .. } = &*self.host;
-        let assignees = job.shard.assignees().map(|assignee| &assignee.address);
-        let others: BTreeSet<_> = assignees.filter(|at| *at != self.host.address()).collect();
-        let ask = async |at| {
-            let end = rpc.call(at, &request).await.ok()?.ok()?.end;
-            let durable = rpc.call(at, &Holdings::INVENTORY).await.ok()?.inventory.durable;
-            (durable >= since).then_some(end)
-        };
-        let asking = others.into_iter().map(|at| runtime.timeout(DIGEST_TIMEOUT, ask(at)));
-        let ends = Vec::from_iter(join_all(asking).await.into_iter().flatten().flatten());
-        (ends.len() >= COPIES - 1).then(|| ends.into_iter().min())?
     }
 
     fn set_state(&self, index: usize, state: State) -> State {
         std::mem::replace(&mut self.states.borrow_mut()[index], state)
     }
 
-    async fn serve(&self, index: usize, own: &Rc<OwnStore>) {
+    async fn serve<T>(&self, index: usize, own: &Rc<OwnStore>) -> T {
         let mut last = None;
         loop {
             let (Ok(ending) | Err(ending)) = self.live(index, own).await;
@@ -307,8 +340,22 @@ impl Quarantine {
                 tracing::warn!(store, reason = %ending, "storage cannot serve what it has quarantined");
             }
             let left = match (ending, was) {
-                (Ending::Trimmed, State::Serving(server)) => Some(server.persister.durable()),
-                (Ending::Engine(EngineError::Corrupt(_)) | Ending::Emptied, State::Opening) => {
+                (Ending::Trimmed, State::Serving(server)) => {
+                    let lineage =
+                        self.host.cluster_state().and_then(|it| server.shared.lineage(&it));
+                    self.has_dropped_commits
+                        .update(|it| it || lineage == Some(Relation::Superseded));
+                    let mut left = server.persister.durable();
+                    // The versions of a dropped history say nothing of the age of its rows.
+                    if server.shared.may_be_of_dropped_history() {
+                        left = Manifest {
+                            held: left.held.ranges().cloned().collect(),
+                            ..Manifest::default()
+                        };
+                    }
+                    Some(left)
+                }
+                (Ending::Engine(EngineError::Corrupt(_)), State::Opening) => {
                     Some(Manifest::of_all_keys())
                 }
                 (Ending::Foreign, _) => {
@@ -325,7 +372,8 @@ impl Quarantine {
     }
 
     async fn live(&self, index: usize, own: &Rc<OwnStore>) -> Result<Ending, Ending> {
-        let metadata = open(&self.host.halt, &*own.engine).await?.ok_or(Ending::Emptied)?;
+        let metadata = open(&self.host.halt, &*own.engine).await?;
+        let metadata = metadata.ok_or_else(|| EngineError::Corrupt("it has no manifest".into()))?;
         let manifest = load_manifest(&self.host.halt, &metadata).await?;
         Ok(Tasks::run(&self.host.runtime, async |tasks| {
             let (host, own, sizes) = (self.host.clone(), own.clone(), SizeSample::new());

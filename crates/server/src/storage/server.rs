@@ -81,6 +81,8 @@ impl Server {
         });
         let assignment = assignment.clone();
         self.spawn(async move |server| server.shards.follow_assignments(&assignment).await);
+        let own_database = database.clone();
+        self.spawn(async move |server| server.shards.drop_surplus(&own_database).await);
         self.keep_up(database, on_disk).await
     }
 
@@ -119,7 +121,7 @@ impl Server {
             applied: if self.shared.is_inherited() { BatchId::ORIGIN } else { store.applied() },
             durable: self.persister.durable_position(),
             holds_map: store.check_range(&KeyRange::SYSTEM, store.applied().version).is_ok(),
-            holds_shards: !self.shards.followed().1.is_empty(),
+            holds_shards: self.shards.has_any(),
             is_rebuilding: self.shared.is_quarantined,
             bytes: store.sizes.total(),
             is_beyond_memory: cache.is_outgrown_by(store.sizes.total()),
@@ -128,6 +130,7 @@ impl Server {
             unwritten_bytes: 2 * store.window.bytes() as u64 + self.shared.engine.promised_bytes(),
             reads_per_second,
             written_bytes_per_second,
+            ..StorageReport::default()
         }
     }
 }

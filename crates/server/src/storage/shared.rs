@@ -11,6 +11,7 @@ use ledgerline_protocol::messages::storage::ReadError;
 use ledgerline_protocol::{ClusterState, KeyRange, Relation, Version, lineage::BranchPoint};
 use ledgerline_runtime::{Instant, Signal};
 
+use super::gate::Permit;
 use super::store::Store;
 use super::stores::OwnStore;
 use super::traffic::Traffic;
@@ -34,7 +35,9 @@ pub enum Ending {
     #[error("its engine lost writes that were not durable yet")]
     RolledBack,
     #[error("it has no shards left")]
-    Emptied,
+    Emptied(Permit),
+    #[error("it has rows that an operator has written off")]
+    WrittenOff,
 }
 
 pub struct Shared {

@@ -13,6 +13,7 @@ use ledgerline_engine::{Custody, Engine, Place, Result};
 use ledgerline_protocol::{ClusterState, FoundingId};
 use ledgerline_runtime::{Signal, probe};
 
+use super::gate::{Permit, Scope};
 use super::header::{StoreHeader, Stranger};
 use super::survey::{Survey, SurveyError};
 use crate::history;
@@ -104,13 +105,11 @@ impl Stores {
 
     /// The stores that [`Self::set_aside_quarantined`] has kept. The engines that earlier calls gave for them
     /// are closed.
-    #[allow(dead_code)]
     pub async fn set_aside(&self) -> Result<Vec<Rc<OwnStore>>> {
         self.damaged(|place| matches!(place, Place::Kept(_))).await
     }
 
     /// The folders that were last found not to be the node's own stores, which it never opens or erases.
-    #[allow(dead_code)]
     pub fn strangers(&self) -> Vec<String> {
         self.strangers.borrow().iter().map(|(place, _)| place.to_string()).collect()
     }
@@ -130,7 +129,6 @@ impl Stores {
     }
 
     /// Moves all that [`Self::discard_quarantined`] would destroy to where only an operator does.
-    #[allow(dead_code)]
     pub async fn set_aside_quarantined(&self) -> Result<()> {
         self.relocate(|place| is_quarantined(place) || is_leftover(place), Place::Kept).await
     }
@@ -147,17 +145,19 @@ impl Stores {
         self.survey().await.map(drop)
     }
 
-    pub async fn wipe(&self) -> Result<()> {
+    pub async fn wipe(&self, permit: &Permit) -> Result<()> {
+        assert_eq!(*permit.scope(), Scope::LiveStore);
         self.erase(|place| place == Place::Live).await
     }
 
-    pub async fn discard_quarantined(&self) -> Result<()> {
+    pub async fn discard_quarantined(&self, permit: &Permit) -> Result<()> {
+        assert_eq!(*permit.scope(), Scope::Quarantine);
         self.erase(|place| is_quarantined(place) || is_leftover(place)).await
     }
 
-    #[allow(dead_code)]
-    pub async fn discard_set_aside(&self, name: &str) -> Result<()> {
-        self.erase(|place| matches!(place, Place::Kept(_)) && place.to_string() == name).await
+    pub async fn discard_set_aside(&self, permit: &Permit) -> Result<()> {
+        let Scope::SetAside(name) = permit.scope() else { panic!("{permit:?} names no store") };
+        self.erase(|place| matches!(place, Place::Kept(_)) && place.to_string() == *name).await
     }
 
     async fn erase(&self, is_chosen: impl Fn(Place) -> bool) -> Result<()> {

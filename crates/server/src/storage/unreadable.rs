@@ -18,6 +18,7 @@ use ledgerline_protocol::messages::storage::{Get, ReadError};
 use ledgerline_protocol::{Address, Key, KeyRange, atomic};
 use ledgerline_runtime::{probe, yield_now};
 
+use super::gate::{self, Case};
 use super::shared::Shared;
 use super::store::Operations;
 use super::window::LATEST;
@@ -34,7 +35,7 @@ const OPERATIONS_AT_ONCE: u64 = 64;
 /// Defers or drops `key` if it cannot be read and that is safe. Says whether it has.
 pub async fn set_aside(shared: &Shared, database: &Database, key: &[u8]) -> bool {
     let bytes_max = shared.host.settings.deferred_key_bytes_max;
-    let is_given_up = match read(shared, key).await {
+    let (fails_checksum, is_read_elsewhere) = match read(shared, key).await {
         Err(EngineError::Io(_)) if shared.store.borrow_mut().defer(key, bytes_max) => {
             probe("storage: deferred a key that it could not read");
             let key = key.escape_ascii();
@@ -44,17 +45,17 @@ pub async fn set_aside(shared: &Shared, database: &Database, key: &[u8]) -> bool
         }
         Err(EngineError::Io(_)) => {
             shared.doubted_key.replace(Some(key.to_vec()));
-            let may_give_up = may_give_up(shared, database, key).await;
+            let is_read_elsewhere = is_read_only_elsewhere(shared, database, key).await;
             shared.doubted_key.take();
-            may_give_up
+            (false, is_read_elsewhere)
         }
-        outcome => matches!(outcome, Err(EngineError::Corrupt(_))),
+        outcome => (matches!(outcome, Err(EngineError::Corrupt(_))), false),
     };
-    if is_given_up {
-        probe("storage: dropped a key that it could not read");
-        shared.store.borrow_mut().drop_range(&KeyRange::single(key));
-    }
-    is_given_up
+    let permit = gate::judge(&Case::BadValue { key, fails_checksum, is_read_elsewhere }).permit();
+    let Some(permit) = permit else { return false };
+    probe("storage: dropped a key that it could not read");
+    shared.store.borrow_mut().drop_ranges(&permit);
+    true
 }
 
 async fn read(shared: &Shared, key: &[u8]) -> Result<Option<Vec<u8>>, EngineError> {
@@ -116,7 +117,7 @@ async fn read_rows(shared: &Shared, keys: Vec<Vec<u8>>) -> Option<Vec<Vec<u8>>> 
     older.into_iter().chain(newer.into_iter().map(Some)).collect()
 }
 
-async fn may_give_up(shared: &Shared, database: &Database, key: &[u8]) -> bool {
+async fn is_read_only_elsewhere(shared: &Shared, database: &Database, key: &[u8]) -> bool {
     for _ in 1..ATTEMPTS {
         shared.host.runtime.sleep(ATTEMPT_PAUSE).await;
         if !matches!(read(shared, key).await, Err(EngineError::Io(_))) {

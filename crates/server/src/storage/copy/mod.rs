@@ -4,6 +4,7 @@
 //! goes on, and [`source`] and [`allowance`] decide how fast it goes.
 
 mod allowance;
+mod replay;
 mod source;
 
 use std::cell::RefCell;
@@ -14,7 +15,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use ledgerline_client::{Database, Scan, Transaction};
 use ledgerline_protocol::messages::storage::{Chunk, Fetch, ReadError, Rows};
-use ledgerline_protocol::shard_map::{self, Replica, Shard};
+use ledgerline_protocol::shard_map::{self, Replica, Shard, WrittenOff};
 use ledgerline_protocol::{
     Address, KEYSPACE_END, Key, KeyRange, NodeId, SYSTEM_BEGIN, Version, key_after,
 };
@@ -24,6 +25,7 @@ use ledgerline_runtime::{Signal, probe};
 use self::allowance::Allowance;
 pub use self::source::CopyLimiter;
 use super::assignment::Shards;
+use super::gate::{self, Case, Permit};
 use super::range_map::RangeSet;
 use super::shared::Shared;
 
@@ -113,11 +115,11 @@ impl Copier {
     async fn copy_one_by_one(&self, database: &Database) {
         let mut failures = 0;
         loop {
-            self.is_halted.wait_until(|is_halted| !is_halted).await;
             let mut claim = self.claim().await;
             let job = database.run(|tx| look_up(tx, claim.clone())).await.ok().flatten();
             let mut is_done = false;
-            if let Some(job) = job {
+            // An empty shard needs no room, and the old stores may be waiting for it.
+            if let Some(job) = job.filter(|job| !self.is_halted.get() || self.is_written_off(job)) {
                 self.change_claim(&claim, Some(&job.range));
                 claim = job.range.clone();
                 tracing::debug!(range = %claim, "copying");
@@ -198,7 +200,7 @@ impl Copier {
         self.shared.store.borrow_mut().begin_copy(&range);
         let mut sources = self.sources(&shard);
         let (mut failures, mut bytes_max) = (0, u32::MAX);
-        while failures <= sources.len() && !self.is_halted.get() {
+        while failures <= sources.len() && (is_written_off || !self.is_halted.get()) {
             // The stream may be waiting for this copy, so it must not wait long for a failing disk.
             let room = self.shared.wait_for(|store| store.has_room_for_chunk().then_some(()));
             if self.shared.host.runtime.timeout(CHUNK_TIMEOUT, room).await.is_err() {
@@ -216,6 +218,10 @@ impl Copier {
                     return false;
                 };
                 Some(empty)
+            } else if failures == sources.len() && self.is_only_owner(&shard) {
+                let bytes_max = self.shared.store.borrow().segment_bytes_max();
+                let replay = replay::since_write_off(database, &request, bytes_max);
+                self.shared.host.runtime.timeout(CHUNK_TIMEOUT, replay).await.ok().flatten()
             } else {
                 self.fetch(&sources[0], &request).await
             };
@@ -240,10 +246,13 @@ impl Copier {
         false
     }
 
+    fn is_only_owner(&self, shard: &Shard) -> bool {
+        matches!(&shard.owners[..], [owner] if owner.node == self.shared.host.info.id)
+    }
+
     fn is_written_off(&self, job: &Job) -> bool {
-        let own = self.shared.host.info.id;
-        job.new_owner == Some(own)
-            || matches!(&job.shard.owners[..], [owner] if owner.node == own)
+        job.new_owner == Some(self.shared.host.info.id)
+            || self.is_only_owner(&job.shard)
                 && self.written_off.borrow().max_over(&job.range).is_some()
     }
 
@@ -252,10 +261,7 @@ impl Copier {
     async fn start_empty(&self, database: &Database, range: &KeyRange) -> Option<Chunk> {
         let clear = database.run(async |tx| {
             let job = look_up(tx.clone(), range.clone()).await?;
-            let Some(job) = job.filter(|job| self.is_written_off(job) && job.range == *range)
-            else {
-                return Ok(None);
-            };
+            let Some(job) = job.filter(|job| self.is_written_off(job)) else { return Ok(None) };
             // Noted before the commit, whose outcome may stay unknown.
             if job.new_owner.is_some() {
                 let missing = RangeSet::from_iter([job.shard.range.clone()])
@@ -264,12 +270,17 @@ impl Copier {
                     .ranges()
                     .for_each(|it| self.written_off.borrow_mut().insert(it.clone(), ()));
             }
+            let given_up = &self.written_off.borrow().within([&job.shard.range]);
+            let Some(permit) = gate::judge(&Case::WriteOff { range, given_up }).permit() else {
+                return Ok(None);
+            };
             // Each attempt reads the mark too, so one that was given up cannot land after this.
             tx.clear(shard_map::written_off_key(&job.shard.range.begin));
-            tx.clear_range(&range.begin, &range.end);
+            clear_written_off(&tx, &permit);
             Ok(Some(tx))
         });
         let cleared = self.shared.host.runtime.timeout(CHUNK_TIMEOUT, clear).await.ok()?.ok()??;
+        probe("storage: started a shard empty");
         // Other commits may follow the clear in its batch, so all of that batch must be applied.
         let version = cleared.committed().expect("it wrote something").version.minus(1);
         Some(Chunk { version, range: range.clone(), rows: Rows::default() })
@@ -322,12 +333,24 @@ impl Copier {
     }
 }
 
+/// With each clear goes a record, so that a node that has some of the rows after all keeps them.
+fn clear_written_off(tx: &Transaction, permit: &Permit) {
+    for KeyRange { begin, end } in permit.ranges().ranges() {
+        tx.set_versionstamped_key(WrittenOff::unstamped_key(begin), end);
+        tx.clear_range(begin, end);
+    }
+}
+
+pub async fn shard_at(tx: &Transaction, key: &[u8]) -> ledgerline_client::Result<Option<Shard>> {
+    let up_to = key_after(&shard_map::shard_key(key));
+    let page = tx.get_range(Scan::new(shard_map::SHARDS.begin, up_to).reverse().limit(1)).await?;
+    Ok(page.rows.first().and_then(|(_, value)| Shard::decode(value).ok()))
+}
+
 /// Looks up the first shard of `wanted`.
 pub async fn look_up(tx: Transaction, wanted: KeyRange) -> ledgerline_client::Result<Option<Job>> {
-    let up_to = key_after(&shard_map::shard_key(&wanted.begin));
-    let page = tx.get_range(Scan::new(shard_map::SHARDS.begin, up_to).reverse().limit(1)).await?;
+    let shard = shard_at(&tx, &wanted.begin).await?;
     let version = tx.read_version().await?;
-    let shard = page.rows.first().and_then(|(_, value)| Shard::decode(value).ok());
     let Some(shard) = shard else { return Ok(None) };
     let new_owner = new_owner_of(&tx, &shard).await?;
     Ok(shard.range.intersection(&wanted).map(|range| Job { range, shard, version, new_owner }))

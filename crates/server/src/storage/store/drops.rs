@@ -19,12 +19,17 @@ use ledgerline_runtime::probe;
 
 use super::merged::union;
 use super::{Source, Store, Unwritten};
+use crate::storage::gate::Permit;
 use crate::storage::range_map::{RangeMap, RangeSet};
 use crate::storage::size_sample;
 use crate::storage::window::Segment;
 
 impl Store {
-    pub fn drop_range(&mut self, range: &KeyRange) {
+    pub fn drop_ranges(&mut self, permit: &Permit) {
+        permit.ranges().ranges().for_each(|range| self.drop_range(range));
+    }
+
+    pub(super) fn drop_range(&mut self, range: &KeyRange) {
         let version = self.applied.version;
         for (held, snapshot) in self.held.overlapping(&range.begin, &range.end) {
             let part = held.intersection(range).expect("they overlap");

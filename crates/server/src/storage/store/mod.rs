@@ -182,6 +182,11 @@ impl Store {
         &self.held
     }
 
+    /// What the engine will hold once it has been given all that is applied.
+    pub fn manifest(&self) -> Manifest {
+        Manifest { position: self.applied, held: self.held.clone(), deferred: self.deferred.list() }
+    }
+
     pub fn check_key(&self, key: &[u8], version: Version) -> Result<(), ReadError> {
         let is_unwritten = self.unwritten_copies().any(|(range, _)| range.contains(key));
         let former = || self.former_snapshot(&KeyRange::single(key), version);

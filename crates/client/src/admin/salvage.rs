@@ -1,0 +1,110 @@
+//! Reading out, loading and discarding the stores that nodes have set aside.
+
+use futures::{Stream, TryStreamExt, future::try_join_all, stream};
+use ledgerline_protocol::{
+    Address, Key, KeyRange, Value,
+    messages::{
+        Call,
+        storage::{DiscardSetAside, Holdings, ReadSetAside, Salvaged, StoreHoldings, StoreState},
+    },
+};
+use ledgerline_rpc::Rpc;
+
+use super::requests::{AdminError, call};
+use crate::{Database, Transaction};
+
+const ROWS_PER_TRANSACTION: usize = 1000;
+
+/// A store that a node keeps because it has rows that were written off.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SetAsideStore {
+    pub node: Address,
+    pub name: String,
+}
+
+/// How many rows a load has written, and how many it has left out since their keys had values.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Loaded {
+    pub written: usize,
+    pub present: usize,
+}
+
+impl SetAsideStore {
+    /// Those of one node, each with what it holds.
+    pub async fn list(rpc: &Rpc, node: &Address) -> Result<Vec<(Self, StoreHoldings)>, AdminError> {
+        let named = |store: StoreHoldings| match &store.state {
+            StoreState::SetAside(name) => {
+                Some((Self { node: node.clone(), name: name.clone() }, store))
+            }
+            _ => None,
+        };
+        Ok(call(rpc, node, &Holdings::ALL).await?.stores.into_iter().filter_map(named).collect())
+    }
+
+    /// The rows of `range` that were written off, in order, a page at a time.
+    pub fn written_off_rows(
+        &self,
+        rpc: &Rpc,
+        range: KeyRange,
+    ) -> impl Stream<Item = Result<Vec<(Key, Value)>, AdminError>> {
+        self.pages(rpc, ReadSetAside { name: self.name.clone(), range, is_written_off_only: true })
+    }
+
+    /// Likewise for all its rows, including old values of keys that the cluster never lost.
+    pub fn all_rows(
+        &self,
+        rpc: &Rpc,
+        range: KeyRange,
+    ) -> impl Stream<Item = Result<Vec<(Key, Value)>, AdminError>> {
+        self.pages(rpc, ReadSetAside { name: self.name.clone(), range, is_written_off_only: false })
+    }
+
+    /// Writes each written-off row of `range` whose key has no value now. So it can be repeated, and
+    /// never replaces what has been written since.
+    pub async fn load(&self, database: &Database, range: KeyRange) -> Result<Loaded, AdminError> {
+        let load_page = async |mut loaded: Loaded, page: Vec<(Key, Value)>| {
+            for rows in page.chunks(ROWS_PER_TRANSACTION) {
+                let written = database.run(|tx| set_absent(tx, rows)).await;
+                let written = written
+                    .map_err(|error| AdminError::Rejected(format!("cannot load rows: {error}")))?;
+                loaded.written += written;
+                loaded.present += rows.len() - written;
+            }
+            Ok(loaded)
+        };
+        self.written_off_rows(database.rpc(), range).try_fold(Loaded::default(), load_page).await
+    }
+
+    pub async fn discard(&self, rpc: &Rpc) -> Result<(), AdminError> {
+        self.ask(rpc, &DiscardSetAside { name: self.name.clone() })
+            .await?
+            .map_err(AdminError::Rejected)
+    }
+
+    fn pages(
+        &self,
+        rpc: &Rpc,
+        first: ReadSetAside,
+    ) -> impl Stream<Item = Result<Vec<(Key, Value)>, AdminError>> {
+        stream::try_unfold(first, move |mut request| async move {
+            let Salvaged { rows, next } =
+                self.ask(rpc, &request).await?.map_err(AdminError::Rejected)?;
+            Ok(next.map(|next| {
+                request.range.begin = next;
+                (rows.rows, request)
+            }))
+        })
+    }
+
+    /// With no time limit, since opening or deleting a large store takes long.
+    async fn ask<R: Call>(&self, rpc: &Rpc, request: &R) -> Result<R::Reply, AdminError> {
+        let reply = rpc.call(&self.node, request).await;
+        reply.map_err(|reason| AdminError::Unreachable { address: self.node.clone(), reason })
+    }
+}
+
+async fn set_absent(tx: Transaction, rows: &[(Key, Value)]) -> crate::Result<usize> {
+    let present = try_join_all(rows.iter().map(|(key, _)| tx.get(key))).await?;
+    let absent = rows.iter().zip(present).filter(|(_, present)| present.is_none());
+    Ok(absent.map(|((key, value), _)| tx.set(key, value)).count())
+}

@@ -1,0 +1,91 @@
+# One gate erases
+
+**As it stands.** Whatever destroys stored rows takes a `Permit`, and only `judge` in
+[`storage/gate`](../crates/server/src/storage/gate/mod.rs) makes one. It is a pure function, it logs each permit with its grounds, and
+[a model](../crates/models/src/erasing.rs) checks it in every interleaving. One request, `Holdings`, says what a node has in any of its stores.
+A write-off erases nothing that is left: stores with such rows are set aside, for `ledgerline salvage`.
+
+| what goes | grounds |
+|---|---|
+| a range that is no longer assigned | Two of the shard's nodes say that it is *sound*: assigned to them, and on disk in their live stores, not behind the trim point. One is enough if the shard has only one |
+| the live store's files | It has dropped every range |
+| the quarantined stores | For each of their ranges: the node's own live store has it; or, if the node is no owner, as for a range; or, if it is one, two others have also read it back |
+| one value in quarantine | Its checksum fails, or another replica has read it since this one stopped answering for it |
+| a range that is started empty | An operator's write-off names the range and this node |
+| a store that is set aside | An operator's command names it |
+
+## The problem
+
+Each place that erased had its own idea of proof, and each review found a hole between two of them: see the bugs from
+[unassigned-last-copy-erased](bugs/unassigned-last-copy-erased.md) to [write-off-clears-kept-copy](bugs/write-off-clears-kept-copy.md). Three things were left at 7f152596.
+
+- A map that had been read within the last 16 s was believed without a question. An owner that was paused for a few seconds dropped its range, although the new owners had been lost meanwhile.
+- "Another node serves it" was taken for proof after a write-off, when the other node serves an empty range. That deleted three intact stores in
+  [trimmed-past-only-copies](bugs/trimmed-past-only-copies.md).
+- The write-off's clear reached, through the logs, any node that came back with the rows.
+
+## The rules
+
+**Withdraw, then ask.** A node stops calling a range sound before it asks the others, and the permit covers only what has not been assigned to it again since.
+Of all nodes that erase, take the one that withdrew last: its witnesses answered after that, so they have not withdrawn and erased. The map only says whom to ask. So an old map,
+or one that a forced recovery has set back, can delay erasing and never causes it. The model has no map at all.
+
+**Answers count for 10 s.** No protocol can keep witnesses from being destroyed between their answer and the erasure. Two must be, within that time.
+
+**A write-off leaves a record**, `\xff/write-offs/`, in the commit that clears the range. Every server subscribes to those keys. One that meets a record for rows that it has goes into quarantine before that
+entry, and there seals the range, which no mutation then reaches. The gate reads the records after the answers, and never counts copies that are newer than a write-off for rows that are older.
+Once the rest of such a store is proven elsewhere, it is renamed `kept-N`. So is a store with commits of a superseded history.
+
+**There is one clear.** The command used to clear the range too. Now only the new owner does, so the write-off takes effect at one version.
+
+## The counts
+
+A mechanism is a piece of code that can conclude by itself that rows may go. Lines are those of the functions below, without comments, imports and blank lines.
+
+| | 7f152596 | now |
+|---|---|---|
+| mechanisms | 11 | 1, with six cases |
+| ways to ask "who else has this?" | 4 | 1, and two ways to ask "can you read it?", by `Digest` and by `Get` |
+| lines that decide | 430 | 117 |
+| the same, with all that gathers evidence and answers requests | 430 | 614 |
+
+The last row has grown. Deciding and asking were one piece of code, so both rows have the same 430. The new lines are the types of the evidence, the listing of every store, and the records of write-offs.
+
+- **The eleven:** a fresh map drops a range; the same wipes the store; a timer ends that trust; one peer's scan restores it; so does a write-off's mark; the node's new store ends the quarantine; two digests do;
+  a checksum gives up a key; one peer's read does; a mark starts a shard empty; the command clears it on the word of scans.
+- **430**, in `storage/`: `surplus.rs` (83); `track`, `follow_assignments` and `adopt` in `assignment.rs` (79); `keep`, `rebuilt`, `confirmed_by_others` and the two `others_…` in `quarantine.rs` (100);
+  `set_aside`, `may_give_up` and `is_readable_elsewhere` in `unreadable.rs` (61); `on_read`, `has_only_parts_of` and `inventory_report` in `mod.rs` (41); `is_written_off` and `start_empty` in `copy/mod.rs` (28);
+  and `left_of`, `holds` and `ends_of` in the client's `write_off.rs` (38).
+- **117:** `judge` in `gate/mod.rs`, and the five functions that it calls there.
+- **614:** `gate/mod.rs` (177), `gate/inquiry.rs` (108), `holdings.rs` (78), and the functions that put a case in `assignment.rs` (54), `quarantine.rs` (108), `unreadable.rs` (60) and `copy/mod.rs` (29).
+
+## Options
+
+| option | why not |
+|---|---|
+| Believe a fresh map, and ask only after a start or a gap, as before | Two modes, a timer between them, and the first hole above. It had won because asking "costs a bulk load more writes", which was never measured. Asking takes three round trips, and a window is written five seconds later |
+| Require a witness's disk to be as new as the eraser's | Disks lag by 5 to 10 s, each by another amount, so a move's drop would wait for up to 5 s. The logs have all that a witness lacks, as long as it is not behind the trim point |
+| Require a witness to have applied all that the eraser has on disk | Owners fill up together, and one whose window is full applies nothing. Then no full disk could drop anything |
+| Three witnesses | A node that was replaced would keep its store for as long as any one owner is down |
+| Copy only the written-off rows to a file, and erase the store | It needs room, and a store that can be read. A rename needs neither. The price is that a set-aside store keeps all its space until it is discarded |
+| One scan for each shard, as before | 28 s for 10,000 shards in the simulator, by which time the first answers were stale. Now each node is asked once |
+
+## Wrong guesses
+
+- The records were first read with the map, before the answers. A blank owner can become the new owner in between, and then calls an empty range sound. The model keeps that as `WriteOffsAreReadFirst`.
+- The new owner seemed safe from its own record. But if it crashed after its clear, and its disk still had the range from an earlier stay, it sealed that and had nothing:
+  `a_write_off_ends_only_when_its_shards_have_been_copied` failed on seed 7. Before, such a crash lost the shard again unless the disk happened to have it. Now the only owner
+  [replays the range from the logs](../crates/server/src/storage/copy/replay.rs), beginning at the record's version.
+- With old and unsound answers kept in every scenario, the model of the quarantine did not end within minutes. They are now kept in one scenario, and dropped at once in the others.
+
+## The model
+
+Three nodes, of which two erase. It has restarts, any change of assignment, answers one by one, lost disks, old disks, taken addresses, quarantine, unread damage and a write-off.
+Each of eleven conditions, when removed, gives a history in which the last copy is erased, of 8 to 15 steps. It does not cover a single unreadable value, which `deferred_keys.rs` has stories for.
+
+## Limits
+
+- A store that cannot be opened has no known age. So once a cluster has had a write-off, such a store is always set aside, and takes space until it is discarded.
+- Write-offs of earlier releases left no record.
+- A new owner replays at most a quarter of its window's memory from the logs. If more was written between its clear and its crash, the shard must be written off again.
+- Salvaged rows are as old as their store. `salvage load` cannot know that a key was deleted afterwards.
