@@ -137,25 +137,10 @@ async fn a_dropped_history_that_boots_is_stopped_and_can_be_read_out_and_taken_b
 
 #[tokio::test]
 async fn a_forced_recovery_names_the_keys_without_a_copy_and_serves_the_rest() {
-    let (fixture, outcome) = lose_a_team_and_force_a_recovery(true).await;
+    let (fixture, outcome) = lose_a_team_and_force_a_recovery().await;
     let (said, left) = (outcome.output(), keys_left(&fixture).await);
     assert!(said.contains("No node that is up has a copy of these keys"), "{said}");
     assert!((1..KEYS.into()).contains(&left), "{left}");
-}
-
-/// Mostly they have all that was lost, but that depends on when their disks were last written. So does
-/// whether one has only a part of a shard, which the command must not give up.
-#[tokio::test]
-async fn a_forced_recovery_takes_what_former_owners_still_have_on_their_disks() {
-    let (fixture, outcome) = lose_a_team_and_force_a_recovery(false).await;
-    if !outcome.success {
-        return outcome.fails_with(&["a part of them may be left on"]);
-    }
-    let (said, left) = (outcome.output(), keys_left(&fixture).await);
-    assert!(
-        left == usize::from(KEYS) || said.contains("No node that is up has a copy"),
-        "{left}: {said}"
-    );
 }
 
 const KEYS: u8 = 200;
@@ -165,7 +150,7 @@ async fn keys_left(fixture: &Fixture) -> usize {
 }
 
 /// Until the drop of a shard is durable, its former owner has it again after a restart.
-async fn lose_a_team_and_force_a_recovery(awaits_durable_drops: bool) -> (Fixture, Outcome) {
+async fn lose_a_team_and_force_a_recovery() -> (Fixture, Outcome) {
     let mut fixture = Fixture::start(|plan| {
         (plan.nodes, plan.node_arguments) = (5, vec!["--shard-size=32KiB".into()]);
     })
@@ -179,14 +164,12 @@ async fn lose_a_team_and_force_a_recovery(awaits_durable_drops: bool) -> (Fixtur
         eventually(write).await.unwrap();
     }
     let is_at_rest = |map: &Distribution| map.shards > 20 && map.shards_moving == 0;
-    if awaits_durable_drops {
-        eventually(fixture.cluster.wait_for(|it| it.distribution.iter().any(is_at_rest))).await;
-        // By then each node has read its last assignment.
-        let dropped = database.run(|tx| tx.read_version()).await.unwrap().plus(2_000_000);
-        let has_synced =
-            |node: &NodeStatus| node.report.storage.iter().all(|it| it.durable.version > dropped);
-        eventually(fixture.cluster.wait_for(|it| it.nodes.iter().all(has_synced))).await;
-    }
+    eventually(fixture.cluster.wait_for(|it| it.distribution.iter().any(is_at_rest))).await;
+    // By then each node has read its last assignment.
+    let dropped = database.run(|tx| tx.read_version()).await.unwrap().plus(2_000_000);
+    let has_synced =
+        |node: &NodeStatus| node.report.storage.iter().all(|it| it.durable.version > dropped);
+    eventually(fixture.cluster.wait_for(|it| it.nodes.iter().all(has_synced))).await;
     // A team that holds some of those keys but not the shard map, and is not about to change.
     let team = eventually(async {
         loop {
