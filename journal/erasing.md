@@ -47,7 +47,7 @@ A mechanism is a piece of code that can conclude by itself that rows may go. Lin
 | mechanisms | 11 | 1, with six cases |
 | ways to ask "who else has this?" | 4 | 1, and two ways to ask "can you read it?", by `Digest` and by `Get` |
 | lines that decide | 430 | 117 |
-| the same, with all that gathers evidence and answers requests | 430 | 614 |
+| the same, with all that gathers evidence and answers requests | 430 | 606 |
 
 The last row has grown. Deciding and asking were one piece of code, so both rows have the same 430. The new lines are the types of the evidence, the listing of every store, and the records of write-offs.
 
@@ -57,7 +57,7 @@ The last row has grown. Deciding and asking were one piece of code, so both rows
   `set_aside`, `may_give_up` and `is_readable_elsewhere` in `unreadable.rs` (61); `on_read`, `has_only_parts_of` and `inventory_report` in `mod.rs` (41); `is_written_off` and `start_empty` in `copy/mod.rs` (28);
   and `left_of`, `holds` and `ends_of` in the client's `write_off.rs` (38).
 - **117:** `judge` in `gate/mod.rs`, and the five functions that it calls there.
-- **614:** `gate/mod.rs` (177), `gate/inquiry.rs` (108), `holdings.rs` (78), and the functions that put a case in `assignment.rs` (54), `quarantine.rs` (108), `unreadable.rs` (60) and `copy/mod.rs` (29).
+- **606:** `gate/mod.rs` (177), `gate/inquiry.rs` (108), `holdings.rs` (78), and the functions that put a case in `assignment.rs` (54), `quarantine.rs` (100), `unreadable.rs` (60) and `copy/mod.rs` (29).
 
 ## Options
 

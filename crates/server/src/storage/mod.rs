@@ -23,6 +23,8 @@ mod heads;
 mod holdings;
 mod hot_prefixes;
 mod key;
+mod lookup;
+mod manifest;
 mod measure;
 mod persist;
 mod quarantine;

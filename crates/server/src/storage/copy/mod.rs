@@ -13,12 +13,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use ledgerline_client::{Database, Scan, Transaction};
+use ledgerline_client::{Database, Transaction};
 use ledgerline_protocol::messages::storage::{Chunk, Fetch, ReadError, Rows};
 use ledgerline_protocol::shard_map::{self, Replica, Shard, WrittenOff};
-use ledgerline_protocol::{
-    Address, KEYSPACE_END, Key, KeyRange, NodeId, SYSTEM_BEGIN, Version, key_after,
-};
+use ledgerline_protocol::{Address, KEYSPACE_END, Key, KeyRange, SYSTEM_BEGIN};
 use ledgerline_rpc::{Rpc, RpcError};
 use ledgerline_runtime::{Signal, probe};
 
@@ -26,6 +24,7 @@ use self::allowance::Allowance;
 pub use self::source::CopyLimiter;
 use super::assignment::Shards;
 use super::gate::{self, Case, Permit};
+use super::lookup::{Job, look_up};
 use super::range_map::RangeSet;
 use super::shared::Shared;
 
@@ -74,16 +73,6 @@ struct Claims {
     ranges: Vec<KeyRange>,
     /// Claims go round the key space, so that shards without a live source don't block the rest.
     cursor: Key,
-}
-
-/// A part of one shard, and who should have it.
-pub struct Job {
-    pub range: KeyRange,
-    pub shard: Shard,
-    /// The version at which the shard map was read.
-    pub version: Version,
-    /// The server that is to start the shard empty, because an operator has written it off.
-    pub new_owner: Option<NodeId>,
 }
 
 pub struct Copier {
@@ -339,29 +328,4 @@ fn clear_written_off(tx: &Transaction, permit: &Permit) {
         tx.set_versionstamped_key(WrittenOff::unstamped_key(begin), end);
         tx.clear_range(begin, end);
     }
-}
-
-pub async fn shard_at(tx: &Transaction, key: &[u8]) -> ledgerline_client::Result<Option<Shard>> {
-    let up_to = key_after(&shard_map::shard_key(key));
-    let page = tx.get_range(Scan::new(shard_map::SHARDS.begin, up_to).reverse().limit(1)).await?;
-    Ok(page.rows.first().and_then(|(_, value)| Shard::decode(value).ok()))
-}
-
-/// Looks up the first shard of `wanted`.
-pub async fn look_up(tx: Transaction, wanted: KeyRange) -> ledgerline_client::Result<Option<Job>> {
-    let shard = shard_at(&tx, &wanted.begin).await?;
-    let version = tx.read_version().await?;
-    let Some(shard) = shard else { return Ok(None) };
-    let new_owner = new_owner_of(&tx, &shard).await?;
-    Ok(shard.range.intersection(&wanted).map(|range| Job { range, shard, version, new_owner }))
-}
-
-async fn new_owner_of(
-    tx: &Transaction,
-    shard: &Shard,
-) -> ledgerline_client::Result<Option<NodeId>> {
-    let [owner] = &shard.owners[..] else { return Ok(None) };
-    let named = tx.get(shard_map::written_off_key(&shard.range.begin)).await?;
-    let named = named.and_then(|value| shard_map::decode_number(&value).ok());
-    Ok(Some(owner.node).filter(|node| named == Some(node.0)))
 }

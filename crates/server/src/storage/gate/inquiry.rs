@@ -16,7 +16,7 @@ use ledgerline_runtime::Instant;
 
 use super::{Evidence, RangeSet, Verdict, WITNESSES};
 use crate::host::Host;
-use crate::storage::copy;
+use crate::storage::lookup;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const RANGES_LOOKED_UP_AT_ONCE: usize = 64;
@@ -90,7 +90,7 @@ async fn shards_of(tx: Transaction, ranges: &RangeSet) -> Result<Vec<Shard>> {
     let look_up = async |range: &KeyRange| {
         let [first, end] = [&range.begin, &range.end].map(|key| shard_map::shard_key(key));
         let later = tx.scan(KeyRange::new(key_after(&first), end)).try_collect::<Vec<_>>();
-        let (first, later) = futures::try_join!(copy::shard_at(&tx, &range.begin), later)?;
+        let (first, later) = futures::try_join!(lookup::shard_at(&tx, &range.begin), later)?;
         let later = later.iter().filter_map(|(_, value)| Shard::decode(value).ok());
         Ok::<_, Error>(Vec::from_iter(first.into_iter().chain(later)))
     };
@@ -132,7 +132,7 @@ pub async fn read_back(host: &Host, database: &Database, mut range: KeyRange) ->
 async fn read_back_start(host: &Host, database: &Database, range: &KeyRange) -> Option<Key> {
     let Host { runtime, rpc, .. } = host;
     // The map itself may be in stores that wait like this.
-    let job = database.run(|tx| copy::look_up(tx, range.clone()));
+    let job = database.run(|tx| lookup::look_up(tx, range.clone()));
     let job = runtime.timeout(ANSWER_TIMEOUT, job).await.ok()?.ok()??;
     let request = Digest { version: job.version, range: job.range };
     let assignees = job.shard.assignees().map(|assignee| &assignee.address);

@@ -23,8 +23,8 @@ use ledgerline_protocol::messages::storage::{Holding, HoldingsReport};
 use ledgerline_protocol::shard_map::{Replica, Shard, WrittenOff};
 use ledgerline_protocol::{BatchNumber, KeyRange, NodeId, Version};
 
+use super::manifest::{Manifest, SEALED};
 pub use super::range_map::RangeSet;
-use super::store::{Manifest, Store};
 
 /// Older answers are void, as after the process has been paused.
 pub const ANSWER_AGE_MAX: Duration = Duration::from_secs(10);
@@ -197,8 +197,7 @@ pub fn judge(case: &Case) -> Verdict {
 pub fn rows_before(store: &Manifest, write_off: &WrittenOff) -> Vec<KeyRange> {
     let WrittenOff { range, version } = write_off;
     let is_older = |snapshot: Version| {
-        snapshot == Store::SEALED
-            || store.position.version < *version && snapshot.plus(1) < *version
+        snapshot == SEALED || store.position.version < *version && snapshot.plus(1) < *version
     };
     let held = store.held.overlapping(&range.begin, &range.end).iter();
     held.filter(|(_, snapshot)| is_older(*snapshot))

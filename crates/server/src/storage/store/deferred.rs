@@ -22,6 +22,7 @@ use ledgerline_protocol::{MutationKind, Version};
 use ledgerline_runtime::probe;
 
 use super::Store;
+use crate::storage::manifest::{DeferredKeys, Operations};
 use crate::storage::window::{LATEST, Window};
 use crate::storage::work::Work;
 
@@ -30,15 +31,6 @@ const ROW_PREFIX: &[u8] = b"\xff\xff\x01";
 const KEY_OVERHEAD_BYTES: usize = 128;
 /// The share of the window's budget that recovered values may take until the next entry.
 const RECOVERED_BUDGET_DIVISOR: usize = 8;
-
-pub type DeferredKeys = BTreeMap<Vec<u8>, Operations>;
-
-/// Where the operations of one deferred key are stored.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Operations {
-    pub id: u64,
-    pub count: u64,
-}
 
 impl Operations {
     pub fn row_key(self, index: u64) -> Vec<u8> {

@@ -30,8 +30,7 @@ impl SliceKeys<'_> {
 }
 
 impl Store {
-    /// The version of a sealed range, which neither a read nor the stream ever reaches.
-    pub const SEALED: Version = Version(u64::MAX);
+    pub const SEALED: Version = crate::storage::manifest::SEALED;
 
     /// Takes note of a mutation of the entry for which `heavy` was gathered.
     pub fn consider_for_slice<'a>(

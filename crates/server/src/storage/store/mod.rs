@@ -29,10 +29,11 @@ use ledgerline_protocol::{BatchId, KeyRange, Version};
 
 pub use self::bases::Bases;
 pub use self::commit_chunks::CommitChunks;
-pub use self::deferred::{Deferred, DeferredKeys, Operations};
+pub use self::deferred::Deferred;
 pub use self::heavy::SliceKeys;
 pub use self::merged::merged;
 use self::transfer::Transfer;
+pub use super::manifest::{DeferredKeys, Manifest, Operations};
 use super::range_map::{RangeMap, RangeSet};
 use super::size_sample::SizeSample;
 use super::watches::Watches;
@@ -40,15 +41,6 @@ use super::window::{Covered, Segment, Window};
 
 /// The share of the window's budget that all backlogs together may take.
 const BACKLOG_BUDGET_DIVISOR: usize = 4;
-
-/// What the engine holds: each range as of the later of its own version and `position`.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Manifest {
-    pub position: BatchId,
-    pub held: RangeMap<Version>,
-    /// The held keys whose rows are older than that: see [`deferred`].
-    pub deferred: Arc<DeferredKeys>,
-}
 
 /// A frozen segment on its way to the engine.
 #[derive(Clone)]
