@@ -30,7 +30,7 @@ impl Loss {
         self.check(&verdicts)?;
         for (machine, verdict) in verdicts {
             match verdict {
-                Liveness::Stopped => say!("Nothing listens where {machine} is missing.")?,
+                Liveness::Stopped => say!("The missing nodes of {machine} have stopped.")?,
                 _ => say!("{machine} counts as gone on your word alone.")?,
             }
         }
