@@ -9,6 +9,7 @@ and `force-recover` said that there was no whole copy, and to stop that node.
 
 **Fix.** `Redundancy::has_every_shard` is a condition of `safe_to_remove`. While it holds, a node that the map does not name cannot have the only copy. While it does not, one that is down might, and cannot be asked.
 `client/src/admin/census.rs` asks every running node for its `Holdings` once, for all three commands. The heir of a kept shard is its keeper, and the distributor then moves it off an excluded or pipeline node as usual.
+After a write-off every shard has a copy again, so a machine that runs and has a store set aside is not safe to remove either.
 
 **An option that lost.** Call a machine drained only when its own report says that it holds nothing. A machine is often excluded because its disk has failed, and that one never gets to say so.
 

@@ -16,7 +16,7 @@ use ledgerline_protocol::{
     limits::COPIES,
     status::{
         Distribution, NodeStatus, Problem, Status,
-        health::{has_bad_disk, has_damaged_log, shared_hosts},
+        health::{has_bad_disk, has_damaged_log, set_aside, shared_hosts},
     },
 };
 
@@ -109,6 +109,12 @@ impl<'a> Redundancy<'a> {
         let up = BTreeSet::from_iter(up.map(|node| node.info.id));
         self.distribution.copies_min > 0
             && self.distribution.teams.iter().all(|team| team.iter().any(|node| up.contains(node)))
+    }
+
+    /// Whether a running node of `machine` keeps rows that an operator may want to salvage.
+    pub fn keeps_rows_aside(&self, machine: &Machine) -> bool {
+        let mut nodes = self.status.nodes.iter().filter(|it| it.info.process.machine == *machine);
+        nodes.any(|node| node.down_for.is_none() && !set_aside(node).is_empty())
     }
 
     /// Whether some commit above `version` may have no copy left in the retired logs.

@@ -114,6 +114,9 @@ fn describe_drain(status: &Status, machines: &[Machine]) -> String {
         return "The cluster is recovering. If this lasts, see `ledgerline status`".into();
     }
     let nodes = status.nodes.iter().filter(|node| machines.contains(&node.info.process.machine));
+    if let Some(line) = nodes.clone().find_map(super::status::rows_set_aside) {
+        return line;
+    }
     let is_in_use = status.distribution.as_ref().is_none_or(|map| {
         map.servers_in_use.iter().any(|server| machines.contains(&server.machine))
     });

@@ -132,7 +132,8 @@ fn describe_write_off(plan: &WriteOff) -> io::Result<()> {
     }
     say!(
         "If the cluster goes on, they are lost, with all that is written to them until this command ends.
-A node that comes back with a copy deletes it. Indexes and counters elsewhere may still refer to them."
+A node that has such rows, now or when it comes back, sets them aside for `ledgerline salvage`.
+Indexes and counters elsewhere may still refer to them."
     )
 }
 

@@ -56,6 +56,11 @@ pub fn is_rebuilding(node: &NodeStatus) -> bool {
     node.report.storage.as_ref().is_some_and(|storage| storage.is_rebuilding)
 }
 
+/// The node's stores that have written-off or superseded rows, of which there may be no other copy.
+pub fn set_aside(node: &NodeStatus) -> &[String] {
+    node.report.storage.as_ref().map_or(&[], |storage| &storage.set_aside)
+}
+
 pub fn is_nearly_full(status: &Status, node: &NodeStatus) -> bool {
     node.report.disk_free_bytes / DISK_LOW_RESERVES < status.disk_reserve_bytes
 }

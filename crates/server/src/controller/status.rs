@@ -235,7 +235,7 @@ fn add_margins(status: &mut Status, view: &View, space: Space, unknown: &BTreeSe
     let mut safe_to_remove = status.configuration.excluded.clone();
     let whole = redundancy.as_ref().filter(|it| it.has_every_shard());
     safe_to_remove.retain(|machine| {
-        whole.is_some_and(|it| it.is_unused(machine))
+        whole.is_some_and(|it| it.is_unused(machine) && !it.keeps_rows_aside(machine))
             && view.distributor.iter().all(|distributor| distributor.machine != *machine)
     });
     status.failures_survivable = settled.map_or(0, Redundancy::failures_survivable);

@@ -57,6 +57,8 @@ fn node(status: &Status, node: &NodeStatus) -> Value {
     let storage = report.storage.as_ref().map(|storage| {
         json!({
             "bytes": storage.bytes,
+            "set_aside": storage.set_aside,
+            "unknown_folders": storage.unknown_folders,
             "lag_seconds": super::lag(status, node).map(|lag| lag.as_secs_f64()),
             "applied_version": storage.applied.version,
             "durable_version": storage.durable.version,

@@ -14,7 +14,7 @@ use ledgerline_protocol::status::{
     NodeStatus, Status,
     health::{
         has_bad_disk, has_damaged_log, is_excluded, is_healthy, is_lagging, is_nearly_full,
-        is_rebuilding, is_starved, lag, machines_included,
+        is_rebuilding, is_starved, lag, machines_included, set_aside,
     },
 };
 pub use text::Report;
@@ -120,6 +120,18 @@ async fn wait_until_healthy(ask: impl AsyncFn() -> Result<Status>) -> Result<Sta
 
 pub fn role_names(node: &NodeStatus) -> Vec<String> {
     node.roles.iter().map(|role| format!("{role:?}").to_lowercase()).collect()
+}
+
+/// The stores that a running node has set aside, in words, if there are any.
+pub fn rows_set_aside(node: &NodeStatus) -> Option<String> {
+    (node.down_for.is_none() && !set_aside(node).is_empty()).then(|| {
+        format!(
+            "{} keeps rows set aside in {}, and is not safe to remove until they are discarded: see \
+             `ledgerline salvage list`.",
+            node.info.process.address,
+            set_aside(node).join(", ")
+        )
+    })
 }
 
 /// The oldest hold, in words, if it is further behind than a reader that keeps up would leave it.

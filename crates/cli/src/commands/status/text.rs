@@ -244,6 +244,8 @@ impl Report<'_> {
                 "Stop no machine yet: `ledgerline status --wait` returns when it is safe.".into(),
             );
         }
+        steps.extend(self.up().filter_map(super::rows_set_aside).take(ROWS_MAX));
+        steps.extend(self.up().filter_map(step_for_unknown_folders).take(ROWS_MAX));
         steps.extend(super::releases::next_step(self.0).map(String::from));
         steps.extend(self.0.backup().and_then(backup_step));
         if !self.hot_ranges().is_empty() {
@@ -355,6 +357,18 @@ fn step_when_unavailable(status: &Status) -> &'static str {
     }
     // Only the cluster knows whether `declare-lost` would help, and it says so itself.
     "Start the machines that are missing, or do as the cluster advises above."
+}
+
+fn step_for_unknown_folders(node: &NodeStatus) -> Option<String> {
+    let folders = &node.report.storage.as_ref()?.unknown_folders;
+    (!folders.is_empty()).then(|| {
+        format!(
+            "{} has folders in `storage` that it will never serve or erase: {}. Move or delete them, \
+             once you know whose they are.",
+            node.info.process.address,
+            folders.join(", ")
+        )
+    })
 }
 
 fn roles(node: &NodeStatus) -> String {

@@ -1,6 +1,6 @@
 //! A machine that the shard map has let go, and that turns out to have the only copy of a shard.
 
-use ledgerline_client::admin::{self, WriteOff};
+use ledgerline_client::admin::{self, SetAsideStore, WriteOff};
 use ledgerline_protocol::{messages::control::Configure, status::NodeClass};
 
 use super::{
@@ -87,5 +87,28 @@ fn status_says_why_each_owner_lacks_a_shard_and_does_not_blame_full_disks() {
             assert!(said.contains(&format!("{cause}: {}", node.address)), "{said}");
         }
         assert!(!said.contains("space") && !said.contains("declare-lost"), "{said}");
+    });
+}
+
+#[test]
+fn a_machine_with_written_off_rows_is_not_safe_to_remove_until_they_are_discarded() {
+    with_owners_and_spares(async |cluster, story, owners, _| {
+        let (database, file, late) = (&story.operator.database, cluster.file(), &owners[0]);
+        cluster.sleep(10 * SECOND).await;
+        cluster.take_down(&late.nodes[0]);
+        owners[1..].iter().for_each(|owner| cluster.destroy(owner));
+        cluster.sleep(5 * SECOND).await;
+        let plan = WriteOff::plan(database, &file).await.unwrap().unwrap();
+        plan.carry_out(database, &file).await.unwrap();
+        cluster.bring_up(&late.nodes[0]);
+        let exclude = Configure::Exclude(vec![late.name.clone()]);
+        admin::configure(database.rpc(), &file, exclude).await.unwrap();
+        cluster.sleep(TIME_LIMIT).await;
+        assert_eq!(status(story).await.safe_to_remove, []);
+
+        let stores = SetAsideStore::list(database.rpc(), &late.nodes[0].address).await.unwrap();
+        stores[0].0.discard(database.rpc()).await.unwrap();
+        cluster.sleep(5 * SECOND).await;
+        assert!(status(story).await.safe_to_remove.contains(&late.name));
     });
 }
