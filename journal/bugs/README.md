@@ -16,7 +16,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [largest-commit-has-no-margin](largest-commit-has-no-margin.md) | On a narrow network with overbooked cores, the largest commit can be too old on every attempt | open |
 | [lossy-verdict-is-late](lossy-verdict-is-late.md) | A log that lost packets could keep its role for over five seconds. Rarely, it still does | partly fixed |
 | [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |
-| [read-errors-stop-commits](read-errors-stop-commits.md) | Commits stop while storage cannot read its disk on nearly every machine, although the logs can write | open |
+| [read-errors-stop-commits](read-errors-stop-commits.md) | A recovery waits while storage cannot read its disk on nearly every machine, although the logs can write | open |
 | [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | partly fixed |
 | [small-commits-slow-hot-key](small-commits-slow-hot-key.md) | A flood of commits that are just too small to be paced slows those who share a hot key | open |
 | [wide-conflicts-starve-writers](wide-conflicts-starve-writers.md) | Blind writes of a conflict range over others' keys kept nearly all their commits from succeeding | partly fixed |

@@ -218,14 +218,13 @@ fn keys_whose_operations_wait_are_never_read_wrongly() {
 /// Known issue: read-errors-stop-commits.
 #[test]
 #[should_panic(expected = "a commit waits for the reads")]
-fn commits_go_on_while_only_reads_of_the_disks_fail() {
+fn commits_resume_after_a_restart_although_reads_of_the_disks_fail() {
     rows_survive(Deferral::Allowed, async |table| {
         table.spoil(&Fault::FailingReads);
-        table.commit(&[(Add, row(1), vec![1])]).await;
-        table.cluster.sleep(5 * SECOND).await;
+        table.restart();
         let (cluster, write) = (table.cluster.clone(), [(Set, row(0), vec![1])]);
         let is_stuck = async {
-            cluster.sleep(2 * SECOND).await;
+            cluster.sleep(10 * SECOND).await;
             panic!("a commit waits for the reads");
         };
         race(table.commit(&write), is_stuck).await;
