@@ -59,6 +59,17 @@ The last row has grown. Deciding and asking were one piece of code, so both rows
 - **117:** `judge` in `gate/mod.rs`, and the five functions that it calls there.
 - **606:** `gate/mod.rs` (177), `gate/inquiry.rs` (108), `holdings.rs` (78), and the functions that put a case in `assignment.rs` (54), `quarantine.rs` (100), `unreadable.rs` (60) and `copy/mod.rs` (29).
 
+## The cost
+
+A drop now takes two reads of the map and one request to each of the shard's nodes. Bulk loads in the simulator's cost model, by `ledgerline-sim --seed N --nodes 16 --clients 4 --rate 100 --data MB`:
+
+| MB/s | 7f152596 | with the gate | means |
+|---|---|---|---|
+| 400 MB, seeds 1 to 4 | 62, 57, 64, 61 | 56, 62, 61, 56 | 61.0 and 58.8 |
+| 100 MB, seeds 1 to 8 | 56, 49, 59, 57, 49, 43, 42, 42 | 47, 57, 56, 42, 40, 41, 42, 42 | 49.6 and 45.9 |
+
+The means are 4% and 8% lower, and single seeds differ by more than that either way. The newer build has the other changes of that day too. It was not measured on real processes.
+
 ## Options
 
 | option | why not |
