@@ -50,3 +50,8 @@ dpkg --purge ledgerline
 tar -xzf ledgerline-*.tar.gz --strip-components=1 -C /usr/local
 hash -r
 [[ $(ledgerline shell --timeout 60s --exec 'get hello') == *world* ]]
+
+cd /usr/local/share/doc/ledgerline
+grep -oP '\]\(\K(?!https?:)[^)#]+' ./*.md docs/*.md | while IFS=: read -r page link; do
+    [[ -e $(dirname "$page")/$link ]]
+done
