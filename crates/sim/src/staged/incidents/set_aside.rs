@@ -179,10 +179,11 @@ fn a_write_off_ends_although_its_new_owner_crashes_before_it_has_synced_the_shar
         cluster.sleep(3 * SECOND).await;
         let plan = WriteOff::plan(database, &file).await.unwrap().unwrap();
         let crash = async {
+            while users_shard(story).await.owners.len() > 1 {}
+            let heir = machine_at(cluster, &users_shard(story).await.owners[0].address);
             while probes::count("storage: started a shard empty") == 0 {
                 cluster.sleep(SECOND / 100_000).await;
             }
-            let heir = machine_at(cluster, &users_shard(story).await.owners[0].address);
             cluster.cut_power(&heir);
             set(story, "later", "new").await;
             cluster.restore_power(&heir);
