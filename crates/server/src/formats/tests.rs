@@ -76,6 +76,7 @@ fn sample_path<T: Stored>(version: u8) -> PathBuf {
 }
 
 /// What an earlier release wrote is still read, and is stable once this build has written it back.
+/// No field is dropped on the way, since each byte has a change that is refused or that shows then.
 fn check_earlier<T: Stored>(version: u8) {
     let path = sample_path::<T>(version);
     let sample = fs::read_to_string(&path).unwrap_or_default();
@@ -83,7 +84,15 @@ fn check_earlier<T: Stored>(version: u8) {
         let bytes = unhex(value);
         let rewrite = |bytes: &[u8]| stored::decode::<T>(bytes).map(|value| stored::encode(&value));
         let again = rewrite(&bytes).unwrap_or_else(|it| panic!("{}: {it}", path.display()));
-        assert_eq!(rewrite(&again), Ok(again));
+        assert_eq!(rewrite(&again).as_ref(), Ok(&again));
+        for at in 1..bytes.len() {
+            let is_ignored = [1, -1].into_iter().all(|step| {
+                let mut changed = bytes.clone();
+                changed[at] = changed[at].wrapping_add_signed(step);
+                rewrite(&changed).as_ref() == Ok(&again)
+            });
+            assert!(!is_ignored, "byte {at} of a value in {} is ignored", path.display());
+        }
     }
 }
 
