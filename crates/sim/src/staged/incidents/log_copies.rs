@@ -1,6 +1,6 @@
 //! Logs that find their own damage, and copies of batches that are made again.
 
-use std::{rc::Rc, time::Duration};
+use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
 use futures::future::join_all;
 use ledgerline_client::{Database, Transaction};
@@ -11,7 +11,7 @@ use ledgerline_protocol::{
         control::Configure,
         log::{FetchRun, Run},
     },
-    status::NodeClass,
+    status::{NodeClass, health::has_damaged_log},
 };
 use ledgerline_server::memory::roles_bytes;
 
@@ -128,7 +128,11 @@ fn logs_without_room_to_mend_their_damage_are_no_copies_until_they_have_it() {
         }
         for wait in [FOUND_WITHIN, 30 * SECOND] {
             cluster.sleep(wait).await;
-            assert_eq!(status(story).await.failures_survivable, 0);
+            let status = status(story).await;
+            assert_eq!(status.failures_survivable, 0);
+            let damaged = status.nodes.iter().filter(|node| has_damaged_log(&status, node));
+            let damaged = BTreeSet::from_iter(damaged.map(|node| &node.info.process.address));
+            assert_eq!(damaged, spoilt.iter().map(|node| &node.address).collect());
         }
         spoilt.iter().for_each(|node| node.drive.borrow().set_trouble(None));
         await_healing(cluster, story).await;
@@ -231,6 +235,29 @@ fn lost_chunks_of_a_held_commit_do_not_pass_for_trimmed() {
         cluster.machines().iter().for_each(|machine| cluster.restore_power(machine));
         cluster.sleep(60 * SECOND).await;
         assert_eq!(status(story).await.failures_survivable, 0, "lost chunks pass for trimmed");
+    });
+}
+
+/// Their disks are from before a held commit, which the other two logs then lose.
+#[test]
+fn logs_that_come_back_with_old_disks_fetch_the_held_commits() {
+    stage_at_length(storage_machines(), async |cluster, story| {
+        add_pipeline_machines(cluster, story, 10).await;
+        let (database, old) = (application(cluster), logs(story));
+        let nodes = Vec::from_iter(old[..2].iter().map(|log| node_of(cluster, log)));
+        let disks = Vec::from_iter(nodes.iter().map(|node| node.drive.borrow().image()));
+        let saved = hold_a_commit(&database, story).await;
+        write_rows(&database).await;
+        cluster.sleep(15 * SECOND).await;
+        for (node, disk) in nodes.iter().zip(&disks) {
+            cluster.take_down(node);
+            node.drive.borrow_mut().restore(disk);
+            cluster.bring_up(node);
+        }
+        await_margin(cluster, story, |margin| margin < 2).await;
+        await_healing(cluster, story).await;
+        destroy(cluster, &old[2..]);
+        story.within(30 * SECOND, "feed the held rows", read_rows(&database, saved)).await.unwrap();
     });
 }
 
