@@ -84,8 +84,8 @@ def upgrade(folder, old, machines=6):
 
 
 @scenario
-def old_logs(folder, old):
-    """The logs of a held commit run the build in `old="'FOLDER'"`. Three come back empty, damaged and empty (O12)."""
+def old_logs(folder, old=BIN):
+    """The logs of a held commit run the build in `old="'FOLDER'"`. Three come back empty, damaged and empty (O12, D12)."""
     old, others = os.path.abspath(old), range(5, 11)
     classes = dict.fromkeys(range(5), "storage") | dict.fromkeys(others, "pipeline")
     rig = Rig(folder, spare=len(others), classes=classes, clients=1, build=old)
@@ -100,9 +100,10 @@ def old_logs(folder, old):
     rig.settle("U1")
     logs, held = rig.holders("log"), str(rig.status()["version"])
     rig.command("changes", "--prefix", "feed/", "--after", held, "--until", held, "--hold", "mine", timeout=20)
+    rig.command("shell", "--exec", "set feed/a 1")
     sleep(5)
-    for m, expected in zip(logs, [2, 1, 0]):
-        if expected == 1:
+    for m in logs[:3]:
+        if m == logs[1]:
             rig.kill(m)
             for path in glob.glob(f"{rig.disk(m)}/data/log-*"):
                 with open(path, "r+b") as file:
@@ -114,7 +115,15 @@ def old_logs(folder, old):
         rig.start(m)
         sleep(30)
         said = rig.status().get("failures_survivable")
-        rig.demand("O12", said == expected, f"after machine {m}, {said} failures are survivable, not {expected}")
+        rig.demand("D12", said == 2, f"after machine {m}, {said} failures are survivable")
+    # Status is taken at its word: the one log that was spared is among those that are lost.
+    lost = [logs[3], random.choice(logs[:3])]
+    rig.destroy(*lost)
+    rig.wait("a commit", rig.commits, 30)
+    until = str(rig.status()["version"])
+    result = rig.command("changes", "--prefix", "feed/", "--after", held, "--until", until, timeout=60)
+    rig.demand("O12", result.returncode == 0 and "feed/a" in result.stdout, f"the held feed failed: {result.stderr}")
+    rig.start(*lost)
     rig.command("changes", "--hold", "mine", "--release")
     rig.settle("U1")
     return rig
