@@ -10,6 +10,7 @@ from . import (  # noqa: F401
     commands,
     details,
     disks,
+    folders,
     hostile,
     links,
     load,

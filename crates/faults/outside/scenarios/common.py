@@ -1,6 +1,7 @@
 """What the scenarios share."""
 
 import random
+import sys
 
 from rig import BIN, CLIENTS, between, cut, ip, lossy
 
@@ -18,6 +19,13 @@ def problems(rig):
         for it in (rig.last or {}).get("nodes", [])
         if it.get("problem") or not it.get("up")
     }
+
+
+def owners_of(db, key):
+    tr = db.create_transaction()
+    tr.options.set_read_system_keys()
+    addresses = sys.modules["fdb"].locality.get_addresses_for_key(tr, key).wait()
+    return frozenset(int(it.split(b".")[2]) for it in addresses)
 
 
 def bench(rig, name, *words):

@@ -1,5 +1,6 @@
 """Smaller promises, each tried once beside the load."""
 
+import functools
 import json
 import os
 import subprocess
@@ -8,7 +9,7 @@ from time import sleep
 
 from rig import BIN, Rig, ip
 
-from .common import scenario
+from .common import owners_of, scenario
 
 # Run as `python -c`, with a cluster file. It prints the error of each line that is given after that.
 TRY = """
@@ -149,12 +150,7 @@ def lost_shards(folder):
     rig.settle()
     rig.demand("X13", min(rig.holders("storage")) >= 5, "a node of the pipeline class holds shards")
 
-    def owners(key):
-        tr = db.create_transaction()
-        tr.options.set_read_system_keys()
-        addresses = sys.modules["fdb"].locality.get_addresses_for_key(tr, key).wait()
-        return frozenset(int(it.split(b".")[2]) for it in addresses)
-
+    owners = functools.partial(owners_of, db)
     teams = {key: owners(key) for key in rows}
     map_team = owners(b"\xff/shards/")  # Nothing is promised if the shard map is lost too.
     others = {owners(it) for it in [b"\xfe", *(b"outside/k/%05d" % n for n in range(0, 2000, 10)), b"outside/r/"]}

@@ -127,3 +127,49 @@ def old_logs(folder, old=BIN):
     rig.command("changes", "--hold", "mine", "--release")
     rig.settle("U1")
     return rig
+
+
+@scenario
+def stop_and_restart(folder: str, old: str, machines: int = 6) -> Rig:
+    """From the build in `old="'FOLDER'"`, which shares no protocol with this, with a backup and a hold (U3, U5)."""
+    old = os.path.abspath(old)
+    rig = Rig(folder, machines, clients=2, build=old, tools=old)
+    url, target = f"file://{start_backup(rig, '15s', old)}", Target(rig)
+    held, versions = rig.status()["version"], [restorable(rig)]
+    feed = ["changes", "--prefix", "feed/", "--after", str(held)]
+    rig.command(*feed, "--until", str(held), "--hold", "mine", timeout=20)
+    rig.command("shell", "--exec", "set feed/a 1")
+    sleep(35)
+    versions.append(restorable(rig))
+
+    def restart(build: str) -> None:
+        rig.kill(*rig.nodes)
+        rig.builds = dict.fromkeys(rig.machines, build)
+        rig.start(*rig.machines)
+
+    # The old clients go on trying, and the first starts of this build are cut short.
+    restart(BIN)
+    rig.tools = BIN
+    rig.clients += [rig.recorder("load", number) for number in (3, 4)]
+    for _ in range(5):
+        sleep(random.uniform(0.02, 0.5))
+        restart(BIN)
+    rig.settle("U5")
+    result = rig.command("shell", "--timeout", "60s", "--exec", "get a", build=old, timeout=10)
+    rig.demand("U3", result.returncode == 1, f"an old client was not refused at once: {result.stderr}")
+    sleep(20)
+    restart(old)
+    for m in rig.machines:
+        rig.demand("U5", rig.nodes.pop(m).wait(30) == 1, f"the old build did not refuse the folder of machine {m}")
+    restart(BIN)
+    rig.settle("U5")
+    present = rig.status()["version"]
+    result = rig.command(*feed, "--until", str(present), timeout=60)
+    rig.demand("F2", result.returncode == 0 and "feed/a" in result.stdout, f"the held feed failed: {result.stderr}")
+    rig.demand("B1", rig.wait("the backup", lambda: restorable(rig) >= present, 60), "the backup did not go on")
+    rig.demand("B1", not (rig.status().get("backup") or {}).get("gaps"), "the backup has a gap")
+    for version in *versions, present:
+        result = target.restore(url, "--version", version)
+        if rig.demand("U5", result.returncode == 0, f"could not restore {version}: {result.stderr}"):
+            target.record(version)
+    return rig
