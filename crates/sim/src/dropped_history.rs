@@ -30,6 +30,7 @@ use crate::{
     operator::Operator,
     scenario::Scenario,
     story::{Story, TIME_LIMIT},
+    untested::CarryOut,
     world::{BucketTrouble, DiskImage, Executor, SimRng},
 };
 

@@ -38,6 +38,7 @@ mod stale_proxy;
 mod story;
 mod sweep;
 mod trace;
+mod untested;
 mod workloads;
 mod world;
 

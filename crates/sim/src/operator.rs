@@ -18,6 +18,7 @@ use ledgerline_runtime::probe;
 
 use crate::{
     cluster::{Cluster, Machine},
+    untested,
     world::MachineId,
 };
 
@@ -88,7 +89,8 @@ impl Operator {
                     machine.is_given_up.set(true);
                     probe("operator: declared a machine lost");
                     tracing::info!(?machine, waiting_for, "declaring lost");
-                    _ = admin::declare_lost(self.database.rpc(), &file, machine.name.clone()).await;
+                    _ = untested::declare_lost(self.database.rpc(), &file, machine.name.clone())
+                        .await;
                 }
             }
             self.cluster.sleep(LOOK_EVERY).await;

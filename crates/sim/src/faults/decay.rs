@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_client::admin;
 use ledgerline_runtime::probe;
 
 use super::{FaultInjector, aim::Victims};
-use crate::{cluster::Node, world::DiskImage};
+use crate::{cluster::Node, untested, world::DiskImage};
 
 pub(super) const ABSENCE_MAX: Duration = Duration::from_secs(60);
 
@@ -90,7 +89,7 @@ impl FaultInjector {
             for _ in 0..self.rng.within(1..=3) {
                 self.cluster.sleep(self.rng.millis(1.0, 1000.0)).await;
                 let (rpc, file) = (self.operator.database.rpc(), self.cluster.file());
-                let result = admin::declare_lost(rpc, &file, machine.name.clone()).await;
+                let result = untested::declare_lost(rpc, &file, machine.name.clone()).await;
                 tracing::info!(?machine, ?result, "declared lost early");
             }
         });

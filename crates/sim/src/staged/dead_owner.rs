@@ -4,7 +4,6 @@
 
 use std::{rc::Rc, time::Duration};
 
-use ledgerline_client::admin;
 use ledgerline_protocol::{
     limits::COPIES,
     status::{Distribution, NodeClass, Status},
@@ -16,6 +15,7 @@ use crate::{
     model::History,
     run::{run, scenario_of},
     story::Story,
+    untested,
     world::{DiskTrouble, SimRng},
 };
 
@@ -85,7 +85,7 @@ async fn without_room(cluster: &Rc<Cluster>, story: &Story, owner: &Machine) -> 
 
     cluster.destroy(owner);
     let rpc = story.operator.database.rpc();
-    admin::declare_lost(rpc, &cluster.file(), owner.name.clone())
+    untested::declare_lost(rpc, &cluster.file(), owner.name.clone())
         .await
         .map_err(|e| e.to_string())?;
     wait_for_trimming(story).await?;

@@ -13,7 +13,7 @@ use ledgerline_backup::{
 };
 use ledgerline_client::{
     ChangeFeedError, Database, Position, Transaction,
-    admin::{Refounding, WriteOff, configure, declare_lost, status},
+    admin::{Refounding, WriteOff, configure, status},
 };
 use ledgerline_engine::{Fault, SimpleBatch};
 use ledgerline_protocol::{
@@ -42,6 +42,7 @@ use crate::{
     run::run,
     scenario::Scenario,
     story::Story,
+    untested::{CarryOut, declare_lost},
     world::{DiskImage, DiskTrouble, Link},
 };
 

@@ -2,7 +2,7 @@
 
 use std::{rc::Rc, sync::Arc, time::Duration};
 
-use ledgerline_client::{Transaction, admin};
+use ledgerline_client::Transaction;
 use ledgerline_protocol::{
     ClusterState, Trust,
     messages::control::{Configure, Learn},
@@ -15,6 +15,7 @@ use crate::{
     run::run,
     scenario::Scenario,
     story::Story,
+    untested,
     world::{DiskImage, DiskTrouble},
 };
 
@@ -26,7 +27,7 @@ fn cluster_state(story: &Story) -> Arc<ClusterState> {
 
 pub(super) async fn declare_lost(cluster: &Cluster, story: &Story, machine: &Machine) {
     let rpc = story.operator.database.rpc();
-    admin::declare_lost(rpc, &cluster.file(), machine.name.clone()).await.unwrap();
+    untested::declare_lost(rpc, &cluster.file(), machine.name.clone()).await.unwrap();
 }
 
 #[test]

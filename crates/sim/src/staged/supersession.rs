@@ -20,6 +20,7 @@ use crate::{
     operator::Operator,
     scenario::Scenario,
     story::Story,
+    untested::{self, CarryOut},
     world::{Barrier, Link},
 };
 
@@ -204,7 +205,7 @@ fn a_history_that_was_cut_off_gets_no_newcomer_and_stops_when_it_is_reached() {
         for machine in &fork.forced[..2] {
             let (file, name) = (cluster.file(), machine.name.clone());
             cluster.sleep(2 * SECOND).await;
-            _ = admin::declare_lost(old.database.rpc(), &file, name).await;
+            _ = untested::declare_lost(old.database.rpc(), &file, name).await;
         }
         while get(&old.database).await != Ok(Some("dropped".into())) {
             cluster.sleep(SECOND).await;
@@ -353,7 +354,7 @@ fn an_original_loses_no_node_to_a_clone_that_has_one_of_its_addresses() {
         let give_up_the_fifth = async {
             cluster.sleep(15 * SECOND).await;
             let (operator, name) = (Operator::new(cluster), taken[0].name.clone());
-            admin::declare_lost(operator.database.rpc(), &cluster.file(), name).await.unwrap();
+            untested::declare_lost(operator.database.rpc(), &cluster.file(), name).await.unwrap();
             pending().await
         };
         race(assert_both_serve(cluster, &originals, old), give_up_the_fifth).await;

@@ -16,6 +16,7 @@ use crate::{
     cluster::{Cluster, Machine, Node},
     operator::Operator,
     scenario::Scenario,
+    untested::CarryOut,
     world::{DiskImage, DiskTrouble},
 };
 

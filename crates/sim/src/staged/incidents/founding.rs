@@ -1,6 +1,6 @@
 //! Founding a cluster, and going on without lost machines.
 
-use ledgerline_client::admin::{self, Liveness};
+use ledgerline_client::admin::Liveness;
 use ledgerline_protocol::{View, status::NodeClass};
 
 use super::{SECOND, TIME_LIMIT, seed, stage};
@@ -8,6 +8,7 @@ use crate::{
     run::run,
     scenario::Scenario,
     story::Story,
+    untested,
     world::{DiskTrouble, Link},
 };
 
@@ -21,7 +22,7 @@ fn survivors_start_no_generation_even_if_its_recovery_had_begun() {
         let broken = broken.unwrap();
         broken.nodes[0].drive.borrow().set_trouble(Some(DiskTrouble::Full(0)));
         cluster.sleep(2 * SECOND).await;
-        admin::declare_lost(database.rpc(), &cluster.file(), broken.name.clone()).await.unwrap();
+        untested::declare_lost(database.rpc(), &cluster.file(), broken.name.clone()).await.unwrap();
         cluster.add_machine(&[NodeClass::Any]);
 
         let is_newer = |view: &View| view.cluster_state.ordinal() > before.cluster_state.ordinal();

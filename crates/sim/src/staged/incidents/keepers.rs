@@ -9,6 +9,7 @@ use super::{
 };
 use crate::{
     staged::inspect::{machine_at, status},
+    untested::CarryOut,
     world::DiskImage,
 };
 

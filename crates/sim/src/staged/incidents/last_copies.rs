@@ -21,6 +21,7 @@ use crate::{
     scenario::Scenario,
     staged::inspect::{links_between, machine_at, status},
     story::Story,
+    untested::CarryOut,
     world::DiskTrouble,
 };
 

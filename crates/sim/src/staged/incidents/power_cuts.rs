@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use ledgerline_client::{Database, Transaction, admin, admin::Refounding};
+use ledgerline_client::{Database, Transaction, admin::Refounding};
 use ledgerline_protocol::{
     Address,
     messages::control::{Configure, GetStatus, Identify},
@@ -17,6 +17,7 @@ use crate::{
     scenario::Scenario,
     staged::inspect::{has_pipeline_role, links_between, machine_at, status, view},
     story::Story,
+    untested::{self, CarryOut},
     world::{DiskImage, DiskTrouble, Drive},
 };
 
@@ -72,7 +73,7 @@ fn cut_power_and_fail_a_disk(has_a_batch_alone: bool) {
         let advice = status(story).await.waiting_for.unwrap();
         assert!(advice.contains(&format!("(machine {})", logs[0].name)), "{advice}");
         let (rpc, name) = (story.operator.database.rpc(), logs[0].name.clone());
-        admin::declare_lost(rpc, &cluster.file(), name.clone()).await.unwrap();
+        untested::declare_lost(rpc, &cluster.file(), name.clone()).await.unwrap();
         let duty = format!("commit after {name} was declared lost");
         story.within(30 * SECOND, &duty, story.commit()).await.unwrap();
     });
@@ -253,7 +254,7 @@ fn status_names_a_missing_coordinator_beside_one_that_is_back_after_it_was_decla
             [erased, missing].into_iter().for_each(|machine| cluster.cut_power(machine));
             cluster.sleep(3 * SECOND).await;
             let rpc = story.operator.database.rpc();
-            admin::declare_lost(rpc, &cluster.file(), erased.name.clone()).await.unwrap();
+            untested::declare_lost(rpc, &cluster.file(), erased.name.clone()).await.unwrap();
             erased.nodes[0].drive.borrow_mut().restore(&DiskImage::default());
             cluster.restore_power(erased);
             cluster.sleep(5 * SECOND).await;
@@ -286,7 +287,7 @@ fn a_log_that_moves_beside_one_that_is_erased_loses_nothing_if_status_is_followe
         cluster.sleep(10 * SECOND).await;
         let advice = status(story).await.waiting_for.unwrap();
         assert!(advice.contains(gone.as_str()), "{advice}");
-        admin::declare_lost(story.operator.database.rpc(), &cluster.file(), gone).await.unwrap();
+        untested::declare_lost(story.operator.database.rpc(), &cluster.file(), gone).await.unwrap();
         read_back_and_write(cluster, story).await;
     });
 }

@@ -18,6 +18,7 @@ use crate::{
     probes,
     staged::inspect::{machine_at, status},
     story::Story,
+    untested::CarryOut,
 };
 
 async fn set(story: &Story, key: &str, value: &str) {

@@ -15,6 +15,7 @@ use crate::{
     cluster::{Cluster, Machine},
     staged::inspect::status,
     story::Story,
+    untested::CarryOut,
     world::{DiskImage, DiskTrouble},
 };
 

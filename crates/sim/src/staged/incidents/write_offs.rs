@@ -23,6 +23,7 @@ use crate::{
     cluster::{Cluster, Machine, Node},
     staged::inspect::machine_at,
     story::Story,
+    untested::CarryOut,
     world::DiskTrouble,
 };
 
