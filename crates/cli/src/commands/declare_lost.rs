@@ -3,7 +3,7 @@
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use ledgerline_client::admin::{self, Liveness};
+use ledgerline_client::admin::Declaration;
 use ledgerline_protocol::status::NodeStatus;
 
 use super::{ClusterArgs, consent::Loss};
@@ -39,11 +39,9 @@ impl DeclareLost {
             "The cluster will stop waiting for the votes, logs and copies on {machine}.
 Do this only if it has stopped, and will never run again with its data."
         )?;
-        let (rpc, file) = (cluster.database.rpc(), &cluster.file);
-        let test =
-            async || [(machine.clone(), Liveness::of_machine(rpc, file, &machine).await)].into();
-        self.loss.agree(machine.as_str(), test).await?;
-        let told = admin::declare_lost(rpc, file, machine.clone()).await?;
+        let plan = Declaration(machine.clone());
+        let cleared = self.loss.agree(machine.as_str(), &plan, &cluster).await?;
+        let told = cleared.carry_out(cluster.database.rpc(), &cluster.file).await?;
         say!("Told {told} nodes that {machine} is lost. Erase its data before it joins again.")?;
         Ok(())
     }

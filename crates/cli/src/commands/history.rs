@@ -5,14 +5,14 @@ use std::{collections::BTreeSet, io, time::Duration};
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use ledgerline_client::{
-    admin::{Histories, History, Refounding},
+    admin::{Cleared, Histories, History, Refounding},
     founding,
 };
 use ledgerline_protocol::{Address, FoundingId, Relation, lineage::BranchPoint, status::Status};
 use tokio::time::timeout;
 
-use super::{Cluster, ClusterArgs, parse_address};
-use crate::terminal::{Consent, say};
+use super::{Cluster, ClusterArgs, consent::Loss, parse_address};
+use crate::terminal::say;
 
 const AVAILABLE_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -43,7 +43,7 @@ pub struct Change {
     #[command(flatten)]
     nodes: Nodes,
     #[command(flatten)]
-    consent: Consent,
+    loss: Loss,
 }
 
 impl HistoryCommand {
@@ -78,10 +78,10 @@ impl Change {
             )?;
         }
         say!("- Applications are refused until they are restarted.")?;
-        self.consent.ask("switch histories")?;
-        let id = carry_out(&plan, &cluster).await?;
+        let cleared = self.loss.agree("switch histories", &plan, &cluster).await?;
+        let id = carry_out(&plan, cleared, &cluster).await?;
         say!("The cluster commits again, as history {id}. Restart its applications.")?;
-        Ok(advise_on_seeds(&plan, &cluster)?)
+        advise_on_seeds(&plan, &self.nodes.cluster)
     }
 
     async fn read_out(&self) -> Result<()> {
@@ -89,20 +89,24 @@ impl Change {
         let plan = Refounding::read_out(&histories, self.id)?;
         describe(&plan, &histories)?;
         say!("- No other history changes, and no application can join this one.")?;
-        self.consent.ask("yes")?;
-        let id = carry_out(&plan, &cluster).await?;
+        let cleared = self.loss.agree("yes", &plan, &cluster).await?;
+        let id = carry_out(&plan, cleared, &cluster).await?;
         say!(
             "It runs as history {id}. Read it with, for example, `ledgerline shell --history {id}`."
         )?;
-        Ok(advise_on_seeds(&plan, &cluster)?)
+        advise_on_seeds(&plan, &self.nodes.cluster)
     }
 }
 
-async fn carry_out(plan: &Refounding, cluster: &Cluster) -> Result<FoundingId> {
+async fn carry_out(
+    plan: &Refounding,
+    cleared: Cleared<'_, Refounding>,
+    cluster: &Cluster,
+) -> Result<FoundingId> {
     let id = plan.cluster_state().founding.id;
     let late =
         || format!("done, but it is not available yet: see `ledgerline status --history {id}`");
-    let work = plan.carry_out(cluster.database.rpc(), &cluster.file);
+    let work = cleared.carry_out(cluster.database.rpc(), &cluster.file);
     timeout(AVAILABLE_TIMEOUT, work).await.with_context(late)??;
     Ok(id)
 }
@@ -124,11 +128,40 @@ fn describe(plan: &Refounding, histories: &Histories) -> io::Result<()> {
     Ok(())
 }
 
-fn advise_on_seeds(plan: &Refounding, cluster: &Cluster) -> io::Result<()> {
-    if plan.nodes().iter().any(|node| cluster.file.seeds.contains(node)) {
-        return Ok(());
+pub(super) fn advise_on_seeds(plan: &Refounding, arguments: &ClusterArgs) -> Result<()> {
+    let seeds = arguments.load()?.0.seeds;
+    if !plan.nodes().iter().any(|node| seeds.contains(node)) {
+        say!("The cluster file names none of its nodes. Put {} first in it.", plan.nodes()[0])?;
     }
-    say!("The cluster file names none of its nodes. Put {} first in it.", plan.nodes()[0])
+    Ok(())
+}
+
+/// Connects to the history that the seeds lead to. If they are all down or stopped, it looks for the
+/// one in service among the nodes that they name, and at `others`.
+pub(super) async fn connect_in_service(
+    arguments: &ClusterArgs,
+    others: &[Address],
+) -> Result<Cluster> {
+    let cluster = arguments.connect()?;
+    _ = cluster.status().await;
+    match find_beyond_seeds(&cluster, others).await {
+        Some((id, nodes)) => arguments.connect_to(Some(id), &nodes),
+        None => Ok(cluster),
+    }
+}
+
+/// The history in service and its nodes, if `cluster` has asked its seeds and found none to join.
+async fn find_beyond_seeds(
+    cluster: &Cluster,
+    others: &[Address],
+) -> Option<(FoundingId, Vec<Address>)> {
+    let rpc = cluster.database.rpc();
+    if rpc.founding().is_some() {
+        return None;
+    }
+    let histories = Histories::survey(rpc, &cluster.file, others).await.ok()?;
+    let History { standing, nodes } = histories.in_service()?;
+    Some((standing.founding.id, nodes.iter().map(|it| it.info.process.address.clone()).collect()))
 }
 
 fn list(histories: &Histories) -> io::Result<()> {
@@ -169,11 +202,21 @@ A stopped history keeps its data.
     Ok(())
 }
 
-/// Tells why nodes that `status` misses stay away, if they run a history that this one has superseded.
-pub(super) async fn describe_stopped_nodes(cluster: &Cluster, status: &Status) -> Option<String> {
+/// The step for `status`, if the seeds are stopped and the history in service runs elsewhere.
+pub(super) async fn step_for_stopped_seeds(cluster: &Cluster) -> Option<String> {
+    let (id, nodes) = find_beyond_seeds(cluster, &[]).await?;
+    Some(format!(
+        "History {id} has nodes at {}, but none of those in the cluster file answers for it, so new \
+         clients cannot find it. Put some of them first in that file, and run this again.",
+        join(&nodes)
+    ))
+}
+
+/// The nodes that `status` misses because they run a history that this one has superseded.
+pub(super) async fn find_stopped_nodes(cluster: &Cluster, status: &Status) -> Vec<Address> {
     let rpc = cluster.database.rpc();
     let own = rpc.cluster_identity().standing().map(|it| it.founding);
-    let own = own.filter(|it| !it.former_addresses.is_empty())?;
+    let Some(own) = own.filter(|it| !it.former_addresses.is_empty()) else { return Vec::new() };
     let mut missing = BTreeSet::from_iter(own.former_addresses.iter().chain(&status.unheard));
     for node in &status.nodes {
         match node.down_for {
@@ -183,13 +226,22 @@ pub(super) async fn describe_stopped_nodes(cluster: &Cluster, status: &Status) -
     }
     let mut found = founding::survey(rpc, &Vec::from_iter(missing.into_iter().cloned())).await;
     found.retain(|_, theirs| own.compare(&theirs.founding) == Relation::Superseded);
-    (!found.is_empty()).then(|| {
+    found.into_keys().collect()
+}
+
+pub(super) fn step_for_stopped_nodes(nodes: &[Address]) -> Option<String> {
+    (!nodes.is_empty()).then(|| {
         format!(
-            "{} run already, but in a history that this one has superseded. They serve nothing, and \
-             keep their data: see `ledgerline history list`.",
-            Vec::from_iter(found.keys().map(Address::as_str)).join(", ")
+            "{} run, but in a history that this one has superseded. They serve nothing, and keep their \
+             data. `ledgerline history list` shows how to read it or reuse them. To do without \
+             them, use `ledgerline exclude`.",
+            join(nodes)
         )
     })
+}
+
+fn join(addresses: &[Address]) -> String {
+    Vec::from_iter(addresses.iter().map(Address::as_str)).join(", ")
 }
 
 fn names(history: &History) -> String {

@@ -190,9 +190,16 @@ impl ClusterArgs {
 
     /// A client on the current tokio runtime.
     fn connect(&self) -> Result<Cluster> {
-        let (file, tls) = self.load()?;
+        self.connect_to(self.history, &[])
+    }
+
+    /// A client of `history`, for which `nodes` count as seeds too.
+    fn connect_to(&self, history: Option<FoundingId>, nodes: &[Address]) -> Result<Cluster> {
+        let (mut file, tls) = self.load()?;
+        let more = Vec::from_iter(nodes.iter().filter(|it| !file.seeds.contains(it)).cloned());
+        file.seeds.extend(more);
         let database = Database::connect_with(tls, &file);
-        if let Some(history) = self.history {
+        if let Some(history) = history {
             database.rpc().cluster_identity().join(history);
             ensure!(database.rpc().founding() == Some(history), "joined another history first");
         }

@@ -2,13 +2,13 @@
 
 use std::{io, time::Duration};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
-use ledgerline_client::admin::{AdminError, Liveness, Refounding, WriteOff};
-use ledgerline_protocol::{Address, KeyRange};
+use ledgerline_client::admin::{AdminError, Cleared, Refounding, WriteOff};
+use ledgerline_protocol::{Address, KeyRange, status::Status};
 use tokio::time::{sleep, timeout};
 
-use super::{Cluster, ClusterArgs, consent::Loss, parse_address};
+use super::{Cluster, ClusterArgs, consent::Loss, history, parse_address};
 use crate::{escape::Escaped, terminal::say};
 
 const AVAILABLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -27,12 +27,13 @@ pub struct Readdress {
 
 impl Readdress {
     pub async fn run(self) -> Result<()> {
-        let cluster = self.cluster.connect()?;
-        let plan =
-            Refounding::readdress(cluster.database.rpc(), &cluster.file, &self.nodes).await?;
+        let cluster = history::connect_in_service(&self.cluster, &self.nodes).await?;
+        let rpc = cluster.database.rpc();
+        let plan = Refounding::readdress(rpc, &cluster.file, &self.nodes).await?;
+        let cleared = Cleared::test(&plan, rpc, &cluster.file, &[]).await?;
         say!("Found every coordinator and log, so nothing is lost. The nodes restart.")?;
-        in_time(plan.carry_out(cluster.database.rpc(), &cluster.file)).await?;
-        in_time(until_available(&self.cluster.connect()?)).await?;
+        in_time(cleared.carry_out(rpc, &cluster.file)).await?;
+        in_time(until_available(&follow(&self.cluster, &plan)?)).await?;
         say!("The cluster is available. Restart its applications.")?;
         Ok(())
     }
@@ -51,27 +52,30 @@ pub struct ForceRecover {
 
 impl ForceRecover {
     pub async fn run(self) -> Result<()> {
-        let mut cluster = self.cluster.connect()?;
-        let is_quorum_lost = cluster.status().await?.is_quorum_lost;
+        let mut cluster = history::connect_in_service(&self.cluster, &self.nodes).await?;
+        let Status { is_quorum_lost, waiting_for, .. } = cluster.status().await?;
+        if let (None, Some(reason)) = (cluster.database.rpc().founding(), waiting_for) {
+            bail!(
+                "no history that is in service was found: name its nodes after the command. Those in \
+                 the cluster file are waiting for {reason}"
+            );
+        }
         if is_quorum_lost {
             let rpc = cluster.database.rpc();
             let plan = Refounding::force(rpc, &cluster.file, &self.nodes).await?;
             describe(&plan)?;
-            self.agree_to_lose_all_but(&cluster, plan.nodes()).await?;
-            in_time(plan.carry_out(rpc, &cluster.file)).await?;
+            let cleared = self.loss.agree("lose data", &plan, &cluster).await?;
+            in_time(cleared.carry_out(rpc, &cluster.file)).await?;
             say!("The cluster commits again. Restart its applications.")?;
-            cluster = self.cluster.connect()?;
+            cluster = follow(&self.cluster, &plan)?;
             _ = timeout(STORAGE_TIMEOUT, until_available(&cluster)).await;
         }
         let outcome = match WriteOff::plan(&cluster.database, &cluster.file).await? {
             Some(plan) => {
                 describe_write_off(&plan)?;
-                if plan.ranges().next().is_some() {
-                    self.agree_to_lose_all_but(&cluster, plan.nodes()).await?;
-                } else {
-                    self.loss.consent.ask("yes")?;
-                }
-                in_time(plan.carry_out(&cluster.database, &cluster.file)).await
+                let word = if plan.ranges().next().is_some() { "lose data" } else { "yes" };
+                let cleared = self.loss.agree(word, &plan, &cluster).await?;
+                in_time(cleared.carry_out(&cluster.database, &cluster.file)).await
             }
             None if is_quorum_lost => in_time(until_available(&cluster)).await,
             None => Err(anyhow!(
@@ -94,12 +98,12 @@ impl ForceRecover {
         say!("The cluster is available.")?;
         Ok(())
     }
+}
 
-    async fn agree_to_lose_all_but(&self, cluster: &Cluster, present: &[Address]) -> Result<()> {
-        let test =
-            async || Liveness::of_absent(cluster.database.rpc(), &cluster.file, present).await;
-        self.loss.agree("lose data", test).await
-    }
+/// A client of the history that `plan` has begun, which the cluster file may not lead to.
+fn follow(arguments: &ClusterArgs, plan: &Refounding) -> Result<Cluster> {
+    history::advise_on_seeds(plan, arguments)?;
+    arguments.connect_to(Some(plan.cluster_state().founding.id), plan.nodes())
 }
 
 async fn in_time(work: impl Future<Output = Result<(), AdminError>>) -> Result<()> {

@@ -10,12 +10,13 @@ use ledgerline_protocol::{
 };
 use ledgerline_rpc::Rpc;
 
-use super::requests::{AdminError, any_success, call, known_nodes};
+use super::requests::{AdminError, Directory, any_success, call, known_nodes};
 
 /// What the nodes in reach say, whatever their foundings.
 pub struct Histories {
     pub(super) nodes: Vec<DiskContents>,
     pub(super) heard: Heard,
+    seeds: Vec<Address>,
 }
 
 /// One founding, as far as the nodes in reach know it.
@@ -51,14 +52,17 @@ impl Histories {
                 next.extend(named.filter(|it| !asked.contains(*it)).cloned());
             }
         }
-        Self::of(answers)
+        Self::of(cluster, answers)
     }
 
-    pub(super) fn of(answers: Vec<Result<DiskContents, AdminError>>) -> Result<Self, AdminError> {
+    pub(super) fn of(
+        cluster: &ClusterFile,
+        answers: Vec<Result<DiskContents, AdminError>>,
+    ) -> Result<Self, AdminError> {
         any_success(answers.clone())?;
         let (nodes, mut heard) = (Vec::from_iter(answers.into_iter().flatten()), Heard::default());
         nodes.iter().flat_map(|node| &node.standing).for_each(|it| heard.add_standing(it));
-        Ok(Self { nodes, heard })
+        Ok(Self { nodes, heard, seeds: cluster.seeds.clone() })
     }
 
     /// Ancestors come before their descendants.
@@ -66,6 +70,27 @@ impl Histories {
         let mut all = Vec::from_iter(self.heard.foundings().map(|it| self.history(it.id)));
         all.sort_by_key(|it| it.standing.founding.branches.len());
         all
+    }
+
+    /// The history that is neither stopped nor read out, if exactly one such has a node that answers.
+    pub fn in_service(&self) -> Option<History<'_>> {
+        let mut all = self.all();
+        all.retain(|History { standing, nodes }| {
+            standing.stopped_by.is_empty() && !standing.founding.is_read_out() && !nodes.is_empty()
+        });
+        all.pop().filter(|_| all.is_empty())
+    }
+
+    /// The seeds, and the members of `cluster_state`, that have not answered. A node that answers for
+    /// another founding has left this one for good, and so is not missed.
+    pub(super) fn absent_from(&self, cluster_state: &ClusterState) -> Directory {
+        let mut absent = Directory::from_iter(self.seeds.iter().map(|it| (it.clone(), [].into())));
+        let logs = cluster_state.log_sets().flat_map(|logs| logs.teams.iter().flatten());
+        for member in cluster_state.processes().chain(logs) {
+            absent.entry(member.address.clone()).or_default().insert(member.machine.clone());
+        }
+        self.nodes.iter().for_each(|node| _ = absent.remove(&node.info.process.address));
+        absent
     }
 
     pub fn history(&self, id: FoundingId) -> History<'_> {

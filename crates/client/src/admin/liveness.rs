@@ -24,6 +24,14 @@ use super::requests::{Directory, call, directory};
 /// Long enough for a lost packet to be sent again, and short of the time limit of a [`Seek`].
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 
+pub type Verdicts = BTreeMap<Machine, Liveness>;
+
+/// What an operator means to do. It changes nothing until it is [`Cleared`](super::Cleared).
+pub trait Plan {
+    /// Tests each machine that the plan does without.
+    fn test_absent(&self, rpc: &Rpc, cluster: &ClusterFile) -> impl Future<Output = Verdicts>;
+}
+
 /// What is known of a machine, with the evidence in words. The livelier compares greater.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Liveness {
@@ -60,19 +68,29 @@ impl Liveness {
 
     /// Tests every known node that is not among the `present`, and gives a verdict on each one's
     /// machine. A seed whose machine nobody knows goes by its address.
-    pub async fn of_absent(
+    pub(super) async fn of_absent(
         rpc: &Rpc,
         cluster: &ClusterFile,
         present: &[Address],
-    ) -> BTreeMap<Machine, Self> {
+    ) -> Verdicts {
         let known = directory(rpc, cluster).await;
         let mut absent = known.clone();
         present.iter().for_each(|address| _ = absent.remove(address));
         examine(rpc, &known, &absent).await
     }
+
+    /// Tests the `absent` nodes of a founding that is stopped, with its other nodes as `witnesses`.
+    pub(super) async fn of_stopped(
+        rpc: &Rpc,
+        witnesses: &[Address],
+        absent: &Directory,
+    ) -> Verdicts {
+        let known = Directory::from_iter(witnesses.iter().map(|it| (it.clone(), [].into())));
+        examine(&rpc.unaffiliated(), &known, absent).await
+    }
 }
 
-async fn examine(rpc: &Rpc, known: &Directory, nodes: &Directory) -> BTreeMap<Machine, Liveness> {
+async fn examine(rpc: &Rpc, known: &Directory, nodes: &Directory) -> Verdicts {
     let seek = &Seek(nodes.keys().cloned().collect());
     let witnesses = known.keys().filter(|it| !nodes.is_empty() && !nodes.contains_key(it));
     let ask = async |witness| (Some(witness), call(rpc, witness, seek).await.unwrap_or_default());

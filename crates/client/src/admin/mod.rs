@@ -1,6 +1,7 @@
 //! Operating a cluster. Nothing here needs transactions to work, and nothing waits for long.
 
 mod census;
+mod clearance;
 mod histories;
 mod liveness;
 mod refounding;
@@ -10,10 +11,11 @@ mod write_off;
 
 pub use self::{
     census::{Census, Left},
+    clearance::{Cleared, Declaration},
     histories::{Histories, History},
-    liveness::{Liveness, dial_all},
+    liveness::{Liveness, Plan, Verdicts, dial_all},
     refounding::Refounding,
-    requests::{AdminError, configure, declare_lost, found, metrics, newest_view, status},
+    requests::{AdminError, configure, found, metrics, newest_view, status},
     salvage::{Loaded, SetAsideStore},
     write_off::WriteOff,
 };

@@ -26,8 +26,9 @@ use ledgerline_protocol::{
 use ledgerline_rpc::Rpc;
 
 use super::histories::{Histories, History};
+use super::liveness::{Liveness, Plan, Verdicts};
 use super::requests::{
-    AdminError, POLL, any_success, appoint, call, declare_lost, known_nodes, status,
+    AdminError, Directory, POLL, any_success, appoint, call, declare_lost, known_nodes, status,
 };
 
 /// The newest are kept. It takes only one node of a superseded history to tell all its others.
@@ -40,8 +41,27 @@ pub struct Refounding {
     nodes: Vec<Address>,
     /// The machines with logs that did not answer, and that a forced recovery does without.
     pub absent_logs: BTreeSet<Machine>,
-    /// If the recovery is forced: the addresses at which nodes were looked for too.
-    forced_with: Option<Vec<Address>>,
+    absent: Absent,
+}
+
+/// The nodes that a plan does without.
+enum Absent {
+    /// Every coordinator and log was found.
+    Nobody,
+    /// Each that the cluster knows and that has not answered. Nodes were looked for at `others` too.
+    Unanswered { others: Vec<Address> },
+    /// Those of a stopped founding, which cannot be asked whom it knows.
+    Listed(Directory),
+}
+
+impl Plan for Refounding {
+    async fn test_absent(&self, rpc: &Rpc, cluster: &ClusterFile) -> Verdicts {
+        match &self.absent {
+            Absent::Nobody => Verdicts::new(),
+            Absent::Unanswered { .. } => Liveness::of_absent(rpc, cluster, &self.nodes).await,
+            Absent::Listed(absent) => Liveness::of_stopped(rpc, &self.nodes, absent).await,
+        }
+    }
 }
 
 impl Refounding {
@@ -87,9 +107,9 @@ impl Refounding {
             true => BranchKind::Replacing,
             false => BranchKind::Beside,
         };
-        let mut plan = found.force_from(last, kind, Vec::new())?;
+        let absent = Absent::Unanswered { others: others.to_vec() };
+        let mut plan = found.force_from(last, kind, Vec::new(), absent)?;
         plan.add_former_addresses(known.into_iter().chain(&cluster.seeds));
-        plan.forced_with = Some(others.to_vec());
         Ok(plan)
     }
 
@@ -116,8 +136,9 @@ impl Refounding {
         let opponents = histories.heard.foundings().filter(|it| is_opponent(it));
         let overruled = opponents.flat_map(Founding::path);
         let overruled = BTreeSet::from_iter(overruled.filter(|&id| own.path().all(|it| it != id)));
-        let mut plan =
-            found.force_from(&last, BranchKind::Replacing, overruled.iter().copied().collect())?;
+        let (ids, absent) =
+            (overruled.iter().copied().collect(), Absent::Listed(histories.absent_from(&last)));
+        let mut plan = found.force_from(&last, BranchKind::Replacing, ids, absent)?;
         let opening = |it: &ClusterState| it.log_sets().last().map(|logs| logs.opening.version);
         for other in overruled.into_iter().map(|id| histories.history(id)) {
             let Some(theirs) = other.cluster_state() else { continue };
@@ -138,7 +159,8 @@ impl Refounding {
         if last.founding.is_read_out() {
             return Err(AdminError::Rejected(format!("history {id} is being read out already")));
         }
-        found.force_from(last, BranchKind::ReadOut, Vec::new())
+        let absent = Absent::Listed(histories.absent_from(last));
+        found.force_from(last, BranchKind::ReadOut, Vec::new(), absent)
     }
 
     /// Whether the parent stops serving for good. If not, this may be a clone of it.
@@ -168,10 +190,8 @@ impl Refounding {
         &self.cluster_state
     }
 
-    /// Returns once the cluster commits and has read its shard map, however long that takes. `rpc`
-    /// is refused from now on.
-    pub async fn carry_out(&self, rpc: &Rpc, cluster: &ClusterFile) -> Result<(), AdminError> {
-        if let Some(others) = &self.forced_with {
+    pub(super) async fn execute(&self, rpc: &Rpc, cluster: &ClusterFile) -> Result<(), AdminError> {
+        if let Absent::Unanswered { others } = &self.absent {
             // Disks may have come back while the operator was being asked.
             let fresh = Self::force(rpc, cluster, others).await?;
             if fresh.cluster_state.revision != self.cluster_state.revision
@@ -248,7 +268,7 @@ impl Found {
         let mut addresses = known_nodes(rpc, cluster).await;
         addresses.extend(others.iter().cloned());
         let answers = join_all(addresses.iter().map(|node| call(rpc, node, &Survey))).await;
-        let Histories { nodes, heard } = Histories::of(answers)?;
+        let Histories { nodes, heard, .. } = Histories::of(cluster, answers)?;
         let mut foundings = nodes.iter().flat_map(|node| &node.standing).map(|it| it.founding.id);
         if let Some(reason) = foundings.find_map(|id| heard.standing(id).why_stopped()) {
             return Err(AdminError::Rejected(reason));
@@ -367,8 +387,9 @@ impl Found {
         last: &ClusterState,
         kind: BranchKind,
         overruled: Vec<FoundingId>,
+        absent: Absent,
     ) -> Result<Refounding, AdminError> {
-        let mut plan = self.continue_from(last, kind, overruled)?;
+        let mut plan = Refounding { absent, ..self.continue_from(last, kind, overruled)? };
         let founding = &mut plan.cluster_state.founding;
         (founding.forced_generation, founding.extra_leap) = (Some(last.ordinal()), 0);
         for logs in plan.cluster_state.generation.iter().map(|generation| &generation.logs) {
@@ -411,6 +432,11 @@ impl Found {
         let current = cluster_state.generation.iter_mut().map(|generation| &mut generation.logs);
         cluster_state.retired.iter_mut().chain(current).for_each(|logs| self.relocate(logs));
         let nodes = nodes.iter().map(|node| node.process.address.clone()).collect();
-        Ok(Refounding { cluster_state, nodes, absent_logs: BTreeSet::new(), forced_with: None })
+        Ok(Refounding {
+            cluster_state,
+            nodes,
+            absent_logs: BTreeSet::new(),
+            absent: Absent::Nobody,
+        })
     }
 }

@@ -141,8 +141,7 @@ pub async fn configure(
 }
 
 /// Tells every node that can be reached to stop waiting for `machine`. Returns how many were told.
-/// They take the caller's word, so test its [`Liveness`](super::Liveness) first.
-pub async fn declare_lost(
+pub(super) async fn declare_lost(
     rpc: &Rpc,
     cluster: &ClusterFile,
     machine: Machine,

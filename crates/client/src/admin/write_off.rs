@@ -19,9 +19,11 @@ use ledgerline_protocol::{
     shard_map::{self, DISTRIBUTOR_LOCK_KEY, DistributorLock, Replica, SHARDS, Shard},
     status::{NodeClass, NodeStatus, Status},
 };
+use ledgerline_rpc::Rpc;
 
 use super::{
     census::{Census, Left, Nodes, as_system},
+    liveness::{Liveness, Plan, Verdicts},
     requests::{AdminError, POLL, status},
 };
 use crate::{Database, Error, Scan, Transaction};
@@ -31,6 +33,7 @@ const SHARDS_PER_TRANSACTION: usize = 50;
 /// A plan, which changes nothing until it is carried out.
 pub struct WriteOff {
     shards: Vec<Handover>,
+    /// The nodes that have said what they hold. Any other may have the last copy, unless it is gone.
     nodes: Vec<Address>,
 }
 
@@ -84,11 +87,6 @@ impl WriteOff {
         lost.flat_map(|it| it.left.keepers()).map(|node| &node.address).collect()
     }
 
-    /// The nodes that have said what they hold. Any other may have the last copy, unless it is gone.
-    pub fn nodes(&self) -> &[Address] {
-        &self.nodes
-    }
-
     /// The keys that a former owner gets back, in order, each with its address.
     pub fn given_back(&self) -> impl Iterator<Item = (&KeyRange, &Address)> {
         let kept = self.shards.iter().filter(|it| !it.left.is_lost());
@@ -100,9 +98,7 @@ impl WriteOff {
         self.shards.iter().filter(|it| it.left.is_lost()).map(|it| &it.shard.range)
     }
 
-    /// Returns once every key can be read, however long that takes. Fails if some copy has come back
-    /// since the plan was made.
-    pub async fn carry_out(
+    pub(super) async fn execute(
         &self,
         database: &Database,
         cluster: &ClusterFile,
@@ -128,6 +124,15 @@ impl WriteOff {
             database.runtime().sleep(POLL).await;
         }
         Ok(())
+    }
+}
+
+impl Plan for WriteOff {
+    async fn test_absent(&self, rpc: &Rpc, cluster: &ClusterFile) -> Verdicts {
+        match self.ranges().next() {
+            Some(_) => Liveness::of_absent(rpc, cluster, &self.nodes).await,
+            None => Verdicts::new(),
+        }
     }
 }
 

@@ -19,7 +19,7 @@ use ledgerline_protocol::status::{
 };
 pub use text::Report;
 
-use super::{ClusterArgs, is_refusal};
+use super::{ClusterArgs, history, is_refusal};
 use crate::terminal::{Progress, print, say};
 
 const POLL: Duration = Duration::from_millis(250);
@@ -84,10 +84,13 @@ impl ShowStatus {
             }
             Ok(status) => {
                 let keepers = keepers::describe(&cluster, status).await.into_iter();
-                let stopped = super::history::describe_stopped_nodes(&cluster, status).await;
-                let last_steps =
-                    Vec::from_iter(keepers.map(|(_, step)| step).chain(stopped).chain(restore));
-                print(std::fmt::from_fn(|f| Report(status).write(f, &last_steps)))?
+                let stopped = history::find_stopped_nodes(&cluster, status).await;
+                let mut steps = Report(status).next_steps_beside(&stopped);
+                steps.extend(keepers.map(|(_, step)| step));
+                steps.extend(history::step_for_stopped_nodes(&stopped));
+                steps.extend(history::step_for_stopped_seeds(&cluster).await);
+                steps.extend(restore);
+                print(std::fmt::from_fn(|f| Report(status).write(f, &steps)))?
             }
             Err(error) if self.json => {
                 let (waiting_for, unheard) = (Some(format!("{error:#}")), cluster.file.seeds);

@@ -8,7 +8,7 @@ use std::{
 
 use bytesize::ByteSize;
 use ledgerline_protocol::{
-    KeyRange, key_after,
+    Address, KeyRange, key_after,
     limits::{COPIES, failures_survivable_max},
     shard_map::Replica,
     status::{BackupReport, Distribution, NodeStatus, Problem, Status, health::shared_hosts},
@@ -31,13 +31,13 @@ pub struct Report<'a>(pub &'a Status);
 
 impl fmt::Display for Report<'_> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        self.write(f, &[])
+        self.write(f, &self.next_steps())
     }
 }
 
 impl Report<'_> {
-    /// Writes the report, with `last_steps` that the status itself does not show.
-    pub fn write(&self, f: &mut Formatter<'_>, last_steps: &[String]) -> fmt::Result {
+    /// Writes the report, with these next `steps`.
+    pub fn write(&self, f: &mut Formatter<'_>, steps: &[String]) -> fmt::Result {
         writeln!(f, "{}\n", self.verdict())?;
         if self.0.available && self.0.waiting_for.is_none() {
             for (label, line) in self.facts() {
@@ -46,8 +46,6 @@ impl Report<'_> {
             writeln!(f)?;
         }
         self.write_nodes(f)?;
-        let mut steps = self.next_steps();
-        steps.extend_from_slice(last_steps);
         if steps.is_empty() {
             return writeln!(f, "\nThere is nothing to do.");
         }
@@ -201,14 +199,26 @@ impl Report<'_> {
     }
 
     pub fn next_steps(&self) -> Vec<String> {
-        let mut steps = self.steps_for_nodes();
-        let unheard = self.0.unheard.iter().filter(|_| self.0.waiting_for.is_none());
+        self.next_steps_beside(&[])
+    }
+
+    /// Says nothing of the nodes at `elsewhere`, which seem to be down but run another history.
+    pub fn next_steps_beside(&self, elsewhere: &[Address]) -> Vec<String> {
+        let mut steps = self.steps_for_nodes(elsewhere);
+        let unheard = self
+            .0
+            .unheard
+            .iter()
+            .filter(|at| self.0.waiting_for.is_none() && !elsewhere.contains(at));
         steps.extend(
             unheard.map(|at| format!("Start {at}, or give it up with `ledgerline exclude {at}`.")),
         );
         steps.truncate(ROWS_MAX);
         if !self.0.available || self.0.waiting_for.is_some() {
-            steps.push(step_when_unavailable(self.0).into());
+            // Only the cluster knows whether `init` or `declare-lost` would help, and it says so itself.
+            steps.push(
+                "Start the machines that are missing, or do as the cluster advises above.".into(),
+            );
             return steps;
         }
         if self.0.distribution.as_ref().is_some_and(|map| (map.copies_min as usize) < COPIES) {
@@ -311,7 +321,7 @@ impl Report<'_> {
         }
     }
 
-    fn steps_for_nodes(&self) -> Vec<String> {
+    fn steps_for_nodes(&self, elsewhere: &[Address]) -> Vec<String> {
         let by_id: BTreeMap<_, _> =
             self.up().map(|node| (node.info.id, &node.info.process.address)).collect();
         let step = |node: &NodeStatus| {
@@ -347,16 +357,12 @@ impl Report<'_> {
                 })
             }
         };
-        self.0.nodes.iter().filter(|node| !is_excluded(self.0, node)).filter_map(step).collect()
+        let included = self.0.nodes.iter().filter(|node| !is_excluded(self.0, node));
+        included
+            .filter(|node| !elsewhere.contains(&node.info.process.address))
+            .filter_map(step)
+            .collect()
     }
-}
-
-fn step_when_unavailable(status: &Status) -> &'static str {
-    if status.generation == 0 {
-        return "If the cluster is new, start its nodes and run `ledgerline init`.";
-    }
-    // Only the cluster knows whether `declare-lost` would help, and it says so itself.
-    "Start the machines that are missing, or do as the cluster advises above."
 }
 
 fn step_for_unknown_folders(node: &NodeStatus) -> Option<String> {
