@@ -89,12 +89,13 @@ async fn history_that_is(fixture: &Fixture, state: &str) -> String {
     line.unwrap_or_else(|| panic!("{list}")).split(' ').next().unwrap().into()
 }
 
-#[tokio::test]
-async fn a_dropped_history_that_boots_is_stopped_and_can_be_read_out_and_taken_back() {
-    let mut fixture = Fixture::start(|plan| plan.nodes = 5).await;
+/// Two of `count` nodes are forced on with `spares`, while the others, which had gone on, are off. Those
+/// then boot. Returns the nodes of the forced history, and those of the dropped one.
+async fn fork(count: usize, spares: usize) -> (Fixture, Vec<usize>, Vec<usize>) {
+    let mut fixture = Fixture::start(|plan| plan.nodes = count).await;
     eventually(fixture.cluster.wait_for_full_strength()).await;
     let view = eventually(fixture.cluster.database().view().wait_for(Option::clone)).await;
-    let (cluster_state, mut nodes) = (&view.cluster_state, [0, 1, 2, 3, 4]);
+    let (cluster_state, mut nodes) = (&view.cluster_state, Vec::from_iter(0..count));
     let logs = &cluster_state.generation.as_ref().unwrap().logs.teams[0];
     let address = |node: usize| &fixture.cluster.nodes()[node].address;
     // The first two have a copy of the data and a log between them.
@@ -107,10 +108,14 @@ async fn a_dropped_history_that_boots_is_stopped_and_can_be_read_out_and_taken_b
     for &node in forced {
         fixture.cluster.restart(node).await.unwrap();
     }
-    let spare = fixture.cluster.add_node().await.unwrap();
-    let spare = fixture.cluster.nodes()[spare].address.to_string();
-    eventually(async { while !fixture.run(&["force-recover", "--yes", &spare]).await.success {} })
-        .await;
+    let (mut forced, mut addresses) = (forced.to_vec(), Vec::new());
+    for _ in 0..spares {
+        let spare = fixture.cluster.add_node().await.unwrap();
+        addresses.push(fixture.cluster.nodes()[spare].address.to_string());
+        forced.push(spare);
+    }
+    let force = ["force-recover", "--yes", &addresses.join(",")];
+    eventually(async { while !fixture.run(&force).await.success {} }).await;
     fixture.shell("set who forced").await.output();
 
     for &node in dropped {
@@ -118,6 +123,12 @@ async fn a_dropped_history_that_boots_is_stopped_and_can_be_read_out_and_taken_b
     }
     let is_named = async || fixture.run(&["status"]).await.stdout.contains("has superseded");
     eventually(async { while !is_named().await {} }).await;
+    (fixture, forced, dropped.to_vec())
+}
+
+#[tokio::test]
+async fn a_dropped_history_that_boots_is_stopped_and_can_be_read_out_and_taken_back() {
+    let (fixture, ..) = fork(5, 1).await;
     assert!(fixture.shell("get who").await.output().contains("forced"));
     let serving = history_that_is(&fixture, "in service").await;
     fixture.run(&["history", "choose", &serving, "--yes"]).await.fails_with(&["neither"]);

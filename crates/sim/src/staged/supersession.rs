@@ -41,6 +41,15 @@ struct Fork {
 /// Two machines with a copy of the data and a log go off, and the other three go on. Then those go off,
 /// and the two are forced on with a spare. The first of each side has a copy of the data.
 async fn fork(cluster: &Rc<Cluster>, story: &Story) -> Fork {
+    fork_after(cluster, story, async |_| {}).await
+}
+
+/// Runs `meanwhile` with the two machines that are off, before the other three go off.
+async fn fork_after(
+    cluster: &Rc<Cluster>,
+    story: &Story,
+    meanwhile: impl AsyncFnOnce(&Machines),
+) -> Fork {
     let database = &story.operator.database;
     set(database, "old").await.unwrap();
     let (before, mut forced) = (cluster_state(database), cluster.machines());
@@ -53,6 +62,7 @@ async fn fork(cluster: &Rc<Cluster>, story: &Story) -> Fork {
     cut_power(cluster, &forced);
     cluster.sleep(3 * SECOND).await;
     set(database, "dropped").await.unwrap();
+    meanwhile(&forced).await;
     cut_power(cluster, &dropped);
     let forced_id = force_with_spare(cluster, &mut forced, "new").await;
     Fork { dropped, dropped_id: before.founding.id, forced, forced_id }
@@ -155,17 +165,20 @@ fn machines_that_were_only_off_commit_nothing_when_they_boot() {
 }
 
 /// The new history cannot dial the three, and their cluster file names none of its nodes.
+async fn boot_out_of_reach(cluster: &Rc<Cluster>, story: &Story, fork: &Fork) {
+    let links = links(&fork.forced, &fork.dropped);
+    let outward = links.into_iter().filter(|it| fork.forced.iter().any(|at| at.id == it.from));
+    cluster.network.bar_dials(&Vec::from_iter(outward), Barrier::Drop);
+    cluster.set_seeds(&addresses(&fork.dropped));
+    restore_power(cluster, &fork.dropped);
+    beside_old_client(cluster, story, fork, cluster.sleep(10 * SECOND)).await;
+    assert_refused(get(&application(cluster)).await, "superseded");
+}
+
 #[test]
 fn a_history_that_boots_finds_its_successor_among_its_former_members() {
     play(async |cluster, story| {
-        let fork = fork(cluster, story).await;
-        let links = links(&fork.forced, &fork.dropped);
-        let outward = links.into_iter().filter(|it| fork.forced.iter().any(|at| at.id == it.from));
-        cluster.network.bar_dials(&Vec::from_iter(outward), Barrier::Drop);
-        cluster.set_seeds(&addresses(&fork.dropped));
-        restore_power(cluster, &fork.dropped);
-        beside_old_client(cluster, story, &fork, cluster.sleep(10 * SECOND)).await;
-        assert_refused(get(&application(cluster)).await, "superseded");
+        boot_out_of_reach(cluster, story, &fork(cluster, story).await).await;
     });
 }
 
