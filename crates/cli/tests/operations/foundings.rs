@@ -2,14 +2,14 @@
 
 use std::{fs, process::Stdio};
 
-use ledgerline_cli::local::Plan;
+use ledgerline_cli::local::{Plan, Signal};
 use ledgerline_client::Error;
 use ledgerline_protocol::{
     KeyRange,
     status::{Distribution, NodeStatus, Role},
 };
 
-use crate::{Fixture, Outcome, command, eventually, increment};
+use crate::{Fixture, Outcome, command, eventually, increment, run};
 
 async fn erase_and_restart(fixture: &mut Fixture, nodes: &[usize]) {
     for &node in nodes {
@@ -144,6 +144,68 @@ async fn a_dropped_history_that_boots_is_stopped_and_can_be_read_out_and_taken_b
     fixture.run(&["history", "choose", &copy]).await.fails_with(&["nothing was changed"]);
     fixture.run(&["history", "choose", &copy, "--yes"]).await.output();
     assert!(fixture.shell("get who").await.output().contains("dropped"));
+}
+
+#[tokio::test]
+async fn a_history_is_neither_chosen_nor_read_out_while_one_of_its_nodes_is_frozen() {
+    let (mut fixture, _, dropped) = fork(6, 1).await;
+    let old = history_that_is(&fixture, "superseded by").await;
+    // Only the sixth node may be neither a seed nor a coordinator.
+    let frozen = *dropped.iter().min().unwrap();
+    fixture.cluster.node(frozen).signal(Signal::STOP);
+    let address = fixture.cluster.plan().address(frozen);
+    for command in ["choose", "read-out"] {
+        let outcome = fixture.run(&["history", command, &old, "--yes"]).await;
+        outcome.fails_with(&["nothing was changed", "is still running", address.as_str()]);
+    }
+    fixture.cluster.node(frozen).signal(Signal::CONT);
+    assert!(fixture.shell("get who").await.output().contains("forced"));
+    fixture.run(&["history", "choose", &old, "--yes"]).await.output();
+    assert!(fixture.shell("get who").await.output().contains("dropped"));
+}
+
+#[tokio::test]
+async fn a_history_is_found_and_forced_although_all_seeds_are_superseded() {
+    let (mut fixture, mut forced, dropped) = fork(5, 4).await;
+    let plan = fixture.cluster.plan().clone();
+    let list = |nodes: &[usize]| {
+        Vec::from_iter(nodes.iter().map(|&node| plan.address(node).to_string())).join(",")
+    };
+    let stale = plan.dir.join("stale.cluster");
+    fs::write(&stale, format!("ledgerline:{}@{}", fixture.cluster.id(), list(&dropped))).unwrap();
+    let run_stale =
+        async |words: &[&str]| run(&[words, &["-C", stale.to_str().unwrap()]].concat()).await;
+    let has_all_stopped = |said: &str| {
+        let step = said.lines().find(|line| line.contains("has superseded")).unwrap_or_default();
+        dropped.iter().all(|&node| step.contains(plan.address(node).as_str()))
+    };
+    eventually(async {
+        loop {
+            let said = fixture.run(&["status"]).await.stdout;
+            if has_all_stopped(&said) && said.contains("fewest copies: 3") {
+                return assert!(!said.contains("Start "), "{said}");
+            }
+        }
+    })
+    .await;
+
+    let said = run_stale(&["status"]).await.stdout;
+    assert!(said.contains(plan.address(forced[0]).as_str()) && !said.contains("init"), "{said}");
+
+    // Three spares that are coordinators die.
+    let status = fixture.run(&["status"]).await.stdout;
+    let is_coordinator = |node| {
+        let row = status.lines().find(|it| it.trim().starts_with(plan.address(node).as_str()));
+        row.is_some_and(|it| it.contains("coordinator"))
+    };
+    forced[2..].sort_by_key(|&node| is_coordinator(node));
+    forced.split_off(3).into_iter().for_each(|node| fixture.cluster.node(node).kill());
+    let (left, gone) = (list(&forced), list(&dropped));
+    let machines = Vec::from_iter(dropped.iter().map(|node| format!("node-{node}"))).join(",");
+    let force =
+        ["force-recover", "--yes", "--assume-gone", &gone, "--assume-gone", &machines, &left];
+    eventually(async { while !run_stale(&force).await.success {} }).await;
+    assert!(fixture.shell("get who").await.output().contains("forced"));
 }
 
 #[tokio::test]

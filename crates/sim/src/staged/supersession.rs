@@ -182,6 +182,23 @@ fn a_history_that_boots_finds_its_successor_among_its_former_members() {
     });
 }
 
+/// Their cluster state names none of the new history's nodes either. Only their contacts do.
+#[test]
+fn a_history_that_boots_finds_its_successor_among_members_that_it_has_replaced() {
+    play(async |cluster, story| {
+        let (old, file) = (&story.operator.database, cluster.file());
+        let replace = async |off: &Machines| {
+            for machine in off {
+                untested::declare_lost(old.rpc(), &file, machine.name.clone()).await.unwrap();
+            }
+            cluster.sleep(60 * SECOND).await;
+            let known = cluster_state(old);
+            assert!(off.iter().all(|it| known.addresses_on(&it.name).is_empty()), "{known:?}");
+        };
+        boot_out_of_reach(cluster, story, &fork_after(cluster, story, replace).await).await;
+    });
+}
+
 #[test]
 fn a_history_stays_stopped_through_a_power_cut_although_its_successor_is_gone() {
     play(async |cluster, story| {
