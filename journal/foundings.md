@@ -66,7 +66,8 @@ So no stop is ever undone, no message can arrive too late, and choosing again ne
 
 **The window after a boot.** The successor's coordinators tell the former addresses twice a second, but a cluster recovers from a power cut in less.
 Waiting for that at each start would slow every restart. So each node remembers its last 32 coordinators and logs, and a coordinator asks those and its seeds before it stands for election.
-A forced recovery needs a log of the generation that it continues, so the successor has one of those addresses, even if no cluster file names it. Silent contacts cost that start 300 ms.
+A forced recovery needs a log of the generation that it continues, so the successor has one of those addresses, even if no cluster file names it.
+The contacts matter once the old history has replaced those members, since until then it dials them anyway. Silent contacts cost that start 300 ms.
 
 **Clones.** A copy of a disk cannot be told from the disk, so the kind must come from what the operator did.
 

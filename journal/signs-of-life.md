@@ -1,7 +1,7 @@
 # Signs of life
 
-**As it stands:** one test, `Liveness` in `client/src/admin/liveness.rs`, says whether a machine is gone. `declare-lost`, a forced founding and a write-off all use it, through
-`cli/src/commands/consent.rs`: show the plan, test, ask for a yes, and after a prompt test again.
+**As it stands:** one test, `Liveness` in `client/src/admin/liveness.rs`, says whether a machine is gone. A declaration, a new founding and a write-off are each a `Plan`, which says whom it does without.
+A plan runs only as `Cleared` (`clearance.rs`), which the test returns. The command line shows the plan, tests, asks for a yes, and after a prompt tests again.
 
 The operator's process dials each absent node, over connections that belong to no founding, and has every other node do the same.
 
@@ -44,7 +44,8 @@ The only evidence that a network gives is a kernel that refuses the port. The re
 | All witnesses must find it closed | One broken link would call for `--assume-gone`, and operators would learn to add it always |
 | Let `--assume-gone` overrule an answer too | No forwarder answers under the machine's name. Stop the node |
 | Let nothing overrule a node of another founding | This was the first rule. But a clone's shard map names the original's addresses, so a clone could never write a shard off while its original ran |
-| Enforce the test in `WriteOff` and `Refounding` | The simulator's destroyed machines are silent, so every story would name them all, and test nothing by it. The plans say who answered, and one function in the command line tests the rest |
+| Leave it to each command to call the test | This was the first design, and the very next command forgot: [choose-skips-test-of-life](bugs/choose-skips-test-of-life.md) |
+| Run the test inside `carry_out` | The operator must see the verdicts before the prompt. And stories give up living machines on purpose, so they need a way past it anyway: `Cleared::untested`, which Clippy bans outside one module of the simulator |
 
 ## What it costs
 

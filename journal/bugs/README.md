@@ -8,6 +8,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [bare-store-is-not-refused](bare-store-is-not-refused.md) | A folder with only a store that cannot be opened was not refused | fixed |
 | [busy-node-taken-for-dead](busy-node-taken-for-dead.md) | On overbooked cores, a node that works on a large commit can be taken for dead | open |
 | [busy-queues-slow-hot-key](busy-queues-slow-hot-key.md) | A hot key is hardly served while thousands of transactions wait for a saturated client or cluster | open |
+| [choose-skips-test-of-life](choose-skips-test-of-life.md) | `history choose` and `read-out` went on without frozen logs | fixed |
 | [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | A clear of older rows did not help storage that had no room for the rows before it. Behind a full window it still does not | partly fixed |
 | [every-node-starved](every-node-starved.md) | Nothing commits while every node gets a processor only once in a second or two | open |
 | [full-queue-taken-for-loss](full-queue-taken-for-loss.md) | On narrow links with short queues, large commits got a sound node taken for lossy. Rarely, they still do | partly fixed |
@@ -19,6 +20,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [read-errors-stop-commits](read-errors-stop-commits.md) | A recovery waits while storage cannot read its disk on nearly every machine, although the logs can write | open |
 | [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | partly fixed |
 | [small-commits-slow-hot-key](small-commits-slow-hot-key.md) | A flood of commits that are just too small to be paced slows those who share a hot key | open |
+| [superseded-seeds-hide-history](superseded-seeds-hide-history.md) | With only superseded seeds, `force-recover` refused a history that needed it, and `status` advised `init` | fixed |
 | [wide-conflicts-starve-writers](wide-conflicts-starve-writers.md) | Blind writes of a conflict range over others' keys kept nearly all their commits from succeeding | partly fixed |
 | [aborted-commits-memory](aborted-commits-memory.md) | Commits that lost a conflict took all four logs far past their memory | fixed |
 | [ancient-resolves](ancient-resolves.md) | Resolving commits with an old read version starved the logs | fixed |
