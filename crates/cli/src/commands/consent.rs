@@ -38,25 +38,3 @@ impl Loss {
         Ok(if self.consent.is_given_in_advance() { cleared } else { test().await? })
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use clap::{Command, FromArgMatches};
-
-    use super::*;
-
-    #[test]
-    fn naming_a_machine_overrules_every_sign_of_life_but_its_own_answer() {
-        let passes = |verdict: Liveness, named: &str| {
-            let words = ["declare-lost", "--assume-gone", named];
-            let matches = Loss::augment_args(Command::new("test")).get_matches_from(words);
-            let loss = Loss::from_arg_matches(&matches).unwrap();
-            loss.check(&BTreeMap::from([(Machine::new("m1"), verdict)])).is_ok()
-        };
-        for verdict in [Liveness::Silent, Liveness::Listening] {
-            assert!(passes(verdict(String::new()), "m1"));
-            assert!(!passes(verdict(String::new()), "m2"));
-        }
-        assert!(!passes(Liveness::Running(String::new()), "m1"));
-    }
-}

@@ -113,3 +113,20 @@ fn check(verdicts: &Verdicts, assume_gone: &[String]) -> Result<(), String> {
         names.join(",")
     ))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn naming_a_machine_overrules_every_sign_of_life_but_its_own_answer() {
+        let passes = |verdict: Liveness, named: &str| {
+            check(&[(Machine::new("m1"), verdict)].into(), &[named.into()]).is_ok()
+        };
+        for verdict in [Liveness::Silent, Liveness::Listening] {
+            assert!(passes(verdict(String::new()), "m1"));
+            assert!(!passes(verdict(String::new()), "m2"));
+        }
+        assert!(!passes(Liveness::Running(String::new()), "m1"));
+    }
+}
