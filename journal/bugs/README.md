@@ -132,6 +132,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [log-copies-narrow-link](log-copies-narrow-link.md) | On a narrow network, copying a retired log caused recoveries, or never ended | fixed |
 | [log-damage-forgotten](log-damage-forgotten.md) | A log that restarted counted as a copy of held commits that it had found damaged | fixed |
 | [logs-follow-free-space](logs-follow-free-space.md) | While free space hovered at the reserve, logs moved to and fro, in a recovery each time | fixed |
+| [large-sectors](large-sectors.md) | Sectors over 4 KiB stopped the cluster | fixed |
 | [logs-keep-what-they-read](logs-keep-what-they-read.md) | A log kept large batches that it had read back, beyond its memory budget | fixed |
 | [long-bounds-swell-map](long-bounds-swell-map.md) | With long keys and terabytes of data, the shard map grew too large to read or keep | fixed |
 | [long-keys-memory](long-keys-memory.md) | With long keys, memory grew with the data, even after a restart | fixed |

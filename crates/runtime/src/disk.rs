@@ -4,8 +4,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
-/// A write of whole blocks is the cheapest, and takes no room in the system's cache. It is not even
-/// copied if its address in memory is a multiple of this too.
+/// The usual and the least [size of a block](File::block_bytes).
 pub const BLOCK_BYTES: usize = 4096;
 
 /// One flat folder. Whatever an operation has done is durable when it succeeds. One that is
@@ -29,6 +28,12 @@ pub trait Disk: Send + Sync {
 }
 
 pub trait File: Send + Sync {
+    /// A multiple of [`BLOCK_BYTES`] and of the device's sector. A write of whole blocks cannot harm its
+    /// neighbours, is the cheapest, and takes no room in the system's cache. It is not even copied if its
+    /// address in memory is a multiple of this too.
+    fn block_bytes(&self) -> usize {
+        BLOCK_BYTES
+    }
     /// Returns fewer than `len` bytes only at the end of the file.
     fn read(&self, offset: u64, len: usize) -> BoxFuture<'static, io::Result<Bytes>>;
     /// Likewise, but from the device if it can, and leaves nothing in the system's cache.

@@ -38,7 +38,7 @@ pub async fn read_and_count(
     let (mut content, mut bad_blocks, mut suspect_end) = (Vec::new(), 0, 0);
     while content.len() < len {
         let (offset, is_suspect) = (content.len(), content.len() < suspect_end);
-        let wanted = if is_suspect { BLOCK_BYTES } else { PIECE_BYTES }.min(len - offset);
+        let wanted = if is_suspect { file.block_bytes() } else { PIECE_BYTES }.min(len - offset);
         let bytes = match file.read(offset as u64, wanted).await {
             Ok(bytes) => bytes,
             Err(_) if !is_suspect => {
@@ -70,7 +70,7 @@ async fn insist(
 ) -> io::Result<Option<Bytes>> {
     let test_file = disk.create(TEST_FILE).await?;
     for _ in 0..ROUNDS {
-        test_file.write(0, vec![0; BLOCK_BYTES].into()).await?;
+        test_file.write(0, vec![0; test_file.block_bytes()].into()).await?;
         // A whole block is written around the kernel's cache, so this comes from the device.
         test_file.read(0, BLOCK_BYTES).await?;
         if let Ok(bytes) = file.read(offset, len).await {

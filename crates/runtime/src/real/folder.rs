@@ -15,7 +15,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rustix::{
     buffer::spare_capacity,
-    fs::{Access, Advice, OFlags},
+    fs::{Access, Advice, AtFlags, OFlags, StatxFlags},
     io::Errno,
 };
 
@@ -157,6 +157,7 @@ struct OpenFile {
     writing: Arc<Mutex<()>>,
     /// The same file, around the page cache. Not every file system allows that.
     direct: Option<Arc<fs::File>>,
+    block_bytes: usize,
 }
 
 impl OpenFile {
@@ -165,22 +166,36 @@ impl OpenFile {
     fn open(path: &Path, options: &mut OpenOptions) -> io::Result<Arc<dyn File>> {
         let file = options.read(true).write(true).open(path)?;
         file.sync_data()?;
+        let mut direct = OpenOptions::new();
         let direct =
-            OpenOptions::new().write(true).custom_flags(OFlags::DIRECT.bits() as i32).open(path);
+            direct.read(true).write(true).custom_flags(OFlags::DIRECT.bits() as i32).open(path);
+        let status = rustix::fs::statx(&file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
+        let sector_bytes = status.map_or(0, |it| it.stx_dio_offset_align.max(it.stx_dio_mem_align));
+        let block_bytes = BLOCK_BYTES.max(sector_bytes as usize);
         let direct = direct.ok().map(Arc::new);
-        Ok(Arc::new(Self { file: Arc::new(file), writing: Arc::default(), direct }))
+        Ok(Arc::new(Self { file: Arc::new(file), writing: Arc::default(), direct, block_bytes }))
     }
 }
 
 impl File for OpenFile {
+    fn block_bytes(&self) -> usize {
+        self.block_bytes
+    }
+
     fn read(&self, offset: u64, len: usize) -> BoxFuture<'static, io::Result<Bytes>> {
         let file = self.file.clone();
         blocking(move || read_at(&file, offset, len))
     }
 
     fn read_uncached(&self, offset: u64, len: usize) -> BoxFuture<'static, io::Result<Bytes>> {
-        let file = self.file.clone();
+        let (file, direct, block_bytes) =
+            (self.file.clone(), self.direct.clone(), self.block_bytes);
         blocking(move || {
+            match direct.map(|direct| read_aligned(&direct, offset, len, block_bytes)) {
+                Some(Err(error)) if error.kind() == io::ErrorKind::InvalidInput => {}
+                Some(outcome) => return outcome,
+                None => {}
+            }
             // All of the file, since the kernel reads ahead, and keeps a page that is only partly in a range.
             let evict = || _ = rustix::fs::fadvise(&*file, 0, None, Advice::DontNeed);
             evict();
@@ -192,16 +207,17 @@ impl File for OpenFile {
 
     fn write(&self, offset: u64, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {
         let (file, writing) = (self.file.clone(), self.writing.clone());
-        let in_blocks = (offset as usize | bytes.len()).is_multiple_of(BLOCK_BYTES);
+        let block_bytes = self.block_bytes;
+        let in_blocks = (offset as usize | bytes.len()).is_multiple_of(block_bytes);
         let direct = self.direct.clone().filter(|_| in_blocks);
         blocking(move || {
             let _alone = writing.lock();
-            match direct.map(|direct| write_aligned(&direct, &bytes, offset)) {
+            match direct.map(|direct| write_aligned(&direct, &bytes, offset, block_bytes)) {
                 Some(Err(error)) if error.kind() != io::ErrorKind::InvalidInput => {
                     return Err(error);
                 }
                 Some(Ok(())) => {}
-                // The device may want larger blocks than ours.
+                // A file system may want larger blocks than it has said.
                 _ => file.write_all_at(&bytes, offset)?,
             }
             file.sync_data()
@@ -224,13 +240,31 @@ fn read_at(file: &fs::File, offset: u64, len: usize) -> io::Result<Bytes> {
     Ok(bytes.into())
 }
 
+/// A direct read must be of whole blocks, into memory that begins on one.
+fn read_aligned(file: &fs::File, offset: u64, len: usize, block_bytes: usize) -> io::Result<Bytes> {
+    let len = file.metadata()?.len().saturating_sub(offset).min(len as u64) as usize;
+    let skipped = (offset % block_bytes as u64) as usize;
+    let whole = (skipped + len).next_multiple_of(block_bytes);
+    let mut buffer = vec![0; whole + block_bytes];
+    let start = buffer.as_ptr().addr().wrapping_neg() % block_bytes;
+    let (blocks, mut filled) = (&mut buffer[start..][..whole], 0);
+    while filled < skipped + len {
+        match file.read_at(&mut blocks[filled..], offset - skipped as u64 + filled as u64) {
+            Ok(0) => break,
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            bytes => filled += bytes?,
+        }
+    }
+    Ok(Bytes::from(buffer).slice(start + skipped..start + filled.clamp(skipped, skipped + len)))
+}
+
 /// A direct write must come from memory that begins on a block.
-fn write_aligned(file: &fs::File, bytes: &[u8], offset: u64) -> io::Result<()> {
-    if bytes.as_ptr().addr().is_multiple_of(BLOCK_BYTES) {
+fn write_aligned(file: &fs::File, bytes: &[u8], offset: u64, block_bytes: usize) -> io::Result<()> {
+    if bytes.as_ptr().addr().is_multiple_of(block_bytes) {
         return file.write_all_at(bytes, offset);
     }
-    let mut buffer: Vec<u8> = Vec::with_capacity(bytes.len() + BLOCK_BYTES);
-    let start = buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
+    let mut buffer: Vec<u8> = Vec::with_capacity(bytes.len() + block_bytes);
+    let start = buffer.as_ptr().addr().wrapping_neg() % block_bytes;
     buffer.resize(start, 0);
     buffer.extend_from_slice(bytes);
     file.write_all_at(&buffer[start..], offset)

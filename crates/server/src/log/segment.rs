@@ -95,14 +95,16 @@ pub struct Write {
     buffer: Vec<u8>,
     /// How much of `buffer` only serves to align the rest.
     skipped: usize,
+    block_bytes: usize,
 }
 
 impl Write {
-    pub fn new(start: u64, bytes_expected: usize) -> Self {
-        let mut buffer: Vec<u8> = Vec::with_capacity(bytes_expected + 3 * BLOCK_BYTES);
-        let skipped = buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
+    pub fn new(start: u64, bytes_expected: usize, block_bytes: usize) -> Self {
+        assert!(start.is_multiple_of(block_bytes as u64), "a torn write could harm the one before");
+        let mut buffer: Vec<u8> = Vec::with_capacity(bytes_expected + 3 * block_bytes);
+        let skipped = buffer.as_ptr().addr().wrapping_neg() % block_bytes;
         buffer.resize(skipped, 0);
-        Self { start, buffer, skipped }
+        Self { start, buffer, skipped, block_bytes }
     }
 
     pub fn end(&self) -> u64 {
@@ -111,7 +113,7 @@ impl Write {
 
     /// Adds zeros, up to at least `bytes` in all, and to the end of a block.
     pub fn pad_to(&mut self, bytes: usize) {
-        let len = (self.buffer.len() - self.skipped).max(bytes).next_multiple_of(BLOCK_BYTES);
+        let len = (self.buffer.len() - self.skipped).max(bytes).next_multiple_of(self.block_bytes);
         self.buffer.resize(self.skipped + len, 0);
     }
 

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, io, rc::Rc, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_protocol::{BatchNumber, GenerationId};
-use ledgerline_runtime::{BLOCK_BYTES, Disk, Runtime, probe};
+use ledgerline_runtime::{Disk, Runtime, probe};
 
 use super::{
     frame::Frame,
@@ -148,8 +148,8 @@ impl Store {
             None => self.new_segment(writer).await?,
         };
         let start = active.end;
-        assert!(start.is_multiple_of(BLOCK_BYTES as u64), "a torn write could harm the one before");
-        let mut write = Write::new(start, frames.iter().map(Frame::bytes_expected).sum());
+        let bytes_expected = frames.iter().map(Frame::bytes_expected).sum();
+        let mut write = Write::new(start, bytes_expected, active.segment.file.block_bytes());
         if let Some(index) = self.unwritten_index.take() {
             active.segment.encode_index(&index, &mut write);
         }

@@ -6,7 +6,7 @@
 use std::{cell::Cell, convert::Infallible, io, sync::Arc, time::Duration};
 
 use ledgerline_protocol::status::DiskTest;
-use ledgerline_runtime::{BLOCK_BYTES, Disk, File, Instant, Runtime};
+use ledgerline_runtime::{Disk, File, Instant, Runtime};
 
 /// Nothing ever reads it.
 const FILE_NAME: &str = "disk-test";
@@ -62,7 +62,7 @@ async fn write(disk: &dyn Disk, file: Option<Arc<dyn File>>) -> io::Result<Arc<d
         Some(file) => file,
         None => disk.create(FILE_NAME).await?,
     };
-    file.write(0, vec![0; BLOCK_BYTES].into()).await?;
+    file.write(0, vec![0; file.block_bytes()].into()).await?;
     Ok(file)
 }
 

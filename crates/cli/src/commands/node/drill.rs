@@ -75,6 +75,10 @@ impl File for Slowed<dyn File> {
         self.inner.read(offset, len)
     }
 
+    fn block_bytes(&self) -> usize {
+        self.inner.block_bytes()
+    }
+
     fn read_uncached(&self, offset: u64, len: usize) -> Done<Bytes> {
         self.inner.read_uncached(offset, len)
     }

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
-use super::{BLOCK_BYTES, Buffer, FileNumber, Pointer, hash_key};
+use super::{Buffer, FileNumber, Pointer, hash_key};
 
 /// Writes go straight to the disk, one at a time. So this is the most that a log's sync or a cold
 /// read can find ahead of it.
@@ -13,6 +13,8 @@ const WRITE_BYTES: usize = 256 << 10;
 pub struct Appender {
     pub number: FileNumber,
     file: File,
+    /// Each write is a multiple of this.
+    block_bytes: usize,
     written_bytes: u64,
     synced_bytes: u64,
     buffer: Buffer,
@@ -20,9 +22,17 @@ pub struct Appender {
 }
 
 impl Appender {
-    pub(super) fn new(number: FileNumber, file: File) -> Self {
-        let buffer = Buffer::new(WRITE_BYTES);
-        Self { number, file, written_bytes: 0, synced_bytes: 0, buffer, buffered_bytes: 0 }
+    pub(super) fn new(number: FileNumber, file: File, block_bytes: usize) -> Self {
+        let buffer = Buffer::new(WRITE_BYTES.next_multiple_of(block_bytes));
+        Self {
+            number,
+            file,
+            block_bytes,
+            written_bytes: 0,
+            synced_bytes: 0,
+            buffer,
+            buffered_bytes: 0,
+        }
     }
 
     pub fn len(&self) -> u64 {
@@ -42,7 +52,7 @@ impl Appender {
         if self.len() == self.synced_bytes {
             return Ok(false);
         }
-        let padded = self.buffered_bytes.next_multiple_of(BLOCK_BYTES);
+        let padded = self.buffered_bytes.next_multiple_of(self.block_bytes);
         self.buffer.bytes()[self.buffered_bytes..padded].fill(0);
         self.buffered_bytes = padded;
         self.write_buffer()?;
@@ -57,7 +67,7 @@ impl Appender {
             let fitting = bytes.split_off(..room.len().min(bytes.len())).expect("it has as many");
             room[..fitting.len()].copy_from_slice(fitting);
             self.buffered_bytes += fitting.len();
-            if self.buffered_bytes == WRITE_BYTES {
+            if self.buffered_bytes == self.buffer.bytes().len() {
                 self.write_buffer()?;
             }
         }

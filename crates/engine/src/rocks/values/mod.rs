@@ -8,7 +8,8 @@
 //! ```
 //!
 //! So a record that is damaged, misplaced or another key's fails its check. Each run of appends is
-//! padded with zeros to a whole block, so no block is ever written twice.
+//! padded with zeros to a whole block, so no sector is ever written twice. The size of a block is not stored,
+//! so a file can be copied to a disk with larger sectors, where it may end inside one.
 
 mod append;
 mod read;
@@ -30,8 +31,10 @@ use twox_hash::XxHash3_64;
 
 pub(super) const EXTENSION: &str = "values";
 const CHECKSUM_BYTES: usize = 4;
-/// Direct I/O is aligned to this, unless the file system allows less.
-const BLOCK_BYTES: usize = 4096;
+/// Writes are aligned to at least this, and so are reads unless the file system allows less.
+const BLOCK_BYTES_MIN: usize = 4096;
+/// The largest sector that Linux supports.
+const SECTOR_BYTES_MAX: usize = 64 << 10;
 
 pub(super) type FileNumber = u64;
 
@@ -103,7 +106,8 @@ impl ValueFiles {
         set_direct(&file, true);
         File::open(&self.folder)?.sync_all()?;
         self.add(number)?;
-        Ok(Appender::new(number, file))
+        let block_bytes = direct_alignment(&file).max(BLOCK_BYTES_MIN);
+        Ok(Appender::new(number, file, block_bytes))
     }
 
     /// Leaves a file alone that has another link, as it has while it is [set aside](super::set_aside).
@@ -139,9 +143,7 @@ impl ValueFiles {
         let file = File::open(self.path(number))?;
         _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
         set_direct(&file, self.is_direct());
-        let status = rustix::fs::statx(&file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
-        let least = status.map_or(0, |it| it.stx_dio_offset_align.max(it.stx_dio_mem_align));
-        let read_alignment = if least == 0 { BLOCK_BYTES as u64 } else { least.into() };
+        let read_alignment = direct_alignment(&file) as u64;
         self.open.write().insert(number, Arc::new(ValueFile { file, read_alignment }));
         Ok(())
     }
@@ -163,6 +165,16 @@ fn set_direct(file: &File, is_direct: bool) {
     _ = rustix::fs::fcntl_setfl(file, if is_direct { OFlags::DIRECT } else { OFlags::empty() });
 }
 
+/// What the offset and the length of a direct request must be a multiple of. A kernel that is too old to
+/// say has no sectors larger than [`BLOCK_BYTES_MIN`].
+fn direct_alignment(file: &File) -> usize {
+    let status = rustix::fs::statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
+    match status.map_or(0, |it| it.stx_dio_offset_align.max(it.stx_dio_mem_align)) {
+        0 => BLOCK_BYTES_MIN,
+        alignment => alignment as usize,
+    }
+}
+
 /// Memory that direct I/O can use.
 struct Buffer {
     memory: Vec<u8>,
@@ -171,12 +183,12 @@ struct Buffer {
 
 impl Buffer {
     fn new(bytes: usize) -> Self {
-        let memory = vec![0; bytes + BLOCK_BYTES];
-        Self { start: memory.as_ptr().align_offset(BLOCK_BYTES), memory }
+        let memory = vec![0; bytes + SECTOR_BYTES_MAX];
+        Self { start: memory.as_ptr().align_offset(SECTOR_BYTES_MAX), memory }
     }
 
     fn bytes(&mut self) -> &mut [u8] {
-        let end = self.start + self.memory.len() - BLOCK_BYTES;
+        let end = self.start + self.memory.len() - SECTOR_BYTES_MAX;
         &mut self.memory[self.start..end]
     }
 }

@@ -90,7 +90,8 @@ fn plan_wave(reads: &[Read]) -> (Vec<Extent<'_>>, Vec<usize>) {
         }
         extents.pop_if(|_| is_joined);
         places.push(start + (read.pointer.offset - offset) as usize);
-        extents.push(Extent { file, offset, place });
+        let needed_bytes = (read.pointer.offset + read.pointer.record_bytes() - offset) as usize;
+        extents.push(Extent { file, offset, place, needed_bytes });
     }
     (extents, places)
 }
@@ -103,13 +104,20 @@ fn read_wave(extents: &[Extent]) -> Result<Buffer> {
     if extents.len() > 1 {
         buffer = ring::read(extents, buffer, &mut is_read)?;
     }
-    for (Extent { file, offset, place }, _) in extents.iter().zip(is_read).filter(|(_, is)| !is) {
-        match file.read_exact_at(&mut buffer.bytes()[place.clone()], *offset) {
-            Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
-                return Err(EngineError::Corrupt("a value file is cut short".into()));
-            }
-            outcome => outcome?,
-        }
+    for (extent, _) in extents.iter().zip(is_read).filter(|(_, is)| !is) {
+        read_extent(extent, &mut buffer.bytes()[extent.place.clone()])?;
     }
     Ok(buffer)
+}
+
+fn read_extent(extent: &Extent, target: &mut [u8]) -> Result<()> {
+    let mut filled = 0;
+    while filled < extent.needed_bytes {
+        match extent.file.read_at(&mut target[filled..], extent.offset + filled as u64) {
+            Ok(0) => return Err(EngineError::Corrupt("a value file is cut short".into())),
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            bytes => filled += bytes?,
+        }
+    }
+    Ok(())
 }

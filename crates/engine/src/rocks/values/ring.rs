@@ -26,6 +26,8 @@ pub struct Extent<'a> {
     pub file: &'a File,
     pub offset: u64,
     pub place: Range<usize>,
+    /// How much of it the file must have. The rest only fills its last sector.
+    pub needed_bytes: usize,
 }
 
 /// Marks the extents that it has read whole. It takes the buffer, since it may be unable to tell
@@ -36,7 +38,7 @@ pub fn read(extents: &[Extent], mut buffer: Buffer, is_read: &mut [bool]) -> io:
     let (start, bytes) = (memory.as_mut_ptr(), memory.len());
     assert!(extents.len() <= ENTRIES, "too many extents for the ring");
     assert!(extents.iter().all(|it| it.place.end <= bytes), "an extent is beyond the buffer");
-    for (index, Extent { file, offset, place }) in extents.iter().enumerate() {
+    for (index, Extent { file, offset, place, .. }) in extents.iter().enumerate() {
         let target = start.wrapping_add(place.start);
         let read = opcode::Read::new(Fd(file.as_raw_fd()), target, place.len() as u32);
         let read = read.offset(*offset).build().user_data(index as u64);
@@ -54,7 +56,8 @@ pub fn read(extents: &[Extent], mut buffer: Buffer, is_read: &mut [bool]) -> io:
         }
         for completion in ring.completion() {
             let index = completion.user_data() as usize;
-            is_read[index] = usize::try_from(completion.result()) == Ok(extents[index].place.len());
+            is_read[index] = usize::try_from(completion.result())
+                .is_ok_and(|bytes| bytes >= extents[index].needed_bytes);
             in_flight -= 1;
         }
     }

@@ -1,0 +1,59 @@
+//! A real file system on a loop device. That takes root. Without it, a test says so and passes.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+pub const SECTOR_SIZES: [usize; 3] = [512, 4 << 10, 16 << 10];
+
+pub struct Volume {
+    folder: tempfile::TempDir,
+    sector_bytes: usize,
+}
+
+impl Volume {
+    /// Ext4 takes sectors over 4 KiB from Linux 6.19.
+    pub fn with_sectors(sector_bytes: usize) -> Option<Self> {
+        let volume = Self { folder: tempfile::tempdir().unwrap(), sector_bytes };
+        std::fs::create_dir(volume.root()).unwrap();
+        let blocks = if sector_bytes > 1024 { format!("-b {sector_bytes}") } else { String::new() };
+        let format =
+            format!("truncate -s 128M image && mkfs.ext4 -Fq -m 0 {blocks} image 2>/dev/null");
+        let is_usable = volume.shell(&format) && volume.mount();
+        if !is_usable {
+            eprintln!(
+                "not tested: cannot mount a loop device with sectors of {sector_bytes} bytes"
+            );
+        }
+        is_usable.then_some(volume)
+    }
+
+    /// Where the image is, and the mount point.
+    pub fn folder(&self) -> &Path {
+        self.folder.path()
+    }
+
+    pub fn root(&self) -> PathBuf {
+        self.folder().join("root")
+    }
+
+    /// A device that is detached while it is in use goes away when it is unmounted.
+    pub fn mount(&self) -> bool {
+        let attach = format!("device=$(losetup -f --show -b {} image)", self.sector_bytes);
+        self.shell(&format!(r#"{attach} && trap "losetup -d $device" EXIT && mount $device root"#))
+    }
+
+    pub fn shell(&self, script: &str) -> bool {
+        Command::new("sh")
+            .args(["-c", script])
+            .current_dir(self.folder())
+            .status()
+            .unwrap()
+            .success()
+    }
+}
+
+impl Drop for Volume {
+    fn drop(&mut self) {
+        self.shell("umount --quiet --lazy root");
+    }
+}

@@ -1,0 +1,69 @@
+//! A real folder's files, on disks with each size of sector.
+#![cfg(target_os = "linux")]
+
+#[path = "../../engine/tests/volume/mod.rs"]
+mod volume;
+
+use bytes::Bytes;
+use ledgerline_runtime::{BLOCK_BYTES, Disk, real::Folder};
+use volume::{SECTOR_SIZES, Volume};
+
+fn on_each_disk(test: impl AsyncFn(Folder, &Volume, usize)) {
+    for sector_bytes in SECTOR_SIZES {
+        let Some(volume) = Volume::with_sectors(sector_bytes) else { continue };
+        let folder = Folder::open(&volume.root()).unwrap();
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        runtime.block_on(test(folder, &volume, sector_bytes));
+    }
+}
+
+fn pattern(bytes: usize) -> Bytes {
+    (0..bytes).map(|at| (at % 251) as u8).collect()
+}
+
+#[test]
+fn a_block_is_whole_sectors_and_any_part_of_a_file_can_be_written_and_read() {
+    on_each_disk(async |folder, _, sector_bytes| {
+        let file = folder.create("file").await.unwrap();
+        let block = file.block_bytes();
+        assert_eq!(block, sector_bytes.max(BLOCK_BYTES));
+        let ends =
+            [0, block, 3 * block, 3 * block + 512, 4 * block, 4 * block + 4096, 6 * block + 7];
+        let content = pattern(6 * block + 7);
+        for part in ends.windows(2) {
+            file.write(part[0] as u64, content.slice(part[0]..part[1])).await.unwrap();
+        }
+        for offset in [0, 1, 511, block - 1, block, 6 * block, content.len(), 9 * block] {
+            for len in [0, 1, 512, block, 2 * block + 1, usize::MAX] {
+                let rest = content.get(offset..).unwrap_or_default();
+                let expected = &rest[..len.min(rest.len())];
+                assert!(file.read(offset as u64, len).await.unwrap() == expected);
+                assert!(file.read_uncached(offset as u64, len).await.unwrap() == expected);
+            }
+        }
+    });
+}
+
+/// What the volume's device has read.
+fn bytes_read(volume: &Volume) -> usize {
+    let device = std::os::unix::fs::MetadataExt::dev(&volume.root().metadata().unwrap());
+    let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+    let counts = std::fs::read_to_string(format!("/sys/dev/block/{major}:{minor}/stat")).unwrap();
+    512 * counts.split_whitespace().nth(2).unwrap().parse::<usize>().unwrap()
+}
+
+#[test]
+fn an_uncached_read_takes_from_the_device_what_was_asked_for_and_no_more() {
+    const SPAN_BYTES: usize = 1_000_000;
+    const SPANS: usize = 16;
+    on_each_disk(async |folder, volume, _| {
+        let file = folder.create("file").await.unwrap();
+        file.write(0, pattern(2 * SPANS * SPAN_BYTES)).await.unwrap();
+        let before = bytes_read(volume);
+        for span in 0..SPANS {
+            file.read_uncached((span * SPAN_BYTES) as u64, SPAN_BYTES).await.unwrap();
+        }
+        let (read, asked) = (bytes_read(volume) - before, SPANS * SPAN_BYTES);
+        assert!((asked..asked * 21 / 20).contains(&read), "{read} bytes were read for {asked}");
+    });
+}
