@@ -112,6 +112,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [holed-shard-blocks-repairs](holed-shard-blocks-repairs.md) | Whole shards were neither repaired nor moved while an earlier shard of their team had no whole copy | fixed |
 | [hot-keys-at-two-resolvers](hot-keys-at-two-resolvers.md) | Transactions over hot keys at two resolvers hardly committed, and held up all others there | fixed |
 | [idempotency-ignored](idempotency-ignored.md) | With `AUTOMATIC_IDEMPOTENCY`, the retry loop could still apply a commit twice | fixed |
+| [idle-logs-read](idle-logs-read.md) | Logs read twice as much from the disk as they checked | fixed |
 | [idle-versions-lag](idle-versions-lag.md) | With a short window, an idle cluster's versions fell behind the clock, and holds were broken late | fixed |
 | [import-erases-source](import-erases-source.md) | `import --overwrite` could erase its own source | fixed |
 | [index-stale-after-change](index-stale-after-change.md) | After an index was added or changed, later saves and deletes left it wrong | fixed |
@@ -121,6 +122,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [large-commit-narrow-network](large-commit-narrow-network.md) | On links of 100 Mbit/s, one commit of 9.5 MB causes recoveries for as long as it is retried | fixed |
 | [large-commit-slow-proxy](large-commit-slow-proxy.md) | A proxy whose own links trickled kept its role, and served no commit of megabytes | fixed |
 | [large-commits-wait-for-room](large-commits-wait-for-room.md) | A large commit waited for the room that other clients' slow proxies had, and was refused | fixed |
+| [large-sectors](large-sectors.md) | Sectors over 4 KiB stopped the cluster | fixed |
 | [large-tail](large-tail.md) | A recovery with a large tail failed for ever, with every node up | fixed |
 | [last-copy-given-up](last-copy-given-up.md) | The last copy of a key was given up if its disk refused to read it for ten minutes while an atomic operation waited | fixed |
 | [last-copy-in-second-quarantine](last-copy-in-second-quarantine.md) | A fresh store with the last readable copy of some rows was quarantined, and not served | fixed |
@@ -132,7 +134,6 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [log-copies-narrow-link](log-copies-narrow-link.md) | On a narrow network, copying a retired log caused recoveries, or never ended | fixed |
 | [log-damage-forgotten](log-damage-forgotten.md) | A log that restarted counted as a copy of held commits that it had found damaged | fixed |
 | [logs-follow-free-space](logs-follow-free-space.md) | While free space hovered at the reserve, logs moved to and fro, in a recovery each time | fixed |
-| [large-sectors](large-sectors.md) | Sectors over 4 KiB stopped the cluster | fixed |
 | [logs-keep-what-they-read](logs-keep-what-they-read.md) | A log kept large batches that it had read back, beyond its memory budget | fixed |
 | [long-bounds-swell-map](long-bounds-swell-map.md) | With long keys and terabytes of data, the shard map grew too large to read or keep | fixed |
 | [long-keys-memory](long-keys-memory.md) | With long keys, memory grew with the data, even after a restart | fixed |

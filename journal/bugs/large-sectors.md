@@ -14,6 +14,6 @@
 
 **Not chosen.** Falling back to the kernel's cache, as the log did. It hides the refusal and keeps the hazard.
 
-**Tests.** `engine/tests/sector_sizes.rs` and `runtime/tests/folder.rs`, on loop devices with sectors of 512 B, 4 KiB and 16 KiB. The first failed for either fault of the value files.
+**Tests.** `engine/tests/sector_sizes.rs` and `runtime/tests/folder.rs`, on loop devices with sectors of 512 B, 4 KiB and 16 KiB.
 
 **Cost.** None up to 4 KiB. Above that, each write of a log takes at least a sector. No format has changed: readers never knew the padding's size.
