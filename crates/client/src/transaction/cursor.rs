@@ -161,8 +161,9 @@ impl ReadView {
         rows: &[Row],
         reverse: bool,
     ) -> Result<()> {
+        // An atomic operation can clear its key too.
         let has_clears = |overlay: &&Overlay| {
-            overlay.effects_in(&passed).any(|(_, effect)| matches!(effect, Effect::Cleared))
+            overlay.effects_in(&passed).any(|(_, effect)| !matches!(effect, Effect::Set(_)))
         };
         let Some(overlay) = self.overlay.as_ref().filter(has_clears) else { return Ok(()) };
         let mut keys = Vec::from_iter(rows.iter().map(|(key, _)| key));

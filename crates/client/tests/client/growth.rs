@@ -74,6 +74,19 @@ async fn draining_a_range_notes_a_few_bytes_for_each_row() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_range_can_be_drained_by_compare_and_clear() {
+    const ROWS: u32 = 30_000;
+    let tx = filled(ROWS).await.begin();
+    for number in 0..ROWS {
+        let first = tx.get_range(Scan::from(KeyRange::prefix(b"k")).limit(1)).await.unwrap().rows;
+        assert_eq!(first[0].0, key(number));
+        tx.atomic(MutationKind::CompareAndClear, key(number), "row");
+    }
+    tx.set(key(7), "again");
+    assert_eq!(tx.get_range(KeyRange::USER).await.unwrap().rows, [(key(7).into(), "again".into())]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_short_read_passes_over_no_clears_that_lie_before_it_or_beyond_it() {
     const CLEARS: u32 = 100_000;
     let tx = filled(1).await.begin();
