@@ -60,7 +60,7 @@ pub use ledgerline_protocol::{
 pub use open::OpenError;
 pub use options::{Options, SystemKeys};
 pub use position::{BadPosition, Position};
-pub use restore_history::{Continuity, RestoreNotice};
+pub use restore_history::{Continuity, RestoreNotice, Restores};
 pub use scan::{KeySelector, Page, Scan};
 pub use transaction::{Claims, Epoch, Transaction};
 

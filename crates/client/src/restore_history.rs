@@ -8,10 +8,14 @@ use parking_lot::Mutex;
 pub enum Continuity {
     /// The range has come from what it held at that version by ordinary commits.
     Unbroken,
+    /// A restore has put the range back to that version or a later one.
+    Restored,
     /// A restore has put the range back to before that version.
     Rewound,
     /// A restore of the range has begun and not ended, so the range holds a mixture of versions.
     Restoring,
+    /// A restore has left such a mixture for good, or an import is still writing one.
+    Abandoned,
 }
 
 /// What a restore tells clients.
@@ -21,11 +25,20 @@ pub struct RestoreNotice {
     /// The version to which the range is put back.
     pub version: Version,
     pub is_finished: bool,
+    /// The rows are another cluster's, so earlier notices say nothing of them.
+    pub is_foreign: bool,
+}
+
+impl RestoreNotice {
+    /// Says that `range` holds what it held at no version.
+    pub fn abandoned(range: KeyRange) -> Self {
+        Self { range, version: Version(0), is_finished: true, is_foreign: true }
+    }
 }
 
 /// One client's copy of the notices.
 #[derive(Default)]
-pub(crate) struct Restores(pub Mutex<Known>);
+pub struct Restores(pub(crate) Mutex<Known>);
 
 #[derive(Default)]
 pub(crate) struct Known {
@@ -39,20 +52,24 @@ impl Known {
     pub fn continuity(&self, range: &KeyRange, since: Version, at: Version) -> Continuity {
         let notices = self.notices.iter().rev().filter(|(_, it)| it.range.intersects(range));
         // Walks back through the history that the range has now, which skips what was rewound.
-        let mut reached = at;
+        let (mut reached, mut continuity) = (at, Continuity::Unbroken);
         for (committed, notice) in notices {
             if *committed > reached {
                 continue;
             } else if !notice.is_finished && reached == at {
                 return Continuity::Restoring;
-            } else if since >= *committed {
+            } else if (*committed..=reached).contains(&since) {
+                // A later version than these is from the cluster that the backup was taken of.
                 break;
+            } else if notice.version == Version(0) {
+                return Continuity::Abandoned;
             } else if since > notice.version {
                 return Continuity::Rewound;
             }
-            reached = notice.version;
+            continuity = Continuity::Restored;
+            reached = if notice.is_foreign { Version(0) } else { notice.version };
         }
-        Continuity::Unbroken
+        continuity
     }
 }
 
@@ -66,8 +83,12 @@ mod tests {
         // Back to 10, and then forward again to 20, which the first restore had undone.
         let notices = [(30, 10, false), (35, 10, true), (50, 20, false), (55, 20, true)];
         let notices = notices.map(|(committed, version, is_finished)| {
-            let notice =
-                RestoreNotice { range: ada.clone(), version: Version(version), is_finished };
+            let notice = RestoreNotice {
+                range: ada.clone(),
+                version: Version(version),
+                is_finished,
+                is_foreign: false,
+            };
             (Version(committed), notice)
         });
         let known = Known { through: Some(Version(60)), notices: notices.into() };
@@ -75,9 +96,24 @@ mod tests {
         assert_eq!(check(&ada, 15, 29), Unbroken);
         assert_eq!([0, 15].map(|since| check(&ada, since, 32)), [Restoring; 2]);
         let after_one = [10, 11, 34, 35].map(|since| check(&ada, since, 40));
-        assert_eq!(after_one, [Unbroken, Rewound, Rewound, Unbroken]);
+        assert_eq!(after_one, [Restored, Rewound, Rewound, Unbroken]);
         let after_two = [15, 21, 40, 56].map(|since| check(&ada, since, 60));
-        assert_eq!(after_two, [Unbroken, Rewound, Rewound, Unbroken]);
+        assert_eq!(after_two, [Restored, Rewound, Rewound, Unbroken]);
+        assert_eq!(check(&ada, 61, 60), Rewound, "a version that this cluster has not reached");
         assert_eq!([32, 60].map(|at| check(&bob, 25, at)), [Unbroken; 2]);
+    }
+
+    /// As on a standby, which is filled from another cluster's backup every night.
+    #[test]
+    fn earlier_notices_say_nothing_of_another_clusters_rows() {
+        let range = KeyRange::USER;
+        let of = |version| RestoreNotice {
+            version: Version(version),
+            ..RestoreNotice::abandoned(range.clone())
+        };
+        let notices = vec![(Version(5), of(0)), (Version(30), of(10)), (Version(50), of(40))];
+        let known = Known { through: Some(Version(60)), notices };
+        let check = |since| known.continuity(&range, Version(since), Version(60));
+        assert_eq!([3, 20, 45].map(check), [Restored, Restored, Rewound]);
     }
 }

@@ -13,8 +13,8 @@ use bytes::{Buf, BufMut};
 use ledgerline_protocol::limits::VERSIONS_PER_SECOND;
 
 use crate::{
-    Continuity, Database, Error, Key, KeyRange, Options, RestoreNotice, Result, SystemKeys,
-    Transaction, Value, Version, Versionstamp,
+    Continuity, Database, Error, Key, KeyRange, Options, RestoreNotice, Restores, Result,
+    SystemKeys, Transaction, Value, Version, Versionstamp,
 };
 
 /// A notice's key is this prefix and its versionstamp. Notices are never changed or removed.
@@ -29,7 +29,7 @@ impl RestoreNotice {
         let mut key = NOTICES.begin.to_vec();
         key.put_bytes(0, Versionstamp::BYTES);
         key.put_u32_le(NOTICES.begin.len() as u32);
-        let mut value = vec![FORMAT, self.is_finished.into()];
+        let mut value = vec![FORMAT, self.is_finished.into(), self.is_foreign.into()];
         value.put_u64_le(self.version.0);
         value.put_u32_le(self.range.begin.len() as u32);
         value.extend([&self.range.begin[..], &self.range.end[..]].concat());
@@ -50,21 +50,27 @@ impl RestoreNotice {
         let committed = Versionstamp::from_bytes(*key.last_chunk()?).version;
         value.try_get_u8().ok().filter(|&format| format == FORMAT)?;
         let is_finished = value.try_get_u8().ok()? != 0;
+        let is_foreign = value.try_get_u8().ok()? != 0;
         let version = Version(value.try_get_u64_le().ok()?);
         let begin_bytes = value.try_get_u32_le().ok()? as usize;
         let (begin, end) = value.split_at_checked(begin_bytes)?;
         let range = KeyRange::new(begin.to_vec(), end.to_vec());
-        Some((committed, Self { range, version, is_finished }))
+        Some((committed, Self { range, version, is_finished, is_foreign }))
     }
 }
 
-impl Transaction {
-    /// Whether restores have left `range` alone between `since` and this transaction's read version.
-    /// It seldom takes a request, and never conflicts.
-    pub async fn continuity(&self, range: &KeyRange, since: Version) -> Result<Continuity> {
-        let (at, known) = (self.read_version().await?, &self.connection().restores.0);
+impl Restores {
+    /// What restores have done to `range` between `since` and `at`. If its copy of the notices is too
+    /// old, it calls `read` for the rows at `at` of a range of system keys.
+    pub async fn continuity<E: From<Error>, F: Future<Output = Result<Vec<(Key, Value)>, E>>>(
+        &self,
+        range: &KeyRange,
+        since: Version,
+        at: Version,
+        read: impl FnOnce(KeyRange) -> F,
+    ) -> Result<Continuity, E> {
         let through = {
-            let known = known.lock();
+            let known = self.0.lock();
             let is_fresh = |through: Version| match known.continuity(range, since, at) {
                 Continuity::Restoring if at > through => None,
                 continuity => (at < through.plus(LEASE_VERSIONS)).then_some(continuity),
@@ -74,25 +80,29 @@ impl Transaction {
             }
             known.through
         };
-        let news = Box::pin(self.read_notices(through, at)).await?;
-        let known = &mut *known.lock();
+        let first = Versionstamp { version: through.map_or(Version(0), |it| it.plus(1)), index: 0 };
+        let begin = [&NOTICES.begin[..], &first.to_bytes()].concat();
+        let rows = Box::pin(read(KeyRange::new(begin, NOTICES.end))).await?;
+        let news: Option<Vec<_>> = rows.into_iter().map(RestoreNotice::decode).collect();
+        let news = news.ok_or(Error::CorruptRestoreNotice)?;
+        let known = &mut *self.0.lock();
         known.notices.extend(news.into_iter().filter(|it| Some(it.0) > known.through));
         known.through = known.through.max(Some(at));
         Ok(known.continuity(range, since, at))
     }
+}
 
-    async fn read_notices(
-        &self,
-        after: Option<Version>,
-        at: Version,
-    ) -> Result<Vec<(Version, RestoreNotice)>> {
-        let options = Options { system_keys: SystemKeys::Read, ..self.options() };
-        let reader = Transaction::new(self.connection().clone(), options);
-        reader.set_read_version(at);
-        let first = Versionstamp { version: after.map_or(Version(0), |it| it.plus(1)), index: 0 };
-        let begin = [&NOTICES.begin[..], &first.to_bytes()].concat();
-        let rows = reader.get_range(KeyRange::new(begin, NOTICES.end)).await?.rows;
-        let notices: Option<_> = rows.into_iter().map(RestoreNotice::decode).collect();
-        notices.ok_or(Error::CorruptRestoreNotice)
+impl Transaction {
+    /// Whether restores have left `range` alone between `since` and this transaction's read version.
+    /// It seldom takes a request, and never conflicts.
+    pub async fn continuity(&self, range: &KeyRange, since: Version) -> Result<Continuity> {
+        let at = self.read_version().await?;
+        let read = |notices| async move {
+            let options = Options { system_keys: SystemKeys::Read, ..self.options() };
+            let reader = Transaction::new(self.connection().clone(), options);
+            reader.set_read_version(at);
+            Ok(reader.get_range(notices).await?.rows)
+        };
+        self.connection().restores.continuity(range, since, at, read).await
     }
 }

@@ -1,9 +1,13 @@
 //! The Rust client as a [`Store`]. Its transactions can be handed to any layer as they are.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use ledgerline_client::{self as client, Database, KeyRange, Version};
 
-use crate::{Claims, Continuity, Error, Result, Row, Scan, Store, Transaction};
+use crate::{
+    Claims, Continuity, Error, Result, Row, Scan, Store, Transaction, records::IndexChecks,
+};
 
 impl Store for Database {
     type Transaction = client::Transaction;
@@ -42,6 +46,10 @@ impl Transaction for client::Transaction {
 
     async fn continuity(&self, range: &KeyRange, since: Version) -> Result<Continuity> {
         Ok(self.continuity(range, since).await?)
+    }
+
+    fn index_checks(&self) -> Arc<IndexChecks> {
+        self.layer_cache()
     }
 
     fn set(&self, key: Vec<u8>, value: Vec<u8>) {

@@ -12,7 +12,7 @@ use ledgerline_protocol::{KeyRange, MutationKind, Version, Versionstamp, atomic,
 use ledgerline_runtime::yield_now;
 use parking_lot::Mutex;
 
-use crate::{Claims, Error, Result, Row, Scan, Store, Transaction};
+use crate::{Claims, Error, Result, Row, Scan, Store, Transaction, records::IndexChecks};
 
 #[derive(Clone, Default)]
 pub struct MemoryStore(Arc<Mutex<History>>);
@@ -37,6 +37,8 @@ struct History {
     faults: VecDeque<CommitFault>,
     stale_version: Option<Version>,
     written: Written,
+    read: Read,
+    index_checks: Arc<IndexChecks>,
 }
 
 /// Totals over all commits.
@@ -45,6 +47,13 @@ pub struct Written {
     pub commits: usize,
     pub mutations: usize,
     pub bytes: usize,
+}
+
+/// Totals over all gets and scans.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Read {
+    pub requests: usize,
+    pub rows: usize,
 }
 
 pub struct MemoryTransaction {
@@ -67,6 +76,11 @@ impl MemoryStore {
     /// Queues `fault` for the next commit that writes and has no fault assigned yet.
     pub fn inflict(&self, fault: CommitFault) {
         self.0.lock().faults.push_back(fault);
+    }
+
+    /// What was read since the last call.
+    pub fn take_read(&self) -> Read {
+        std::mem::take(&mut self.0.lock().read)
     }
 
     pub fn written(&self) -> Written {
@@ -92,6 +106,10 @@ impl History {
             Some((key.clone(), value.clone()?))
         })
         .collect()
+    }
+
+    fn count_read(&mut self, rows: usize) {
+        self.read = Read { requests: self.read.requests + 1, rows: self.read.rows + rows };
     }
 
     fn changed_since(&self, range: &KeyRange, since: Version) -> bool {
@@ -220,6 +238,7 @@ impl Transaction for MemoryTransaction {
             rows.reverse();
         }
         rows.truncate(scan.limit.unwrap_or(usize::MAX));
+        self.store.0.lock().count_read(rows.len());
         let KeyRange { begin, end } = scan.range.clone();
         let covered = match rows.last() {
             _ if scan.limit != Some(rows.len()) => KeyRange::new(begin, end),
@@ -236,6 +255,10 @@ impl Transaction for MemoryTransaction {
             self.attempt.lock().reads.extend(own.unsettled(covered));
         }
         Ok(rows)
+    }
+
+    fn index_checks(&self) -> Arc<IndexChecks> {
+        self.store.0.lock().index_checks.clone()
     }
 
     fn set(&self, key: Vec<u8>, value: Vec<u8>) {

@@ -2,12 +2,17 @@
 //! implementation that matters; the traits exist so that the same code can be measured on other
 //! stores and tested in memory.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use ledgerline_client::ErrorKind;
-pub use ledgerline_client::{Claims, Continuity, Epoch};
+pub use ledgerline_client::{Claims, Continuity, Epoch, Restores};
 use ledgerline_protocol::{KeyRange, Version};
 
-use crate::tuple::{PackError, Subspace};
+use crate::{
+    records::IndexChecks,
+    tuple::{PackError, Subspace},
+};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -148,6 +153,10 @@ pub trait Transaction {
         _since: Version,
     ) -> impl Future<Output = Result<Continuity>> {
         std::future::ready(Ok(Continuity::Unbroken))
+    }
+    /// The same for all of one client's transactions. With the default, each query checks anew.
+    fn index_checks(&self) -> Arc<IndexChecks> {
+        Arc::default()
     }
 
     fn set(&self, key: Vec<u8>, value: Vec<u8>);

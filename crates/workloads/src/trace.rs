@@ -3,11 +3,13 @@
 //! A [`Traced`] store stands between a workload and its client. Each moment from the intended start
 //! to the end is charged to exactly one [`Wait`], so the parts add up to the latency.
 
-use std::{cell::RefCell, fmt, time::Duration};
+use std::{cell::RefCell, fmt, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::{Either, join};
-use ledgerline_layers::{Claims, Continuity, Error, Result, Row, Scan, Store, Transaction};
+use ledgerline_layers::{
+    Claims, Continuity, Error, Result, Row, Scan, Store, Transaction, records::IndexChecks,
+};
 use ledgerline_protocol::{KeyRange, Version};
 use ledgerline_runtime::{Instant, Runtime};
 use serde::{Deserialize, Serialize};
@@ -199,6 +201,10 @@ impl<T: Transaction> Transaction for Traced<'_, T> {
         since: Version,
     ) -> impl Future<Output = Result<Continuity>> {
         self.inner.continuity(range, since)
+    }
+
+    fn index_checks(&self) -> Arc<IndexChecks> {
+        self.inner.index_checks()
     }
 
     fn set(&self, key: Vec<u8>, value: Vec<u8>) {

@@ -17,7 +17,7 @@ use ledgerline_protocol::{KeyRange, METADATA_VERSION_KEY, Versionstamp};
 use super::{lanes::Lane, plan::Goal};
 use crate::{
     Error, Result,
-    job::{as_system, read_key, write_key},
+    job::{Status, as_system, read_key, write_key},
 };
 
 const CHECKPOINT_KEY: &[u8] = b"\xff/restore/job";
@@ -70,7 +70,7 @@ impl Checkpoint {
             }
             tx.clear_range(LANES.begin, LANES.end);
             write_key(&tx, CHECKPOINT_KEY, self);
-            self.notice(false).write(&tx);
+            self.notice(&tx, false).await?.write(&tx);
             Ok(())
         };
         settle(database, begin).await
@@ -151,7 +151,7 @@ impl Checkpoint {
             if Self::read(&tx).await?.is_some() {
                 self.check(&tx).await?;
                 tx.clear(CHECKPOINT_KEY);
-                self.notice(true).write(&tx);
+                self.notice(&tx, true).await?.write(&tx);
                 tx.set_versionstamped_value(METADATA_VERSION_KEY, [0; Versionstamp::BYTES + 4]);
             }
             Ok(())
@@ -159,8 +159,11 @@ impl Checkpoint {
         settle(database, finish).await
     }
 
-    fn notice(&self, is_finished: bool) -> RestoreNotice {
-        RestoreNotice { range: self.goal.range.clone(), version: self.goal.version, is_finished }
+    /// A backup counts as this cluster's own if it is the last that the cluster has taken.
+    async fn notice(&self, tx: &Transaction, is_finished: bool) -> Result<RestoreNotice> {
+        let Goal { backup, range, version, .. } = self.goal.clone();
+        let is_foreign = Status::read(&tx.snapshot()).await?.is_none_or(|it| it.job.id != backup);
+        Ok(RestoreNotice { range, version, is_finished, is_foreign })
     }
 
     async fn check(&self, tx: &Transaction) -> Result<()> {
@@ -174,7 +177,7 @@ pub async fn abandon(database: &Database) -> Result<Option<Goal>> {
     let abandon = async |tx: Transaction| {
         let found = Checkpoint::read(&tx).await?;
         if let Some(checkpoint) = &found {
-            checkpoint.notice(true).write(&tx);
+            RestoreNotice::abandoned(checkpoint.goal.range.clone()).write(&tx);
         }
         tx.clear(CHECKPOINT_KEY);
         tx.clear_range(LANES.begin, LANES.end);

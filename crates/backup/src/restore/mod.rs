@@ -39,8 +39,8 @@ use crate::{Catalog, Error, Repository, Result, manifest::Object, spawned};
 const LANES_AT_ONCE: usize = 64;
 /// While one stage of the log is written, the next are read and sorted.
 const STAGES_AT_ONCE: usize = 3;
-/// If versions must leap, they go a day past the backup. Its cluster has given out later ones, which
-/// the readers of change feeds may have saved.
+/// If versions must leap, they go a day past where the backup's cluster would be by now. Readers of
+/// change feeds and change logs may have saved any version that it has given out.
 const LEAP_MARGIN: u64 = 24 * 3600 * VERSIONS_PER_SECOND;
 
 pub struct Request {
@@ -185,7 +185,10 @@ async fn begin(
 
     let highest = catalog.manifest.highest_version();
     if database.run(|tx| tx.read_version()).await? <= highest {
-        database.advance_version_past(highest.plus(LEAP_MARGIN)).await?;
+        let age = time.map_or(0, |time| runtime.unix_time().saturating_sub(time).as_secs());
+        database
+            .advance_version_past(highest.plus(age * VERSIONS_PER_SECOND + LEAP_MARGIN))
+            .await?;
     }
     let plan_checksum = plan.checksum(request.moment);
     let checkpoint = Checkpoint { id: runtime.random(), goal, plan_checksum, stage: 0 };

@@ -10,10 +10,10 @@ use bytesize::ByteSize;
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_backup::compare::first_difference;
-use ledgerline_client::{Database, ErrorKind, Scan as OwnScan};
+use ledgerline_client::{Database, ErrorKind, Options, RestoreNotice, Scan as OwnScan};
 use ledgerline_layers::{Row, Scan, Store, Transaction};
 use ledgerline_loadgen::{ForeignStore, ForeignTransaction, Library};
-use ledgerline_protocol::{ClusterFile, KeyRange, key_after};
+use ledgerline_protocol::{ClusterFile, KeyRange, Version, key_after};
 
 use super::{ClusterArgs, range::RangeArgs};
 use crate::{
@@ -64,15 +64,19 @@ impl Import {
         let library = Library::load_copies(&self.client_lib, 1)?.remove(0);
         let source = library.open(&self.from)?;
         let parts = parts(&source, &range).await.context("cannot read the source")?;
-        self.make_room(&target, &range).await?;
+        let source_version = async || read(&source, async |tx| tx.read_version().await).await;
+        let stamps = source_version().await?;
+        self.make_room(&target, &range, stamps).await?;
 
         let copy = async |_: &KeyRange, rows: &[Row]| write(&target, rows).await;
         let (rows, bytes) = for_each_page(&source, &parts, "Copied", copy).await?;
         let compare = async |range: &KeyRange, rows: &[Row]| compare(&target, range, rows).await;
         for_each_page(&source, &parts, "Verified", compare).await?;
 
-        let version = read(&source, async |tx| tx.read_version().await).await?;
+        let version = source_version().await?;
         target.advance_version_past(version).await?;
+        let notice = &RestoreNotice { range, version: stamps, is_finished: true, is_foreign: true };
+        announce(&target, notice, false).await?;
         Ok(say!(
             "Imported and verified {rows} rows, {}, in {:.1} s. Versions are now above {version}.",
             ByteSize(bytes),
@@ -80,21 +84,30 @@ impl Import {
         )?)
     }
 
-    async fn make_room(&self, target: &Database, range: &KeyRange) -> Result<()> {
+    /// Also tells syncing devices that the range is half written, at a version above its rows' stamps.
+    async fn make_room(&self, target: &Database, range: &KeyRange, stamps: Version) -> Result<()> {
         let first = target.run(|tx| tx.get_range(OwnScan::from(range).limit(1))).await?;
-        if first.rows.is_empty() {
-            return Ok(());
-        }
         ensure!(
-            self.overwrite,
+            first.rows.is_empty() || self.overwrite,
             "the cluster has data in {range}, and nothing was written: pass --overwrite to replace it"
         );
-        let clear = target.run(async |tx| {
-            tx.clear_range(&range.begin, &range.end);
-            Ok(())
-        });
-        Ok(clear.await?)
+        target.advance_version_past(stamps).await?;
+        announce(target, &RestoreNotice::abandoned(range.clone()), !first.rows.is_empty()).await
     }
+}
+
+/// Returns once every client would find the notice.
+async fn announce(target: &Database, notice: &RestoreNotice, clears_range: bool) -> Result<()> {
+    let system = target.with_options(Options::system());
+    let write = system.run(async |tx| {
+        if clears_range {
+            tx.clear_range(&notice.range.begin, &notice.range.end);
+        }
+        notice.write(&tx);
+        Ok(())
+    });
+    write.await?;
+    Ok(RestoreNotice::wait_until_heard(target).await?)
 }
 
 async fn read<T>(

@@ -248,6 +248,16 @@ impl Transaction {
         Ok(CallContext { shared, attempt_number, deadline, caches_reads, bulk_scans })
     }
 
+    /// This client's one value of type `T`, in which a layer keeps what it knows of this cluster.
+    pub fn layer_cache<T: Default + Send + Sync + 'static>(&self) -> Arc<T> {
+        let mut caches = self.shared.connection.layer_caches.lock();
+        caches.iter().find_map(|cache| cache.clone().downcast().ok()).unwrap_or_else(|| {
+            let cache = Arc::<T>::default();
+            caches.push(cache.clone());
+            cache
+        })
+    }
+
     pub(crate) fn connection(&self) -> &Arc<Connection> {
         &self.shared.connection
     }

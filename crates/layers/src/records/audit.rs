@@ -18,9 +18,10 @@ impl<R: Record> RecordStore<R> {
         let rows = transaction.scan(Scan::of(range_of(&self.space))).await?;
         let [parts, header, mark] = [RECORDS, HEADER, RECOUNT].map(|it| self.key(&it));
         let versions = self.key(&(COUNTERS, VERSION_COUNTERS));
+        let building = self.build_mark();
         let (parts, derived): (Vec<_>, Vec<_>) = rows
             .into_iter()
-            .filter(|(key, _)| *key != header && *key != mark)
+            .filter(|(key, _)| *key != header && *key != mark && !key.starts_with(&building))
             .partition(|(key, _)| key.starts_with(&parts));
         let (slots, leftover) = self.slots(&parts)?;
         if let Some((id, number)) = leftover {

@@ -9,6 +9,7 @@
 //! (CHANGES, stamp, id)       (revision, deleted); only each record's latest change is kept
 //! (COUNTERS, counter)        changed by atomic add, so writers of different records never conflict
 //! (COUNTERS, 3, index, version)  how many records were saved with that version of the index
+//! (COUNTERS, 4[, index])     marks, while `reindex` runs
 //! (RECOUNT)                  a mark, while `recount` runs
 //! ```
 //!
@@ -28,6 +29,7 @@ use bytes::Bytes;
 use entries::Entries;
 pub use entries::IndexEntries;
 use futures::future::{try_join, try_join3};
+pub use index_state::IndexChecks;
 use ledgerline_client::Error as ClientError;
 use ledgerline_protocol::{KeyRange, Version, Versionstamp, key_after};
 pub use slot::Slot;
@@ -158,6 +160,23 @@ impl<R: Record> RecordStore<R> {
         self.scan_changes(transaction, |scan| scan, cursor, limit).await
     }
 
+    /// Like [`Self::changes`], for a device that also keeps the read version of its last sync. It
+    /// fails after any restore since then. A cursor alone cannot show that its page was cut short
+    /// before a later change of a record, which a restore has put back behind the cursor.
+    pub async fn changes_since(
+        &self,
+        transaction: &impl Transaction,
+        (cursor, synced_at): (Cursor, Version),
+        limit: usize,
+    ) -> Result<Vec<Change>> {
+        let log = range_of(&self.space.subspace(&CHANGES));
+        let changes = self.changes(transaction, Some(cursor), limit);
+        match try_join(changes, transaction.continuity(&log, synced_at)).await? {
+            (changes, Continuity::Unbroken) => Ok(changes),
+            _ => Err(Error::SyncAfresh),
+        }
+    }
+
     async fn scan_changes(
         &self,
         transaction: &impl Transaction,
@@ -174,14 +193,25 @@ impl<R: Record> RecordStore<R> {
         // Until the client has it, a change of this transaction might sort anywhere.
         transaction.read_version().await?;
         let rows = transaction.scan(isolation(Scan::of(range).limit(limit)));
-        match try_join(rows, transaction.continuity(&log, since)).await? {
-            (rows, Continuity::Unbroken) => {
-                rows.iter().map(|row| self.decode_change(row)).collect()
+        let (rows, continuity) = try_join(rows, transaction.continuity(&log, since)).await?;
+        let changes: Vec<_> =
+            rows.iter().map(|row| self.decode_change(row)).collect::<Result<_>>()?;
+        let refuse = |why: &str| Err(Error::Refused(why.into()));
+        match (continuity, changes.first()) {
+            (Continuity::Restoring, _) => {
+                refuse("the store is being restored: sync when that has ended")
             }
-            (_, Continuity::Rewound) => Err(Error::SyncAfresh),
-            (_, Continuity::Restoring) => {
-                Err(Error::Refused("the store is being restored: sync when that has ended".into()))
+            (Continuity::Rewound | Continuity::Abandoned, _) if since > Version(0) => {
+                Err(Error::SyncAfresh)
             }
+            (Continuity::Abandoned, Some(first))
+                if transaction.continuity(&log, first.at.stamp.version).await? == continuity =>
+            {
+                refuse(
+                    "the store is half written by a restore or an import: finish one, or destroy it",
+                )
+            }
+            _ => Ok(changes),
         }
     }
 

@@ -108,6 +108,7 @@ impl<R: Record> RecordStore<R> {
     ///
     /// Each step looks at `limit` rows. It clears the entries that belong to no record, and saves again
     /// each record that lists other entries than it calls for, has other versions, or has no list.
+    /// Until a pass ends, the store has marks by which queries refuse an index that it is building.
     pub async fn reindex(
         &self,
         transaction: &impl Transaction,
@@ -117,7 +118,7 @@ impl<R: Record> RecordStore<R> {
     where
         R: 'static,
     {
-        let epoch = transaction.epoch();
+        let (epoch, is_first) = (transaction.epoch(), cursor.is_none());
         // Backwards, so that a record gets its list only once no other entry of its own is left.
         let end = match cursor {
             Some(cursor) => self.decode_progress(&cursor)?,
@@ -136,6 +137,10 @@ impl<R: Record> RecordStore<R> {
             }
         }
         let slots = try_join_all(found.keys().map(|&id| self.load(transaction, id))).await?;
+        let outdated = slots.iter().map(|slot| self.outdated_indexes(transaction, slot, |_| true));
+        let outdated = try_join_all(Vec::from_iter(outdated)).await?.into_iter().flatten();
+        let mut marks = BTreeSet::from_iter(outdated.map(|index| self.outdated_mark(index)));
+        marks.extend(is_first.then(|| self.build_mark()));
 
         let (mut strays, mut changes) = (Vec::new(), Vec::new());
         for (slot, found) in slots.into_iter().zip(found.into_values()) {
@@ -158,6 +163,10 @@ impl<R: Record> RecordStore<R> {
             for (id, key) in strays {
                 transaction.add_read_conflict_key(&self.part_key(id, 0));
                 transaction.clear(key);
+            }
+            match rows.is_empty() {
+                true => transaction.clear_range(KeyRange::prefix(&self.build_mark())),
+                false => marks.into_iter().for_each(|mark| transaction.set(mark, Vec::new())),
             }
             self.write(transaction, claims, changes)
         })?;
@@ -227,6 +236,8 @@ impl<R: Record> RecordStore<R> {
             let first_row = self.part_key(change.id, 0);
             transaction.add_read_conflict_key(&first_row);
             claims.insert(first_row);
+            // Tells a query in this transaction which changes it no longer sees.
+            claims.extend(change.old.change(change.id).map(|old| self.change_key(old.at)));
             self.write_parts(transaction, &change);
             self.move_index_entries(transaction, &change);
             self.move_change(transaction, &change);
@@ -249,7 +260,7 @@ impl<R: Record> RecordStore<R> {
         Ok(())
     }
 
-    fn is_destroyed(&self, claims: &Claims) -> bool {
+    pub(super) fn is_destroyed(&self, claims: &Claims) -> bool {
         claims.contains(self.space.bytes())
     }
 

@@ -123,7 +123,7 @@ impl<S: Store, const RELEASE: u8> Texts<'_, S, RELEASE> {
         self.1.load(&self.0.begin(), id).await.unwrap().record.map(|text| text.0)
     }
 
-    async fn containing(&self, word: &str) -> Vec<RecordId> {
+    pub async fn containing(&self, word: &str) -> Vec<RecordId> {
         let (tx, scan) = (self.0.begin(), self.1.index_equal(BY_WORD, word));
         self.1.entries::<String>(&tx, scan).await.unwrap().iter().map(|entry| entry.1).collect()
     }
@@ -132,7 +132,7 @@ impl<S: Store, const RELEASE: u8> Texts<'_, S, RELEASE> {
         Texts(self.0, RecordStore::new(space()))
     }
 
-    async fn save_many(&self, ids: Range<RecordId>, text: &str) {
+    pub async fn save_many(&self, ids: Range<RecordId>, text: &str) {
         let text = Text(text.into());
         let save =
             async |tx: &_| self.1.save_all(tx, ids.clone().map(|id| (id, Some(&text)))).await;
@@ -467,6 +467,69 @@ fn the_oldest_records_do_not_vouch_for_an_index_in_which_they_do_not_belong() {
         old.save(30, "Milk").await;
         old.next_release().save_many(31..60, &blank).await;
         assert_eq!(old.next_release().count("milk").await, None);
+    });
+}
+
+#[test]
+fn a_complete_index_with_no_entry_for_the_oldest_megabytes_answers() {
+    run(async |store| {
+        let texts = Texts::with(&store, &[]).await;
+        texts.save_many(0..200, &" ".repeat(20_000)).await;
+        texts.save(200, "Milk").await;
+        assert_eq!(texts.containing("Milk").await, [200]);
+    });
+}
+
+#[test]
+fn an_index_without_a_version_is_refused_from_the_first_step_of_its_build_to_the_last() {
+    run(async |store| {
+        let (old, blank) = (Texts::with(&store, &[]).await, " ".repeat(20_000));
+        let new = old.next_release();
+        // Only in the middle of the change log are there records that belong in the new index.
+        old.save_many(100..250, &blank).await;
+        old.save_many(0..10, "Milk").await;
+        old.save_many(250..270, &blank).await;
+        let mut cursor = None;
+        while let Some(next) = new.reindex_step(cursor, 100).await.unwrap() {
+            cursor = Some(next);
+            let count = new.count("milk").await;
+            assert!(matches!(count, None | Some(10)), "{count:?} of 10 records");
+        }
+        assert_eq!(new.count("milk").await, Some(10));
+    });
+}
+
+#[test]
+fn reindexing_that_is_left_unfinished_stops_no_query_on_a_complete_index() {
+    run(async |store| {
+        let texts = Texts::with(&store, &[]).await;
+        texts.save_many(0..200, &format!("Milk{}", " ".repeat(20_000))).await;
+        texts.reindex_step(None, 10).await.unwrap();
+        assert_eq!(texts.containing("Milk").await.len(), 200);
+    });
+}
+
+#[test]
+fn a_save_that_is_never_committed_vouches_for_nothing() {
+    run(async |store| {
+        let new = Texts::with(&store, &["Milk"]).await.next_release();
+        new.save(1, "Tea").await;
+        let (tx, scan) = (begin(&store), new.1.index(BY_LOWER_CASE_WORD));
+        new.1.save(&tx, 0, &Text("Milk".into())).await.unwrap();
+        assert_eq!(new.1.entries::<String>(&tx, scan).await.unwrap().len(), 2);
+        assert_eq!(new.count("milk").await, None);
+    });
+}
+
+#[test]
+fn a_transaction_learns_nothing_from_a_query_at_a_later_version() {
+    run(async |store| {
+        let (new, tx) = (Texts::with(&store, &["Milk"]).await.next_release(), begin(&store));
+        tx.read_version().await.unwrap();
+        new.reindex(10).await;
+        assert_eq!(new.count("milk").await, Some(1));
+        let early = new.1.entries::<String>(&tx, new.1.index(BY_LOWER_CASE_WORD)).await;
+        assert!(matches!(early, Err(Error::IndexNotBuilt { .. })), "{early:?}");
     });
 }
 

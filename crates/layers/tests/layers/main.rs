@@ -44,6 +44,26 @@ fn a_cursor_is_refused_by_another_type_of_the_same_name() {
 }
 
 #[test]
+fn a_client_compares_a_record_with_an_index_only_once() {
+    for (records, padding) in [(1000, 100), (3000, 1000)] {
+        run(async move |store| {
+            let texts = cases::Texts::with(&store, &["Tea"]).await;
+            texts.save_many(1..records, &format!("Milk{}", " ".repeat(padding))).await;
+            let query = async || {
+                store.take_read();
+                assert_eq!(texts.containing("Tea").await, [0]);
+                store.take_read()
+            };
+            let (first, second) = (query().await, query().await);
+            texts.save(5, "Eggs").await;
+            let after_a_save = query().await;
+            println!("{records} records: {first:?}, then {second:?}, and {after_a_save:?}");
+            assert_eq!([second, after_a_save].map(|it| (it.requests, it.rows)), [(3, 4), (4, 6)]);
+        });
+    }
+}
+
+#[test]
 fn a_retry_on_another_thread_does_not_split_a_layers_writes() {
     run(async |store| {
         let (tx, (halfway, is_halfway)) = (store.begin(), mpsc::channel());

@@ -25,7 +25,10 @@ use std::{
 use anyhow::Context;
 use api::{Api, Handle, KeyValue, Pending};
 use bytes::Bytes;
-use ledgerline_layers::{Claims, Error, Result, Row, Scan, Store, Transaction};
+use ledgerline_layers::{
+    Claims, Continuity, Error, Restores, Result, Row, Scan, Store, Transaction,
+    records::IndexChecks,
+};
 use ledgerline_protocol::{KeyRange, Version, key_after};
 
 /// One loaded copy, whose network thread runs until this is dropped.
@@ -63,7 +66,12 @@ impl Library {
         let opened =
             self.api.check(unsafe { (self.api.create_database)(path.as_ptr(), &mut handle) });
         opened.with_context(|| format!("the client library cannot use {}", cluster.display()))?;
-        Ok(ForeignStore { library: self.clone(), handle })
+        Ok(ForeignStore {
+            library: self.clone(),
+            handle,
+            restores: Arc::default(),
+            index_checks: Arc::default(),
+        })
     }
 }
 
@@ -78,6 +86,8 @@ impl Drop for Library {
 pub struct ForeignStore {
     library: Arc<Library>,
     handle: Handle,
+    restores: Arc<Restores>,
+    index_checks: Arc<IndexChecks>,
 }
 
 impl Store for ForeignStore {
@@ -88,7 +98,14 @@ impl Store for ForeignStore {
         let created =
             api.check(unsafe { (api.database_create_transaction)(self.handle, &mut handle) });
         created.expect("making a transaction needs nothing but memory");
-        ForeignTransaction { api, handle, serials_taken: Cell::new(0), claims: RefCell::default() }
+        ForeignTransaction {
+            api,
+            handle,
+            serials_taken: Cell::new(0),
+            claims: RefCell::default(),
+            restores: self.restores.clone(),
+            index_checks: self.index_checks.clone(),
+        }
     }
 }
 
@@ -103,6 +120,8 @@ pub struct ForeignTransaction {
     handle: Handle,
     serials_taken: Cell<u64>,
     claims: RefCell<Claims>,
+    restores: Arc<Restores>,
+    index_checks: Arc<IndexChecks>,
 }
 
 /// Calls a function of the transaction, passing each `bytes` as a pointer and a length.
@@ -233,6 +252,19 @@ impl Transaction for ForeignTransaction {
             }
         }
         Ok(rows)
+    }
+
+    async fn continuity(&self, range: &KeyRange, since: Version) -> Result<Continuity> {
+        let read = |notices| async move {
+            let option = api::OPTION_READ_SYSTEM_KEYS;
+            self.api.check(call!(self.transaction_set_option(; option, ptr::null(), 0)))?;
+            self.scan(Scan::of(notices).snapshot()).await
+        };
+        self.restores.continuity(range, since, self.read_version().await?, read).await
+    }
+
+    fn index_checks(&self) -> Arc<IndexChecks> {
+        self.index_checks.clone()
     }
 
     fn set(&self, key: Vec<u8>, value: Vec<u8>) {
