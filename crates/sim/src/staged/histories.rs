@@ -32,6 +32,7 @@ use ledgerline_server::storage::parts::{decode_manifest, encode_manifest};
 use super::{
     incidents::{SECOND, seed},
     inspect::links_between,
+    supersession::enrol,
 };
 use crate::{
     backup::{BackupDrill, scratch},
@@ -414,9 +415,18 @@ async fn logs(cluster: &Cluster, story: &Story) -> Vec<Rc<Machine>> {
 }
 
 async fn force_recovery(cluster: &Rc<Cluster>) -> Database {
+    force_recovery_with(cluster, None).await
+}
+
+/// A node that is past the branch point joins only if the command has reached it, as it does the `enrolled` one.
+async fn force_recovery_with(cluster: &Rc<Cluster>, enrolled: Option<&Rc<Machine>>) -> Database {
     let (database, file) = (cluster.connect_as_operator(ProtocolRange::OWN), cluster.file());
     let rpc = database.rpc();
-    Refounding::force(rpc, &file, &[]).await.unwrap().carry_out(rpc, &file).await.unwrap();
+    let plan = Refounding::force(rpc, &file, &[]).await.unwrap();
+    plan.carry_out(rpc, &file).await.unwrap();
+    if let Some(machine) = enrolled {
+        enrol(cluster, &plan, machine).await;
+    }
     Operator::new(cluster).database.clone()
 }
 
@@ -810,16 +820,26 @@ async fn leave_a_store_ahead(
     ahead
 }
 
+async fn give_up(cluster: &Rc<Cluster>, story: &Story, absent: &Machine) {
+    cluster.sleep(SECOND).await;
+    let rpc = story.operator.database.rpc();
+    declare_lost(rpc, &cluster.file(), absent.name.clone()).await.unwrap();
+    cluster.sleep(5 * SECOND).await;
+}
+
 async fn force_recovery_without(
     cluster: &Rc<Cluster>,
     story: &Story,
     absent: &Machine,
 ) -> Database {
-    cluster.sleep(SECOND).await;
-    let rpc = story.operator.database.rpc();
-    declare_lost(rpc, &cluster.file(), absent.name.clone()).await.unwrap();
-    cluster.sleep(5 * SECOND).await;
+    give_up(cluster, story, absent).await;
     force_recovery(cluster).await
+}
+
+/// The recovery does without the store of `ahead`, whose node is of the new founding when it comes back.
+async fn force_recovery_past(cluster: &Rc<Cluster>, story: &Story, ahead: &Rc<Machine>) -> Database {
+    give_up(cluster, story, ahead).await;
+    force_recovery_with(cluster, Some(ahead)).await
 }
 
 async fn assert_store_comes_round(cluster: &Rc<Cluster>, database: &Database, ahead: &Machine) {
@@ -839,7 +859,7 @@ async fn assert_store_comes_round(cluster: &Rc<Cluster>, database: &Database, ah
 fn a_store_that_is_ahead_of_a_forced_recovery_does_not_serve_what_was_dropped() {
     play(ten_machines(), async |cluster, story| {
         let ahead = leave_a_store_ahead(cluster, story, None).await;
-        let database = force_recovery_without(cluster, story, &ahead).await;
+        let database = force_recovery_past(cluster, story, &ahead).await;
         assert_store_comes_round(cluster, &database, &ahead).await;
     });
 }
@@ -848,7 +868,7 @@ fn a_store_that_is_ahead_of_a_forced_recovery_does_not_serve_what_was_dropped() 
 fn a_store_whose_dropped_history_had_leapt_neither_serves_it_nor_stops_the_trimming() {
     play(ten_machines(), async |cluster, story| {
         let ahead = leave_a_store_ahead(cluster, story, Some(Version(1 << 55))).await;
-        let database = force_recovery_without(cluster, story, &ahead).await;
+        let database = force_recovery_past(cluster, story, &ahead).await;
         assert_store_comes_round(cluster, &database, &ahead).await;
         let saved = present(&database).await;
         cluster.sleep(60 * SECOND).await;
@@ -862,7 +882,7 @@ fn a_store_whose_dropped_history_had_leapt_neither_serves_it_nor_stops_the_trimm
 fn a_store_does_not_serve_a_dropped_history_if_both_have_leapt() {
     play(ten_machines(), async |cluster, story| {
         let ahead = leave_a_store_ahead(cluster, story, Some(Version(1 << 55))).await;
-        let database = force_recovery_without(cluster, story, &ahead).await;
+        let database = force_recovery_past(cluster, story, &ahead).await;
         database.advance_version_past(Version(1 << 56)).await.unwrap();
         assert_store_comes_round(cluster, &database, &ahead).await;
     });
@@ -884,7 +904,7 @@ fn return_with_a_batch_that_is_trimmed(has_header: bool) {
         if !has_header {
             ahead.nodes[0].drive.borrow().remove_headers(&["this-node".into()]);
         }
-        let database = force_recovery_without(cluster, story, &ahead).await;
+        let database = force_recovery_past(cluster, story, &ahead).await;
         database.advance_version_past(Version(1 << 56)).await.unwrap();
         cluster.sleep(80 * SECOND).await;
         let trim = async || {
@@ -1214,7 +1234,7 @@ async fn assert_first_copy_is_of_what_was_kept(
 fn a_store_whose_dropped_history_had_leapt_gives_no_copy_of_it() {
     play(ten_machines(), async |cluster, story| {
         let ahead = leave_a_store_ahead(cluster, story, Some(Version(1 << 55))).await;
-        let database = force_recovery_without(cluster, story, &ahead).await;
+        let database = force_recovery_past(cluster, story, &ahead).await;
         assert_first_copy_is_of_what_was_kept(cluster, &database, &ahead).await;
     });
 }
@@ -1227,7 +1247,7 @@ fn later_stores_in_quarantine_give_no_copy_of_a_dropped_history_and_hold_up_no_r
         for store in [&DiskImage::default(), &dropped, &dropped] {
             node.drive.borrow().add_to_quarantine(store);
         }
-        let database = force_recovery_without(cluster, story, &ahead).await;
+        let database = force_recovery_past(cluster, story, &ahead).await;
         // The live store cannot be opened, so that nothing but those in quarantine has a position.
         node.drive.borrow().corrupt_engine(Fault::CorruptMetadata);
         assert_first_copy_is_of_what_was_kept(cluster, &database, &ahead).await;
@@ -1297,7 +1317,7 @@ async fn assert_recovers_from_power_cut(cluster: &Rc<Cluster>, database: &Databa
 fn a_store_whose_dropped_history_had_leapt_holds_up_no_recovery_that_it_comes_back_to() {
     play(ten_machines(), async |cluster, story| {
         let ahead = leave_a_store_ahead(cluster, story, Some(Version(1 << 55))).await;
-        let database = force_recovery_without(cluster, story, &ahead).await;
+        let database = force_recovery_past(cluster, story, &ahead).await;
         // It has joined the new founding by the time that a recovery can go on.
         let view = database.view().wait_for(Option::clone).await;
         let log = &view.cluster_state.generation.as_ref().unwrap().logs.teams[0];
@@ -1317,10 +1337,10 @@ fn a_store_whose_dropped_history_had_leapt_holds_up_no_recovery_that_it_comes_ba
 fn a_store_that_had_leapt_holds_up_no_recovery_if_its_node_has_lost_its_identity() {
     play(ten_machines(), async |cluster, story| {
         let ahead = leave_a_store_ahead(cluster, story, Some(Version(1 << 55))).await;
-        let database = force_recovery_without(cluster, story, &ahead).await;
         for twins in ["identity.", "register."] {
             ahead.nodes[0].drive.borrow().spoil_sector(twins, 0);
         }
+        let database = force_recovery_past(cluster, story, &ahead).await;
         let view = database.view().wait_for(Option::clone).await;
         let log = &view.cluster_state.generation.as_ref().unwrap().logs.teams[0];
         let logs = Vec::from_iter(log.iter().map(|it| cluster.machine_at(&it.address).unwrap()));
@@ -1349,7 +1369,7 @@ fn a_log_whose_dropped_history_had_leapt_holds_up_no_later_recovery() {
         others().for_each(|(machine, _)| cluster.restore_power(machine));
         cluster.sleep(5 * SECOND).await;
 
-        let database = force_recovery(cluster).await;
+        let database = force_recovery_with(cluster, Some(&logs[0])).await;
         cluster.restore_power(&logs[0]);
         cluster.sleep(3 * SECOND).await;
         assert_recovers_from_power_cut(cluster, &database).await;
@@ -1396,7 +1416,7 @@ fn stores_keep_a_new_controller_from_shortening_the_history() {
 fn stores_still_keep_a_recovery_from_shortening_the_history_after_a_forced_one() {
     play(ten_machines(), async |cluster, story| {
         let ahead = leave_a_store_ahead(cluster, story, None).await;
-        let database = force_recovery_without(cluster, story, &ahead).await;
+        let database = force_recovery_past(cluster, story, &ahead).await;
         cluster.sleep(60 * SECOND).await;
         let pipeline = cluster.machines().split_off(5);
         let disks = Vec::from_iter(pipeline.iter().map(|machine| image(machine)));
@@ -1619,7 +1639,7 @@ fn a_store_is_not_erased_on_the_word_of_a_map_that_a_forced_recovery_has_set_bac
         others().for_each(|(machine, disk)| put_in(machine, disk));
         logs[..3].iter().for_each(|log| put_in(log, &DiskImage::default()));
         others().for_each(|(machine, _)| cluster.restore_power(machine));
-        let database = force_recovery_without(cluster, story, last).await;
+        let database = force_recovery_past(cluster, story, last).await;
 
         let drive = &last.nodes[0].drive;
         for _ in 0..2 {

@@ -1,12 +1,12 @@
 //! Stories in which the machines that a forced recovery did without come back with their history.
 
-use std::{future::pending, rc::Rc};
+use std::{future::pending, rc::Rc, sync::Arc};
 
 use ledgerline_client::{
     Database, Error,
     admin::{self, Histories, Refounding},
 };
-use ledgerline_protocol::{Address, FoundingId, Trust, Version, status::NodeClass};
+use ledgerline_protocol::{Address, FoundingId, ProtocolRange, Trust, Version, messages::control::Learn, status::NodeClass};
 use ledgerline_runtime::race;
 
 use super::{
@@ -92,6 +92,22 @@ async fn survey(cluster: &Rc<Cluster>) -> Histories {
 async fn choose(cluster: &Rc<Cluster>, id: FoundingId) -> FoundingId {
     let plan = Refounding::choose(&survey(cluster).await, &cluster.file(), id);
     carry_out(cluster, plan.unwrap()).await
+}
+
+/// Makes `machine`, which is off, one that the `plan`'s command has reached, and that lost power before the
+/// recovery could use it. So it is of the new founding, whatever its log and its stores hold.
+pub(super) async fn enrol(cluster: &Rc<Cluster>, plan: &Refounding, machine: &Rc<Machine>) {
+    let others = cluster.network.machines().into_iter().filter(|it| *it != machine.id);
+    let links = links_between(machine, others);
+    cluster.network.cut(&links);
+    cluster.restore_power(machine);
+    let rpc = cluster.connect_as_operator(ProtocolRange::OWN).rpc().unaffiliated();
+    let learn = Learn(Arc::new(plan.cluster_state().clone()));
+    while rpc.call(&machine.nodes[0].address, &learn).await != Ok(true) {
+        cluster.sleep(SECOND / 100).await;
+    }
+    cluster.cut_power(machine);
+    cluster.network.heal(&links);
 }
 
 fn cut_power(cluster: &Cluster, machines: &[Rc<Machine>]) {
