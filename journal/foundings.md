@@ -112,7 +112,7 @@ other batches under the same numbers. A jump in revision would outrank its recor
 A new founding shuts it out at the connection.
 
 Without a controller nobody knows all the nodes, so the command cannot tell each. It tells those in the record and the cluster file.
-Any other, on being refused, asks why, and follows if it knows no later record than the one that was continued. A node moves by
+Any other, on being refused, asks why, and follows if it knows no later record than the one that was continued, and [holds nothing beyond the branch point](bugs/late-node-drops-its-commits.md). A node moves by
 rewriting its identity and restarting, so no role has to cope with a change of founding.
 
 With teams of four logs, three empty disks can leave a team one member, where a witness takes two. The forced founding therefore names

@@ -146,7 +146,8 @@ impl Host {
         verdict.map_err(|reason| self.halt.stop(Reason::Incompatible(reason))).is_ok()
     }
 
-    /// Whether the node could join the founding of `cluster_state`, which is not its own.
+    /// Whether the node could join the founding of `cluster_state`, which is not its own, as far as
+    /// cluster states tell. `node::succession` also looks at its data.
     pub fn may_move_to(&self, cluster_state: &ClusterState) -> bool {
         let revision = self.cluster_state().map(|own| own.revision);
         self.rpc.founding().is_none_or(|own| cluster_state.founding.succeeds(own, revision))

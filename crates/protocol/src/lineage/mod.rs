@@ -177,8 +177,8 @@ impl Founding {
         })
     }
 
-    /// Whether a node of founding `other` may move to this one with its data. It may not if it
-    /// knows a later `revision`, since it may then hold commits that this founding has dropped.
+    /// Whether this founding goes on from a cluster state of founding `other` at `revision` or later. If not,
+    /// a node that knows that revision must not move here. Nor must one that is past the branch point.
     pub fn succeeds(&self, other: FoundingId, revision: Option<u64>) -> bool {
         self.branch_from(other).is_some_and(|branch| revision <= Some(branch.revision))
     }

@@ -183,15 +183,27 @@ impl Log {
         named.map(|(id, replica)| (*id, boot(replica))).collect()
     }
 
+    /// How far the log has got in the node's own history, if it has a part in it. A tail may have been
+    /// acknowledged, although no watermark covers it. The outer `None` is until the disk has been read.
+    pub fn newest_version(&self, with_tail: bool) -> Option<Option<Version>> {
+        let (cluster_state, founding) = (self.host.cluster_state(), self.host.rpc.founding());
+        let current = cluster_state.as_ref().and_then(|it| Some(it.generation.as_ref()?.id()));
+        let replicas = self.replicas.borrow();
+        let own = replicas.values().filter(|it| it.is_in_history(founding, current));
+        let version = |it: &Rc<Replica>| match with_tail {
+            true => it.newest_version(),
+            false => it.watermark.get().version,
+        };
+        self.loaded.get().then(|| own.map(version).max())
+    }
+
     /// Leaves out a generation that a forced recovery has ended, whose last commits may be dropped.
     /// Of what another founding wrote, only the current generation counts: that founding may have gone on.
     pub fn watermark(&self) -> BatchId {
         let Some(cluster_state) = self.host.cluster_state() else { return BatchId::ORIGIN };
         let forced = history::forced_to_end(&cluster_state);
-        let is_own = |replica: &&Rc<Replica>| {
-            replica.writer.is_none_or(|writer| writer.founding == cluster_state.founding.id)
-                || cluster_state.generation.iter().any(|it| it.id() == replica.stripe.generation)
-        };
+        let current = cluster_state.generation.as_ref().map(|it| it.id());
+        let is_own = |it: &&Rc<Replica>| it.is_in_history(Some(cluster_state.founding.id), current);
         let replicas = self.replicas.borrow();
         let kept = replicas.values().filter(|it| Some(it.stripe.generation.ordinal) != forced);
         kept.filter(is_own).map(|replica| replica.watermark.get()).max().unwrap_or_default()

@@ -7,7 +7,7 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    BatchId, BatchNumber, ClusterState, Version,
+    BatchId, BatchNumber, ClusterState, FoundingId, GenerationId, Version,
     messages::log::{Batch, Memory, SealReply, Stripe, Unserved},
 };
 use ledgerline_runtime::{Instant, Signal};
@@ -68,6 +68,16 @@ impl Replica {
             batches: RefCell::default(),
             archive: Archive::new(stripe.generation),
         })
+    }
+
+    /// Whether `founding` wrote the stripe, or has its generation as the `current` one.
+    pub fn is_in_history(
+        &self,
+        founding: Option<FoundingId>,
+        current: Option<GenerationId>,
+    ) -> bool {
+        self.writer.is_none_or(|writer| Some(writer.founding) == founding)
+            || current == Some(self.stripe.generation)
     }
 
     pub fn raise_watermark(&self, watermark: BatchId) {
@@ -264,6 +274,12 @@ impl Replica {
 
     /// Closes the replica, and says what it holds. That includes batches whose write is still under
     /// way, so it covers all that will ever be acknowledged.
+    /// The last batch that the log holds, or has heard to be committed.
+    pub fn newest_version(&self) -> Version {
+        let held = self.batches.borrow().last_key_value().map(|(_, held)| held.version);
+        self.watermark.get().version.max(held.unwrap_or_default())
+    }
+
     pub fn seal(&self) -> SealReply {
         self.close();
         let watermark = self.watermark.get();

@@ -4,7 +4,7 @@
 //!   the node learns no cluster state and takes no request for a role.
 //! - A node with an empty folder joins the founding of its seeds, whoever spoke to it first.
 //! - A running node never changes its founding. To follow one that takes over its data, it rewrites its folder
-//!   and restarts.
+//!   and restarts. [`succession`](super::succession) says when.
 //! - A node that has heard of a successor or a rival of its founding saves that, and so stays stopped.
 
 use std::{sync::Arc, time::Duration};
@@ -49,10 +49,7 @@ impl Node {
             let saved = identity.cluster_state.as_ref().map(|cluster_state| cluster_state.revision);
             self.remembered.set(identity.cluster_state.clone());
             let newer = |it: &Arc<ClusterState>| (Some(it.revision) > saved).then(|| it.clone());
-            let successor =
-                |it: &Option<Arc<ClusterState>>| it.clone().filter(|it| host.may_move_to(it));
-            let learned =
-                race(host.offered.wait_for(successor), host.wait_for_cluster_state(newer));
+            let learned = race(self.successor(), host.wait_for_cluster_state(newer));
             let stopped = host.rpc.cluster_identity().stopped_by_other_than(&identity.stopped_by);
             let cluster_state = match race(stopped.map(Err), learned.map(Ok)).await {
                 Ok(cluster_state) => cluster_state,
@@ -99,6 +96,12 @@ impl Node {
     /// `None` if that takes too long.
     pub(super) async fn on_learn(&self, cluster_state: Arc<ClusterState>) -> Option<bool> {
         let (host, founding) = (&self.host, cluster_state.founding.id);
+        // Nodes of another founding are refused, so only a command can name one here.
+        if host.rpc.founding().is_some_and(|own| own != founding) {
+            let mut offers = self.offers.get();
+            offers.commanded = Some(founding);
+            self.offers.set(offers);
+        }
         host.learn(cluster_state.clone());
         let outcome = self.remembered.wait_for(|saved| match saved {
             Some(saved) if saved.founding.id == founding => {

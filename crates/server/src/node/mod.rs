@@ -20,6 +20,7 @@ mod router;
 mod seek;
 mod setup;
 mod state;
+mod succession;
 mod supersession;
 
 use std::{cell::Cell, rc::Rc, sync::Arc, time::Duration};
@@ -116,6 +117,7 @@ pub async fn run(
             relay_rpc: host.rpc.separate(),
             relayed_resolves: ClientLines::new(1),
             refusal_logged: Cell::default(),
+            offers: Cell::default(),
             status_requests: Default::default(),
             disk_tester: Default::default(),
             committed: Cell::default(),

@@ -11,7 +11,7 @@ use ledgerline_protocol::{ClusterFile, ClusterState, Version, messages::control:
 use ledgerline_rpc::{Responder, Rpc};
 use ledgerline_runtime::{Disk, Instant, Signal, Tasks};
 
-use super::{disk_test::DiskTester, load::Load, pipeline::Pipelines};
+use super::{disk_test::DiskTester, load::Load, pipeline::Pipelines, succession::Offers};
 use crate::{
     backup::Backup, change_feed::ChangeFeeds, controller::Controller, coordinator::Coordinator,
     host::Host, log::Log, proxy::ClientLines, storage::Storage,
@@ -31,6 +31,7 @@ pub(super) struct Node {
     pub(super) relay_rpc: Rpc,
     pub(super) relayed_resolves: ClientLines,
     pub(super) refusal_logged: Cell<Option<Instant>>,
+    pub(super) offers: Cell<Offers>,
     pub(super) coordinator: Rc<Coordinator>,
     pub(super) controller: Signal<Option<Rc<Controller>>>,
     pub(super) pipeline: Rc<Pipelines>,

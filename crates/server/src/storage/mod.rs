@@ -56,7 +56,7 @@ use ledgerline_protocol::messages::storage::{
 };
 use ledgerline_protocol::metrics::HotPrefix;
 use ledgerline_protocol::status::StorageReport;
-use ledgerline_protocol::{BatchId, KeyRange};
+use ledgerline_protocol::{BatchId, Founding, KeyRange, Relation};
 use ledgerline_rpc::{Incoming, Responder};
 use ledgerline_runtime::{Disk, Signal, Tasks, probe, provoke, race};
 
@@ -185,6 +185,23 @@ impl Storage {
 
     pub fn is_opening(&self) -> bool {
         matches!(*self.state.borrow(), State::Opening(_))
+    }
+
+    /// Whether the live store has commits that `founding` has not kept. `None` until it has been opened.
+    pub fn has_commits_dropped_by(&self, founding: &Founding) -> Option<bool> {
+        match &*self.state.borrow() {
+            // A blank store stays in this state until the node knows of a generation.
+            State::Opening(_) => {
+                self.host.cluster_state().is_none_or(|it| it.generation.is_none()).then_some(false)
+            }
+            State::Blank => Some(false),
+            State::Serving(server) => {
+                let version = server.shared.store.borrow().applied().version;
+                let relation =
+                    server.shared.own.founding().and_then(|it| founding.compare_at(it, version));
+                Some(relation.is_some_and(|it| it != Relation::Ancestor))
+            }
+        }
     }
 
     pub fn disk_error(&self) -> Option<String> {

@@ -837,7 +837,11 @@ async fn force_recovery_without(
 }
 
 /// The recovery does without the store of `ahead`, whose node is of the new founding when it comes back.
-async fn force_recovery_past(cluster: &Rc<Cluster>, story: &Story, ahead: &Rc<Machine>) -> Database {
+async fn force_recovery_past(
+    cluster: &Rc<Cluster>,
+    story: &Story,
+    ahead: &Rc<Machine>,
+) -> Database {
     give_up(cluster, story, ahead).await;
     force_recovery_with(cluster, Some(ahead)).await
 }

@@ -1,12 +1,18 @@
 //! Stories in which the machines that a forced recovery did without come back with their history.
 
-use std::{future::pending, rc::Rc, sync::Arc};
+use std::{future::pending, rc::Rc, sync::Arc, time::Duration};
 
+use futures::future::join_all;
 use ledgerline_client::{
     Database, Error,
     admin::{self, Histories, Refounding},
 };
-use ledgerline_protocol::{Address, FoundingId, ProtocolRange, Trust, Version, messages::control::Learn, status::NodeClass};
+use ledgerline_protocol::{
+    Address, FoundingId, ProtocolRange, Trust, Version,
+    messages::control::{Identify, Learn},
+    status::NodeClass,
+};
+use ledgerline_rpc::Rpc;
 use ledgerline_runtime::race;
 
 use super::{
@@ -101,13 +107,18 @@ pub(super) async fn enrol(cluster: &Rc<Cluster>, plan: &Refounding, machine: &Rc
     let links = links_between(machine, others);
     cluster.network.cut(&links);
     cluster.restore_power(machine);
-    let rpc = cluster.connect_as_operator(ProtocolRange::OWN).rpc().unaffiliated();
+    let rpc = operator_rpc(cluster);
     let learn = Learn(Arc::new(plan.cluster_state().clone()));
     while rpc.call(&machine.nodes[0].address, &learn).await != Ok(true) {
         cluster.sleep(SECOND / 100).await;
     }
     cluster.cut_power(machine);
     cluster.network.heal(&links);
+}
+
+/// It reaches the nodes of every founding.
+fn operator_rpc(cluster: &Cluster) -> Rpc {
+    cluster.connect_as_operator(ProtocolRange::OWN).rpc().unaffiliated()
 }
 
 fn cut_power(cluster: &Cluster, machines: &[Rc<Machine>]) {
@@ -344,6 +355,113 @@ fn two_histories_with_one_parent_wait_for_an_operator() {
         cluster.sleep(10 * SECOND).await;
         let histories = survey(cluster).await.all().into_iter().map(|it| it.nodes.len()).max();
         assert_eq!(histories, Some(6), "erased nodes join the chosen history");
+    });
+}
+
+/// The last three machines have the stores, and no log.
+fn separate_roles() -> Scenario {
+    let mut scenario = Scenario::calm(13);
+    scenario.machines[..10].fill(vec![NodeClass::Pipeline]);
+    scenario.machines[10..].fill(vec![NodeClass::Storage]);
+    scenario
+}
+
+/// The machines that are off while a recovery is planned from the others' snapshots.
+struct Late {
+    founding: FoundingId,
+    logs: Machines,
+    stores: Machines,
+}
+
+/// Commits "old", copies the disks, commits "dropped" in the same generation, and cuts the power `after` that.
+/// Three logs and two stores stay off. All others start from their copies.
+async fn start_from_snapshots(cluster: &Rc<Cluster>, story: &Story, after: Duration) -> Late {
+    let (database, machines) = (&story.operator.database, cluster.machines());
+    cluster.sleep(60 * SECOND).await;
+    set(database, "old").await.unwrap();
+    cluster.sleep(SECOND).await;
+    let before = cluster_state(database);
+    let disks = Vec::from_iter(machines.iter().map(|it| it.nodes[0].drive.borrow().image()));
+    set(database, "dropped").await.unwrap();
+    cluster.sleep(after).await;
+    assert_eq!(cluster_state(database).revision, before.revision);
+    cut_power(cluster, &machines);
+    let team = &before.generation.as_ref().unwrap().logs.teams[0];
+    let logs = Vec::from_iter(team[1..].iter().map(|it| cluster.machine_at(&it.address).unwrap()));
+    let stores = machines[11..].to_vec();
+    for (machine, disk) in machines.iter().zip(&disks) {
+        if logs.iter().chain(&stores).all(|late| late.id != machine.id) {
+            machine.nodes[0].drive.borrow_mut().restore(disk);
+            cluster.restore_power(machine);
+        }
+    }
+    cluster.sleep(10 * SECOND).await;
+    Late { founding: before.founding.id, logs, stores }
+}
+
+async fn plan_force(cluster: &Rc<Cluster>) -> Refounding {
+    Refounding::force(Operator::new(cluster).database.rpc(), &cluster.file(), &[]).await.unwrap()
+}
+
+/// Whether each of the `machines` is of founding `id`.
+async fn are_of(cluster: &Rc<Cluster>, machines: &[Rc<Machine>], id: FoundingId) -> Vec<bool> {
+    let (rpc, mut found) = (operator_rpc(cluster), Vec::new());
+    for address in addresses(machines) {
+        found.push(rpc.call(&address, &Identify).await.unwrap().founding == Some(id));
+    }
+    found
+}
+
+#[test]
+fn late_nodes_that_are_past_the_branch_point_stay_out_and_their_history_is_taken_back() {
+    on_seeds(4, separate_roles(), async |cluster, story| {
+        let Late { founding, logs, stores } =
+            start_from_snapshots(cluster, story, 20 * SECOND).await;
+        carry_out(cluster, plan_force(cluster).await).await;
+        let late = [logs, stores].concat();
+        restore_power(cluster, &late);
+        cluster.sleep(30 * SECOND).await;
+        assert_reads(&application(cluster), "old").await;
+        assert_eq!(are_of(cluster, &late, founding).await, [true; 5]);
+
+        let (operator, file) = (Operator::new(cluster), cluster.file());
+        let histories = Histories::survey(operator.database.rpc(), &file, &addresses(&late)).await;
+        carry_out(cluster, Refounding::choose(&histories.unwrap(), &file, founding).unwrap()).await;
+        assert_reads(&application(cluster), "dropped").await;
+    });
+}
+
+/// The power fails as the commit is acknowledged, so no watermark on disk covers it, and no store has it.
+#[test]
+fn a_late_log_keeps_its_tail_and_a_late_store_with_nothing_beyond_the_point_rejoins() {
+    on_seeds(4, separate_roles(), async |cluster, story| {
+        let Late { founding, logs, stores } =
+            start_from_snapshots(cluster, story, Duration::ZERO).await;
+        let forced = carry_out(cluster, plan_force(cluster).await).await;
+        restore_power(cluster, &[&logs[..], &stores].concat());
+        cluster.sleep(30 * SECOND).await;
+        assert_eq!(are_of(cluster, &stores, forced).await, [true; 2]);
+        // Of the three logs that had it, one may be the one that was put back.
+        let stayed = are_of(cluster, &logs, founding).await;
+        assert!(stayed.iter().filter(|it| **it).count() >= 2, "{stayed:?}");
+    });
+}
+
+/// The command is interrupted before it has declared the late logs lost, so the recovery waits for them.
+#[test]
+fn late_logs_let_a_first_recovery_end_and_join_it_only_if_it_waits_for_them() {
+    on_seeds(4, separate_roles(), async |cluster, story| {
+        let Late { founding, logs, stores } =
+            start_from_snapshots(cluster, story, 20 * SECOND).await;
+        let plan = plan_force(cluster).await;
+        restore_power(cluster, &stores);
+        let (rpc, learn) = (operator_rpc(cluster), Learn(Arc::new(plan.cluster_state().clone())));
+        join_all(plan.nodes().iter().map(|node| rpc.call(node, &learn))).await;
+        cluster.sleep(20 * SECOND).await;
+        restore_power(cluster, &logs);
+        cluster.sleep(5 * SECOND).await;
+        assert_eq!(are_of(cluster, &logs, founding).await, [true; 3]);
+        assert_reads(&application(cluster), "dropped").await;
     });
 }
 
