@@ -395,7 +395,14 @@ async fn start_from_snapshots(cluster: &Rc<Cluster>, story: &Story, after: Durat
             cluster.restore_power(machine);
         }
     }
-    cluster.sleep(10 * SECOND).await;
+    cluster.sleep(5 * SECOND).await;
+    // After a power cut, coordinators wait for those of them that are missing.
+    for late in logs.iter().chain(&stores) {
+        if before.coordinators.includes(&late.nodes[0].address) {
+            _ = untested::declare_lost(database.rpc(), &cluster.file(), late.name.clone()).await;
+        }
+    }
+    cluster.sleep(5 * SECOND).await;
     Late { founding: before.founding.id, logs, stores }
 }
 
@@ -418,10 +425,11 @@ fn late_nodes_that_are_past_the_branch_point_stay_out_and_their_history_is_taken
         let Late { founding, logs, stores } =
             start_from_snapshots(cluster, story, 20 * SECOND).await;
         carry_out(cluster, plan_force(cluster).await).await;
-        let late = [logs, stores].concat();
+        let (late, new) = ([logs, stores].concat(), application(cluster));
+        assert_reads(&new, "old").await;
         restore_power(cluster, &late);
         cluster.sleep(30 * SECOND).await;
-        assert_reads(&application(cluster), "old").await;
+        assert_reads(&new, "old").await;
         assert_eq!(are_of(cluster, &late, founding).await, [true; 5]);
 
         let (operator, file) = (Operator::new(cluster), cluster.file());
