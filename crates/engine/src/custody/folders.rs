@@ -10,7 +10,8 @@ use crate::pool::Pool;
 use crate::{Engine, Pending, Result};
 
 const OWNER_PREFIX: &str = "owner-";
-const TRASH: &str = "trash";
+/// What is left of a store that is being erased. It is removed unread, so no person may think of this name.
+const TRASH: &str = ".half-erased-by-ledgerline";
 
 /// Makes what [`Custody::damaged`] returns, from the store's folder.
 type DamagedEngine = dyn Fn(PathBuf, usize) -> Rc<dyn Engine>;
