@@ -9,11 +9,12 @@ use std::{io, sync::Arc};
 
 use ledgerline_engine::{Custody, Listing, Place};
 use ledgerline_protocol::{
-    Address, ClusterId, ClusterState, Founding, FoundingId, NodeId, Release, stored::FormatError,
+    Address, ClusterFile, ClusterId, ClusterState, Founding, FoundingId, NodeId, Release,
+    stored::FormatError,
 };
 use ledgerline_runtime::{Disk, Runtime};
 
-use super::setup::NodeError;
+use super::{address::check_labelled_id, setup::NodeError};
 use crate::{
     coordinator::acceptor::Register,
     halt::Unreadable,
@@ -51,9 +52,11 @@ impl Identity {
         runtime: &Runtime,
         disk: &dyn Disk,
         stores: &dyn Custody,
-        expected: ClusterId,
+        cluster: &ClusterFile,
+        address: &Address,
         release: &Release,
     ) -> Result<(TwinFile<Self>, Self), NodeError> {
+        let expected = cluster.id;
         let names = disk.list().await?;
         let (mut file, saved) = TwinFile::<Self>::open(disk, "identity").await?;
         let is_saved = saved.is_some();
@@ -112,6 +115,9 @@ impl Identity {
                 file.save(&identity).await?;
             }
             None => {}
+        }
+        if let Some(Found::Named(_) | Found::Nameless) = found {
+            check_labelled_id(runtime, cluster, identity.founding, identity.node, address).await?;
         }
         if let Some(listing) = listing
             && identity.claim_stores(stores, listing).await?

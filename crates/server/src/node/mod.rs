@@ -80,7 +80,8 @@ pub async fn run(
     let NodeOptions { cluster, address, machine, zone, class, settings } = options;
     let Hardware { runtime, listener, disk, stores, object_stores } = hardware;
     let release = Release::speaking(runtime.protocols());
-    let (file, identity) = Identity::load(&runtime, &*disk, &*stores, cluster.id, &release).await?;
+    let (file, identity) =
+        Identity::load(&runtime, &*disk, &*stores, &cluster, &address, &release).await?;
     let (rpc, mut loopback) = Rpc::with_loopback(runtime.clone(), cluster.id, address.clone());
     identity.founding.inspect(|&founding| rpc.cluster_identity().join(founding));
     let has_lost_identity = file.is_empty();

@@ -64,6 +64,11 @@ pub enum NodeError {
     )]
     ForeignStore { own: String, why: Stranger },
     #[error(
+        "the data folder has no intact `identity.0` or `identity.1`, and its `founding-` file names the \
+         node that runs at {address}: after `-node-`, put the id that this node logged at its last start"
+    )]
+    IdTaken { address: Address },
+    #[error(
         "another node, on machine {machine}, already answers at {address}: \
          give each node an --address of its own"
     )]
