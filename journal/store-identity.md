@@ -11,6 +11,7 @@ One pure function, `judge` in [`storage/header.rs`](../crates/server/src/storage
 
 What is kept aside is reported, and never opened, served or erased. A store of an ancestor is then compared with [the branch point](foundings.md). If it is past that, it has either commits that a
 forced recovery has dropped, and is quarantined, or it has gone on in the original of a clone, and is kept aside. Otherwise its header is changed to the node's founding, before any row of that founding goes in.
+A store of the node's own founding is compared with the logs, since [two runs from the same disks](bugs/undone-run-served.md) share one.
 
 Moving and erasing whole stores is the job of [`Custody`](../crates/engine/src/custody/mod.rs), which knows nothing of an engine's files. An engine that keeps a store in one folder gets it from `Folders`.
 
@@ -26,12 +27,12 @@ A store held rows, a batch number and a version. Whose it was had to be inferred
 | question | at 7f152596 | now |
 |---|---|---|
 | Is this store the node's own? | the file `owner-…` beside it, with a second form for a guessed id | the header |
-| What is the id of a node that has lost its identity? | the label, then an inquiry among the other nodes | the header, which the label must not contradict |
+| What is the id of a node that has lost its identity? | the label, then an inquiry among the other nodes | the header, which the label must not contradict. The inquiry stays, since a store may have no header |
 | Does a bare folder hold data? | opening every store, and disowning those that fail | whether there is a store |
 | Is this folder a quarantined store or a person's copy? | its name | the header |
 | Has the store followed anything since a forced recovery? | two files `inherited-…`, moved along with the quarantine, and a third rule for later stores | the header |
-| Is its position in this history? | the logs at every start, with two rules for when they cannot tell | the header and the branch point. The logs only for what earlier releases left |
-| mechanisms | 11 | 4: the header, the branch point, adoption, and the logs for earlier releases |
+| Is its position in this history? | the logs at every start, with two rules for when they cannot tell | the header and the branch point. The logs for what earlier releases left, and for two runs of one founding |
+| mechanisms | 11 | 4: the header, the branch point, adoption, and the logs |
 | methods of `Engine` | 18 | 11 |
 | lines, without tests | 540 | 1,100 |
 

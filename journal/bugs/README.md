@@ -94,6 +94,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [fork-child-aborts](fork-child-aborts.md) | A child of `fork()` that destroyed or reset the handles that it had inherited could abort or hang | fixed |
 | [forced-end-has-no-batch](forced-end-has-no-batch.md) | After a forced recovery that ended just where the stores were, they all waited for ever | fixed |
 | [forced-past-lost-chunks](forced-past-lost-chunks.md) | A forced recovery kept a commit whose first chunks no log had, and no store could pass it | fixed |
+| [undone-run-served](undone-run-served.md) | After all disks were put back from copies, a store of the undone run was served | fixed |
 | [foreign-store-served](foreign-store-served.md) | Another cluster's folder `storage`, put beside a node's identity, was served as the node's own | fixed |
 | [fork-child-waits](fork-child-waits.md) | A child of `fork()` that used the C API waited for ever | fixed |
 | [fork-shares-event-loop](fork-shares-event-loop.md) | Children that were forked before `fdb_run_network` took each other's events, and could crash | fixed |

@@ -12,7 +12,7 @@ use ledgerline_client::Database;
 use ledgerline_protocol::messages::log::{ChunkedCommit, Entry};
 use ledgerline_protocol::shard_map::WrittenOff;
 use ledgerline_protocol::{
-    BatchNumber, ClusterState, Mutation, MutationKind, Mutations, Relation, Version,
+    BatchId, BatchNumber, ClusterState, Mutation, MutationKind, Mutations, Relation, Version,
 };
 use ledgerline_runtime::{Instant, Signal, probe, race, yield_now};
 
@@ -21,7 +21,7 @@ use super::assignment::Shards;
 use super::gate;
 use super::reads::Reads;
 use super::shared::{Ending, Shared};
-use crate::cursor::{Assembler, Cursor, Hedges, LEAP_MIN, NoEntry, Reader, is_other_batch};
+use crate::cursor::{self, Assembler, Cursor, Hedges, LEAP_MIN, NoEntry, Reader, is_other_batch};
 use crate::history;
 use crate::host::Host;
 
@@ -37,6 +37,8 @@ pub struct Follower<'s> {
     hedges: Hedges,
     /// The last version that was applied without a drill's delay, and when.
     last_on_time: Cell<(Version, Instant)>,
+    /// Whether the first batch has come, and has shown no other history.
+    has_compared_position: Cell<bool>,
 }
 
 impl Reader for Follower<'_> {
@@ -61,8 +63,8 @@ impl Reader for Follower<'_> {
 
 impl<'s> Follower<'s> {
     pub fn new(shared: &'s Shared, reads: &'s Rc<Reads>, shards: &'s Shards) -> Self {
-        let (hedges, last_on_time) = Default::default();
-        Self { shared, reads, shards, hedges, last_on_time }
+        let (hedges, last_on_time, has_compared_position) = Default::default();
+        Self { shared, reads, shards, hedges, last_on_time, has_compared_position }
     }
 
     pub async fn run(&self, database: &Database) -> Ending {
@@ -71,6 +73,7 @@ impl<'s> Follower<'s> {
         let following = self.follow_logs(&lost_after, database);
         // The first is asked first, so no entry of one history is applied on top of another.
         let other = self.shared.host.wait_for_cluster_state(|it| self.ending_by_lineage(it));
+        let other = race(other, self.give_up_on_other_run(database));
         race(race(other, self.give_up_on_dropped_history(database)), race(following, lost)).await
     }
 
@@ -86,6 +89,36 @@ impl<'s> Follower<'s> {
         }
     }
 
+    /// Two runs from the same disks share a founding: a cluster and its copy at the same addresses, or a cluster and
+    /// the run that was undone when all its disks were put back. Only the batches tell their stores apart.
+    ///
+    /// This finds a store whose next batch is not due, which would count as a copy while it waits.
+    /// [`Self::is_of_other_run`] finds the rest.
+    async fn give_up_on_other_run(&self, database: &Database) -> Ending {
+        let (host, start) = (&self.shared.host, self.shared.store.borrow().applied());
+        if !self.shared.is_of_own_founding() {
+            return pending().await;
+        }
+        let is_ahead = async {
+            // By then the sequencer knows of any batch that the store has had.
+            host.runtime.sleep(LAST_CHANCE).await;
+            if !self.has_compared_position.get()
+                && let Ok(present) = database.run(|tx| tx.read_version()).await
+            {
+                let recent = cursor::watermark(host).await;
+                if present < start.version
+                    || recent.number < start.number && recent.version >= start.version
+                {
+                    return;
+                }
+            }
+            pending().await
+        };
+        let is_passed = |it: &Arc<ClusterState>| history::is_dropped(start, it).then_some(());
+        race(host.wait_for_cluster_state(is_passed), is_ahead).await;
+        Ending::Foreign
+    }
+
     /// A store that was out of reach during a forced recovery may have more than was kept.
     async fn give_up_on_dropped_history(&self, database: &Database) -> Ending {
         let (host, applied) = (&self.shared.host, || self.shared.store.borrow().applied());
@@ -97,7 +130,7 @@ impl<'s> Follower<'s> {
             let Ok(present) = database.run(|tx| tx.read_version()).await else {
                 return pending().await;
             };
-            if present >= start {
+            if present >= start || self.shared.is_of_own_founding() {
                 self.shared.between_entries().await;
                 if self.give_up_snapshots(|version| version > present).is_ok() {
                     pending().await
@@ -124,6 +157,14 @@ impl<'s> Follower<'s> {
         own.join_founding(host).await;
         changed.set(());
         Ok(())
+    }
+
+    /// To be called once the `next` batch has come. The logs that had the store's own may be gone, and cannot tell.
+    async fn is_of_other_run(&self, next: Version) -> bool {
+        let (host, applied) = (&self.shared.host, self.shared.store.borrow().applied());
+        let is_other = host.runtime.timeout(LAST_CHANCE, is_other_batch(host, applied));
+        applied != BatchId::ORIGIN && next <= applied.version
+            || matches!(is_other.await, Ok(Ok(true)))
     }
 
     /// With no branch point to go by, only the logs can tell which history the store is of. That the `next`
@@ -266,7 +307,14 @@ impl<'s> Follower<'s> {
             }
             if !self.shared.is_of_own_founding() {
                 Box::pin(self.check_position(entries[0].batch_id.version)).await?;
+            } else if !self.has_compared_position.get()
+                && Box::pin(self.is_of_other_run(entries[0].batch_id.version)).await
+            {
+                probe("storage: was of another run from the same disks");
+                self.shared.end(Ending::Foreign);
+                return pending().await;
             }
+            self.has_compared_position.set(true);
             self.check_snapshots(&entries)?;
             let last = entries.last().expect("the cursor has no end");
             self.delay_for_drill(last.batch_id.version).await;

@@ -96,6 +96,27 @@ fn a_node_takes_its_own_store_again_after_a_start_under_a_wrong_label() {
     });
 }
 
+#[test]
+fn a_store_without_a_header_does_not_get_the_id_of_a_running_node_from_its_label() {
+    with_owners_and_spares(async |cluster, story, owners, spares| {
+        let (node, neighbour) = (&owners[0].nodes[0], &spares[0].nodes[0]);
+        let [own, copied] =
+            [node, neighbour].map(|it| it.drive.borrow().file_names("founding-").remove(0));
+        owners[1..].iter().for_each(|owner| cluster.destroy(owner));
+        cluster.take_down(node);
+        node.drive.borrow().remove_files("identity.");
+        node.drive.borrow().remove_headers(&[]);
+        node.drive.borrow().rename_file(&own, &copied);
+        cluster.bring_up(node);
+        cluster.sleep(5 * SECOND).await;
+        assert!(node.handle().is_none(), "it runs under its neighbour's id");
+        cluster.take_down(node);
+        node.drive.borrow().rename_file(&copied, &own);
+        cluster.bring_up(node);
+        expect_row(story).await;
+    });
+}
+
 async fn set_row(database: &Database, value: &str) {
     let set = async |transaction: Transaction| {
         transaction.set("kept", value);
@@ -198,6 +219,58 @@ fn a_clone_and_its_original_neither_serve_nor_erase_each_others_stores() {
             taker.drive.borrow_mut().replace_stores(&own);
         }
     });
+}
+
+/// Every disk is put back from a cold copy, so both runs are of one founding. The store of the run that was undone
+/// turns up when it is ahead of the cluster, when it has only more batches, and when the logs have its batch number.
+#[test]
+fn a_store_of_a_run_that_was_undone_is_neither_served_nor_erased() {
+    for (pause, commits) in [(0, 0), (20, 0), (20, 400)] {
+        with_owners_and_spares(async move |cluster, _, owners, _| {
+            let machines = cluster.machines();
+            let power_cut = || {
+                machines.iter().for_each(|it| cluster.cut_power(it));
+                Vec::from_iter(machines.iter().map(|it| it.nodes[0].drive.borrow().image()))
+            };
+            let before = power_cut();
+            machines.iter().for_each(|it| cluster.restore_power(it));
+            let database = application(cluster);
+            let set = async |transaction: Transaction| {
+                transaction.set("other", "theirs");
+                Ok(())
+            };
+            for _ in 0..300 {
+                database.run(set).await.unwrap();
+            }
+            cluster.sleep(12 * SECOND).await;
+            power_cut();
+            let taker = &owners[0].nodes[0];
+            let undone = taker.drive.borrow().image();
+
+            for (machine, old) in machines.iter().zip(&before) {
+                machine.nodes[0].drive.borrow_mut().restore(old);
+                cluster.restore_power(machine);
+            }
+            let database = application(cluster);
+            set_row(&database, "yes").await;
+            cluster.sleep(pause * SECOND).await;
+            cluster.take_down(taker);
+            for _ in 0..commits {
+                set_row(&database, "yes").await;
+            }
+            taker.drive.borrow_mut().replace_stores(&undone);
+            cluster.bring_up(taker);
+            cluster.sleep(8 * SECOND).await;
+            assert_eq!(
+                taker.drive.borrow().disowned_stores().len(),
+                1,
+                "still live after {pause} s and {commits} commits"
+            );
+            assert_never_serves_theirs(cluster, &database, taker).await;
+            cluster.take_down(taker);
+            assert_eq!(rows_on(taker, "other").await, [b"theirs"], "erased a foreign row");
+        });
+    }
 }
 
 /// Both lie where the node itself would put a damaged store, and outlast one that it does put there.

@@ -1,0 +1,21 @@
+# undone-run-served
+
+**As it stands:** fixed. It gave wrong answers, and took a person's mistake.
+
+**How it showed.** In [the review of the four rules](../four-rules-review.md), on real processes. All data folders were copied while the cluster was stopped, the cluster went on, and later the copies were put back.
+Then one node was given its `storage` of the run that had been undone. 8 to 15 of 30 reads gave the undone value, and `status` said "Healthy". A clone at the same addresses, in another network, is the same case.
+
+**Cause.** Neither `readdress` nor `force-recover` lies between two such runs, so they share a founding, and [the header](../store-identity.md) is the same in both. A store of the node's own founding was never compared with the logs.
+
+**The fix.** The header says whose a store is, and its position must be a batch of this history too. Before a store applies its first batch, its own is compared with the logs'.
+If no batch has come after five seconds, it is compared with the present instead: no store of this history has a later version, or more batches in less time. A store that fails is moved to `unknown-N`, unchanged.
+
+**Cost.** One more read of one batch from the logs, at each start of a store.
+
+**Tests.** `a_store_of_a_run_that_was_undone_is_neither_served_nor_erased`. The mutants are `header-other-run-served` and `header-other-run-counted`.
+
+**A wrong guess.** The story first restarted a node that had a log too. The recovery then waits, as it should, since a store remembers more batches than the logs have.
+
+**What is left.**
+- If the logs have been trimmed past the store's batch number, it looks like an old copy of the node's own. It is never served, and is erased once other nodes have its shards.
+- If the logs give the next batch, but not the store's own within five seconds, the store is taken. That needs its batch to be the very last that was trimmed, or the last of a generation whose logs are gone.
