@@ -208,7 +208,7 @@ pub(super) async fn step_for_stopped_seeds(cluster: &Cluster) -> Option<String> 
     Some(format!(
         "History {id} has nodes at {}, but none of those in the cluster file answers for it, so new \
          clients cannot find it. Put some of them first in that file, and run this again.",
-        join(&nodes)
+        Vec::from_iter(nodes.iter().map(Address::as_str)).join(", ")
     ))
 }
 
@@ -227,21 +227,6 @@ pub(super) async fn find_stopped_nodes(cluster: &Cluster, status: &Status) -> Ve
     let mut found = founding::survey(rpc, &Vec::from_iter(missing.into_iter().cloned())).await;
     found.retain(|_, theirs| own.compare(&theirs.founding) == Relation::Superseded);
     found.into_keys().collect()
-}
-
-pub(super) fn step_for_stopped_nodes(nodes: &[Address]) -> Option<String> {
-    (!nodes.is_empty()).then(|| {
-        format!(
-            "{} run, but in a history that this one has superseded. They serve nothing, and keep their \
-             data. `ledgerline history list` shows how to read it or reuse them. To do without \
-             them, use `ledgerline exclude`.",
-            join(nodes)
-        )
-    })
-}
-
-fn join(addresses: &[Address]) -> String {
-    Vec::from_iter(addresses.iter().map(Address::as_str)).join(", ")
 }
 
 fn names(history: &History) -> String {

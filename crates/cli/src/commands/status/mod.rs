@@ -87,7 +87,6 @@ impl ShowStatus {
                 let stopped = history::find_stopped_nodes(&cluster, status).await;
                 let mut steps = Report(status).next_steps_beside(&stopped);
                 steps.extend(keepers.map(|(_, step)| step));
-                steps.extend(history::step_for_stopped_nodes(&stopped));
                 steps.extend(history::step_for_stopped_seeds(&cluster).await);
                 steps.extend(restore);
                 print(std::fmt::from_fn(|f| Report(status).write(f, &steps)))?

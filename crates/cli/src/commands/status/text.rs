@@ -202,7 +202,7 @@ impl Report<'_> {
         self.next_steps_beside(&[])
     }
 
-    /// Says nothing of the nodes at `elsewhere`, which seem to be down but run another history.
+    /// The nodes at `elsewhere` seem to be down, but run a history that this one has superseded.
     pub fn next_steps_beside(&self, elsewhere: &[Address]) -> Vec<String> {
         let mut steps = self.steps_for_nodes(elsewhere);
         let unheard = self
@@ -214,6 +214,7 @@ impl Report<'_> {
             unheard.map(|at| format!("Start {at}, or give it up with `ledgerline exclude {at}`.")),
         );
         steps.truncate(ROWS_MAX);
+        steps.extend(step_for_stopped_nodes(elsewhere));
         if !self.0.available || self.0.waiting_for.is_some() {
             // Only the cluster knows whether `init` or `declare-lost` would help, and it says so itself.
             steps.push(
@@ -349,7 +350,7 @@ impl Report<'_> {
                     "{address} quarantined a damaged or outdated store, and is copying its shards \
                      afresh. Keep its disk until it has finished, and see that it has room."
                 ))
-            } else if is_lagging(self.0, node) {
+            } else if is_lagging(self.0, node) && self.0.generation > 0 {
                 Some(format!("{address} is behind. If it stays so, check its disk and processor."))
             } else {
                 is_nearly_full(self.0, node).then(|| {
@@ -363,6 +364,17 @@ impl Report<'_> {
             .filter_map(step)
             .collect()
     }
+}
+
+fn step_for_stopped_nodes(nodes: &[Address]) -> Option<String> {
+    (!nodes.is_empty()).then(|| {
+        format!(
+            "{} run, but in a history that this one has superseded. They serve nothing, and keep their \
+             data. `ledgerline history list` shows how to read it or reuse them. To do without \
+             them, use `ledgerline exclude`.",
+            Vec::from_iter(nodes.iter().map(Address::as_str)).join(", ")
+        )
+    })
 }
 
 fn step_for_unknown_folders(node: &NodeStatus) -> Option<String> {
