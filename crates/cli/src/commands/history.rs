@@ -8,7 +8,9 @@ use ledgerline_client::{
     admin::{Cleared, Histories, History, Refounding},
     founding,
 };
-use ledgerline_protocol::{Address, FoundingId, Relation, lineage::BranchPoint, status::Status};
+use ledgerline_protocol::{
+    Address, FoundingId, Relation, Standing, lineage::BranchPoint, status::Status,
+};
 use tokio::time::timeout;
 
 use super::{Cluster, ClusterArgs, consent::Loss, parse_address};
@@ -190,11 +192,12 @@ fn list(histories: &Histories) -> io::Result<()> {
         }
         say!("  nodes: {}", names(history))?;
     }
-    if all.iter().any(|it| !it.standing.stopped_by.is_empty() && !it.nodes.is_empty()) {
+    let is_idle = |it: &Standing| !it.stopped_by.is_empty() || it.founding.is_read_out();
+    if all.iter().any(|it| is_idle(&it.standing) && !it.nodes.is_empty()) {
         say!(
             "
-A stopped history keeps its data.
-- To see that data: ledgerline history read-out ID
+A history that is not in service keeps its data.
+- To see that data: ledgerline history read-out ID, and then any command with --history
 - To go on from it, and stop the others: ledgerline history choose ID
 - To give it up: stop its nodes, erase their data folders, and start them. They join as new ones."
         )?;
@@ -212,7 +215,7 @@ pub(super) async fn step_for_stopped_seeds(cluster: &Cluster) -> Option<String> 
     ))
 }
 
-/// The nodes that `status` misses because they run a history that this one has superseded.
+/// The nodes that `status` misses because they run a history that is superseded or read out.
 pub(super) async fn find_stopped_nodes(cluster: &Cluster, status: &Status) -> Vec<Address> {
     let rpc = cluster.database.rpc();
     let own = rpc.cluster_identity().standing().map(|it| it.founding);
@@ -225,7 +228,10 @@ pub(super) async fn find_stopped_nodes(cluster: &Cluster, status: &Status) -> Ve
         };
     }
     let mut found = founding::survey(rpc, &Vec::from_iter(missing.into_iter().cloned())).await;
-    found.retain(|_, theirs| own.compare(&theirs.founding) == Relation::Superseded);
+    found.retain(|_, Standing { founding, .. }| {
+        own.compare(founding) == Relation::Superseded
+            || founding.is_read_out() && founding.id != own.id
+    });
     found.into_keys().collect()
 }
 

@@ -8,7 +8,7 @@ use ledgerline_client::admin::{AdminError, Cleared, Refounding, WriteOff};
 use ledgerline_protocol::{Address, KeyRange, status::Status};
 use tokio::time::{sleep, timeout};
 
-use super::{Cluster, ClusterArgs, consent::Loss, history, parse_address};
+use super::{Cluster, ClusterArgs, consent::Loss, history, parse_address, status::unknown_folders};
 use crate::{escape::Escaped, terminal::say};
 
 const AVAILABLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -72,7 +72,7 @@ impl ForceRecover {
         }
         let outcome = match WriteOff::plan(&cluster.database, &cluster.file).await? {
             Some(plan) => {
-                describe_write_off(&plan)?;
+                describe_write_off(&plan, &cluster.status().await?)?;
                 let word = if plan.ranges().next().is_some() { "lose data" } else { "yes" };
                 let cleared = self.loss.agree(word, &plan, &cluster).await?;
                 in_time(cleared.carry_out(&cluster.database, &cluster.file)).await
@@ -118,7 +118,7 @@ async fn until_available(cluster: &Cluster) -> Result<(), AdminError> {
     Ok(())
 }
 
-fn describe_write_off(plan: &WriteOff) -> io::Result<()> {
+fn describe_write_off(plan: &WriteOff, status: &Status) -> io::Result<()> {
     let keys = |KeyRange { begin, end }: &KeyRange| {
         format!("from \"{}\" up to \"{}\"", Escaped(begin), Escaped(end))
     };
@@ -134,6 +134,7 @@ fn describe_write_off(plan: &WriteOff) -> io::Result<()> {
     for address in plan.salvageable() {
         say!("{address} may have old rows of them, in a store that it cannot serve.")?;
     }
+    status.nodes.iter().filter_map(unknown_folders).try_for_each(|line| say!("{line}"))?;
     say!(
         "If the cluster goes on, they are lost, with all that is written to them until this command ends.
 A node that has such rows, now or when it comes back, sets them aside for `ledgerline salvage`.

@@ -139,6 +139,8 @@ async fn a_dropped_history_that_boots_is_stopped_and_can_be_read_out_and_taken_b
     let copy = history_that_is(&fixture, "read out").await;
     let read = fixture.run(&["shell", "--history", &copy, "--exec", "get who"]).await;
     assert!(read.output().contains("dropped"));
+    let said = fixture.run(&["status"]).await.output();
+    assert!(said.contains("being read out") && !said.contains("Start "), "{said}");
     assert!(fixture.shell("get who").await.output().contains("forced"));
 
     fixture.run(&["history", "choose", &copy]).await.fails_with(&["nothing was changed"]);

@@ -156,6 +156,25 @@ async fn the_last_copy_of_a_shard_is_not_written_off_while_its_node_is_frozen() 
 }
 
 #[tokio::test]
+async fn a_store_without_a_header_is_named_before_its_shards_are_given_up() {
+    let (mut fixture, _) = cluster_with_rows().await;
+    let (_, team) = shards_at_rest(&fixture).await.remove(0);
+    team.iter().for_each(|&node| fixture.cluster.node(node).kill());
+    let store = fixture.cluster.plan().data_dir(team[0]).join("storage/live");
+    ["HEADER.0", "HEADER.1"].iter().for_each(|it| fs::remove_file(store.join(it)).unwrap());
+    fixture.cluster.restart(team[0]).await.unwrap();
+    let has_one =
+        |it: &NodeStatus| it.report.storage.iter().any(|it| !it.unknown_folders.is_empty());
+    eventually(fixture.cluster.wait_for(|it| it.nodes.iter().any(has_one))).await;
+    await_stranded_shards(&fixture).await;
+
+    for command in ["status", "force-recover"] {
+        let outcome = fixture.run(&[command]).await;
+        assert!(!outcome.success && outcome.stdout.contains("unknown-1"), "{outcome:?}");
+    }
+}
+
+#[tokio::test]
 async fn a_recovery_is_not_forced_while_a_node_is_frozen() {
     let mut fixture = Fixture::start(|plan| plan.nodes = 7).await;
     let status = eventually(fixture.cluster.wait_for_full_strength()).await;

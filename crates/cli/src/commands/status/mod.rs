@@ -136,6 +136,21 @@ pub fn rows_set_aside(node: &NodeStatus) -> Option<String> {
     })
 }
 
+/// The folders that a running node cannot prove to be its own, in words, if there are any.
+pub fn unknown_folders(node: &NodeStatus) -> Option<String> {
+    let folders =
+        &node.report.storage.as_ref().filter(|_| node.down_for.is_none())?.unknown_folders;
+    (!folders.is_empty()).then(|| {
+        format!(
+            "{} has folders in `storage` that it will never serve or erase: {}. If one is its own \
+             store, it may have the last copy of some keys: see \"A misplaced folder\" in the \
+             runbooks. Move or delete them only once the cluster is healthy.",
+            node.info.process.address,
+            folders.join(", ")
+        )
+    })
+}
+
 /// The oldest hold, in words, if it is further behind than a reader that keeps up would leave it.
 pub fn old_hold(status: &Status) -> Option<String> {
     let hold = status.distribution.as_ref()?.oldest_hold.as_ref()?;

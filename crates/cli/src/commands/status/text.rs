@@ -202,7 +202,7 @@ impl Report<'_> {
         self.next_steps_beside(&[])
     }
 
-    /// The nodes at `elsewhere` seem to be down, but run a history that this one has superseded.
+    /// The nodes at `elsewhere` seem to be down, but run a history that is superseded or read out.
     pub fn next_steps_beside(&self, elsewhere: &[Address]) -> Vec<String> {
         let mut steps = self.steps_for_nodes(elsewhere);
         let unheard = self
@@ -220,6 +220,8 @@ impl Report<'_> {
             steps.push(
                 "Start the machines that are missing, or do as the cluster advises above.".into(),
             );
+            // A copy that the cluster waits for may be in one of these.
+            steps.extend(self.steps_for_idle_stores());
             return steps;
         }
         if self.0.distribution.as_ref().is_some_and(|map| (map.copies_min as usize) < COPIES) {
@@ -255,8 +257,7 @@ impl Report<'_> {
                 "Stop no machine yet: `ledgerline status --wait` returns when it is safe.".into(),
             );
         }
-        steps.extend(self.up().filter_map(super::rows_set_aside).take(ROWS_MAX));
-        steps.extend(self.up().filter_map(step_for_unknown_folders).take(ROWS_MAX));
+        steps.extend(self.steps_for_idle_stores());
         steps.extend(super::releases::next_step(self.0).map(String::from));
         steps.extend(self.0.backup().and_then(backup_step));
         if !self.hot_ranges().is_empty() {
@@ -269,6 +270,11 @@ impl Report<'_> {
         let running = drained.filter(|&m| self.up().any(|node| node.info.process.machine == *m));
         steps.extend(running.map(|machine| format!("{machine} is drained, and safe to remove.")));
         steps
+    }
+
+    fn steps_for_idle_stores(&self) -> impl Iterator<Item = String> {
+        let set_aside = self.up().filter_map(super::rows_set_aside).take(ROWS_MAX);
+        set_aside.chain(self.up().filter_map(super::unknown_folders).take(ROWS_MAX))
     }
 
     fn steps_for_want_of_room(&self, map: &Distribution) -> Vec<String> {
@@ -369,22 +375,10 @@ impl Report<'_> {
 fn step_for_stopped_nodes(nodes: &[Address]) -> Option<String> {
     (!nodes.is_empty()).then(|| {
         format!(
-            "{} run, but in a history that this one has superseded. They serve nothing, and keep their \
-             data. `ledgerline history list` shows how to read it or reuse them. To do without \
-             them, use `ledgerline exclude`.",
+            "{} run, but in a history that this one has superseded, or that is being read out. They \
+             keep their data: `ledgerline history list` shows how to read it or reuse them. To do \
+             without them, use `ledgerline exclude`.",
             Vec::from_iter(nodes.iter().map(Address::as_str)).join(", ")
-        )
-    })
-}
-
-fn step_for_unknown_folders(node: &NodeStatus) -> Option<String> {
-    let folders = &node.report.storage.as_ref()?.unknown_folders;
-    (!folders.is_empty()).then(|| {
-        format!(
-            "{} has folders in `storage` that it will never serve or erase: {}. Move or delete them, \
-             once you know whose they are.",
-            node.info.process.address,
-            folders.join(", ")
         )
     })
 }
