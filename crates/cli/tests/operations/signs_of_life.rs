@@ -93,6 +93,17 @@ async fn shards_at_rest(fixture: &Fixture) -> Vec<(KeyRange, Vec<usize>)> {
     with_owners.collect()
 }
 
+/// Like [`shards_at_rest`], once every store has written its rows, and the drops of its former shards.
+async fn shards_on_disk(fixture: &Fixture) -> Vec<(KeyRange, Vec<usize>)> {
+    let database = fixture.cluster.database();
+    shards_at_rest(fixture).await;
+    let written = database.run(|tx| tx.read_version()).await.unwrap().plus(2_000_000);
+    let has_synced =
+        |it: &NodeStatus| it.report.storage.iter().all(|it| it.durable.version > written);
+    eventually(fixture.cluster.wait_for(|it| it.nodes.iter().all(has_synced))).await;
+    shards_at_rest(fixture).await
+}
+
 async fn await_stranded_shards(fixture: &Fixture) {
     let is_short = |map: &Distribution| map.stranded_shards > 0;
     eventually(fixture.cluster.wait_for(|it| it.distribution.iter().any(is_short))).await;
@@ -102,12 +113,7 @@ async fn await_stranded_shards(fixture: &Fixture) {
 async fn an_excluded_machine_with_the_only_copy_is_not_drained_and_gets_it_back() {
     let (mut fixture, rows) = cluster_with_rows().await;
     let database = fixture.cluster.database().clone();
-    shards_at_rest(&fixture).await;
-    let written = database.run(|tx| tx.read_version()).await.unwrap().plus(2_000_000);
-    let has_synced =
-        |it: &NodeStatus| it.report.storage.iter().all(|it| it.durable.version > written);
-    eventually(fixture.cluster.wait_for(|it| it.nodes.iter().all(has_synced))).await;
-    let before = shards_at_rest(&fixture).await;
+    let before = shards_on_disk(&fixture).await;
     let keeper = before[0].1[0];
     let name = format!("node-{keeper}");
     fixture.cluster.node(keeper).kill();
@@ -158,7 +164,12 @@ async fn the_last_copy_of_a_shard_is_not_written_off_while_its_node_is_frozen() 
 #[tokio::test]
 async fn a_store_without_a_header_is_named_before_its_shards_are_given_up() {
     let (mut fixture, _) = cluster_with_rows().await;
-    let (_, team) = shards_at_rest(&fixture).await.remove(0);
+    let (_, mut team) = shards_on_disk(&fixture).await.remove(0);
+    // A founder of so young a cluster could get all its rows from the logs again.
+    let founders = fixture.cluster.database().view().get().unwrap().cluster_state.founders.clone();
+    team.sort_by_key(|&node| {
+        founders.iter().any(|it| it.address == fixture.cluster.plan().address(node))
+    });
     team.iter().for_each(|&node| fixture.cluster.node(node).kill());
     let store = fixture.cluster.plan().data_dir(team[0]).join("storage/live");
     ["HEADER.0", "HEADER.1"].iter().for_each(|it| fs::remove_file(store.join(it)).unwrap());
