@@ -127,8 +127,8 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [large-tail](large-tail.md) | A recovery with a large tail failed for ever, with every node up | fixed |
 | [last-copy-given-up](last-copy-given-up.md) | The last copy of a key was given up if its disk refused to read it for ten minutes while an atomic operation waited | fixed |
 | [last-copy-in-second-quarantine](last-copy-in-second-quarantine.md) | A fresh store with the last readable copy of some rows was quarantined, and not served | fixed |
-| [late-node-drops-its-commits](late-node-drops-its-commits.md) | After a recovery forced from old snapshots, the real machines joined it, and their later commits could not be taken back | fixed |
 | [last-copy-in-unknown-folder](last-copy-in-unknown-folder.md) | Neither `status` nor `force-recover` named a headerless store that had the last copy | fixed |
+| [late-node-drops-its-commits](late-node-drops-its-commits.md) | After a recovery forced from old snapshots, the real machines joined it, and their later commits could not be taken back | fixed |
 | [layer-call-overtaken](layer-call-overtaken.md) | A commit or a retry that overtook a save or a pop left a stale index entry, or an item to be popped again | fixed |
 | [leap-breaks-holds](leap-breaks-holds.md) | An import or a restore broke every hold at once, and gave a backup a gap | fixed |
 | [leftover-files](leftover-files.md) | A folder whose identity is damaged is adopted by any cluster | fixed |

@@ -155,7 +155,7 @@ fn describe(plan: &Refounding) -> io::Result<()> {
     )?;
     match plan.supersedes() {
         true => say!(
-            "- A node that knows a later state stops serving, and keeps its data: see `ledgerline history`."
+            "- A node with a later state or later commits stops, and keeps its data: see `ledgerline history`."
         )?,
         false => say!(
             "- This history shares no address with the one that serves the cluster's clients, so it counts as a
