@@ -7,11 +7,13 @@ use std::{
 };
 
 use ledgerline_client::Database;
-use ledgerline_protocol::{ClusterFile, ClusterState, Version, messages::control::GetStatus};
+use ledgerline_protocol::{
+    ClusterFile, ClusterState, FoundingId, Version, messages::control::GetStatus,
+};
 use ledgerline_rpc::{Responder, Rpc};
 use ledgerline_runtime::{Disk, Instant, Signal, Tasks};
 
-use super::{disk_test::DiskTester, load::Load, pipeline::Pipelines, succession::Offers};
+use super::{disk_test::DiskTester, load::Load, pipeline::Pipelines};
 use crate::{
     backup::Backup, change_feed::ChangeFeeds, controller::Controller, coordinator::Coordinator,
     host::Host, log::Log, proxy::ClientLines, storage::Storage,
@@ -54,4 +56,15 @@ pub(super) struct Node {
 pub(super) struct StatusRequests {
     pub waiting: RefCell<Vec<Responder<GetStatus>>>,
     pub is_serving: Cell<bool>,
+}
+
+/// What a node remembers of the foundings that it is offered, until it restarts.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Offers {
+    /// The last that an operator's command has asked this node to join.
+    pub commanded: Option<FoundingId>,
+    /// The last that had no branch point yet, and when it was first offered.
+    pub undecided: Option<(FoundingId, Instant)>,
+    /// The last that the node has stayed out of.
+    pub declined: Option<FoundingId>,
 }

@@ -11,25 +11,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use ledgerline_protocol::{ClusterState, FoundingId, lineage::BranchPoint};
-use ledgerline_runtime::{Instant, probe};
+use ledgerline_protocol::{ClusterState, lineage::BranchPoint};
+use ledgerline_runtime::probe;
 
 use super::state::Node;
 
 /// A first recovery that takes longer is taken to be waiting for a log's disk.
 const FIRST_RECOVERY_TIME: Duration = Duration::from_secs(10);
 const OPENING_POLL: Duration = Duration::from_millis(20);
-
-/// What a node remembers of the foundings that it is offered, until it restarts.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Offers {
-    /// The last that an operator's command has asked this node to join.
-    pub commanded: Option<FoundingId>,
-    /// The last that had no branch point yet, and when it was first offered.
-    undecided: Option<(FoundingId, Instant)>,
-    /// The last that the node has stayed out of.
-    declined: Option<FoundingId>,
-}
 
 impl Node {
     /// Waits for a cluster state of another founding, to which the node should move. A node is offered one
