@@ -11,12 +11,13 @@ The disks were in memory, and a "power cut" was `kill -9` of every node, so unsy
 | rule | the mistake | what happened | now |
 |---|---|---|---|
 | 1 | All folders are put back from a cold copy. Later a node gets its store of the undone run | 8 to 15 of 30 reads gave the undone value | [fixed](bugs/undone-run-served.md) |
-| 1 | One zone is restored from snapshots of the current generation, and forced. The real machines boot | They joined the new history, so theirs could not be taken back. Of its 206 rows, 162 were set aside, and 44 were destroyed with the logs | open |
-| 4 | `history choose`, while three machines of that history are frozen | It declared their logs lost, with no test of life | open |
-| 1 | A second loss of the quorum, while only superseded nodes of the cluster file answer | `force-recover` said that it was not needed, and `status` advised `init` | open |
+| 1 | One zone is restored from snapshots of the current generation, and forced. The real machines boot | They joined the new history, so theirs could not be taken back. Of its 206 rows, 162 were set aside, and 44 were destroyed with the logs | [fixed](bugs/late-node-drops-its-commits.md) |
+| 4 | `history choose`, while three machines of that history are frozen | It declared their logs lost, with no test of life | [fixed](bugs/choose-skips-test-of-life.md) |
+| 1 | A second loss of the quorum, while only superseded nodes of the cluster file answer | `force-recover` said that it was not needed, and `status` advised `init` | [fixed](bugs/superseded-seeds-hide-history.md) |
 | 2 | A person's folder `storage/trash` | It was erased at the next start | [fixed](bugs/operators-copy-discarded.md) |
 | 1 | A node loses both identity files after the upgrade, and is given another cluster's `live` from before it, without its `owner-…` file | It took itself for upgrading, and adopted the store. That was never served, but erased | open: it takes three faults, and the folder is then just what an upgrade finds |
 
+Each case that is called fixed was run again on real processes, and held.
 A check of the promises also found that a node without identity and headers took the id of a running node from a copied label. The inquiry that refused this is back.
 
 ## What held
@@ -32,7 +33,7 @@ A check of the promises also found that a node without identity and headers took
 | write-offs | Three owners off, written off, and back: `salvage load` gave every row. The same with the command killed, with power cuts, and with the owners returning meanwhile |
 | unmounted volumes | `storage`, or the whole folder, of three owners. A power cut, a write-off, and then the volumes: every row came back |
 | full disks | The logs nearly full while a shard had no copy, and a power cut: the write-off went through. The owners came back on disks without a free block, and every row was salvaged |
-| misplaced folders | A ring of three swapped `storage` or whole folders, at the upgrade and after it. Six kinds of half-made copy, each then overlaid with the rest. Copies of two running nodes. Copies in `storage` under ten names. A dropped history's stores without their identities |
+| misplaced folders | A ring of three swapped `storage` at the upgrade, and of whole folders after it. Six kinds of half-made copy, each then overlaid with the rest. Copies of two running nodes. Copies in `storage` under ten names. A dropped history's stores without their identities |
 
 ## Limits that the runs showed
 
@@ -44,7 +45,7 @@ Not tried: TLS, backups across these mistakes, disks that drop unsynced writes, 
 
 ## The reproducers of the known bugs
 
-Each ran unchanged against a release build of 1cbdafb0. They exit with 1 while their bug is there, and with 2 if they cannot tell.
+Each ran unchanged against release builds of 1cbdafb0 and, after the fixes above, of 033cf5b8, with the same results. They exit with 1 while their bug is there, and with 2 if they cannot tell.
 
 | reproducer | exit | remark |
 |---|---|---|
