@@ -13,6 +13,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [every-node-starved](every-node-starved.md) | Nothing commits while every node gets a processor only once in a second or two | open |
 | [full-queue-taken-for-loss](full-queue-taken-for-loss.md) | On narrow links with short queues, large commits got a sound node taken for lossy. Rarely, they still do | partly fixed |
 | [hidden-crowd](hidden-crowd.md) | Many nodes that cannot see that they share cores may keep losing their controller | open |
+| [mounting-hides-logs](mounting-hides-logs.md) | Nodes on empty data folders became logs, whose commits the returning volumes hid | partly fixed |
 | [large-commits-outrun-storage](large-commits-outrun-storage.md) | Many writers of large commits kept storage so far behind that no read was served. A sudden flood still can, and so can smaller commits if storage is slow | partly fixed |
 | [largest-commit-has-no-margin](largest-commit-has-no-margin.md) | On a narrow network with overbooked cores, the largest commit can be too old on every attempt | open |
 | [lossy-verdict-is-late](lossy-verdict-is-late.md) | A log that lost packets could keep its role for over five seconds. Rarely, it still does | partly fixed |
@@ -119,6 +120,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [index-stale-after-change](index-stale-after-change.md) | After an index was added or changed, later saves and deletes left it wrong | fixed |
 | [index-stale-after-two-saves](index-stale-after-two-saves.md) | Two saves of one record at once committed a stale index entry | fixed |
 | [keep-six-minutes](keep-six-minutes.md) | `backup expire --keep 6m` kept six minutes, and asked nothing | fixed |
+| [keeper-safe-before-set-aside](keeper-safe-before-set-aside.md) | A running machine was called safe to remove just before it set written-off rows aside | fixed |
 | [key-given-up-by-both](key-given-up-by-both.md) | Two replicas whose reads came and went each gave a key up because the other had just read it | fixed |
 | [large-commit-narrow-network](large-commit-narrow-network.md) | On links of 100 Mbit/s, one commit of 9.5 MB causes recoveries for as long as it is retried | fixed |
 | [large-commit-slow-proxy](large-commit-slow-proxy.md) | A proxy whose own links trickled kept its role, and served no commit of megabytes | fixed |

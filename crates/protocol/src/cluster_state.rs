@@ -364,12 +364,23 @@ pub struct View {
     /// Whether most storage servers hold far more than they can cache. Clients then read each range
     /// from the same replica, so that three caches do not hold the same rows.
     pub is_beyond_memory: bool,
+    /// Where the owners of shards without a copy were. The next controller puts few logs there.
+    pub stand_ins: Vec<Address>,
 }
 
 impl View {
     pub fn without_hints(cluster_state: Arc<ClusterState>) -> Self {
         let (edition, controller, distributor, map_holders, is_beyond_memory) = Default::default();
-        Self { cluster_state, edition, controller, distributor, map_holders, is_beyond_memory }
+        let stand_ins = Vec::new();
+        Self {
+            cluster_state,
+            edition,
+            controller,
+            distributor,
+            map_holders,
+            is_beyond_memory,
+            stand_ins,
+        }
     }
 
     /// A sort key that is greater for a newer view.

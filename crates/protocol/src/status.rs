@@ -299,6 +299,8 @@ pub struct Distribution {
     pub oldest_hold: Option<NamedHold>,
     /// If not, any batch that the logs keep may be under a hold.
     pub are_holds_known: bool,
+    /// Whether some shard may ever have been written off. Then any old store may have the last of its rows.
+    pub may_have_write_offs: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -112,9 +112,20 @@ impl<'a> Redundancy<'a> {
     }
 
     /// Whether a running node of `machine` keeps rows that an operator may want to salvage.
+    ///
+    /// A node takes a while to find that its rows have been written off, and to set them aside. So once there
+    /// has been a write-off, all rows count until the node has let go of them, unless its disk is too bad for that.
     pub fn keeps_rows_aside(&self, machine: &Machine) -> bool {
         let mut nodes = self.status.nodes.iter().filter(|it| it.info.process.machine == *machine);
-        nodes.any(|node| node.down_for.is_none() && !set_aside(node).is_empty())
+        let is_undecided = |node: &NodeStatus| {
+            let has_rows = node.report.storage.iter().any(|it| it.holds_shards || it.is_rebuilding);
+            (has_rows || node.report.is_opening_store)
+                && self.distribution.may_have_write_offs
+                && !has_bad_disk(self.status, node)
+        };
+        nodes.any(|node| {
+            node.down_for.is_none() && (!set_aside(node).is_empty() || is_undecided(node))
+        })
     }
 
     /// Whether some commit above `version` may have no copy left in the retired logs.

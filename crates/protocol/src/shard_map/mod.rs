@@ -40,6 +40,9 @@ pub const DISTRIBUTOR_LOCK_KEY: &[u8] = b"\xff/distributor";
 
 const ASSIGNED: &[u8] = b"\xff/assigned/";
 const WRITTEN_OFF: &[u8] = b"\xff/written-off/";
+/// Has some row from the first write-off on: a mark, and later its record.
+pub const WRITE_OFF_TRACES: KeyRange =
+    KeyRange::of_static(b"\xff/write-offs/", b"\xff/written-off0");
 const STAMPS: &[u8] = b"\xff/stamp/";
 
 /// Counts the changes to the map, from 1.

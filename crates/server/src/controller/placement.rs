@@ -10,7 +10,7 @@ use ledgerline_protocol::{
     limits::{COPIES, LOG_TEAM_SIZE},
     shard_map::Replica,
     spread,
-    status::{NodeClass, Problem},
+    status::{NodeClass, NodeInfo, Problem},
 };
 use ledgerline_runtime::Instant;
 
@@ -38,6 +38,8 @@ pub struct Placement {
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Flaws {
     pub draining: usize,
+    /// Teams that have too many [stand-ins](Roster::stand_ins).
+    pub hideable_teams: usize,
     pub full_logs: usize,
     /// Teams of logs that would not survive the loss of some zone.
     unspread: usize,
@@ -177,8 +179,10 @@ impl Placement {
         }
         let members = || roles.keys().filter_map(|address| roster.get(address));
         let logs = self.teams.iter().flatten().filter_map(|log| roster.get(&log.address));
+        let stand_ins = roster.stand_ins();
         Flaws {
             draining: members().filter(|member| member.is_draining(configuration)).count(),
+            hideable_teams: self.teams.iter().filter(|team| is_hideable(&stand_ins, *team)).count(),
             full_logs: logs.filter(|member| roster.is_full(member)).count(),
             unspread: self.teams.iter().filter(|team| !zones::is_spread(roster, team)).count(),
             wrong_role_counts: shape.proxies.abs_diff(self.proxies.len())
@@ -202,6 +206,14 @@ impl Placement {
     }
 }
 
+/// Whether mounting the volumes of `stand_ins` would take away more of these logs than a team can lose.
+fn is_hideable<'a>(
+    stand_ins: &BTreeSet<&Address>,
+    logs: impl IntoIterator<Item = &'a Process>,
+) -> bool {
+    logs.into_iter().filter(|log| stand_ins.contains(&log.address)).count() >= COPIES
+}
+
 /// Whether the proxy's node, with its sequencer and resolver, has more to do than a log.
 fn has_heavy_front(roster: &Roster, cluster_state: &ClusterState) -> bool {
     let load = |process: &Process| roster.get(&process.address).map_or(0.0, |m| m.recent_load);
@@ -215,6 +227,7 @@ fn has_heavy_front(roster: &Roster, cluster_state: &ClusterState) -> bool {
 struct Assignment<'a> {
     candidates: Vec<(&'a Member, usize)>,
     controller: &'a Address,
+    stand_ins: BTreeSet<&'a Address>,
 }
 
 impl<'a> Assignment<'a> {
@@ -228,6 +241,7 @@ impl<'a> Assignment<'a> {
         let mut this = Self {
             candidates: members.into_iter().map(|member| (member, 0)).collect(),
             controller,
+            stand_ins: roster.stand_ins(),
         };
         this.spread();
         this
@@ -276,7 +290,10 @@ impl<'a> Assignment<'a> {
         rank: impl Fn(&Member, usize) -> K,
         is_spare: impl Fn(&Member) -> bool,
     ) -> Option<Vec<LogTeam>> {
-        let mut teams: Vec<LogTeam> = Vec::new();
+        let (mut teams, stand_ins) = (Vec::<LogTeam>::new(), self.stand_ins.clone());
+        let stays_in_sight = |members: &[NodeInfo], member: &Member| {
+            !is_hideable(&stand_ins, members.iter().chain([&member.info]).map(|it| &it.process))
+        };
         while teams.len() < count {
             let is_free = |member: &Member| {
                 member.report.disk_error.is_none()
@@ -285,17 +302,22 @@ impl<'a> Assignment<'a> {
             // Zones count for more than classes, but not for more than health.
             let mut members = Vec::new();
             let spread = self.assign(COPIES, &rank, |member| {
-                let suits =
-                    is_free(member) && is_spare(member) && zones::may_join(&members, &member.info);
+                let suits = is_free(member)
+                    && is_spare(member)
+                    && zones::may_join(&members, &member.info)
+                    && stays_in_sight(&members, member);
                 members.extend(suits.then(|| member.info.clone()));
                 suits
             });
-            let mut machines = BTreeSet::new();
+            let mut members = Vec::<NodeInfo>::new();
             let team = spread.or_else(|| {
                 self.assign(COPIES, &rank, |member| {
-                    is_free(member)
+                    let suits = is_free(member)
                         && (teams.is_empty() || is_spare(member))
-                        && machines.insert(member.process().machine.clone())
+                        && members.iter().all(|it| it.process.machine != member.process().machine)
+                        && stays_in_sight(&members, member);
+                    members.extend(suits.then(|| member.info.clone()));
+                    suits
                 })
             });
             match team {
@@ -313,6 +335,7 @@ impl<'a> Assignment<'a> {
         rank: impl Fn(&Member, usize) -> K,
         is_spare: impl Fn(&Member) -> bool,
     ) {
+        let stand_ins = self.stand_ins.clone();
         for team in 0..teams.len() {
             let nodes = self.candidates.iter().map(|(member, _)| &member.info);
             let members: Vec<_> =
@@ -322,6 +345,7 @@ impl<'a> Assignment<'a> {
                     && is_spare(member)
                     && !teams.iter().flatten().any(|log| log == member.process())
                     && zones::may_join(&members, &member.info)
+                    && !is_hideable(&stand_ins, teams[team].iter().chain([member.process()]))
             });
             teams[team].extend(fourth.into_iter().flatten());
         }

@@ -1,5 +1,7 @@
 //! What operators and the distributor tell the controller.
 
+use std::collections::BTreeMap;
+
 use ledgerline_protocol::{
     Machine,
     messages::control::{Configure, Membership, ReportDistribution},
@@ -27,6 +29,7 @@ impl Controller {
         self.trim.set(self.trim.get().max(trim.unwrap_or_default()));
         if self.view.read(|view| view.distributor.as_ref().is_some_and(|it| it.boot == from)) {
             distribution.iter().for_each(|distribution| self.forget_replaced(distribution));
+            distribution.iter().for_each(|distribution| self.note_owners(distribution));
             // A distributor may not know how far an earlier one has let the logs trim.
             let trim = self.trim.get();
             self.distribution.replace(distribution.map(|it| Distribution { trim, ..it }));
@@ -36,6 +39,19 @@ impl Controller {
             nodes: self.nodes(),
             listening_for: self.host.runtime.now() - self.elected,
             lost,
+        }
+    }
+
+    fn note_owners(&self, Distribution { teams, servers_in_use, stranded_on, .. }: &Distribution) {
+        let servers = BTreeMap::from_iter(servers_in_use.iter().map(|it| (it.node, it)));
+        let named = |team: &Vec<_>| {
+            team.iter().filter_map(|it| servers.get(it).copied()).cloned().collect()
+        };
+        // A stranded shard that waits to be copied may be listed under a team with its destinations.
+        let stranded = stranded_on.iter().map(|server| vec![server.clone()]);
+        let owners = Vec::from_iter(teams.iter().map(named).chain(stranded));
+        if self.roster.read(|roster| roster.owners != owners) {
+            self.roster.update(|roster| roster.owners = owners);
         }
     }
 

@@ -9,6 +9,7 @@ use ledgerline_protocol::{
     Address, BatchId, BootId, Configuration, Machine, NodeId, Process, Zone,
     limits::COPIES,
     messages::control::Heartbeat,
+    shard_map::Replica,
     status::{NodeInfo, NodeReport, Problem},
 };
 use ledgerline_runtime::Instant;
@@ -59,6 +60,10 @@ pub struct Roster {
     pub disk_reserve_bytes: u64,
     /// When the number of proxies became automatic, if that was lately, and the operator's number still serves.
     pub proxies_given_back: Option<Instant>,
+    /// The sets of servers that own some shard together, by the last distributor that could tell.
+    pub owners: Vec<Vec<Replica>>,
+    /// The last controller's [stand-ins](Self::stand_ins), which count until the owners are known.
+    pub inherited_stand_ins: Vec<Address>,
 }
 
 pub type KnownNodes = BTreeMap<Address, KnownNode>;
@@ -428,6 +433,17 @@ impl Roster {
 
     pub fn up(&self) -> impl Iterator<Item = &Member> + Clone {
         self.members().filter(|member| member.is_up())
+    }
+
+    /// The nodes that run where the owners of a shard without a copy were. Their volumes may only be
+    /// unmounted, and mounting those would hide all that these nodes have written.
+    pub fn stand_ins(&self) -> BTreeSet<&Address> {
+        let is_up = |owner: &Replica| {
+            self.get(&owner.address).is_some_and(|it| it.is_up() && it.info.id == owner.node)
+        };
+        let lost = self.owners.iter().filter(|team| !team.iter().any(is_up));
+        let inherited = self.inherited_stand_ins.iter().filter(|_| self.owners.is_empty());
+        lost.flatten().map(|owner| &owner.address).chain(inherited).collect()
     }
 
     pub fn health(&self, process: &Process) -> Health {

@@ -120,12 +120,14 @@ impl Controller {
             ..View::clone(&inherited)
         };
         let (now, directives) = (host.runtime.now(), host.directives.get());
+        let mut roster = Roster::new(host.settings.disk_reserve_bytes);
+        roster.inherited_stand_ins = inherited.stand_ins.clone();
         Rc::new(Self {
             tasks,
             ballot,
             elected: now,
             view: Signal::new(Rc::new(view)),
-            roster: Signal::new(Roster::new(host.settings.disk_reserve_bytes)),
+            roster: Signal::new(roster),
             beats: RefCell::default(),
             news: Signal::default(),
             complaint: Cell::default(),

@@ -67,6 +67,8 @@ impl Controller {
             let is_urgent = matches!(avoided, Some((_, Problem::Unreachable)));
             if new.draining < old.draining {
                 Some("a node with a role is leaving or excluded".into())
+            } else if new.hideable_teams < old.hideable_teams {
+                Some("three logs are on nodes whose volumes may not be mounted".into())
             } else if has_just_recovered {
                 None
             } else if new.full_logs < old.full_logs && new < old {

@@ -98,7 +98,9 @@ async fn report(host: &Host, active: &RefCell<Option<Rc<Distributor>>>) {
         let distributor = active.borrow().clone()?;
         let summary = distributor.planner.borrow_mut().summary(runtime.now())?;
         let oldest_hold = distributor.holds.oldest()?;
-        Some(Distribution { oldest_hold, are_holds_known: true, ..summary })
+        distributor.may_have_write_offs.update(|it| it || summary.copies_min == 0);
+        let may_have_write_offs = distributor.may_have_write_offs.get();
+        Some(Distribution { oldest_hold, are_holds_known: true, may_have_write_offs, ..summary })
     };
     loop {
         let controller = host.controller.wait_for(Clone::clone).await;
@@ -129,6 +131,7 @@ async fn serve(
     active: &RefCell<Option<Rc<Distributor>>>,
 ) -> Result<Infallible, StoreError> {
     let (mut store, mut planner) = take_over(host, database).await?;
+    let has_write_offs = store.has_write_offs().await?;
     // Nothing is trimmed until the holds are known.
     planner.on_holds(Version(0));
     let (planner, asked, has_news) = (RefCell::new(planner), RefCell::default(), Signal::default());
@@ -142,6 +145,7 @@ async fn serve(
         has_news,
         is_any_log_lacking,
         known_trim: Cell::default(),
+        may_have_write_offs: Cell::new(has_write_offs),
     });
     active.replace(Some(distributor.clone()));
     tasks.spawn(distributor.clone().take_inventories(tasks.clone()));
@@ -207,6 +211,9 @@ struct Distributor {
     is_any_log_lacking: Signal<bool>,
     /// How far logs are known to have been told to forget.
     known_trim: Cell<Option<BatchNumber>>,
+    /// A write-off deposes the distributor, which finds that out only later. So any shard that has been
+    /// without a copy since the takeover counts too.
+    may_have_write_offs: Cell<bool>,
 }
 
 impl Distributor {

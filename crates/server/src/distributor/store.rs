@@ -80,6 +80,12 @@ impl Store {
         }
     }
 
+    pub async fn has_write_offs(&self) -> Result<bool, StoreError> {
+        let first =
+            |tx: Transaction| tx.get_range(Scan::from(&shard_map::WRITE_OFF_TRACES).limit(1));
+        Ok(!self.database.run(first).await?.rows.is_empty())
+    }
+
     /// An earlier distributor's samples of the watermark, unless they make no sense in this history.
     pub async fn samples(&self) -> Result<Option<Samples>, StoreError> {
         let read =

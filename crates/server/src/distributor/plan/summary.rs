@@ -81,6 +81,7 @@ impl Planner {
             irreplaceable: self.irreplaceable().into_iter().collect(),
             oldest_hold: None,
             are_holds_known: false,
+            may_have_write_offs: false,
         }
     }
 

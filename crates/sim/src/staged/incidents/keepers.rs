@@ -113,3 +113,27 @@ fn a_machine_with_written_off_rows_is_not_safe_to_remove_until_they_are_discarde
         assert!(status(story).await.safe_to_remove.contains(&late.name));
     });
 }
+
+#[test]
+fn a_keeper_that_returns_after_a_write_off_is_at_no_moment_safe_to_remove() {
+    with_owners_and_spares(async |cluster, story, owners, _| {
+        let (database, file, keeper) = (&story.operator.database, cluster.file(), &owners[0]);
+        cluster.sleep(10 * SECOND).await;
+        cluster.take_down(&keeper.nodes[0]);
+        assert!(story.operator.configure(Configure::Exclude(vec![keeper.name.clone()])).await);
+        while !status(story).await.safe_to_remove.contains(&keeper.name) {}
+        let shard = users_shard(story).await;
+        shard.assignees().for_each(|it| cluster.destroy(&machine_at(cluster, &it.address)));
+        cluster.sleep(3 * SECOND).await;
+        let plan = WriteOff::plan(database, &file).await.unwrap().unwrap();
+        plan.carry_out(database, &file).await.unwrap();
+        cluster.bring_up(&keeper.nodes[0]);
+        for _ in 0..1000 {
+            let status = admin::status(database.rpc(), &file).await.unwrap();
+            let mut up = status.nodes.iter().filter(|node| node.down_for.is_none());
+            let is_up = up.any(|node| node.info.process.machine == keeper.name);
+            assert!(!is_up || status.safe_to_remove.is_empty(), "it has the last rows");
+            cluster.sleep(SECOND / 50).await;
+        }
+    });
+}

@@ -3,17 +3,20 @@
 use std::rc::Rc;
 
 use ledgerline_client::{Transaction, admin::WriteOff};
-use ledgerline_protocol::messages::control::Configure;
+use ledgerline_protocol::{Process, messages::control::Configure, status::NodeClass};
 use ledgerline_runtime::race;
 
 use super::{
     SECOND, TIME_LIMIT,
-    last_copies::{expect_row, with_owners_and_spares},
+    last_copies::{expect_row, users_shard, with_owners_and_spares},
+    margins::stage_at_length_on,
+    seed,
 };
 use crate::{
     backup::BackupDrill,
     cluster::{Cluster, Machine},
-    staged::inspect::status,
+    scenario::Scenario,
+    staged::inspect::{status, view},
     story::Story,
     untested::CarryOut,
     world::{DiskImage, DiskTrouble},
@@ -97,4 +100,43 @@ fn stores_that_return_to_full_logs_are_served() {
         swap_stores(cluster, owners, &volumes);
         expect_row(story).await;
     });
+}
+
+/// The other nodes fail in turn, so that the new ones come to be the best logs.
+#[test]
+fn data_folders_that_are_mounted_late_hide_no_commit() {
+    let mut scenario = Scenario::calm(5);
+    scenario.machines.iter_mut().for_each(|nodes| nodes.push(NodeClass::Storage));
+    for seed in seed()..seed() + 4 {
+        stage_at_length_on(seed, scenario.clone(), async |cluster, story| {
+            cluster.sleep(15 * SECOND).await;
+            let (shard, mut owners) = (users_shard(story).await, cluster.nodes());
+            owners.retain(|node| shard.assignees().any(|it| it.address == node.address));
+            let mount = |volumes: &[DiskImage]| {
+                owners.iter().for_each(|node| cluster.take_down(node));
+                let old = Vec::from_iter(owners.iter().map(|node| node.drive.borrow().image()));
+                owners.iter().zip(volumes).for_each(|(it, new)| it.drive.borrow_mut().restore(new));
+                owners.iter().for_each(|node| cluster.bring_up(node));
+                old
+            };
+            let volumes = mount(&[(); 3].map(|()| DiskImage::default()));
+            cluster.sleep(5 * SECOND).await;
+            let mut others = cluster.nodes();
+            others.retain(|node| owners.iter().all(|owner| owner.address != node.address));
+            // A node that has failed as a log is the last choice for a while.
+            for node in others {
+                cluster.take_down(&node);
+                cluster.sleep(SECOND).await;
+                cluster.bring_up(&node);
+                cluster.sleep(SECOND).await;
+                let state = view(story).cluster_state.clone();
+                let logs = state.generation.iter().flat_map(|it| &it.logs.teams[0]);
+                let is_stand_in =
+                    |log: &&Process| owners.iter().any(|it| it.address == log.address);
+                assert!(logs.filter(is_stand_in).count() < 3, "mounting would hide three logs");
+            }
+            mount(&volumes);
+            story.heal().await.unwrap();
+        });
+    }
 }
