@@ -125,6 +125,42 @@ them. The two rules of the coordinators need a restart inside one round of votin
 just the wrong moment, which is what the model check is for. The two rules of the trim point seem to cover
 for each other.
 
+## An operator's mistakes
+
+Storms stay within two damaged machines, so for long no random run reached what lies around `force-recover` and misplaced folders. Now 15% of ordinary seeds draw one mistake (`sim/src/mistakes`), and `--mistake NAME` gives it to every seed.
+It is drawn from a generator of its own, so each seed's storm is as before. It begins once the cluster has healed, and goes on beside the seed's harmless faults.
+
+| mistake | what must hold |
+|---|---|
+| `blank-stores`: a shard's owners run without their stores, which return | the model's audit |
+| `empty-folders`: the same with whole folders. Not drawn yet: [mounting-hides-logs](bugs/mounting-hides-logs.md) | the model's audit |
+| `misplaced`: the store or log of another node, cluster or clone | the audit, with direct reads of the takers; foreign rows and another cluster's segments stay on disk |
+| `declared-lost`: a machine that is off, stopped, frozen or cut off | only a stopped one passes for stopped; the audit, after a wrong word |
+| `clone`: copies of all disks, fenced until they are readdressed | the audit; the clone keeps serving its own rows alone |
+| `write-off`: while the last copy is away | only named ranges lose rows; the keeper still has them, and `salvage` loads them |
+| `keeper`: an excluded last keeper is erased when status allows | the same |
+| `forced`: three coordinators are only away | the new history has no row that was sent later to the old; 5 s after they meet, the old serves nobody, even after a power cut; given-up rows are on some disk; either history can go on |
+
+The last three give up data, which the model cannot express. They come after the audit, unless the seed ends in a restore or a dare, and are judged by a tally of rows that are each written once.
+A seed with a mistake costs 1.0 to 1.5 CPU-seconds, against 0.6 without.
+
+They found [keeper-safe-before-set-aside](bugs/keeper-safe-before-set-aside.md) and [mounting-hides-logs](bugs/mounting-hides-logs.md). They also showed that a node with no controller calls the cluster available while commits go on, although a shard has no copy. It does say that the quorum is lost.
+
+Six mutants were applied together, so a failure is credited by its text:
+
+| mutant | result |
+|---|---|
+| stranded-shard-trimmed | 4 of 12 seeds of `blank-stores` |
+| write-off-erases-old-store | 10 of 12 of `write-off`, and 1 of 80 of `forced` |
+| identity-foreign-store-taken | **survived** 80 of `misplaced` |
+| lineage-stopped-node-serves | **survived** 80 of `forced` |
+| status-removes-undecided-keeper, stranded-owners-get-logs | not run so. Each undoes the fix for a failure that the mistakes found |
+
+So the checks of `misplaced`, `clone` and `declared-lost`, and that of a dropped history's silence, have not been seen to fail.
+By the outside check, a foreign store is served only if its batch number is one that the logs have or soon reach, which `misplaced` does not aim at.
+
+The first operator was wrong more often than the system. It believed one look at status just after a fault, did not declare lost the machine that status waited for, and did not stop a node that had only part of a shard.
+
 ## What it does not see
 
 - RocksDB, TLS, the kernel and threads: it runs a model engine on one thread. The fault harness has those.

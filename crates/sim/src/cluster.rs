@@ -103,6 +103,37 @@ impl Cluster {
         cluster
     }
 
+    /// Starts copies of all disks, taken in one instant, on new machines of the same network. Their
+    /// cluster file names the new addresses.
+    pub fn start_copies(&self) -> Rc<Self> {
+        let copy = Rc::new(Self {
+            scenario: self.scenario.clone(),
+            executor: self.executor.clone(),
+            network: self.network.clone(),
+            rng: self.rng.fork(),
+            director: self.executor.start_process("director of a copy", Scheduling::PERFECT),
+            bucket: self.bucket.clone(),
+            file: RefCell::new(ClusterFile { seeds: Vec::new(), ..self.file() }),
+            machines: RefCell::default(),
+        });
+        for machine in self.machines() {
+            let twin = copy.install(&Vec::from_iter(machine.nodes.iter().map(|node| node.class)));
+            for (from, to) in machine.nodes.iter().zip(&twin.nodes) {
+                to.drive.borrow_mut().restore(&from.drive.borrow().image());
+                to.zone.replace(from.zone.borrow().clone());
+            }
+            copy.file.borrow_mut().seeds.push(twin.nodes[0].address.clone());
+        }
+        copy.nodes().iter().for_each(|node| copy.start(node));
+        copy
+    }
+
+    /// Ends all that runs in this cluster, for good.
+    pub fn switch_off(&self) {
+        self.machines().iter().for_each(|machine| self.cut_power(machine));
+        self.executor.kill(&self.director);
+    }
+
     pub fn timeline(&self) -> &Timeline {
         self.executor.timeline()
     }
@@ -116,7 +147,6 @@ impl Cluster {
     }
 
     /// Edits the cluster file, for processes that start later.
-    #[cfg(test)]
     pub fn set_seeds(&self, seeds: &[Address]) {
         self.file.borrow_mut().seeds = seeds.to_vec();
     }

@@ -9,6 +9,7 @@
 //! - `workloads` and `faults`: what is done to the cluster. Neither knows of the other.
 //! - `backup` and `change_feed`: two more readers of the logs, which some seeds have.
 //! - `dropped_history`: both of those across a forced recovery, with which some seeds end.
+//! - `mistakes`: what an operator gets wrong in some seeds, beyond the faults that are promised for.
 //! - `model` and `audit`: what must hold all the same.
 //! - `story`: the order in which it all happens. `run` and `sweep` tell it for one seed or many.
 //! - `dares`: some runs end by taking status at its word.
@@ -27,6 +28,7 @@ mod cluster;
 mod dares;
 mod dropped_history;
 mod faults;
+mod mistakes;
 mod model;
 mod operator;
 mod performance;
@@ -42,8 +44,11 @@ mod untested;
 mod workloads;
 mod world;
 
+pub use mistakes::Mistake;
 pub use performance::Experiment;
-pub use run::{Report, run_seed, run_wide_seed, scenario_of, wide_scenario_of};
+pub use run::{
+    Report, run_seed, run_seed_with_mistake, run_wide_seed, scenario_of, wide_scenario_of,
+};
 pub use staged::{
     run_at_scale, run_with_bad_blocks, run_with_dead_owner, run_with_throttling,
     run_with_two_bad_machines, run_with_two_bad_machines_after_stalls,

@@ -1,10 +1,10 @@
 use std::{num::NonZero, ops::Range, process::ExitCode};
 
-use clap::{ArgGroup, Parser};
+use clap::{ArgGroup, Parser, ValueEnum};
 use ledgerline_sim::{
-    Experiment, Report, Summary, print_traces, run_at_scale, run_seed, run_wide_seed,
-    run_with_two_bad_machines_after_stalls, run_with_two_bad_machines_widely, scenario_of, sweep,
-    wide_scenario_of,
+    Experiment, Mistake, Report, Summary, print_traces, run_at_scale, run_seed,
+    run_seed_with_mistake, run_wide_seed, run_with_two_bad_machines_after_stalls,
+    run_with_two_bad_machines_widely, scenario_of, sweep, wide_scenario_of,
 };
 use tracing_subscriber::filter::Targets;
 
@@ -34,6 +34,9 @@ struct Arguments {
     /// Checks the promise of progress, with two bad machines, in place of the seed's own story.
     #[arg(long, conflicts_with = "nodes")]
     progress: bool,
+    /// Has the operator make this mistake in every seed, and not one of the seed's choice in some.
+    #[arg(long, conflicts_with_all = ["nodes", "wide", "progress"])]
+    mistake: Option<Mistake>,
     /// How many seeds run at once [default: one for each core].
     #[arg(long, short)]
     jobs: Option<NonZero<usize>>,
@@ -51,13 +54,31 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, &'static str> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, seeds, trace, nodes, wide, progress, jobs, failures, experiment } =
-        Arguments::parse();
+    let Arguments {
+        seed,
+        seeds,
+        trace,
+        nodes,
+        wide,
+        progress,
+        mistake,
+        jobs,
+        failures,
+        experiment,
+    } = Arguments::parse();
     let (run_seed, flags): (fn(u64) -> Report, _) = match (progress, wide) {
         (false, false) => (run_seed, ""),
         (false, true) => (run_wide_seed, " --wide"),
         (true, false) => (run_with_two_bad_machines_after_stalls, " --progress"),
         (true, true) => (run_with_two_bad_machines_widely, " --progress --wide"),
+    };
+    let run_seed = move |seed| match mistake {
+        Some(mistake) => run_seed_with_mistake(seed, mistake),
+        None => run_seed(seed),
+    };
+    let flags = match mistake.as_ref().and_then(ValueEnum::to_possible_value) {
+        Some(mistake) => &format!(" --mistake {}", mistake.get_name()),
+        None => flags,
     };
     let passed = match (seed, seeds) {
         (Some(seed), _) => {
@@ -79,7 +100,7 @@ fn main() -> ExitCode {
 }
 
 fn run_one(
-    run_seed: fn(u64) -> Report,
+    run_seed: impl Fn(u64) -> Report,
     seed: u64,
     nodes: Option<u16>,
     experiment: Experiment,

@@ -38,7 +38,10 @@ pub struct Operator {
 
 impl Operator {
     pub fn new(cluster: &Rc<Cluster>) -> Rc<Self> {
-        let machine = cluster.network.add_machine();
+        Self::at(cluster, cluster.network.add_machine())
+    }
+
+    pub fn at(cluster: &Rc<Cluster>, machine: MachineId) -> Rc<Self> {
         Rc::new(Self {
             machine,
             database: cluster.connect(&cluster.director, machine, Trust::Operator),

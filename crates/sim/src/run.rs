@@ -10,6 +10,7 @@ use std::{
 
 use crate::{
     cluster::Cluster,
+    mistakes::Mistake,
     model::{AttemptCounts, History},
     probes::{self, Counts},
     scenario::Scenario,
@@ -34,11 +35,18 @@ pub struct Report {
 
 /// What `seed` decides before its run starts.
 pub fn scenario_of(seed: u64) -> Scenario {
-    Scenario::draw(&SimRng::new(seed).fork())
+    let rng = SimRng::new(seed);
+    let scenario = Scenario::draw(&rng.fork());
+    Scenario { mistake: Mistake::draw(&rng.fork()), ..scenario }
 }
 
 pub fn run_seed(seed: u64) -> Report {
     run(seed, scenario_of(seed), story::tell)
+}
+
+/// With `mistake` in place of the seed's own, if it has one.
+pub fn run_seed_with_mistake(seed: u64, mistake: Mistake) -> Report {
+    run(seed, Scenario { mistake: Some(mistake), ..scenario_of(seed) }, story::tell)
 }
 
 /// The seed's scenario, with [wider](crate::faults) faults, hardware and loads.

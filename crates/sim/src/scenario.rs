@@ -7,6 +7,7 @@ use ledgerline_server::Settings;
 
 use crate::{
     faults::FaultMix,
+    mistakes::Mistake,
     workloads::{Mix, Workload},
     world::{CpuCosts, Latency, Scheduling, SimRng},
 };
@@ -34,6 +35,8 @@ pub struct Scenario {
     pub backup: bool,
     /// Whether a client follows a change feed.
     pub change_feed: bool,
+    /// What the operator gets wrong after the storm.
+    pub mistake: Option<Mistake>,
 }
 
 #[derive(Clone, Debug)]
@@ -80,6 +83,7 @@ impl Scenario {
             lasting_fault: false,
             backup: false,
             change_feed: false,
+            mistake: None,
         }
     }
 
@@ -109,6 +113,7 @@ impl Scenario {
             lasting_fault: rng.chance(0.2),
             backup: false,
             change_feed: false,
+            mistake: None,
         };
         // A run's data is small, and a cache that holds it all hides the engine.
         scenario.settings.cache_bytes_max = rng.pick(&[0, 0, 1 << 10, 4 << 10, 32 << 10, u64::MAX]);

@@ -16,6 +16,7 @@ use crate::{
     dares::Dare,
     dropped_history,
     faults::FaultInjector,
+    mistakes::Stage,
     model::{self, History, Row, Snapshots},
     operator::Operator,
     probes, stale_proxy,
@@ -33,7 +34,7 @@ const DARE_CHANCE: f64 = 0.2;
 const DROPPED_HISTORY_CHANCE: f64 = 0.03;
 
 pub async fn tell(cluster: Rc<Cluster>, history: History) -> Result<(), String> {
-    let story = Story::found(cluster.clone(), history).await?;
+    let story = Story::found(cluster.clone(), history.clone()).await?;
     let clients = story.start_clients();
     let injector = FaultInjector::new(&cluster, &story.operator, &clients);
     let fault_mix = &cluster.scenario.fault_mix;
@@ -61,6 +62,8 @@ pub async fn tell(cluster: Rc<Cluster>, history: History) -> Result<(), String> 
                 .await??;
         }
     }
+    let stage = Stage { cluster: &cluster, story: &story, history: &history, injector: &injector };
+    stage.before_audit().await?;
     let (contents, snapshots) = story.audit(&clients).await?;
     if let Some(follower) = follower {
         story.within(TIME_LIMIT, "bring a change feed up to date", follower.catch_up()).await?;
@@ -76,7 +79,7 @@ pub async fn tell(cluster: Rc<Cluster>, history: History) -> Result<(), String> 
             let dare = cluster.rng.pick(&[Dare::RemoveHeldLogs, Dare::FailBesideBadDisks]);
             dare.play(&cluster, &story).await
         }
-        None => Ok(()),
+        None => stage.after_audit(&contents).await,
     }
 }
 
@@ -100,6 +103,12 @@ impl Story {
             .executor
             .spawn(&cluster.director, stale_proxy::keep_asking(cluster.clone(), operator.clone()));
         Self { operator, cluster, history }
+    }
+
+    /// Goes on with the founding that a new client joins.
+    pub fn start_afresh(&self) -> Self {
+        let operator = Operator::at(&self.cluster, self.operator.machine);
+        Self::watch(self.cluster.clone(), operator, History::default())
     }
 
     pub fn start_clients(&self) -> Vec<Rc<Client>> {
@@ -224,7 +233,7 @@ impl Story {
     }
 
     /// Waits until `obstacle` finds none. An error from it is a violation at once.
-    async fn eventually(
+    pub async fn eventually(
         &self,
         duty: &str,
         obstacle: impl AsyncFn() -> Result<Option<String>, String>,

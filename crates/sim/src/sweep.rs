@@ -50,7 +50,7 @@ impl Summary {
 /// Shows each report to `on_report` as it comes, and starts no more seeds once `failures_max` have
 /// failed. If a seed hangs, it names the seed and ends the process.
 pub fn sweep(
-    run_seed: fn(u64) -> Report,
+    run_seed: impl Fn(u64) -> Report + Copy + Send,
     seeds: Range<u64>,
     threads: usize,
     failures_max: usize,

@@ -21,7 +21,13 @@ use ledgerline_runtime::race;
 
 use self::{aim::Victims, damage::Damage};
 pub use self::{duty_cycle::DutyCycle, misbehaviour::Misbehaviour};
-use crate::{clients::Client, cluster::Cluster, operator::Operator, probes, world::SimRng};
+use crate::{
+    clients::Client,
+    cluster::Cluster,
+    operator::Operator,
+    probes,
+    world::{MachineId, SimRng},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
@@ -102,6 +108,15 @@ enum Fault {
     Rejoining,
     /// Machines are away until they have been replaced, and come back as they were.
     LongAbsence,
+}
+
+impl Fault {
+    /// Among the faults of ordinary runs.
+    fn is_harmless(self) -> bool {
+        use Fault::*;
+        let damages = [OldDisk, EmptyDisk, FlippedBit, Destruction, MovedDisks, Swap, ClonedDisk];
+        !damages.contains(&self) && ![Join, Exclusion].contains(&self)
+    }
 }
 
 /// The longest that a fault of an ordinary run lasts.
@@ -213,6 +228,26 @@ impl FaultInjector {
         if fault_mix.has_many_roles {
             self.configure_many_roles().await;
         }
+        self.inflict(fault_mix).await;
+        self.clients
+            .iter()
+            .filter(|client| client.is_stranded())
+            .for_each(|client| client.restart());
+    }
+
+    /// Goes on for `duration` with those of the seed's faults that lose nothing and leave the machines
+    /// as they are. Ends when the last has been undone.
+    pub async fn run_harmless_faults(&self, duration: Duration) {
+        let mut fault_mix = FaultMix { duration, ..self.cluster.scenario.fault_mix.clone() };
+        fault_mix.mix.retain(|(fault, _)| fault.is_harmless());
+        self.inflict(&fault_mix).await;
+    }
+
+    pub fn client_machines(&self) -> Vec<MachineId> {
+        self.clients.iter().map(|client| client.machine).collect()
+    }
+
+    async fn inflict(&self, fault_mix: &FaultMix) {
         let mut faulting = FuturesUnordered::new();
         let strikes = async {
             let mut left_in_wave = fault_mix.wave_max;
@@ -240,10 +275,6 @@ impl FaultInjector {
         let bookkeeping = race(self.forgive_healed_damage(), self.take_disk_images());
         race(self.cluster.sleep(fault_mix.duration), race(strikes, bookkeeping)).await;
         while faulting.next().await.is_some() {}
-        self.clients
-            .iter()
-            .filter(|client| client.is_stranded())
-            .for_each(|client| client.restart());
     }
 
     async fn next_moment(&self, fault_mix: &FaultMix) -> Victims {

@@ -5,7 +5,7 @@
 //! if it is a write, torn: any of its sectors may be old, new or rubbish.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     io,
     rc::Rc,
     sync::Arc,
@@ -18,7 +18,10 @@ use futures::{
     channel::oneshot,
     future::{BoxFuture, LocalBoxFuture},
 };
-use ledgerline_engine::{Custody, Engine, Fault, ModelDisk, Operation, Timing};
+use ledgerline_engine::{
+    Custody, Direction, Engine, Fault, Immediate, Limit, ModelDisk, Operation, Timing,
+};
+use ledgerline_protocol::{Key, KeyRange, Value};
 use ledgerline_runtime::{Disk, File, probe};
 use parking_lot::Mutex;
 
@@ -48,6 +51,22 @@ pub struct DiskImage {
     files: BTreeMap<String, Vec<u8>>,
     engine: ModelDisk,
     has_lost_label: bool,
+}
+
+impl DiskImage {
+    /// The rows of `range` in all its stores that can be read, whoever's they are.
+    pub async fn rows(&self, range: &KeyRange) -> BTreeSet<(Key, Value)> {
+        let (mut rows, all) = (BTreeSet::new(), Limit { rows: usize::MAX, bytes: usize::MAX });
+        for store in [self.engine.stores(|_| true), vec![self.engine.clone()]].concat() {
+            let engine = store.snapshot().engine(Rc::new(Immediate));
+            _ = engine.open().await;
+            let found =
+                engine.scan(&range.begin[..]..&range.end[..], Direction::Forward, all).await;
+            let found = found.iter().flat_map(|found| found.iter());
+            rows.extend(found.map(|(key, value)| (key.to_vec().into(), value.to_vec().into())));
+        }
+        rows
+    }
 }
 
 pub struct Drive {
@@ -179,12 +198,10 @@ impl Drive {
     }
 
     /// In order.
-    #[cfg(test)]
     pub fn file_names(&self, prefix: &str) -> Vec<String> {
         self.folder.0.lock().files.keys().filter(|name| name.starts_with(prefix)).cloned().collect()
     }
 
-    #[cfg(test)]
     pub fn remove_files(&self, prefix: &str) {
         self.folder.0.lock().files.retain(|name, _| !name.starts_with(prefix));
     }
@@ -308,19 +325,16 @@ impl Drive {
     }
 
     /// Only while no process has the drive mounted.
-    #[cfg(test)]
     pub fn add_to_quarantine(&self, image: &DiskImage) {
         self.engine.add_to_quarantine(&image.engine);
     }
 
     /// Only while no process has the drive mounted.
-    #[cfg(test)]
     pub fn replace_stores(&mut self, image: &DiskImage) {
         self.engine = image.engine.snapshot();
     }
 
     /// Adds the files of `image` whose names begin with `prefix`.
-    #[cfg(test)]
     pub fn add_files(&self, image: &DiskImage, prefix: &str) {
         let files = image.files.iter().filter(|(name, _)| name.starts_with(prefix));
         let copies = files.map(|(name, file)| (name.clone(), Arc::new(file.clone().into())));
@@ -328,7 +342,6 @@ impl Drive {
     }
 
     /// Copies the live store of `image` alone. Only while no process has the drive mounted.
-    #[cfg(test)]
     pub fn copy_live_store(&self, image: &DiskImage, to: ledgerline_engine::Place) {
         self.engine.copy_live_store(&image.engine, to);
     }
