@@ -196,7 +196,10 @@ impl FaultInjector {
         let corrupt = |node: &Node| {
             let drive = node.drive.borrow();
             let range = self.rng.pick(&["ledger/".."ledger0", "model/key/03".."model/key/06"]);
+            // A node that has yet to join has no store, and the model would make one up.
+            let has_joined = !drive.file_names("founding-").is_empty() || drive.has_lost_label();
             match self.rng.below(5) {
+                0 | 1 if !has_joined => {}
                 0 => drive.corrupt_engine(Fault::CorruptMetadata),
                 1 => {
                     drive.corrupt_engine(Fault::CorruptRange(range.start.into()..range.end.into()))
