@@ -319,3 +319,73 @@ fn an_unfinished_table_of_an_old_store_is_not_set_aside() {
     block_on(RocksEngine::new(folder.path(), MEMORY_BYTES).open()).unwrap();
     assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
 }
+
+/// Flushes one more write, with a long key, and so with a record of many sectors.
+/// Returns the MANIFEST, and where that record begins. Without `is_acknowledged`, `DURABLE` is as it was before.
+fn with_a_long_last_record(folder: &Path, is_acknowledged: bool) -> (PathBuf, usize) {
+    let (store, engine) = (folder.join("live"), RocksEngine::new(folder, MEMORY_BYTES));
+    block_on(engine.open()).unwrap();
+    let manifest = store.join(fs::read_to_string(store.join("CURRENT")).unwrap().trim());
+    let (before, durable) =
+        (fs::read(&manifest).unwrap(), fs::read(store.join("DURABLE")).unwrap());
+    let rows = [(vec![1; 10_000], Some(Vec::new()))].into();
+    block_on(engine.write(Arc::new(SimpleBatch { clears: Vec::new(), rows }), vec![5])).unwrap();
+    block_on(engine.make_durable()).unwrap();
+    if !is_acknowledged {
+        fs::write(store.join("DURABLE"), durable).unwrap();
+    }
+    (manifest, before.len())
+}
+
+#[test]
+fn a_hole_in_the_manifest_is_cut_off_unless_it_hides_a_durable_write() {
+    for (sector, is_acknowledged) in [0, 1, 7].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let folder = tempfile::tempdir().unwrap();
+        block_on(five_flushes(folder.path()));
+        let (manifest, record) = with_a_long_last_record(folder.path(), is_acknowledged);
+        let (mut bytes, start) = (fs::read(&manifest).unwrap(), (record / 512 + sector) * 512);
+        bytes[start.max(record)..start + 512].fill(0);
+        fs::write(&manifest, bytes).unwrap();
+        if is_acknowledged {
+            let errors = open_without_change(folder.path());
+            assert!(errors.iter().all(|it| matches!(it, EngineError::Corrupt(_))), "{errors:?}");
+        } else {
+            let engine = RocksEngine::new(folder.path(), MEMORY_BYTES);
+            assert_eq!(block_on(engine.open()), Ok(Some(vec![4])));
+            assert_eq!(
+                block_on(engine.get(vec![numbered_key(499)])),
+                Ok(vec![Some(vec![7; 9000])])
+            );
+        }
+    }
+}
+
+/// RocksDB begins a new MANIFEST at each opening, and a power cut may keep only its name in `CURRENT`.
+#[test]
+fn a_manifest_that_a_power_cut_has_taken_back_costs_nothing() {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, engine) =
+        (folder.path().join("live"), RocksEngine::new(folder.path(), MEMORY_BYTES));
+    fs::create_dir(&store)
+        .and_then(|()| fs::write(store.join("CURRENT"), "MANIFEST-000001\n"))
+        .unwrap();
+    assert_eq!(block_on(engine.open()), Ok(None));
+    block_on(engine.close()).unwrap();
+
+    block_on(five_flushes(folder.path()));
+    fs::write(store.join("CURRENT"), "MANIFEST-000099\n").unwrap();
+    assert_eq!(block_on(engine.open()), Ok(Some(vec![4])));
+}
+
+#[test]
+fn an_earlier_manifest_does_not_stand_in_for_one_with_durable_writes() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = block_on(five_flushes(folder.path()));
+    let manifest = store.join(fs::read_to_string(store.join("CURRENT")).unwrap().trim());
+    let earlier = fs::read(&manifest).unwrap();
+    fs::remove_file(with_a_long_last_record(folder.path(), true).0).unwrap();
+    fs::write(manifest, earlier).unwrap();
+    let errors = open_without_change(folder.path());
+    assert!(errors.iter().all(|it| matches!(it, EngineError::Corrupt(_))), "{errors:?}");
+}

@@ -8,11 +8,15 @@
 //! the count, its XXH3, and that of the file `CURRENT`, in eight bytes each, little-endian. An index
 //! that has fewer is damaged. The count is only a lower bound, so it does no harm if it is stale or lost.
 //!
+//! That count also tells whether a power cut or damage has left a hole in the MANIFEST, or taken a new one away.
+//! Undoing the former is the one change that is made here.
+//!
 //! An older release does not keep that file, and begins a new MANIFEST when it opens a store. So `DURABLE`
 //! *vouches* only for the MANIFEST under which it was written. Of another, only the [`manifest`]
 //! itself can tell of damage, and what it does not know of is [set aside](super::set_aside).
 
 use std::fs::{self, File};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -26,19 +30,87 @@ use super::usage::Usage;
 use super::values::{self, ValueFiles};
 use crate::{EngineError, Result};
 
+const CURRENT: &str = "CURRENT";
 const DURABLE: &str = "DURABLE";
+/// A folder in the store that holds, for a moment, the index as it would be with an earlier MANIFEST.
+const TRIAL: &str = "trial";
 
 /// Whether there is no store in `folder` yet, or only the beginnings of one.
 pub(super) fn is_blank(folder: &Path) -> Result<bool> {
-    if folder.join("CURRENT").try_exists()? {
+    let has_current = folder.join(CURRENT).try_exists()?;
+    // A power cut can keep the first `CURRENT` and lose the MANIFEST that it names.
+    if has_current && (folder.join(DURABLE).try_exists()? || !manifests(folder)?.is_empty()) {
         return Ok(false);
     }
     for entry in fs::read_dir(folder)? {
         if entry?.path().extension().is_some_and(|it| it == "sst" || it == values::EXTENSION) {
-            return Err(EngineError::Corrupt("the store has lost its file CURRENT".into()));
+            let lost = if has_current { "MANIFEST" } else { CURRENT };
+            return Err(EngineError::Corrupt(format!("the store has lost its file {lost}")));
         }
     }
     Ok(true)
+}
+
+/// RocksDB begins a store only in a folder without `CURRENT`. It syncs the folder before it makes a MANIFEST.
+pub(super) fn clear_beginnings(folder: &Path) -> Result<()> {
+    if folder.join(CURRENT).try_exists()? {
+        fs::remove_file(folder.join(CURRENT))?;
+    }
+    Ok(())
+}
+
+/// Takes back a change of the MANIFEST that a power cut has left half done, if that loses nothing durable.
+/// Otherwise the store is corrupt, and stays as it is.
+pub(super) fn undo_torn_change(folder: &Path, budget: Budget) -> Result<()> {
+    let trial = folder.join(TRIAL);
+    _ = fs::remove_dir_all(&trial);
+    // Opening the index reports what cannot be read.
+    let Ok(named) = manifest_name(folder) else { return Ok(()) };
+    // RocksDB names a new MANIFEST in `CURRENT` before it syncs the folder, and removes the old one after.
+    let age = |name: &String| (name.len(), name.clone());
+    let candidates = manifests(folder)?.into_iter().filter(|it| age(it) <= age(&named));
+    let Some(name) = candidates.max_by_key(age) else { return Ok(()) };
+    let Ok(bytes) = fs::read(folder.join(&name)) else { return Ok(()) };
+    let hole = read_durable(folder).and_then(|_| manifest::first_hole(&bytes));
+    if name == named && hole.is_none() {
+        return Ok(());
+    }
+    let undo = || -> Result<()> {
+        fs::create_dir(&trial)?;
+        fs::write(trial.join(&name), &bytes[..hole.unwrap_or(bytes.len())])?;
+        fs::write(trial.join(CURRENT), format!("{name}\n"))?;
+        for entry in fs::read_dir(folder)? {
+            let (file, path) = entry.map(|it| (it.file_name(), it.path()))?;
+            if file == DURABLE || path.extension() == Some("sst".as_ref()) {
+                fs::hard_link(path, trial.join(file))?;
+            }
+        }
+        drop(open_index(&trial, budget)?);
+        if let Some(hole) = hole {
+            // This needs no sync. If it is lost, it is done again.
+            File::options().write(true).open(folder.join(&name))?.set_len(hole as u64)?;
+        }
+        if name != named {
+            File::open(trial.join(CURRENT))?.sync_all()?;
+            fs::rename(trial.join(CURRENT), folder.join(CURRENT))?;
+            // The next MANIFEST may get the lost one's name.
+            File::open(folder)?.sync_all()?;
+        }
+        Ok(())
+    };
+    let outcome = undo();
+    _ = fs::remove_dir_all(&trial);
+    outcome
+}
+
+fn manifests(folder: &Path) -> io::Result<Vec<String>> {
+    let names = fs::read_dir(folder)?.map(|it| Ok(it?.file_name().to_string_lossy().into_owned()));
+    let names: Vec<String> = names.collect::<io::Result<_>>()?;
+    Ok(names.into_iter().filter(|name| name.starts_with("MANIFEST-")).collect())
+}
+
+fn manifest_name(folder: &Path) -> io::Result<String> {
+    Ok(fs::read_to_string(folder.join(CURRENT))?.trim_end().into())
 }
 
 /// Opens the index for reading, unless it is another release's, or has lost durable changes.
@@ -72,8 +144,7 @@ pub(super) fn is_vouched_for(folder: &Path) -> bool {
 }
 
 fn check_manifest(folder: &Path) -> Result<()> {
-    let name = fs::read_to_string(folder.join("CURRENT"))?;
-    if manifest::hides_records(&fs::read(folder.join(name.trim_end()))?) {
+    if manifest::hides_records(&fs::read(folder.join(manifest_name(folder)?))?) {
         return Err(EngineError::Corrupt("a record of the MANIFEST has a bad length".into()));
     }
     Ok(())
@@ -106,5 +177,5 @@ fn read_durable(folder: &Path) -> Option<(u64, u64)> {
 }
 
 fn hash_of_current(folder: &Path) -> Option<u64> {
-    Some(XxHash3_64::oneshot(&fs::read(folder.join("CURRENT")).ok()?))
+    Some(XxHash3_64::oneshot(&fs::read(folder.join(CURRENT)).ok()?))
 }

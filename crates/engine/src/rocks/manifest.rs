@@ -3,8 +3,12 @@
 //! RocksDB frames it in blocks, each a row of records: a masked CRC-32C of four bytes, a length of two,
 //! a type of one, and the contents. The checksum covers the last two. In the last block, a record that runs
 //! past the end is ignored. After a crash, nothing whole can be found from there on.
+//!
+//! A power cut can also leave a *hole*: the file has grown, but some of its new sectors have only zeros.
+//! RocksDB refuses that, or skips to the next block and goes on without the records in between.
 
 const BLOCK_BYTES: usize = 32 << 10;
+const SECTOR_BYTES: usize = 512;
 const HEADER_BYTES: usize = 7;
 const TYPES: std::ops::RangeInclusive<u8> = 1..=4;
 
@@ -21,6 +25,27 @@ pub(super) fn hides_records(manifest: &[u8]) -> bool {
         }
     }
     false
+}
+
+/// Where the first record that is not whole begins, if its part of some sector has only zeros.
+pub(super) fn first_hole(manifest: &[u8]) -> Option<usize> {
+    let mut at = 0;
+    loop {
+        // What is too little for a header is padding.
+        if BLOCK_BYTES - at % BLOCK_BYTES < HEADER_BYTES {
+            at = at.next_multiple_of(BLOCK_BYTES);
+        }
+        let rest = manifest.get(at..)?;
+        let end = at + HEADER_BYTES + parse(rest)?.1;
+        if !begins_with_record(rest) {
+            let sectors = at / SECTOR_BYTES..end.min(manifest.len()).div_ceil(SECTOR_BYTES);
+            let mut parts = sectors.map(|it| {
+                &manifest[at.max(it * SECTOR_BYTES)..manifest.len().min((it + 1) * SECTOR_BYTES)]
+            });
+            return parts.any(|part| part.iter().all(|byte| *byte == 0)).then_some(at);
+        }
+        at = end;
+    }
 }
 
 fn begins_with_record(bytes: &[u8]) -> bool {

@@ -64,6 +64,7 @@ impl Store {
         let is_blank = inspection::is_blank(path)?;
         let mut may_delete = Ok(());
         if !is_blank {
+            inspection::undo_torn_change(path, budget)?;
             let index = inspection::open_index(path, budget)?;
             if condition == Condition::Sound {
                 inspection::check_value_files(&index, path)?;
@@ -74,6 +75,8 @@ impl Store {
             }
         } else if condition == Condition::Damaged {
             return Err(EngineError::Corrupt("the store is empty".into()));
+        } else {
+            inspection::clear_beginnings(path)?;
         }
         let deleter = Deleter::start()?;
         let mut options = index::options(budget);
