@@ -68,25 +68,31 @@ const ROCKS: Subject = Subject {
 macro_rules! conformance {
     ($engine:ident, $subject:ident $(, $own_check:ident)*) => {
         mod $engine {
-            conformance!($subject on crate::volume::SECTOR_SIZES => power_cuts, damage, custody, real_disk);
+            use crate::{has_fuse, volume::SECTOR_SIZES};
+            conformance!($subject, SECTOR_SIZES, true => real_disk);
+            conformance!($subject, SECTOR_SIZES, has_fuse() => power_cuts, damage, custody);
             // These tear no write, so the size of a sector does not matter.
-            conformance!($subject on [4096] => recovery $(, $own_check)*);
+            conformance!($subject, [4096], has_fuse() => recovery $(, $own_check)*);
         }
     };
-    ($subject:ident on $sector_sizes:expr => $($check:ident),*) => {
+    ($subject:ident, $sector_sizes:expr, $can_run:expr => $($check:ident),*) => {
         $(#[test]
         fn $check() {
-            crate::run(crate::$check::check, &crate::$subject, &$sector_sizes);
+            if $can_run {
+                crate::run(crate::$check::check, &crate::$subject, &$sector_sizes);
+            }
         })*
     };
 }
 
 conformance!(rocks, ROCKS, leftovers);
 
+fn has_fuse() -> bool {
+    let mount = mount::Mount::new(tree::Tree::new(512));
+    mount.inspect_err(|error| eprintln!("not tested: cannot mount with FUSE: {error}")).is_ok()
+}
+
 fn run(check: fn(&Subject, usize, u64), subject: &Subject, sector_sizes: &[usize]) {
-    if let Err(error) = mount::Mount::new(tree::Tree::new(512)) {
-        return eprintln!("not tested: cannot mount a FUSE file system: {error}");
-    }
     std::thread::scope(|scope| {
         for (index, &sector_bytes) in (0..).zip(sector_sizes) {
             scope.spawn(move || {
