@@ -1,13 +1,15 @@
 //! Founding a cluster a second time, with `init`, `readdress` or `force-recover`.
 
-use std::{fs, process::Stdio};
+use std::{fs, process::Stdio, time::Duration};
 
 use ledgerline_cli::local::{Plan, Signal};
 use ledgerline_client::Error;
 use ledgerline_protocol::{
     KeyRange,
-    status::{Distribution, NodeStatus, Role},
+    messages::storage::{Holding, Holdings},
+    status::{Distribution, NodeStatus, Role, Status},
 };
+use tokio::time::sleep;
 
 use crate::{Fixture, Outcome, command, eventually, increment, run};
 
@@ -33,7 +35,7 @@ async fn a_node_and_a_client_of_an_earlier_founding_are_refused() {
     let log = &fixture.cluster.nodes()[straggler].log_file;
     eventually(async {
         while !fs::read_to_string(log).unwrap().contains("the cluster was founded again") {
-            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+            sleep(Duration::from_millis(50)).await;
         }
     })
     .await;
@@ -103,6 +105,14 @@ async fn fork(count: usize, spares: usize) -> (Fixture, Vec<usize>, Vec<usize>) 
     nodes[1..].sort_by_key(|&node| logs.iter().all(|log| log.address != *address(node)));
     let (forced, dropped) = nodes.split_at(2);
     forced.iter().for_each(|&node| fixture.cluster.node(node).kill());
+    // A node with no log could have nothing that the forced history lacks, and would then join that.
+    let is_its_log = |it: &&NodeStatus| {
+        let is_at = |&node| it.info.process.address == fixture.cluster.plan().address(node);
+        dropped.iter().any(is_at) && it.roles.contains(&Role::Log)
+    };
+    let has_logs =
+        |it: &Status| it.nodes.iter().filter(is_its_log).count() >= dropped.len().max(4) - 1;
+    eventually(fixture.cluster.wait_for(has_logs)).await;
     fixture.shell("set who dropped").await.output();
     dropped.iter().for_each(|&node| fixture.cluster.node(node).kill());
     for &node in forced {
@@ -150,9 +160,9 @@ async fn a_dropped_history_that_boots_is_stopped_and_can_be_read_out_and_taken_b
 
 #[tokio::test]
 async fn a_history_is_neither_chosen_nor_read_out_while_one_of_its_nodes_is_frozen() {
-    let (mut fixture, _, dropped) = fork(6, 1).await;
+    let (mut fixture, _, dropped) = fork(7, 1).await;
     let old = history_that_is(&fixture, "superseded by").await;
-    // Only the sixth node may be neither a seed nor a coordinator.
+    // It is a seed, and at least three logs are left beside it.
     let frozen = *dropped.iter().min().unwrap();
     fixture.cluster.node(frozen).signal(Signal::STOP);
     let address = fixture.cluster.plan().address(frozen);
@@ -224,6 +234,14 @@ async fn keys_left(fixture: &Fixture) -> usize {
     fixture.shell("prefix k limit 1000").await.output().lines().count()
 }
 
+async fn await_sync(fixture: &Fixture) {
+    let database = fixture.cluster.database();
+    let dropped = database.run(|tx| tx.read_version()).await.unwrap().plus(2_000_000);
+    let has_synced =
+        |node: &NodeStatus| node.report.storage.iter().all(|it| it.durable.version > dropped);
+    eventually(fixture.cluster.wait_for(|it| it.nodes.iter().all(has_synced))).await;
+}
+
 /// Until the drop of a shard is durable, its former owner has it again after a restart.
 async fn lose_a_team_and_force_a_recovery() -> (Fixture, Outcome) {
     let mut fixture = Fixture::start(|plan| {
@@ -241,10 +259,7 @@ async fn lose_a_team_and_force_a_recovery() -> (Fixture, Outcome) {
     let is_at_rest = |map: &Distribution| map.shards > 20 && map.shards_moving == 0;
     eventually(fixture.cluster.wait_for(|it| it.distribution.iter().any(is_at_rest))).await;
     // By then each node has read its last assignment.
-    let dropped = database.run(|tx| tx.read_version()).await.unwrap().plus(2_000_000);
-    let has_synced =
-        |node: &NodeStatus| node.report.storage.iter().all(|it| it.durable.version > dropped);
-    eventually(fixture.cluster.wait_for(|it| it.nodes.iter().all(has_synced))).await;
+    await_sync(&fixture).await;
     // A team that holds some of those keys but not the shard map, and is not about to change.
     let team = eventually(async {
         loop {
@@ -261,6 +276,22 @@ async fn lose_a_team_and_force_a_recovery() -> (Fixture, Outcome) {
     .await;
     let is_in_team = |&node: &usize| team.contains(&fixture.cluster.nodes()[node].address);
     let doomed: Vec<_> = (0..5).filter(is_in_team).collect();
+    // A former owner keeps a shard until the gate lets it go, and would get it back.
+    let mut shards = database.run(|tx| tx.locations(KeyRange::USER)).await.unwrap();
+    shards.retain(|shard| shard.addresses.iter().all(|it| team.contains(it)));
+    for node in fixture.cluster.nodes().iter().filter(|it| !team.contains(&it.address)) {
+        let keeps_any = async || {
+            let report = database.rpc().call(&node.address, &Holdings::ALL).await.unwrap();
+            shards.iter().any(|shard| report.holding(&shard.range) != Holding::None)
+        };
+        eventually(async {
+            while keeps_any().await {
+                sleep(Duration::from_millis(100)).await
+            }
+        })
+        .await;
+    }
+    await_sync(&fixture).await;
     doomed.iter().for_each(|&node| fixture.cluster.node(node).kill());
     erase_and_restart(&mut fixture, &doomed).await;
     let names_the_cure = |why: &String| why.contains("empty disk") && !why.contains("No answer");
