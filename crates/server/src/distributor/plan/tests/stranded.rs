@@ -116,3 +116,25 @@ fn a_destination_that_only_waits_for_a_stranded_shard_is_not_reported() {
     model.run(1);
     assert!(model.summary().stranded_on.contains(&model.servers[newcomer].replica));
 }
+
+/// The shard is not stranded, since that destination reports it whole. The other one never arrives.
+#[test]
+fn a_move_is_not_called_off_while_a_destination_has_the_only_copy() {
+    let mut model = settled(3);
+    let machine = |model: &Model, index: usize| model.servers[index].replica.machine.clone();
+    (0..2).for_each(|_| model.add_server());
+    model.excluded = vec![machine(&model, 1), machine(&model, 2)];
+    let moving = (0..300).find_map(|_| {
+        model.step();
+        model.shards().into_iter().find(|shard| shard.destinations().count() == 2)
+    });
+    let begin = moving.unwrap().range.begin;
+    model.servers[4].deaf = true;
+    model.run(5);
+
+    (0..3).for_each(|index| model.kill(index));
+    model.run(5);
+    let shard = model.shards().into_iter().find(|it| it.range.begin == begin).unwrap();
+    assert!(shard.destinations().count() == 2 && !model.planner.is_stranded(&shard));
+    assert!(!model.planner.send(&begin, shard.owners), "the only copy was let go");
+}
