@@ -2,6 +2,68 @@
 
 **As it stands:** [docs/verdicts.md](../docs/verdicts.md) lists each promise and its check, and this page the runs, newest first. That page at 7f152596 has a verdict for each promise at 3cd6cf4 and at ffcb500, to which the marks below refer.
 
+## After the four rules
+
+No run lost an acknowledged commit that it had not given up, or gave a client a wrong answer. That says less than it may seem to: [the review of the rules](four-rules-review.md) and the simulator's
+mistakes found bugs in the same builds that no run here has the trigger for, and [mounting-hides-logs](bugs/mounting-hides-logs.md) is one of them. The runs shared 32 cores with other work, so there is none on a quiet machine.
+
+`ledgerline-faults` ran with `--rate 400 --clients 50 --keys 10000 --backup`, in two shapes. Each run ended with three restores, and kept every promise:
+
+- *Eight:* `--machines 8 --pipeline-machines 5 --nodes-per-machine 1 --faults force-recover,readdress,replace,declare-lost,declare-living,rejoin,power-cut,power-loss,old-disks,empty-disks,old-logs,empty-logs,flipped-bits`
+- *Zones:* `--machines 6 --nodes-per-machine 2 --zones 3 --tls --held-feed --s3-server moto_server --faults zone-loss,store-outage,storm,renew-certificates,question-status,partition,kill,power-cut,old-disks,empty-disks,full-disks,failed-disks,operate,take-status-at-its-word,flipped-bits`
+
+| build | shape | seed | seconds | load | faults | commits | gets and scans compared | longest pause where one of 10 s is promised |
+|---|---|---|---|---|---|---|---|---|
+| 1cbdafb0 | eight | 371916841 | 480 | 42 to 114 | 70 | 105,694 | 271,734 | 0.23 s |
+| 1cbdafb0 | zones | 109918727 | 480 | 42 to 101 | 47 | 133,342 | 347,174 | 0.88 s |
+
+In the second, the feed was told that it was too far behind for 12,134 commits. The checker allows that once a hold is broken, and the run filled all disks, which breaks one. Its record was not kept, so the cause was not confirmed.
+
+**The scenarios at 1cbdafb0** ran once each, with these seeds, at a load of 42 to 121. These held: `application` 484326227, `backup-turns` 236936813, `calm` 474881329, `damage` 1055914621, `details` 31444254, `disks` 115412674, `dropped-history` 119638516, `leaps` 486572542, `lost-shards` 559196204, `moved-disk` 1038304737, `no-quorum` 245771019, `old-logs` 453919302, `restore-beside` 546319883, `restore-twice` 404180895, `returning-history` 29800111, `rot` 671326765, `salvage` 1000598903, `stop-and-restart` 136956994, `swapped-stores` 454002105, `tools` 765514797, `truth` 27793996, `unmounted` 530504066.
+`calm` ran with `--plant`, and all ten were caught. `stop-and-restart` began on the real build of 7f152596.
+
+**Three failed P3, by a fault of the checker:** `exclude` 150217851, `exclude-logs` 380604529 and `exclude-backup` 648726729, on five commits in all.
+In the three that were traced, a scan's end selector counted onwards, and another transaction wrote between the scan's last row and the key that the selector picks. No answer had changed in any of the five.
+Since 3a9b3a0c the client does not conflict on that gap, and FoundationDB's `addConflictRange` for ranges ends at the last row too. The model was corrected in 1d11f8f9. The same three records then passed, and were not made again.
+
+The first run of the new `stop-and-restart`, with seed 196048572, failed O1: `status` was healthy while nothing committed. Its only clients were then those of the old release, which are refused. It now starts the new ones first.
+
+**Not run:** the other scenarios, among them all those on load and links, and `upgrade` and `two-releases`, which need a second release of protocol 11 or later.
+
+### The changes to fault tests, read a second time
+
+These are all changes since 7f152596 that removed or altered a line of a story, a fault, a scenario, a mutant or a test of failures. A verdict is by reading, unless it says otherwise.
+
+| commit | what changed | verdict |
+|---|---|---|
+| a411ac11, acabad72 | `10min` for `10m`, and `--yes` for expiries | As strict |
+| 21bb4111 | Five mutants of deleted code went, and five followed their lines | As strict: no node of protocol 9 can join, which `upgrades.rs` demands |
+| 21bb4111 | `check_earlier` asked only that an old sample decodes | **Weaker:** a decoder that dropped a field passed. Restored in ebffc8e1, where every byte must matter. Seen to fail with such a decoder |
+| a1a94990 | The stories of protocol 9 play 11 beside 12. Ten tests went | **Weaker in two places:** nothing else put an old disk into the log of a held commit, or demanded that `status` name exactly the damaged logs. Restored in 513033a6. The rest has its counterparts. Two `batches_that_old_logs` stories no longer assert their precondition, so they may miss their trigger. A third still asserts a trim point of zero |
+| 074b0d43 | The planner's model finishes a copy only while it has a source | Stricter. No assertion changed |
+| 3fe7461b, fc4bf4d5, 979c9825, 04eb5343, f00ed2b9, bc9237fd | A renamed request, and mutants that follow their lines | As strict |
+| 24ace3ba | Exact verdicts on signs of life, `--yes`, and a known issue that now passes | Stricter |
+| 8d23b87f | `--assume-gone` overrules a node of another founding | **Weaker:** no test was left in which it must not overrule an answer. Restored in d0c25e49, and moved unchanged in f56bd784 |
+| 24eed67a | A stale entry is looked for in the index's rows | As strict |
+| 114d662f | Two tests of wrong clocks want a refusal where they wanted an answer | As strict on wrong answers, and the random mixture lost its exemption. `restore --time` now answers for fewer times |
+| 3a9b3a0c | A bad cluster file fails the first transaction. The client's model counts a far selector on the page's rows | As strict: both follow FoundationDB |
+| 5b4abbf1, 90d64a6c, 477bcca5, 831ea315 | `--yes`, a time with an offset, a shared lock, and more words in a refusal | As strict or stricter |
+| 7d01dd60 | A hold must outlast 300 recoveries, where 100 had to break it | Stricter |
+| 37be6a22, 17fdeb6b | Logs that move lose the new hints to who they were | As strict: without that, the triggers would have gone |
+| 8b0dc289 | Six mutants followed their lines, and two now remove two guards | Three were run, and are caught. **`shards-last-destination-dropped` was weaker:** it was caught only for its second guard, and without its own no test of last copies or of the planner failed. It has its one guard again, and a test that was seen to catch it |
+| f01d6d3b, 6cf39e99 | Stories lose a store's header instead of the folder's files. A bare store is refused | As strict. The refusal of a bare store of format 1 no longer names the import |
+| 1f6bdb69 | Five tests of the engine's quarantine went with its methods. Mutants were aimed at the header | As strict, by `foreign_stores.rs` and the tests of `Place`, **but for X26:** `identity-copied-label-believed` was aimed at another rule, and the inquiry that it guarded was gone. 6ad61af7 brought that back, with a story. That mutant and `history-store-stays-inherited` were run, and are caught |
+| 0f251f83 | The former owner's test has one outcome, where it had three | Stricter |
+| 51fa7f7c, 67899c05, 1cbdafb0 | Mutants were aimed at the gate | Each still removes the rule that it names |
+| 774a5189 | A story of a known issue restarts the nodes, and allows 10 s for 2 | Right: it had not reached its bug, and 10 s is the promise |
+| 369ac7cd, 28310732, 35873c0e | Tests wait for the state that they assume | As strict. Each reaches its trigger more surely |
+| fa2312e6, c093c919, 6a8ead85 | Shared setups, and the simulator's way past the test of life | As strict |
+| d9c9640a | Nodes with dropped commits are told the plan, since a late one now stays out | As strict, with every check as before. Late nodes have new stories in `supersession.rs` |
+| 242a3915 | No store is corrupted on a node that has never joined | As strict: the fault made up a store |
+| bcb3ee3a | Seeds draw an operator's mistakes | Stricter: the storm and its audit are as before. `empty-folders` fails on 5 seeds of 300 and is not drawn, and the suite's twelve seeds of it pass, so no test is expected to fail for that bug |
+| 49e4539f, add4a2f9 | Three tests of the engine on ext4 became one of conformance | As strict, with as many cuts and more fills, on a smaller store |
+| f38b509f, 1d11f8f9 | `old-logs` takes `status` at its word, and the model of conflicts above | Made in this check, so another reader judged them: as strict |
+
 ## Up to ffcb500
 
 **At 3cd6cf4,** the verdicts combine the scenarios with reviews of the code. `ledgerline-faults` ran once with each of these:
