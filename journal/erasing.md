@@ -68,7 +68,7 @@ A drop now takes two reads of the map and one request to each of the shard's nod
 | 400 MB, seeds 1 to 4 | 62, 57, 64, 61 | 56, 62, 61, 56 | 61.0 and 58.8 |
 | 100 MB, seeds 1 to 8 | 56, 49, 59, 57, 49, 43, 42, 42 | 47, 57, 56, 42, 40, 41, 42, 42 | 49.6 and 45.9 |
 
-The means are 4% and 8% lower, and single seeds differ by more than that either way. The newer build has the other changes of that day too. It was not measured on real processes.
+The means are 4% and 8% lower, and single seeds differ by more than that either way. The newer build has the other changes of that day too. [On real processes](four-rules-cost.md), a load in key order is about 8% slower, and one at random no slower.
 
 ## Options
 

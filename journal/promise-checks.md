@@ -169,7 +169,7 @@ Those without a mark ran at ffcb500, and held unless they say otherwise. The fig
 
 *Reproducers* are scripts that first showed a bug on real processes. They are not in this tree, and last ran at 39c3c95.
 
-**The slow return of p99** in [the results](../docs/results.md), 3.25 and 3.5 s after a sequencer was killed, breaks no promise on this list. That figure is the end of the *last* quarter second with a p99 of over 25 ms, and the benchmark starts the node again after 3 s.
+**The slow return of p99** in [the timed runs](four-rules-cost.md), 3.25 and 3.5 s after a sequencer was killed, breaks no promise on this list. That figure is the end of the *last* quarter second with a p99 of over 25 ms, and the benchmark starts the node again after 3 s.
 So by reading, those two runs had a slow quarter second when the node came back, and need not have been slow in between. Why that quarter second was slow is not known. Nine runs at de3fcf1, with the node away for 3 or 6 s, could not show it, since on these cores the p99 was 54 ms to 2.4 s with no fault at all. Each had one recovery, a gap in commits of at most 0.2 s, and no error.
 
 **Earlier checks,** of 7920f18, 2b590f4, ce14c02, dcbc1ea, 9d21692, 757c67b and de3fcf1, are in this page's history. Some of their results still matter:
