@@ -75,7 +75,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     eprintln!("loaded in {:.1} s, and spread in {:.1?}", report.load_seconds, rig.settle().await);
 
     for pace in steps.paces() {
-        let step = steps.measure(&rig, &clients, pace).await?;
+        let step = steps.measure(&rig, &clients, pace, |_| ()).await?;
         match json {
             true => eprint!("{}", step.display("save")),
             false => print!("{}", step.display("save")),
@@ -97,13 +97,21 @@ impl Steps {
         open.chain(self.clients.iter().map(|&clients| Pace::Closed { clients }))
     }
 
-    pub async fn measure(&self, rig: &Rig, clients: &Clients, pace: Pace) -> Result<Step> {
+    /// `observe` sees every sample, of the warm-up too, with times that count from the Unix epoch.
+    pub async fn measure(
+        &self,
+        rig: &Rig,
+        clients: &Clients,
+        pace: Pace,
+        mut observe: impl FnMut(&Sample),
+    ) -> Result<Step> {
         let window = *self.warm_up..*self.warm_up + *self.length;
         let mut tally = Tally::new(clients.kinds, window.clone(), Duration::from_secs(1));
         let (mut step, start) = (Step::new(pace), unix_time());
         let elapsed = || unix_time().saturating_sub(start);
         let mut collect = || {
             for sample in clients.take_samples() {
+                observe(&sample);
                 tally.record(Sample { finished: sample.finished.saturating_sub(start), ..sample });
             }
             while let Some(interval) = tally.close_interval(elapsed().saturating_sub(SAMPLE_DELAY))

@@ -1,7 +1,9 @@
 //! The main job as users get it: a real round trip, and several times more data than memory.
 
 mod cgroup;
+mod device;
 mod disks;
+mod tails;
 
 use std::{
     fs,
@@ -13,13 +15,16 @@ use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use cgroup::MemoryLimit;
 use clap::Args;
+use device::Device;
 use disks::Watch;
 use ledgerline_cli::local::Plan;
+use ledgerline_loadgen::{report::Step, unix_time};
 use ledgerline_protocol::limits::COPIES;
 use ledgerline_runtime::race;
 use ledgerline_workloads::Pace;
 use rustix::fs::{Advice, fadvise};
 use serde::{Deserialize, Serialize};
+use tails::Tails;
 use tokio::time::sleep;
 
 use crate::{
@@ -78,7 +83,11 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     for pace in arguments.steps.paces() {
         let mut watch = Watch::default();
         let watching = watch.keep_up(&rig, *arguments.steps.warm_up);
-        let step = race(arguments.steps.measure(&rig, &clients, pace), watching).await?;
+        let start = unix_time() + *arguments.steps.warm_up;
+        let (mut device, mut tails) = (Device::default(), Tails::new(clients.kinds, start));
+        let watching = race(watching, device.keep_up(&rig.plan().dir, start));
+        let measuring = arguments.steps.measure(&rig, &clients, pace, |it| tails.record(it));
+        let step = race(measuring, watching).await?;
         println!("{}  {watch}", step.display("save"));
         let kind = |name| step.kinds.get(name).map(|it| [it.p50_ms, it.p99_ms, it.p999_ms]);
         summary.push(format!(
@@ -92,6 +101,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             watch.write_amplification(),
             watch.space_amplification,
         ));
+        summary.push(describe_costs(&step, &device));
+        summary.extend(describe_pauses(&device, &tails));
     }
     if !arguments.no_audit {
         clients.audit().await?;
@@ -102,6 +113,36 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     println!("\n{}", summary.join("\n"));
     println!("the largest node peaked at {} of its {}", ByteSize(peak), ByteSize(budget));
     Ok(())
+}
+
+fn describe_costs(step: &Step, device: &Device) -> String {
+    let cpu_micros = 1e6 / step.cpu.per_server_cpu_second.unwrap_or(f64::NAN);
+    let disk = match device.cost_per_save(step.seconds, step.rate) {
+        Some(cost) => format!(
+            ", {:.2} disk requests and {:.1} kB written",
+            cost.requests,
+            cost.written_bytes / 1e3
+        ),
+        None => ". The disk was not measured: that takes a second, and a device in /proc/diskstats"
+            .into(),
+    };
+    format!("  a save costs {cpu_micros:.0} µs of server CPU{disk}")
+}
+
+fn describe_pauses(device: &Device, tails: &Tails) -> Vec<String> {
+    let Some(usual_ms) = device.usual_request_ms() else { return Vec::new() };
+    let pauses = device.pauses();
+    let paused = Vec::from_iter(pauses.iter().map(|pause| pause.seconds.clone()));
+    let seconds = paused.iter().cloned().flatten().count();
+    let mut lines = vec![format!(
+        "  the disk usually took {usual_ms:.2} ms a request, and paused in {seconds} s"
+    )];
+    if !pauses.is_empty() {
+        lines.extend(pauses.iter().map(|pause| format!("    {pause}")));
+        let [save, sync] = ["save", "sync"].map(|kind| tails.without(kind, &paused));
+        lines.push(format!("  without those seconds, p99, p99.9 ms: save {save}, sync {sync}"));
+    }
+    lines
 }
 
 /// What an earlier run has left there would not count against the limit.
