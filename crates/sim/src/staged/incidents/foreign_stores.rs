@@ -36,6 +36,14 @@ fn disk_of_another_cluster() -> DiskImage {
     image.take()
 }
 
+/// Gives the node's label the name that 7f152596 gave it, and returns that.
+pub(super) fn label_as_before_the_upgrade(node: &Node) -> String {
+    let label = node.drive.borrow().file_names("founding-").remove(0);
+    let old = label.trim_end_matches("-with-headers");
+    node.drive.borrow().rename_file(&label, old);
+    old.into()
+}
+
 #[test]
 fn a_store_of_another_cluster_is_neither_served_nor_erased() {
     for has_identity in [true, false] {
@@ -100,8 +108,7 @@ fn a_node_takes_its_own_store_again_after_a_start_under_a_wrong_label() {
 fn a_store_without_a_header_does_not_get_the_id_of_a_running_node_from_its_label() {
     with_owners_and_spares(async |cluster, story, owners, spares| {
         let (node, neighbour) = (&owners[0].nodes[0], &spares[0].nodes[0]);
-        let [own, copied] =
-            [node, neighbour].map(|it| it.drive.borrow().file_names("founding-").remove(0));
+        let [own, copied] = [node, neighbour].map(|it| label_as_before_the_upgrade(it));
         owners[1..].iter().for_each(|owner| cluster.destroy(owner));
         cluster.take_down(node);
         node.drive.borrow().remove_files("identity.");
@@ -301,7 +308,7 @@ fn stores_without_headers_are_adopted_whenever_the_power_fails() {
         let node = &owners[0].nodes[0];
         owners[1..].iter().for_each(|owner| cluster.destroy(owner));
         cluster.take_down(node);
-        let label = node.drive.borrow().file_names("founding-").remove(0);
+        let label = label_as_before_the_upgrade(node);
         let owner_file = format!("cluster-{}", label.split_once("-of-").unwrap().1);
         let image = node.drive.borrow().image();
         node.drive.borrow().add_to_quarantine(&image);
@@ -354,6 +361,7 @@ fn a_store_is_read_although_its_disk_has_no_room_for_its_first_header() {
             disk.open(name).await.unwrap().write(8, "rubbish".into()).await.unwrap();
         }
         node.drive.borrow().remove_headers(&[]);
+        label_as_before_the_upgrade(node);
         node.drive.borrow().set_trouble(Some(DiskTrouble::Full(0)));
         cluster.bring_up(node);
         expect_row(story).await;
