@@ -3,6 +3,7 @@
 //! The identity's twin files say so, and both can be damaged. So the *name* of an empty file, the
 //! label, repeats the cluster, the founding and the node id, and each store has a header of its own.
 //! A node that has lost its identity goes on as the node of its stores, unless the label contradicts them.
+//! The label also says whether the stores have had headers, so that such a node does not adopt a second time.
 //! With no store it is a new node, and with no label either it must hold no data at all.
 
 use std::{io, sync::Arc};
@@ -25,6 +26,8 @@ use crate::{
 
 const LABEL_PREFIX: &str = "founding-";
 const NODE_INFIX: &str = "-node-";
+/// Ends the label if [`Identity::has_adopted_stores`]. No earlier release wrote it.
+const ADOPTED_SUFFIX: &str = "-with-headers";
 /// Files of 7f152596, whose job a store's header does now.
 const OLD_MARK_PREFIX: &str = "inherited-";
 
@@ -62,8 +65,9 @@ impl Identity {
         let is_saved = saved.is_some();
         let mut identity = saved.unwrap_or_else(|| {
             let node = NodeId(runtime.random());
-            let (founding, cluster_state, stopped_by, contacts, has_adopted_stores) =
-                Default::default();
+            let (founding, cluster_state, stopped_by, contacts) = Default::default();
+            let has_adopted_stores =
+                names.iter().any(|it| it.starts_with(LABEL_PREFIX) && it.ends_with(ADOPTED_SUFFIX));
             Self {
                 cluster: expected,
                 founding,
@@ -190,8 +194,9 @@ impl Identity {
 
     async fn replace_labels(&self, disk: &dyn Disk, names: &[String]) -> io::Result<()> {
         let Some(founding) = self.founding else { return Ok(()) };
-        let label =
-            format!("{LABEL_PREFIX}{founding}-of-{}{NODE_INFIX}{}", self.cluster, self.node);
+        let Self { cluster, node, .. } = self;
+        let suffix = if self.has_adopted_stores { ADOPTED_SUFFIX } else { "" };
+        let label = format!("{LABEL_PREFIX}{founding}-of-{cluster}{NODE_INFIX}{node}{suffix}");
         let old = Vec::from_iter(names.iter().filter(|name| parse_label(name).is_some()));
         if old.is_empty() {
             disk.create(&label).await?;
@@ -212,7 +217,7 @@ fn parse_label(name: &str) -> Option<(ClusterId, FoundingId)> {
 
 fn labelled_node(name: &str) -> Option<NodeId> {
     let (_, node) = name.strip_prefix(LABEL_PREFIX)?.split_once(NODE_INFIX)?;
-    u64::from_str_radix(node, 16).ok().map(NodeId)
+    u64::from_str_radix(node.trim_end_matches(ADOPTED_SUFFIX), 16).ok().map(NodeId)
 }
 
 /// What the stores say of a node that has lost its identity.

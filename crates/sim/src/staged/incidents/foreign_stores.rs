@@ -350,6 +350,43 @@ fn after_the_upgrade_a_store_without_a_header_is_adopted_only_on_an_operators_wo
     });
 }
 
+/// The logs no longer reach back to the foreign store, so they cannot tell it from an outdated one.
+#[test]
+fn an_upgraded_node_that_loses_its_identity_adopts_no_store_without_a_header() {
+    for was_upgraded in [false, true] {
+        let foreign = disk_of_another_cluster();
+        with_owners_and_spares(async move |cluster, story, owners, _| {
+            let node = &owners[0].nodes[0];
+            for _ in 0..1000 {
+                set_row(&story.operator.database, "yes").await;
+            }
+            cluster.sleep(TIME_LIMIT).await;
+            cluster.take_down(node);
+            // Otherwise this release has made the folder.
+            if was_upgraded {
+                node.drive.borrow().remove_files("identity.");
+                node.drive.borrow().remove_headers(&[]);
+                label_as_before_the_upgrade(node);
+                cluster.bring_up(node);
+                cluster.sleep(5 * SECOND).await;
+                cluster.take_down(node);
+                assert!(node.drive.borrow().disowned_stores().is_empty(), "disowned its own");
+            }
+            node.drive.borrow().remove_files("identity.");
+            node.drive.borrow_mut().replace_stores(&foreign);
+            node.drive.borrow().remove_headers(&[]);
+            cluster.bring_up(node);
+            assert_never_serves_theirs(cluster, &story.operator.database, node).await;
+            story.heal().await.unwrap();
+            cluster.sleep(TIME_LIMIT).await;
+            cluster.take_down(node);
+            let rows = rows_on(node, "kept").await;
+            assert!(rows.contains(&b"theirs".into()), "erased a foreign row");
+            assert_eq!(node.drive.borrow().disowned_stores().len(), 1);
+        });
+    }
+}
+
 #[test]
 fn a_store_is_read_although_its_disk_has_no_room_for_its_first_header() {
     with_owners_and_spares(async |cluster, story, owners, _| {
