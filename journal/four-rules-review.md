@@ -15,9 +15,9 @@ The disks were in memory, and a "power cut" was `kill -9` of every node, so unsy
 | 4 | `history choose`, while three machines of that history are frozen | It declared their logs lost, with no test of life | [fixed](bugs/choose-skips-test-of-life.md) |
 | 1 | A second loss of the quorum, while only superseded nodes of the cluster file answer | `force-recover` said that it was not needed, and `status` advised `init` | [fixed](bugs/superseded-seeds-hide-history.md) |
 | 2 | A person's folder `storage/trash` | It was erased at the next start | [fixed](bugs/operators-copy-discarded.md) |
-| 1 | A node loses both identity files after the upgrade, and is given another cluster's `live` from before it, without its `owner-…` file | It took itself for upgrading, and adopted the store. That was never served, but erased | open: it takes three faults, and the folder is then just what an upgrade finds |
+| 1 | A node loses both identity files after the upgrade, and is given another cluster's `live` from before it, without its `owner-…` file | It took itself for upgrading, and adopted the store. That was never served, but erased | [fixed](bugs/upgraded-twice.md) |
 
-Each case that is called fixed was run again on real processes, and held.
+The first five were run again on real processes, and held. The last has a story in the simulator.
 A check of the promises also found that a node without identity and headers took the id of a running node from a copied label. The inquiry that refused this is back.
 
 ## What held

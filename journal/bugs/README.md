@@ -242,6 +242,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [unread-tail-dropped](unread-tail-dropped.md) | A recovery dropped the last commits if three logs were blank or could not read them at their start | fixed |
 | [unreadable-key-stops-replicas](unreadable-key-stops-replicas.md) | If no replica could ever read a key that was added to, they stopped serving their other keys too | fixed |
 | [until-leaves-hold](until-leaves-hold.md) | `changes --until --hold` did not move the hold, so a periodic reader lost changes | fixed |
+| [upgraded-twice](upgraded-twice.md) | An upgraded node that lost its identity adopted a foreign store without a header, and erased it | fixed |
 | [vital-zones-empty](vital-zones-empty.md) | Without a controller, `vital_zones` said that any zone could be lost | fixed |
 | [wait-gives-up](wait-gives-up.md) | `status --wait` could fail, or print DEGRADED, after its wait had succeeded | fixed |
 | [watch-herd](watch-herd.md) | Many watches of one large value became polling | fixed |
