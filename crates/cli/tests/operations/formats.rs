@@ -178,6 +178,8 @@ async fn a_log_or_a_register_without_its_identity_is_refused() {
 #[tokio::test]
 async fn a_labelled_folder_whose_identity_is_damaged_serves_only_its_own_cluster() {
     let (plan, _dir) = last_release();
+    // Without an identity the node asks its seeds, where another test may run a node with its id.
+    let _addresses = lock_addresses("3cd6cf4-cluster").await;
     let folder = plan.data_dir(0);
     let run_until = async |is_done: &dyn Fn() -> bool| {
         let mut node = command(&plan.argv(0)[1..]).stderr(Stdio::null()).spawn().unwrap();
