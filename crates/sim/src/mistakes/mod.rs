@@ -34,6 +34,7 @@ use crate::{
     faults::FaultInjector,
     model::{History, Row},
     story::{Story, TIME_LIMIT},
+    untested,
     world::SimRng,
 };
 
@@ -105,6 +106,7 @@ impl Stage<'_> {
 
     async fn make(&self, mistake: impl Future<Output = Result<(), String>>) -> Result<(), String> {
         self.story.heal().await?;
+        self.replace_destroyed_coordinators().await?;
         // Corruption that nobody has read would be one failure more than the mistake allows for.
         if self.cluster.nodes().iter().any(|node| node.drive.borrow().has_corrupt_store()) {
             probe("mistake: left out, since a store is corrupt");
@@ -118,6 +120,32 @@ impl Stage<'_> {
         self.cluster.set_seeds(&Vec::from_iter(added.chain(seeds)));
         tracing::info!(mistake = ?self.cluster.scenario.mistake, "MISTAKE");
         self.story.within(MISTAKE_LIMIT, "get over a mistake", Box::pin(mistake)).await?
+    }
+
+    /// A coordinator on a destroyed machine would be one failure more than the mistake allows for:
+    /// `readdress`, for one, needs every coordinator's disk. Healing overlooks such a coordinator if
+    /// the controller has never heard from it, and too few machines are left to survive more without it.
+    async fn replace_destroyed_coordinators(&self) -> Result<(), String> {
+        let (cluster, database) = (self.cluster, &self.story.operator.database);
+        let destroyed_coordinator = || {
+            let view = database.view().get()?;
+            let members = &view.cluster_state.coordinators.members;
+            cluster
+                .destroyed_machines()
+                .into_iter()
+                .find(|machine| members.iter().any(|it| it.machine == machine.name))
+        };
+        if destroyed_coordinator().is_none() {
+            return Ok(());
+        }
+        let obstacle = async || {
+            let Some(machine) = destroyed_coordinator() else { return Ok(None) };
+            machine.is_given_up.set(true);
+            _ = untested::declare_lost(database.rpc(), &cluster.file(), machine.name.clone()).await;
+            Ok(Some(format!("{machine:?} is still a coordinator")))
+        };
+        self.story.eventually("replace a coordinator that was declared lost", obstacle).await?;
+        self.story.heal().await
     }
 
     fn rng(&self) -> &SimRng {
