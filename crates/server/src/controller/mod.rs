@@ -35,6 +35,7 @@ mod retired;
 mod roster;
 mod shape;
 mod short_teams;
+mod stand_ins;
 mod state;
 mod status;
 mod succession;

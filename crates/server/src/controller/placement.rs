@@ -83,6 +83,7 @@ impl Placement {
         let incumbents = cluster_state.generation.iter().flat_map(Generation::processes);
         let incumbents: BTreeSet<_> = incumbents.collect();
         let mut assignment = Assignment::new(roster, controller, &incumbents);
+        assignment.stand_ins.extend(roster.possible_stand_ins(cluster_state));
         let drawbacks = |member: &Member| Drawbacks {
             is_draining: member.is_draining(&cluster_state.configuration),
             is_low_on_disk: false,
@@ -309,9 +310,13 @@ impl<'a> Assignment<'a> {
                 members.extend(suits.then(|| member.info.clone()));
                 suits
             });
-            let mut members = Vec::<NodeInfo>::new();
-            let team = spread.or_else(|| {
-                self.assign(COPIES, &rank, |member| {
+            // Two stand-ins may have taken the only machines that have other nodes. Then those go first.
+            let mut unspread = |are_stand_ins_last: bool| {
+                let is_last =
+                    |it: &Member| are_stand_ins_last && stand_ins.contains(&it.process().address);
+                let rank = |member: &Member, roles| (is_last(member), rank(member, roles));
+                let mut members = Vec::<NodeInfo>::new();
+                self.assign(COPIES, rank, |member| {
                     let suits = is_free(member)
                         && (teams.is_empty() || is_spare(member))
                         && members.iter().all(|it| it.process.machine != member.process().machine)
@@ -319,7 +324,8 @@ impl<'a> Assignment<'a> {
                     members.extend(suits.then(|| member.info.clone()));
                     suits
                 })
-            });
+            };
+            let team = spread.or_else(|| unspread(false)).or_else(|| unspread(true));
             match team {
                 Some(team) => teams.push(team),
                 None if teams.is_empty() => return None,

@@ -435,17 +435,6 @@ impl Roster {
         self.members().filter(|member| member.is_up())
     }
 
-    /// The nodes that run where the owners of a shard without a copy were. Their volumes may only be
-    /// unmounted, and mounting those would hide all that these nodes have written.
-    pub fn stand_ins(&self) -> BTreeSet<&Address> {
-        let is_up = |owner: &Replica| {
-            self.get(&owner.address).is_some_and(|it| it.is_up() && it.info.id == owner.node)
-        };
-        let lost = self.owners.iter().filter(|team| !team.iter().any(is_up));
-        let inherited = self.inherited_stand_ins.iter().filter(|_| self.owners.is_empty());
-        lost.flatten().map(|owner| &owner.address).chain(inherited).collect()
-    }
-
     pub fn health(&self, process: &Process) -> Health {
         match self.members.get(&process.address) {
             Some(member) if member.is_up() && member.process() == process => Health::Up,

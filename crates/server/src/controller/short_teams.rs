@@ -82,7 +82,13 @@ impl Controller {
                 expected.push(member);
             }
         }
-        let may_be_asked = |node: &&NodeStatus| may_recruit && !is_excluded(status, node);
+        // A stand-in could take the place of the only log that no volume will hide.
+        let stand_ins = self.view.read(|view| view.stand_ins.clone());
+        let may_be_asked = |node: &&NodeStatus| {
+            may_recruit
+                && !is_excluded(status, node)
+                && !stand_ins.contains(&node.info.process.address)
+        };
         let mut others = Vec::from_iter(outsiders(redundancy, team).filter(may_be_asked));
         for _ in 0..ASKED_MAX {
             let machines = BTreeSet::from_iter(expected.iter().map(|it| &it.info.process.machine));

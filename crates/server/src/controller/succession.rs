@@ -31,6 +31,8 @@ enum Preference {
     /// It has been unable to vote for longer than `replace_after`.
     Unfit,
     SpareWithProblem,
+    /// Mounting a volume may take its votes away, along with those of two others.
+    StandIn,
 }
 
 impl Preference {
@@ -72,8 +74,10 @@ impl Controller {
         }
         let unfit = candidates.iter().filter(|(preference, _)| *preference == Preference::Unfit);
         let unfit: Vec<_> = unfit.map(|(_, process)| &process.machine).collect();
+        let stand_ins = roster.stand_ins();
         for spare in roster.up().filter(|member| could_vote(member)) {
             let preference = match spare.problem {
+                _ if stand_ins.contains(&spare.process().address) => Preference::StandIn,
                 Some(_) => Preference::SpareWithProblem,
                 None if unfit.contains(&&spare.process().machine) => Preference::SpareBesideUnfit,
                 None => Preference::Spare,
@@ -117,7 +121,11 @@ impl Controller {
         let voters = candidates.iter().filter(|(it, _)| it.can_vote());
         // Three coordinators survive no failure, so more are added without waiting.
         let is_urgent = old.len() == COPIES && candidates.len() > COPIES;
-        (voters.count() >= COPIES && (is_urgent || roster.has_settled(now)))
+        // To be appointed would pass for proof that a node is no stand-in.
+        let doubtful = roster.possible_stand_ins(cluster_state);
+        let may_appoint = candidates.iter().all(|(_, it)| !doubtful.contains(&it.address))
+            || self.host.lost.read(|lost| lost.depletes(cluster_state));
+        (voters.count() >= COPIES && (is_urgent || may_appoint && roster.has_settled(now)))
             .then(|| candidates.into_iter().map(|(_, it)| (it.clone(), disk_of(it))).collect())
     }
 

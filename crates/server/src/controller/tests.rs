@@ -139,6 +139,23 @@ fn every_team_spans_three_machines_and_no_log_is_in_two() {
     assert_eq!(logs.len(), teams.concat().len());
 }
 
+/// Nodes 0 to 2 were logs in the oldest set. Nothing is known of the others.
+#[test]
+fn a_controller_that_knows_no_owners_gives_no_team_three_unknown_nodes() {
+    let state = ClusterState { retired: vec![logs(1)], ..cluster_state(Configuration::default()) };
+    // In the second cluster, the third machine has only an unknown node.
+    for machines in [&[0, 1, 2, 3, 4, 5, 6][..], &[0, 1, 1, 0, 1, 2]] {
+        let (mut roster, now) = (Roster::default(), Instant::default());
+        for (node, &machine) in (0..).zip(machines) {
+            let class = if node < 3 { NodeClass::Storage } else { NodeClass::Any };
+            roster.hear(heartbeat(process(node, machine), class), now);
+        }
+        for team in place_at(&roster, &state, now).expect("there is a safe team").teams {
+            assert!(team.iter().filter(|log| log.boot.0 >= 3).count() < 3, "{team:?}");
+        }
+    }
+}
+
 #[test]
 fn a_blamed_node_is_avoided() {
     let mut roster = roster(5, 5);
