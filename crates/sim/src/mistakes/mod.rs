@@ -67,8 +67,8 @@ pub enum Mistake {
 impl Mistake {
     pub fn draw(rng: &SimRng) -> Option<Self> {
         use Mistake::*;
-        // Known issue: mounting-hides-logs. `EmptyFolders` fails in one seed of 60, so only `--mistake` plays it.
-        let drawn = [BlankStores, Misplaced, DeclaredLost, Clone, WriteOff, Keeper, Forced];
+        let drawn =
+            [BlankStores, EmptyFolders, Misplaced, DeclaredLost, Clone, WriteOff, Keeper, Forced];
         rng.chance(CHANCE).then(|| rng.pick(&drawn))
     }
 }
