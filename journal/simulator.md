@@ -133,7 +133,7 @@ It is drawn from a generator of its own, so each seed's storm is as before. It b
 | mistake | what must hold |
 |---|---|
 | `blank-stores`: a shard's owners run without their stores, which return | the model's audit |
-| `empty-folders`: the same with whole folders. Not drawn yet: [mounting-hides-logs](bugs/mounting-hides-logs.md) | the model's audit |
+| `empty-folders`: the same with whole folders | the model's audit |
 | `misplaced`: the store or log of another node, cluster or clone | the audit, with direct reads of the takers; foreign rows and another cluster's segments stay on disk |
 | `declared-lost`: a machine that is off, stopped, frozen or cut off | only a stopped one passes for stopped; the audit, after a wrong word |
 | `clone`: copies of all disks, fenced until they are readdressed | the audit; the clone keeps serving its own rows alone |

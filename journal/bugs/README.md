@@ -13,7 +13,6 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [every-node-starved](every-node-starved.md) | Nothing commits while every node gets a processor only once in a second or two | open |
 | [full-queue-taken-for-loss](full-queue-taken-for-loss.md) | On narrow links with short queues, large commits got a sound node taken for lossy. Rarely, they still do | partly fixed |
 | [hidden-crowd](hidden-crowd.md) | Many nodes that cannot see that they share cores may keep losing their controller | open |
-| [mounting-hides-logs](mounting-hides-logs.md) | Nodes on empty data folders became logs, whose commits the returning volumes hid | partly fixed |
 | [large-commits-outrun-storage](large-commits-outrun-storage.md) | Many writers of large commits kept storage so far behind that no read was served. A sudden flood still can, and so can smaller commits if storage is slow | partly fixed |
 | [largest-commit-has-no-margin](largest-commit-has-no-margin.md) | On a narrow network with overbooked cores, the largest commit can be too old on every attempt | open |
 | [lossy-verdict-is-late](lossy-verdict-is-late.md) | A log that lost packets could keep its role for over five seconds. Rarely, it still does | partly fixed |
@@ -21,6 +20,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [read-errors-stop-commits](read-errors-stop-commits.md) | A recovery waits while storage cannot read its disk on nearly every machine, although the logs can write | open |
 | [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | partly fixed |
 | [small-commits-slow-hot-key](small-commits-slow-hot-key.md) | A flood of commits that are just too small to be paced slows those who share a hot key | open |
+| [mounting-hides-logs](mounting-hides-logs.md) | Nodes on empty data folders became logs, whose commits the returning volumes hid | fixed |
 | [superseded-seeds-hide-history](superseded-seeds-hide-history.md) | With only superseded seeds, `force-recover` refused a history that needed it, and `status` advised `init` | fixed |
 | [wide-conflicts-starve-writers](wide-conflicts-starve-writers.md) | Blind writes of a conflict range over others' keys kept nearly all their commits from succeeding | partly fixed |
 | [aborted-commits-memory](aborted-commits-memory.md) | Commits that lost a conflict took all four logs far past their memory | fixed |

@@ -1,18 +1,36 @@
 # mounting-hides-logs
 
-**As it stands:** partly fixed. Three nodes that run on empty data folders can still become the only logs of some commits, if the controller was one of them.
+**As it stands:** fixed. No team gets three logs on nodes that may be running in the place of a stranded shard's owners, whether or not the controller has heard from a distributor.
 
 **How it showed.** The simulator ran a shard's three owners on empty data folders, and then mounted their volumes together, as `status` asks. In 2 seeds of 200, with about half of them on whole folders,
 the cluster then said that three logs had come back without their data.
 
 **Cause.** The new nodes got no shards, but they were made logs. The stranded shard's commits are in the logs alone, so the mounts hid acknowledged commits. They are intact in the hidden folders.
 
-**Fix so far.** A node at the address of an owner of a shard without a copy is a *stand-in* (`Roster::stand_ins`). No team gets three, a team that has three is replaced at once, and the view hands the list to the next controller.
+**The first fix.** A node at the address of an owner of a shard without a copy is a *stand-in* (`controller/stand_ins.rs`). No team gets three, a team that has three is replaced at once, and the view hands the list to the next controller.
+That left 5 seeds of 300 failing (135, 159, 160, 259, 275). Each changed its controller within a second of the unmounting, and the successor placed logs before any distributor had told it who owns what.
+To replace such a team is too late, since the batches of that second stay on it.
 
-**What is left.** `ledgerline-sim --mistake empty-folders --seeds 0..300` fails in 5 seeds. The three that were read all lost their controller with the folders. Its successor places logs before any distributor has told it who owns what.
-In one of them that team was replaced four seconds later, and storage then waited for ever, presumably for the hidden batches. In another, on three machines, the team was never replaced, and why is not known.
-No failing seed gave a wrong answer: the cluster stops. Random seeds do not draw this mistake until it passes, and no test in the suite is expected to fail for it yet.
+**The second fix** turns the burden of proof round. Until it knows the owners, a controller takes every node for a stand-in unless one of these holds:
 
-**The likely way to close it.** A stand-in should not count as a copy of a retired team's batches, so that those are copied elsewhere as a lost log's are. And a new controller should treat a node that has just begun with an empty folder as a stand-in, until it knows better.
+| proof | why it is one |
+|---|---|
+| The node is of the pipeline class | It has never owned a shard |
+| It holds shards | A stand-in gets none |
+| Its disk is in the oldest set of logs | Nothing is trimmed while a shard has no copy, so that set is from before. A stand-in is not recruited into a retired team |
+| Its disk is an appointed coordinator's | An unproven node is not appointed until the owners are known, and a stand-in is then the last choice |
 
-**Tests.** `data_folders_that_are_mounted_late_hide_no_commit`. The mutant is `stranded-owners-get-logs`.
+The last two are in the cluster state, so they outlast a power cut, and hold while the shard map itself is stranded and no distributor can report.
+After an ordinary failure the surviving logs are proven, so the rule seldom changes a placement. It never causes a recovery.
+
+**Progress.** A team needs only one proven node, and any coordinator that has its appointed disk is one. Stand-ins may take the only machines that have other nodes, so a search that fails is repeated with stand-ins last.
+If no other node can be a log, commits wait. No system can do better: a commit that is acknowledged then is only in folders that the operator is about to hide.
+
+**Other options.** A mark on a node's first boot is lost when it restarts, and a stored one needs a new format. To copy a retired team's batches off stand-ins leaves a window in which a mount hides them.
+The list of known nodes is among the system keys, which may be the stranded ones.
+
+**What the rule does not cover.** Three folders that are hidden at once on nodes that stand in for no stranded shard are three lost disks. And a set of three coordinators, or one that has lost its quorum to declared losses,
+takes new members at once, proven or not. A stand-in that is appointed so passes for proven with a controller that has neither a distributor's report nor its predecessor's list. No seed has shown that.
+
+**Tests.** `data_folders_that_are_mounted_late_hide_no_commit`, `a_controller_that_knows_no_owners_gives_no_team_three_unknown_nodes`, and the mistake `empty-folders`, which random seeds draw. 2,000 of its seeds pass, 0 to 999 among them.
+The mutants are `stranded-owners-get-logs` and `unproven-nodes-get-logs`. The rules for retired teams and coordinators come from reading, and have no test of their own.
