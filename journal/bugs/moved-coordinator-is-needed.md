@@ -19,3 +19,8 @@ Only an operator knows that the originals have stopped, and `readdress` is how t
 
 One of three could be done, and has not been. The shortest way is to treat the member as declared lost, so that the other two appoint anew. But that quorum of two need not meet the quorum of one
 that is left when an operator has declared two lost, so it makes a mistaken `declare-lost` worse. It needs the model check first. What it would save is one command.
+
+**A moved disk may be appointed twice.** With fewer than five other machines, the controller appoints the moved node as a spare, and keeps the member at its old address until that machine is declared lost.
+If all nodes move in that time, `readdress` finds one disk for two members, and refuses: the other member may have run on a copy, and have votes that this disk lacks. It names both, and advises `force-recover`.
+It used to report an empty list of missing coordinators. A fix would have the controller drop the old member when it appoints the same disk; that has not been tried.
+Random seeds do not reach this, since the simulator's operator declares a destroyed coordinator's machine lost before it makes a clone.

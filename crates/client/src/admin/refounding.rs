@@ -352,7 +352,18 @@ impl Found {
         let members = coordinators.members.iter().zip(&coordinators.disks);
         let missing = members.filter(|(_, disk)| self.0.iter().all(|node| node.info.id != **disk));
         let missing: Vec<_> = missing.map(|(member, _)| member.address.as_str()).collect();
-        Err(not_found("coordinators", &missing))
+        if !missing.is_empty() {
+            return Err(not_found("coordinators", &missing));
+        }
+        // Every disk was found, so members share one. A copy of it may have votes that it lacks.
+        let members = coordinators.members.iter().zip(&coordinators.disks);
+        let sharing = members.filter(|(_, disk)| coordinators.place_of(**disk).is_none());
+        let sharing: Vec<_> = sharing.map(|(member, _)| member.address.as_str()).collect();
+        Err(AdminError::Rejected(format!(
+            "the coordinators that were at {} had one data folder, or copies of it, so their votes \
+             cannot be told apart: start all nodes, and use `ledgerline force-recover`",
+            sharing.join(", ")
+        )))
     }
 
     /// Fails if some log has not been found. After the founding, one that has moved could only be
@@ -438,5 +449,40 @@ impl Found {
             absent_logs: BTreeSet::new(),
             absent: Absent::Nobody,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::{
+        BootId, NodeId,
+        status::{NodeClass, NodeInfo},
+    };
+
+    use super::*;
+
+    fn node(name: &str, disk: u64) -> NodeInfo {
+        let process = Process {
+            address: Address::new(name),
+            machine: Machine::new(name),
+            boot: BootId(disk),
+        };
+        let (id, class) = (NodeId(disk), NodeClass::Any);
+        NodeInfo { id, process, class, zone: None, release: Default::default() }
+    }
+
+    #[test]
+    fn a_refusal_names_the_coordinators_that_share_a_disk() {
+        let members = [node("a", 1), node("b", 2), node("old", 3), node("new", 3)];
+        let found = [node("x", 1), node("y", 2), node("z", 3)].map(|info| DiskContents {
+            info,
+            standing: None,
+            cluster_state: None,
+            register: None,
+            logs: Default::default(),
+        });
+        let refusal = Found(found.into()).check_all_of(&Coordinators::new(1, &members));
+        let refusal = refusal.unwrap_err().to_string();
+        assert!(refusal.contains("at old, new had one data folder"), "{refusal}");
     }
 }
