@@ -5,7 +5,7 @@
 ## After the four rules
 
 No run lost an acknowledged commit that it had not given up, or gave a client a wrong answer. That says less than it may seem to: [the review of the rules](four-rules-review.md) and the simulator's
-mistakes found bugs in the same builds that no run here has the trigger for, and [mounting-hides-logs](bugs/mounting-hides-logs.md) is one of them. The runs shared 32 cores with other work, so there is none on a quiet machine.
+mistakes found bugs in the same builds that no run here has the trigger for, such as [mounting-hides-logs](bugs/mounting-hides-logs.md). The runs shared 32 cores with other work, so there is none on a quiet machine.
 
 `ledgerline-faults` ran with `--rate 400 --clients 50 --keys 10000 --backup`, in two shapes. Each run ended with three restores, and kept every promise:
 
@@ -16,8 +16,14 @@ mistakes found bugs in the same builds that no run here has the trigger for, and
 |---|---|---|---|---|---|---|---|---|
 | 1cbdafb0 | eight | 371916841 | 480 | 42 to 114 | 70 | 105,694 | 271,734 | 0.23 s |
 | 1cbdafb0 | zones | 109918727 | 480 | 42 to 101 | 47 | 133,342 | 347,174 | 0.88 s |
+| d081624a | eight | 378565711 | 150 | 55 to 131 | 27 | 30,403 | 78,865 | 0.14 s |
+| d081624a | zones | 538358040 | 150 | 55 to 121 | 16 | 37,174 | 99,745 | 0.41 s |
+| f207798d | eight | 66569507 | 100 | 130 to 160 | 14 | 18,327 | 48,257 | 0.17 s |
+| f207798d | zones | 103058074 | 100 | 130 to 142 | 8 | 25,906 | 68,685 | 0.36 s |
+| 13927821 | eight | 172163706 | 70 | 110 to 118 | 12 | 14,569 | 37,306 | 0.17 s |
+| 13927821 | zones | 870712142 | 70 | 110 to 115 | 6 | 21,726 | 56,423 | 0.30 s |
 
-In the second, the feed was told that it was too far behind for 12,134 commits. The checker allows that once a hold is broken, and the run filled all disks, which breaks one. Its record was not kept, so the cause was not confirmed.
+The shorter runs reach only some of the faults listed. In the second run, the feed was told that it was too far behind for 12,134 commits. The checker allows that once a hold is broken, and the run filled all disks, which breaks one. Its record was not kept, so the cause was not confirmed.
 
 **The scenarios at 1cbdafb0** ran once each, with these seeds, at a load of 42 to 121. These held: `application` 484326227, `backup-turns` 236936813, `calm` 474881329, `damage` 1055914621, `details` 31444254, `disks` 115412674, `dropped-history` 119638516, `leaps` 486572542, `lost-shards` 559196204, `moved-disk` 1038304737, `no-quorum` 245771019, `old-logs` 453919302, `restore-beside` 546319883, `restore-twice` 404180895, `returning-history` 29800111, `rot` 671326765, `salvage` 1000598903, `stop-and-restart` 136956994, `swapped-stores` 454002105, `tools` 765514797, `truth` 27793996, `unmounted` 530504066.
 `calm` ran with `--plant`, and all ten were caught. `stop-and-restart` began on the real build of 7f152596.
@@ -28,11 +34,14 @@ Since 3a9b3a0c the client does not conflict on that gap, and FoundationDB's `add
 
 The first run of the new `stop-and-restart`, with seed 196048572, failed O1: `status` was healthy while nothing committed. Its only clients were then those of the old release, which are refused. It now starts the new ones first.
 
+**Later builds** held in all that ran. At 242a3915, at a load of 23 to 61: `application` 200086941, `calm` 480467203, `dropped-history` 805162033, `exclude` 41875183, `lost-shards` 381530404, `returning-history` 816823756, `rot` 149275599, `salvage` 512185294, `stop-and-restart` 24176240, `swapped-stores` 803286900, `unmounted` 29605331. At f207798d, `stop-and-restart` 551403449. At 13927821, `unmounted` 418170141, on whole data folders.
+Before the gate, at ff3988a6, `returning-history` 884145968, `swapped-stores` 530822317 had held too.
+
 **Not run:** the other scenarios, among them all those on load and links, and `upgrade` and `two-releases`, which need a second release of protocol 11 or later.
 
 ### The changes to fault tests, read a second time
 
-These are all changes since 7f152596 that removed or altered a line of a story, a fault, a scenario, a mutant or a test of failures. A verdict is by reading, unless it says otherwise.
+These are the changes from 7f152596 to 13927821 that removed or altered a line of a story, a fault, a scenario, a mutant or a test of failures. A verdict is by reading, unless it says otherwise.
 
 | commit | what changed | verdict |
 |---|---|---|
@@ -60,8 +69,10 @@ These are all changes since 7f152596 that removed or altered a line of a story, 
 | fa2312e6, c093c919, 6a8ead85 | Shared setups, and the simulator's way past the test of life | As strict |
 | d9c9640a | Nodes with dropped commits are told the plan, since a late one now stays out | As strict, with every check as before. Late nodes have new stories in `supersession.rs` |
 | 242a3915 | No store is corrupted on a node that has never joined | As strict: the fault made up a store |
-| bcb3ee3a | Seeds draw an operator's mistakes | Stricter: the storm and its audit are as before. `empty-folders` fails on 5 seeds of 300 and is not drawn, and the suite's twelve seeds of it pass, so no test is expected to fail for that bug |
+| bcb3ee3a | Seeds draw an operator's mistakes | Stricter: the storm and its audit are as before. `empty-folders` failed on 5 seeds of 300, and was left out until its fix and b0abdc0a |
 | 49e4539f, add4a2f9 | Three tests of the engine on ext4 became one of conformance | As strict, with as many cuts and more fills, on a smaller store |
+| 73b2f958, 3ef14958 | Folders from before the upgrade get their old label, and a test locks the addresses that it shares | As strict |
+| 845383f7 | A coordinator on a destroyed machine is declared lost before a mistake | Right for the mistakes: `readdress` is meant to refuse such a clone. It leaves open why the cluster counted as healed with that coordinator gone, and whether `status` would have said so (O1, O11) |
 | f38b509f, 1d11f8f9 | `old-logs` takes `status` at its word, and the model of conflicts above | Made in this check, so another reader judged them: as strict |
 
 ## Up to ffcb500
