@@ -3,7 +3,7 @@
 use std::{fs, process::Stdio, time::Duration};
 
 use ledgerline_cli::local::{Plan, Signal};
-use ledgerline_client::Error;
+use ledgerline_client::{Database, Error, Location};
 use ledgerline_protocol::{
     KeyRange,
     messages::storage::{Holding, Holdings},
@@ -204,13 +204,17 @@ async fn a_history_is_found_and_forced_although_all_seeds_are_superseded() {
     let said = run_stale(&["status"]).await.stdout;
     assert!(said.contains(plan.address(forced[0]).as_str()) && !said.contains("init"), "{said}");
 
-    // Three spares that are coordinators die.
+    // Three coordinators die. A copy of the shard map and one of the key are spared.
     let status = fixture.run(&["status"]).await.stdout;
     let is_coordinator = |node| {
         let row = status.lines().find(|it| it.trim().starts_with(plan.address(node).as_str()));
         row.is_some_and(|it| it.contains("coordinator"))
     };
-    forced[2..].sort_by_key(|&node| is_coordinator(node));
+    let database = Database::open(fixture.cluster.cluster_file()).unwrap();
+    let shards = eventually(database.run(|tx| tx.locations(KeyRange::USER))).await.unwrap();
+    let owners = &shards.iter().find(|shard| shard.range.contains(b"who")).unwrap().addresses;
+    let keeper = *forced.iter().find(|&&node| owners.contains(&plan.address(node))).unwrap();
+    forced[1..].sort_by_key(|&node| node != keeper && is_coordinator(node));
     forced.split_off(3).into_iter().for_each(|node| fixture.cluster.node(node).kill());
     let (left, gone) = (list(&forced), list(&dropped));
     let machines = Vec::from_iter(dropped.iter().map(|node| format!("node-{node}"))).join(",");
@@ -230,6 +234,10 @@ async fn a_forced_recovery_names_the_keys_without_a_copy_and_serves_the_rest() {
 
 const KEYS: u8 = 200;
 
+fn keys() -> impl Iterator<Item = [u8; 2]> {
+    (0..KEYS).map(|n| [b'k', n])
+}
+
 async fn keys_left(fixture: &Fixture) -> usize {
     fixture.shell("prefix k limit 1000").await.output().lines().count()
 }
@@ -242,13 +250,36 @@ async fn await_sync(fixture: &Fixture) {
     eventually(fixture.cluster.wait_for(|it| it.nodes.iter().all(has_synced))).await;
 }
 
+/// The shards of a team that holds some of the keys but not the shard map, once none moves. `None` if
+/// another node has any part of them, as a former owner does until the gate lets it go.
+async fn shards_of_one_team_alone(fixture: &Fixture) -> Option<Vec<Location>> {
+    let database = fixture.cluster.database();
+    let is_at_rest = |map: &Distribution| map.shards > 20 && map.shards_moving == 0;
+    fixture.cluster.wait_for(|it| it.distribution.iter().any(is_at_rest)).await;
+    let holders = database.view().get().unwrap().map_holders.clone();
+    let mut shards = database.run(|tx| tx.locations(KeyRange::USER)).await.unwrap();
+    let is_candidate = |shard: &&Location| {
+        keys().any(|key| shard.range.contains(&key))
+            && shard.addresses.iter().any(|it| !holders.contains(it))
+    };
+    let team = shards.iter().rfind(is_candidate)?.addresses.clone();
+    shards.retain(|shard| shard.addresses.iter().all(|it| team.contains(it)));
+    for node in fixture.cluster.nodes().iter().filter(|it| !team.contains(&it.address)) {
+        let report = database.rpc().call(&node.address, &Holdings::ALL).await.unwrap();
+        if shards.iter().any(|shard| report.holding(&shard.range) != Holding::None) {
+            return None;
+        }
+    }
+    Some(shards)
+}
+
 /// Until the drop of a shard is durable, its former owner has it again after a restart.
 async fn lose_a_team_and_force_a_recovery() -> (Fixture, Outcome) {
     let mut fixture = Fixture::start(|plan| {
         (plan.nodes, plan.node_arguments) = (5, vec!["--shard-size=32KiB".into()]);
     })
     .await;
-    let (database, keys) = (fixture.cluster.database().clone(), || (0..KEYS).map(|n| [b'k', n]));
+    let database = fixture.cluster.database().clone();
     for key in keys() {
         let write = database.run(|tx| async move {
             tx.set(key, [1; 5000]);
@@ -256,42 +287,22 @@ async fn lose_a_team_and_force_a_recovery() -> (Fixture, Outcome) {
         });
         eventually(write).await.unwrap();
     }
-    let is_at_rest = |map: &Distribution| map.shards > 20 && map.shards_moving == 0;
-    eventually(fixture.cluster.wait_for(|it| it.distribution.iter().any(is_at_rest))).await;
-    // By then each node has read its last assignment.
-    await_sync(&fixture).await;
-    // A team that holds some of those keys but not the shard map, and is not about to change.
+    // Shards still move and merge after a pause, so the team must have the same ones after the sync.
     let team = eventually(async {
         loop {
-            fixture.cluster.wait_for(|it| it.distribution.iter().any(is_at_rest)).await;
-            let holders = database.view().get().unwrap().map_holders.clone();
-            let mut shards = database.run(|tx| tx.locations(KeyRange::USER)).await.unwrap();
-            shards.retain(|shard| keys().any(|key| shard.range.contains(&key)));
-            let mut teams = shards.into_iter().map(|shard| shard.addresses);
-            if let Some(team) = teams.rfind(|team| team.iter().any(|it| !holders.contains(it))) {
-                return team;
+            let before = shards_of_one_team_alone(&fixture).await;
+            await_sync(&fixture).await;
+            match shards_of_one_team_alone(&fixture).await {
+                Some(shards) if before.as_ref() == Some(&shards) => {
+                    return shards[0].addresses.clone();
+                }
+                _ => {}
             }
         }
     })
     .await;
     let is_in_team = |&node: &usize| team.contains(&fixture.cluster.nodes()[node].address);
     let doomed: Vec<_> = (0..5).filter(is_in_team).collect();
-    // A former owner keeps a shard until the gate lets it go, and would get it back.
-    let mut shards = database.run(|tx| tx.locations(KeyRange::USER)).await.unwrap();
-    shards.retain(|shard| shard.addresses.iter().all(|it| team.contains(it)));
-    for node in fixture.cluster.nodes().iter().filter(|it| !team.contains(&it.address)) {
-        let keeps_any = async || {
-            let report = database.rpc().call(&node.address, &Holdings::ALL).await.unwrap();
-            shards.iter().any(|shard| report.holding(&shard.range) != Holding::None)
-        };
-        eventually(async {
-            while keeps_any().await {
-                sleep(Duration::from_millis(100)).await
-            }
-        })
-        .await;
-    }
-    await_sync(&fixture).await;
     doomed.iter().for_each(|&node| fixture.cluster.node(node).kill());
     erase_and_restart(&mut fixture, &doomed).await;
     let names_the_cure = |why: &String| why.contains("empty disk") && !why.contains("No answer");
