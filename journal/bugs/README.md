@@ -119,6 +119,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [import-erases-source](import-erases-source.md) | `import --overwrite` could erase its own source | fixed |
 | [index-stale-after-change](index-stale-after-change.md) | After an index was added or changed, later saves and deletes left it wrong | fixed |
 | [index-stale-after-two-saves](index-stale-after-two-saves.md) | Two saves of one record at once committed a stale index entry | fixed |
+| [inventory-outlives-restart](inventory-outlives-restart.md) | For a second after a restart without its store, a server still counted as a copy | fixed |
 | [keep-six-minutes](keep-six-minutes.md) | `backup expire --keep 6m` kept six minutes, and asked nothing | fixed |
 | [keeper-safe-before-set-aside](keeper-safe-before-set-aside.md) | A running machine was called safe to remove just before it set written-off rows aside | fixed |
 | [key-given-up-by-both](key-given-up-by-both.md) | Two replicas whose reads came and went each gave a key up because the other had just read it | fixed |

@@ -271,10 +271,13 @@ impl Distributor {
     }
 
     async fn take_inventory(self: Rc<Self>, server: Replica) {
+        let boot = || self.planner.borrow().boot_of(server.node);
+        let asked_boot = boot();
         let answer = self.host.rpc.call(&server.address, &Holdings::INVENTORY);
         let answer = self.host.runtime.patiently(ANSWER_TIMEOUT, answer).await;
         let inventory = answer.ok().and_then(Result::ok).map(|report| report.inventory);
-        if self.planner.borrow_mut().on_inventory(server.node, inventory) {
+        // After a restart meanwhile, the answer may be the earlier process's.
+        if boot() == asked_boot && self.planner.borrow_mut().on_inventory(server.node, inventory) {
             self.has_news.set(true);
         }
         self.asked.borrow_mut().remove(&server.node);

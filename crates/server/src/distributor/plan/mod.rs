@@ -27,7 +27,7 @@ mod vacated;
 use std::collections::BTreeSet;
 
 use ledgerline_protocol::{
-    BatchNumber, KeyRange, Machine, NodeId,
+    BatchNumber, BootId, KeyRange, Machine, NodeId,
     limits::COPIES,
     messages::{control::Membership, storage::InventoryReport},
     shard_map::{Replica, Revision, Shard},
@@ -121,12 +121,18 @@ impl Planner {
         self.review(now);
     }
 
-    /// The servers to take inventory of, each with whether a move is waiting for its answer.
+    /// The servers to take inventory of, each with whether its answer is urgent: a move is waiting for
+    /// it, or the server has restarted.
     pub fn inventories(&self) -> impl Iterator<Item = (&Replica, bool)> {
         self.roster.servers().filter(|server| server.is_running()).map(|server| {
             let share = self.map.shares().get(&server.replica.node);
-            (&server.replica, share.is_some_and(|share| share.inbound.moves > 0))
+            let is_destination = share.is_some_and(|share| share.inbound.moves > 0);
+            (&server.replica, is_destination || server.is_inventory_outdated())
         })
+    }
+
+    pub fn boot_of(&self, node: NodeId) -> Option<BootId> {
+        self.roster.boot_of(node)
     }
 
     /// Takes in a server's inventory, or `None` if it did not answer. Says whether it has copied

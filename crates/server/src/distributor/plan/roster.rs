@@ -7,7 +7,7 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    BatchNumber, Key, KeyRange, Machine, NodeId, Version,
+    BatchNumber, BootId, Key, KeyRange, Machine, NodeId, Version,
     limits::VERSIONS_PER_SECOND,
     messages::{control::Membership, storage::InventoryReport},
     shard_map::{Replica, Revision},
@@ -34,6 +34,10 @@ pub struct Server {
     is_disabled: bool,
     /// Whether the server answered the last request for an inventory, if there has been one.
     answering: Option<bool>,
+    /// The server's process, as the controller last knew it.
+    boot: Option<BootId>,
+    /// The last inventory may be from an earlier process, which may have had another store.
+    is_inventory_outdated: bool,
     /// Another disk has taken the server's address, or it is `lost`.
     gone: bool,
     /// An operator has declared that the server will never be back.
@@ -79,6 +83,8 @@ impl Server {
             up: false,
             is_disabled: false,
             answering: None,
+            boot: None,
+            is_inventory_outdated: false,
             gone: false,
             lost: false,
             is_fallback: false,
@@ -95,6 +101,10 @@ impl Server {
     /// Whether the server is running, whatever the state of its disk.
     pub fn is_running(&self) -> bool {
         self.up || self.is_disabled
+    }
+
+    pub fn is_inventory_outdated(&self) -> bool {
+        self.is_inventory_outdated
     }
 
     /// Whether the server works at this moment, as far as anyone knows.
@@ -214,6 +224,11 @@ impl Server {
     }
 
     fn on_status(&mut self, status: &NodeStatus, now: Instant) {
+        let boot = status.info.process.boot;
+        if self.boot.replace(boot).is_some_and(|earlier| earlier != boot) {
+            self.answering = None;
+            self.is_inventory_outdated = self.inventory_report.is_some();
+        }
         self.replica = status.info.replica();
         self.gone = false;
         self.is_fallback = status.info.class == NodeClass::Pipeline;
@@ -253,6 +268,10 @@ impl Roster {
     /// A server that the map names.
     pub fn server(&self, node: NodeId) -> &Server {
         &self.servers[&node]
+    }
+
+    pub fn boot_of(&self, node: NodeId) -> Option<BootId> {
+        self.servers.get(&node)?.boot
     }
 
     pub fn servers(&self) -> impl Iterator<Item = &Server> {
@@ -324,6 +343,7 @@ impl Roster {
             inventory_report.filter(|answer| answer.node == node && answer.stamp.is_some());
         server.answering = Some(inventory_report.is_some());
         let Some(inventory_report) = inventory_report else { return Vec::new() };
+        server.is_inventory_outdated = false;
         if server.durable() != Some(inventory_report.durable.number) {
             let lag = version.since(inventory_report.durable.version);
             if lag < server.lag.max(self.stuck_after_versions) {

@@ -472,6 +472,18 @@ fn an_owner_that_has_lost_its_data_is_not_counted() {
 }
 
 #[test]
+fn a_restarted_owner_is_not_counted_until_it_has_been_asked_again() {
+    let mut model = settled(3);
+    (0..3).for_each(|index| model.restart(index));
+    let summary = model.summary();
+    assert!(summary.copies_min == 0 && summary.stranded_shards > 0);
+    assert_eq!(model.planner.inventories().filter(|(_, is_urgent)| *is_urgent).count(), 3);
+    model.step();
+    assert_healthy(&mut model);
+    assert!(model.planner.inventories().all(|(_, is_urgent)| !is_urgent));
+}
+
+#[test]
 fn excluded_and_pipeline_machines_are_emptied() {
     let mut model = settled(8);
     model.excluded.push(model.servers[0].replica.machine.clone());

@@ -53,6 +53,7 @@ pub struct Server {
     pub stuck_at: Option<u64>,
     /// Each cell of a shard takes this much longer to copy than the one before it.
     pub ticks_per_cell: u64,
+    boot: BootId,
     stamp: Option<u64>,
     durable: u64,
     copies: Vec<Copy>,
@@ -135,6 +136,7 @@ impl Model {
             deaf: false,
             stuck_at: None,
             ticks_per_cell: 0,
+            boot: BootId(0),
             stamp: None,
             durable: self.tick,
             copies: vec![Copy::Absent; CELLS + 1],
@@ -143,6 +145,12 @@ impl Model {
 
     pub fn kill(&mut self, index: usize) {
         self.servers[index].down_since = Some(self.tick);
+    }
+
+    /// The planner hears of the restart from the controller, and has not asked the server since.
+    pub fn restart(&mut self, index: usize) {
+        self.servers[index].boot.0 += 1;
+        self.planner.on_membership(&self.membership(), &self.excluded, self.now());
     }
 
     pub fn wipe(&mut self, index: usize) {
@@ -245,6 +253,7 @@ impl Model {
             let down_for = server.down_since.map(|since| TICK * (self.tick - since) as u32);
             let mut status = status(&server.replica, batch_id(self.tick));
             status.info.class = server.class;
+            status.info.process.boot = server.boot;
             status.report.disk_free_bytes = server.disk_free_bytes.saturating_sub(held_bytes);
             status.report.disk_error.clone_from(&server.disk_error);
             NodeStatus { down_for, ..status }
