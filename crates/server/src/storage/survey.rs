@@ -1,5 +1,7 @@
 //! Judging all of a node's stores, and adopting those of an earlier release.
 
+use std::collections::BTreeMap;
+
 use ledgerline_engine::{Custody, EngineError, Listing, Place};
 use ledgerline_protocol::ClusterState;
 use ledgerline_protocol::stored::FormatError;
@@ -99,9 +101,25 @@ impl Survey {
         if self.has_needless_owner_files { custody.remove_owner_files().await } else { Ok(()) }
     }
 
-    /// Replaces any damaged copy of an own store's header. Only for when no store is in use.
+    /// Replaces any damaged copy of an own store's header, and finishes the moves that a crash has
+    /// interrupted. Only for when no store is in use.
     pub async fn mend(&self, custody: &dyn Custody) -> Result<(), EngineError> {
+        for (to, from) in self.interrupted_moves() {
+            custody.rename(from, to).await?;
+        }
         write_headers(&self.own, custody).await
+    }
+
+    /// A store that is set aside gets its new header before its new name. These have only the header: for each
+    /// free place that one names, where it still is. A person's copy may look alike, and is as safe there.
+    fn interrupted_moves(&self) -> BTreeMap<Place, Place> {
+        let moves = self.strangers.iter().filter_map(|(from, why)| match why {
+            Stranger::Copy(to @ Place::Kept(_)) if !matches!(from, Place::Kept(_)) => {
+                Some((*to, *from))
+            }
+            _ => None,
+        });
+        moves.filter(|(to, _)| !self.taken.contains(to)).collect()
     }
 }
 
@@ -125,4 +143,29 @@ async fn write_headers(
         custody.write_header(*place, header.at(*place)).await?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::{ClusterId, NodeId};
+
+    use super::*;
+
+    #[test]
+    fn only_a_store_whose_header_names_a_free_kept_place_is_moved_there() {
+        let own = StoreHeader { cluster: ClusterId(1), node: NodeId(2), founding: None };
+        let stores = [
+            (Place::Quarantine(1), own.at(Place::Kept(2))),
+            (Place::Quarantine(2), own.at(Place::Kept(1))),
+            (Place::Quarantine(3), own.at(Place::Quarantine(9))),
+            (Place::Quarantine(4), StoreHeader { node: NodeId(9), ..own }.at(Place::Kept(3))),
+            (Place::Leftovers(1), own.at(Place::Kept(4))),
+            (Place::Kept(1), own.at(Place::Kept(1))),
+        ];
+        let stores = stores.into_iter().map(|(place, header)| (place, Ok(Some(header)))).collect();
+        let listing = Listing { stores, owner_files: Vec::new() };
+        let Ok(survey) = Survey::of(listing, own, None, false) else { panic!("no survey") };
+        let moves = [(Place::Kept(2), Place::Quarantine(1)), (Place::Kept(4), Place::Leftovers(1))];
+        assert_eq!(survey.interrupted_moves(), moves.into());
+    }
 }
