@@ -1,6 +1,6 @@
 # The journal
 
-One file for each design decision. It opens with the decision as it stands. Then come the problem, what was tried, what it measured, and why we chose as we did.
+[The status](status.md) says what is open. There is one file for each design decision. It opens with the decision as it stands. Then come the problem, what was tried, what it measured, and why we chose as we did.
 Figures belong to the commit and the machine named beside them.
 
 | about | entries |
