@@ -121,7 +121,7 @@ async fn the_shell_reads_writes_and_fails_loudly() {
     fixture.shell("begin; clearrange b a; rollback").await.fails_with(&["reversed"]);
     fixture.shell(r"range \xff").await.fails_with(&["system"]);
     // The first key has a random node id, and is quoted if that has a space or a semicolon.
-    let system_rows = fixture.shell(r"system on; range \xff/").await;
-    assert!(system_rows.output().trim_start_matches('"').starts_with(r"\xff/"), "{system_rows:?}");
+    let system_rows = fixture.shell(r"system on; range \xff/").await.output();
+    assert!(system_rows.trim_start_matches('"').starts_with(r"\xff/"), "{system_rows}");
     check("range a f", "c = 3\nd = 4\n").await;
 }
