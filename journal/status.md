@@ -18,7 +18,9 @@
 3. **The main job has not moved.** The review and the simulator kept finding ways to lose data or answer wrongly, and those come first. The fixes [cost](four-rules-cost.md) 8% of a load in key order and 3 to 8% more client CPU.
    In memory the top rate is 28,300 to 34,000 saves a second, against 32,700 to 34,900. Real conditions were not measured again.
 4. **The code has grown.** One function now decides erasing, where eleven did, in 117 lines for 430. With what gathers its evidence it is [606](erasing.md). [A store's identity](store-identity.md) went from 540 lines to 1,100, and [histories](foundings.md) gained about 1,050.
-5. **Random seeds now draw an operator's mistakes, and found five faults of the system.** Four are fixed, and the fifth loses nothing. Before the last fixes, two ordinary seeds of about 7,000 failed, and CI plays 3,200 fresh ones. Treat a failing seed as a bug.
+5. **Random seeds now draw an operator's mistakes, and keep finding faults. One failure is open, and can fail CI.** Of about 900 seeds of `--mistake forced`, 9100889 failed at de52373b:
+   after `history choose`, which left three nodes, a write-off did not end. By the trace, the operator stopped a node that had part of a shard, as the command advises. That was the history's only seed, and one of its three logs. No check had seen a lost row by then.
+   CI's 3,200 fresh seeds hold about 60 of that mistake, so roughly one run in ten may meet it. Of six other faults that the mistakes found, five are fixed, and the sixth loses nothing. Treat a failing seed as a bug.
 6. **Most new mutants have never been run.** All 209 apply. `identity-foreign-store-taken` and `lineage-stopped-node-serves` each survived 80 random seeds, and were not tried against the stories.
    The checks of the mistakes `misplaced`, `clone` and `declared-lost` have not been seen to catch a mutant.
 7. **Open, and losing nothing:** [read-errors-stop-commits](bugs/read-errors-stop-commits.md), a second case of [moved-coordinator-is-needed](bugs/moved-coordinator-is-needed.md), the rest of [forced-past-lost-chunks](bugs/forced-past-lost-chunks.md),
@@ -34,7 +36,7 @@
 | The pipeline, scale, snapshots, tenants, the standby | [One stop and restart](stop-and-restart.md) to protocol 11 is declared, so messages may change freely | All else |
 | Backups | Restores outlast trouble in S3, the image has root certificates, and `stop` refuses at once | The redesign, and the other faults of S3 |
 | The C API and the layers | The nine cases pass: 20,000 adds with reads take 0.11 s for 8.9, and draining 4,000 rows 0.45 s for 12. Indexes have versions | `fdb_c_api_tester` and the Java binding's tests were not run. The layers' other additions, the shell, and the guide |
-| Promises and the manual | [The check from outside](promise-checks.md) lost nothing in eight runs of the fault harness and 25 scenarios, the last at 13927821. The README, changelog, runbooks, glossary and list of promises are rewritten. CI lints new scripts | Three later commits of product code have only the suite. docs/capacity.md still names commits. One rig, and rotating scenarios and mutants in CI |
+| Promises and the manual | [The check from outside](promise-checks.md) lost nothing in eight runs of the fault harness and 25 scenarios, the last at 13927821. The README, changelog, runbooks, glossary and list of promises are rewritten. CI lints new scripts | Four later commits of product code have only the suite. docs/capacity.md still names commits. One rig, and rotating scenarios and mutants in CI |
 
 ## Changes to fault tests
 
