@@ -18,14 +18,18 @@
 3. **The main job has not moved.** The review and the simulator kept finding ways to lose data or answer wrongly, and those come first. The fixes [cost](four-rules-cost.md) 8% of a load in key order and 3 to 8% more client CPU.
    In memory the top rate is 28,300 to 34,000 saves a second, against 32,700 to 34,900. Real conditions were not measured again.
 4. **The code has grown.** One function now decides erasing, where eleven did, in 117 lines for 430. With what gathers its evidence it is [606](erasing.md). [A store's identity](store-identity.md) went from 540 lines to 1,100, and [histories](foundings.md) gained about 1,050.
-5. **Random seeds now draw an operator's mistakes, and keep finding faults. One failure is open, and can fail CI.** Of about 900 seeds of `--mistake forced`, 9100889 failed at de52373b:
+5. **Random seeds now draw an operator's mistakes, and keep finding faults. Two failures are open, and can fail CI.** In seed 9002543, `history choose` stopped the history that served, for one whose stores with the shard map had all rejoined.
+   [A patch](patches/choose-needs-shard-map.patch) for e819da4a refuses that, and the seed passes with it. It is not applied: its refusal comes before the test of life, so `a_history_is_neither_chosen_nor_read_out_while_one_of_its_nodes_is_frozen` failed. Put it after that test.
+   Of about 900 seeds of `--mistake forced`, 9100889 failed at de52373b:
    after `history choose`, which left three nodes, a write-off did not end. By the trace, the operator stopped a node that had part of a shard, as the command advises. That was the history's only seed, and one of its three logs. No check had seen a lost row by then.
-   CI's 3,200 fresh seeds hold about 60 of that mistake, so roughly one run in ten may meet it. Of six other faults that the mistakes found, five are fixed, and the sixth loses nothing. Treat a failing seed as a bug.
+   CI's 3,200 fresh seeds hold about 60 of that mistake, so roughly one run in six may meet one of the two. Of five other faults that the mistakes found, four are fixed, and the fifth loses nothing. Treat a failing seed as a bug.
 6. **Most new mutants have never been run.** All 209 apply. `identity-foreign-store-taken` and `lineage-stopped-node-serves` each survived 80 random seeds, and were not tried against the stories.
    The checks of the mistakes `misplaced`, `clone` and `declared-lost` have not been seen to catch a mutant.
 7. **Open, and losing nothing:** [read-errors-stop-commits](bugs/read-errors-stop-commits.md), a second case of [moved-coordinator-is-needed](bugs/moved-coordinator-is-needed.md), the rest of [forced-past-lost-chunks](bugs/forced-past-lost-chunks.md),
    and [retired-generations](bugs/retired-generations.md). Not explained: `status` may call a cluster healthy beside a destroyed coordinator that the controller has never heard from (see 845383f7),
    and one held feed was too far behind in a run that filled every disk.
+
+8. **No full run of `.ci/run` passed on the last commit.** One on the same product code failed only the shell's test, by a random node id. That test was mended, and passed in the next run, which had the patch above.
 
 ## By subject
 
@@ -36,7 +40,7 @@
 | The pipeline, scale, snapshots, tenants, the standby | [One stop and restart](stop-and-restart.md) to protocol 11 is declared, so messages may change freely | All else |
 | Backups | Restores outlast trouble in S3, the image has root certificates, and `stop` refuses at once | The redesign, and the other faults of S3 |
 | The C API and the layers | The nine cases pass: 20,000 adds with reads take 0.11 s for 8.9, and draining 4,000 rows 0.45 s for 12. Indexes have versions | `fdb_c_api_tester` and the Java binding's tests were not run. The layers' other additions, the shell, and the guide |
-| Promises and the manual | [The check from outside](promise-checks.md) lost nothing in eight runs of the fault harness and 25 scenarios, the last at 13927821. The README, changelog, runbooks, glossary and list of promises are rewritten. CI lints new scripts | Four later commits of product code have only the suite. docs/capacity.md still names commits. One rig, and rotating scenarios and mutants in CI |
+| Promises and the manual | [The check from outside](promise-checks.md) lost nothing in eight runs of the fault harness and 25 scenarios, the last at 13927821. The README, changelog, runbooks, glossary and list of promises are rewritten. CI lints new scripts | Three later commits of product code have only the suite. docs/capacity.md still names commits. One rig, and rotating scenarios and mutants in CI |
 
 ## Changes to fault tests
 
