@@ -71,3 +71,12 @@ case in its own process, since most failures abort. All pass but these:
 
 Eight of the 65 prove little: five test helpers and never call the library, two mapped-range cases expect the error
 that we always give, and the blob granule case skips itself.
+
+## `fdb_c_api_tester` and the Java binding's integration tests
+
+At 7f152596 the tester of 7.3.79 failed all 13 of its workloads that need no tenants, blob granules or TLS. At 63ebda1c it passes all 13, in four runs of four, each with settings that it draws anew.
+We compiled only the tester's own sources, with FoundationDB's header, against our library. Each workload had a fresh cluster of five nodes.
+Both ran in a network namespace that has only loopback, because `CApiTamperClusterFile` dials a random address in 192.168.0.0/16.
+
+Of the Java binding's integration tests, 24 of 25 pass with the published jar of 7.3.79. The other creates a tenant, and gets 2108. The one of blob granules was left out.
+Its three programs for several clients (cycle, sideband, repeatable read) pass too, on one cluster.
