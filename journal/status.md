@@ -4,14 +4,13 @@
 
 ## Worst first
 
-1. **Four gaps can still cost data, and none has a proof that it cannot be closed.** All are known from reading, and no run has shown one. They have no test that is expected to fail.
+1. **Three gaps can still cost data, and none has a proof that it cannot be closed.** All are known from reading, and no run has shown one. They have no test that is expected to fail.
 
    | gap | what it takes | where |
    |---|---|---|
    | A log's last batches are dropped, and not kept with the superseded history | A late node that joins while a forced recovery is undecided, which then ends without it | [late-node-drops-its-commits](bugs/late-node-drops-its-commits.md) |
    | A node on an empty folder counts as proven, and may be a team's third such log | Three coordinators or fewer, and then a controller that knows no owners | [mounting-hides-logs](bugs/mounting-hides-logs.md) |
    | A foreign store without a header is adopted | An upgrade on a disk with no room for headers, lost identity files, and that store | [upgraded-twice](bugs/upgraded-twice.md) |
-   | `backup expire --from --keep` deletes too much | A leap of versions and a jump of the clock that agree to 0.2 s | [expire-after-leap](bugs/expire-after-leap.md) |
 
 2. **Two fixes are exact only for programs that change.** An index without a declared version, in a large store, can answer short before `reindex` begins ([half-built-index-answers](bugs/half-built-index-answers.md)).
    `changes` misses a restore between two pages of a sync, and `changes_since` does not ([restore-rewinds-change-log](bugs/restore-rewinds-change-log.md)). Each file argues that no more is possible. Quillbox still calls `changes`.

@@ -19,6 +19,10 @@ const TOLERANCE_MICROS: u64 = 100_000;
 pub(crate) const DOUBT_MAX: u64 = 2 * TOLERANCE_MICROS;
 
 impl ClockReading {
+    pub fn new(version: Version, unix_micros: u64) -> Self {
+        Self { version, unix_micros, follows_leap: false }
+    }
+
     /// The reading from a commit that was sent and answered at these times. A slow one cannot say
     /// when it got its version, so it is taken to agree with the `last` reading as far as it can.
     pub fn of_commit(
@@ -29,7 +33,7 @@ impl ClockReading {
     ) -> Self {
         let predicted = last.map_or(u64::MAX, |last| last.time_at(version));
         let earliest = micros(sent).saturating_add(TOLERANCE_MICROS / 2);
-        Self { version, unix_micros: predicted.max(earliest).min(micros(answered)) }
+        Self::new(version, predicted.max(earliest).min(micros(answered)))
     }
 
     /// Whether it is too long before its commit was `answered` to be more than a guess.
@@ -40,6 +44,11 @@ impl ClockReading {
     /// Whether there was no break between the two.
     pub fn agrees_with(self, other: Self) -> bool {
         self.disagreement(other) <= TOLERANCE_MICROS
+    }
+
+    /// Whether `next` only lengthens the steady stretch that this reading began.
+    pub fn is_continued_by(self, next: Self) -> bool {
+        self.agrees_with(next) && !next.follows_leap
     }
 
     fn disagreement(self, other: Self) -> u64 {
@@ -64,7 +73,7 @@ impl Manifest {
     pub fn add_clock(&mut self, reading: ClockReading) {
         match &mut self.clock {
             Some((newest, _)) if reading.version <= newest.version => {}
-            Some((newest, kept)) if kept.agrees_with(reading) => *newest = reading,
+            Some((newest, kept)) if kept.is_continued_by(reading) => *newest = reading,
             clock => {
                 let before = clock.replace((reading, reading)).filter(|(it, kept)| it != kept);
                 let readings = before.map(|(newest, _)| newest).into_iter().chain([reading]);
@@ -78,7 +87,7 @@ impl Manifest {
 /// has surely passed, whatever the clock or the versions did at the breaks.
 fn steady(readings: &[ClockReading]) -> impl DoubleEndedIterator<Item = (Version, u64)> {
     let pairs = readings.windows(2).filter(|pair| pair[0].disagreement(pair[1]) <= DOUBT_MAX);
-    pairs.map(|pair| {
+    pairs.filter(|pair| !pair[1].follows_leap).map(|pair| {
         let by_clock = pair[1].unix_micros.saturating_sub(pair[0].unix_micros);
         (pair[1].version, by_clock.min(pair[1].version.since(pair[0].version)))
     })
@@ -99,7 +108,7 @@ impl Clock {
         let last = self.readings.last().map(|last| last.version);
         let is_between = |version: &Version| last < Some(*version) && *version < reading.version;
         if let Some(version) = self.missing_through.take().filter(is_between) {
-            self.readings.push(ClockReading { version, unix_micros: reading.time_at(version) });
+            self.readings.push(ClockReading::new(version, reading.time_at(version)));
         }
         self.readings.push(reading);
     }
@@ -192,7 +201,7 @@ mod tests {
         let (mut manifest, mut clock) = (Manifest::default(), Clock::default());
         for (version, time) in readings {
             let (version, unix_micros) = (Version(version * SECOND), time * SECOND);
-            manifest.add_clock(ClockReading { version, unix_micros });
+            manifest.add_clock(ClockReading::new(version, unix_micros));
         }
         for entry in manifest.entries {
             let Entry::Clock(reading) = entry else { unreachable!() };
@@ -242,7 +251,7 @@ mod tests {
     #[test]
     fn a_slow_commit_is_no_break() {
         let (version, time) = (Version(SECOND), Duration::from_millis);
-        let last = ClockReading { version: Version(0), unix_micros: 9 * SECOND };
+        let last = ClockReading::new(Version(0), 9 * SECOND);
         let reading = |sent, answered| {
             ClockReading::of_commit(version, time(sent), time(answered), Some(last))
         };

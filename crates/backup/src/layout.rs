@@ -102,6 +102,7 @@ pub struct EntriesLayout {
     ranges: Vec<(u64, Bytes, Bytes, ObjectLayout)>,
     /// Each log file, with the version after which it begins.
     logs: Vec<(u64, ObjectLayout)>,
+    /// A reading that may follow a leap is listed twice.
     clock: Vec<ClockReadingLayout>,
 }
 
@@ -114,7 +115,10 @@ impl EntriesLayout {
                     layout.ranges.push((*snapshot, begin.clone(), end.clone(), file.into()))
                 }
                 Entry::Log { after, file } => layout.logs.push((after.0, file.into())),
-                Entry::Clock(reading) => layout.clock.push((*reading).into()),
+                Entry::Clock(reading) => {
+                    let copies = 1 + usize::from(reading.follows_leap);
+                    layout.clock.resize(layout.clock.len() + copies, (*reading).into());
+                }
             }
         }
         layout
@@ -130,7 +134,10 @@ impl EntriesLayout {
         let logs = self.logs.into_iter();
         let logs =
             logs.map(|(after, file)| Entry::Log { after: Version(after), file: file.into() });
-        ranges.chain(logs).chain(self.clock.into_iter().map(|it| Entry::Clock(it.into()))).collect()
+        let clock = self.clock.chunk_by(PartialEq::eq).map(|same| {
+            Entry::Clock(ClockReading { follows_leap: same.len() > 1, ..same[0].into() })
+        });
+        ranges.chain(logs).chain(clock).collect()
     }
 }
 
@@ -179,21 +186,21 @@ impl From<ObjectLayout> for Object {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct ClockReadingLayout {
     version: u64,
     unix_micros: u64,
 }
 
 impl From<ClockReading> for ClockReadingLayout {
-    fn from(ClockReading { version, unix_micros }: ClockReading) -> Self {
+    fn from(ClockReading { version, unix_micros, .. }: ClockReading) -> Self {
         Self { version: version.0, unix_micros }
     }
 }
 
 impl From<ClockReadingLayout> for ClockReading {
     fn from(ClockReadingLayout { version, unix_micros }: ClockReadingLayout) -> Self {
-        Self { version: Version(version), unix_micros }
+        Self::new(Version(version), unix_micros)
     }
 }
 

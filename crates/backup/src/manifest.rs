@@ -80,6 +80,8 @@ pub struct Object {
 pub struct ClockReading {
     pub version: Version,
     pub unix_micros: u64,
+    /// The versions may have leapt since the reading before, even if the two agree.
+    pub follows_leap: bool,
 }
 
 impl Entry {

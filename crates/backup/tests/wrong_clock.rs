@@ -25,7 +25,7 @@ fn backup(moment: impl Fn(u64) -> (u64, u64)) -> Catalog {
     manifest.add_range(Key::new(), Key::from_static(SYSTEM_BEGIN), first);
     for (version, unix_micros) in (0..=100).map(|second| moment(second * SECOND)) {
         manifest.logged_through = Some(Version(version));
-        manifest.add_clock(ClockReading { version: Version(version), unix_micros });
+        manifest.add_clock(ClockReading::new(Version(version), unix_micros));
     }
     let repository = store::repository();
     block_on(Writer::new(repository.clone(), 1).put_manifest(&manifest)).unwrap();

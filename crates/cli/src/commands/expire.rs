@@ -88,8 +88,8 @@ impl Expire {
     }
 }
 
-/// The version that lies `span` before `end`, if the cluster's leaps take no time. The backup's own
-/// readings miss a leap that came with a jump of the clock of the same size.
+/// The version that lies `span` before `end`, if the cluster's leaps take no time. The readings of
+/// earlier releases miss a leap that came with a jump of the clock of the same size.
 fn count_back(leaps: &Leaps, end: Version, span: Duration) -> Version {
     let start = end.minus(span.as_micros() as u64);
     leaps.skipped.iter().rev().fold(start, |start, &(from, to)| {

@@ -3,6 +3,9 @@
 //! The readings must go on while the store is away, and outlive this node, or nobody could tell later
 //! when in that stretch the versions stood still. So they wait in a system key until a stored
 //! manifest has them. Each transaction gives one reading, and keeps the one before.
+//!
+//! A leap of the versions looks like time that has passed if the time of day jumps as far. So a
+//! reading is marked unless this process has seen that there was no leap since its last one.
 
 use std::{
     cell::{Cell, RefCell},
@@ -15,8 +18,10 @@ use ledgerline_backup::{
     manifest::{ClockReading, Entry, Manifest, Page},
 };
 use ledgerline_protocol::{Version, stored};
+use ledgerline_runtime::Instant;
 
 use super::Backup;
+use crate::cursor::{LEAP_MIN, Leaps};
 
 /// A [`Page`] with only readings of the clock.
 const READINGS_KEY: &[u8] = b"\xff/backup/clock";
@@ -24,6 +29,8 @@ const READINGS_KEY: &[u8] = b"\xff/backup/clock";
 const READINGS_PER_WINDOW: u64 = 20;
 /// With so many waiting, the newest replaces the one before, which leaves a longer stretch in doubt.
 const READINGS_MAX: usize = 1000;
+/// Versions may outrun the monotonic clock by this much without a leap.
+const DRIFT_MAX: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Readings {
@@ -32,6 +39,8 @@ pub struct Readings {
     /// The newest reading, if its commit was slow. The versions may have stood still during that, and
     /// then its time is too early. So it counts only once the next one agrees.
     guess: Cell<Option<ClockReading>>,
+    /// The version of the last reading that counted, and when its commit was sent.
+    counted: Cell<Option<(Version, Instant)>>,
     /// The version of the newest reading in a stored manifest.
     stored: Cell<Version>,
 }
@@ -56,26 +65,40 @@ impl Readings {
             let page = tx.get(READINGS_KEY).await?.map(|page| stored::decode(&page)).transpose()?;
             let entries = page.map_or(Vec::new(), |Page(entries)| entries);
             let mut waiting = Vec::from_iter(entries.iter().filter_map(Entry::reading));
-            last.into_iter().for_each(|last| append(&mut waiting, last));
+            self.waiting.borrow().iter().for_each(|own| append(&mut waiting, *own));
             waiting.retain(|reading| reading.version > self.stored.get());
             let page = Page(waiting.iter().copied().map(Entry::Clock).collect());
             tx.set(READINGS_KEY, stored::encode(&page));
-            Ok::<_, Error>((waiting, runtime.unix_time(), tx))
+            Ok::<_, Error>((waiting, runtime.unix_time(), runtime.now(), tx))
         });
-        let (mut waiting, sent, tx) = commit.await?;
+        let (mut waiting, sent, sent_at, tx) = commit.await?;
         let version = tx.committed().expect("it wrote something").version;
-        let (answered, guess) = (runtime.unix_time(), self.guess.take());
+        let answered = runtime.unix_time();
+        let (follows_leap, guess) =
+            (self.may_have_leapt(backup, version).await?, self.guess.take());
         let reading = ClockReading::of_commit(version, sent, answered, guess.or(last));
         if let Some(guess) = guess.filter(|guess| guess.agrees_with(reading)) {
-            append(&mut waiting, guess);
+            append(&mut waiting, ClockReading { follows_leap, ..guess });
         }
         if reading.is_guess(answered) {
             self.guess.set(Some(reading));
         } else {
-            append(&mut waiting, reading);
+            append(&mut waiting, ClockReading { follows_leap, ..reading });
+            self.counted.set(Some((version, sent_at)));
         }
         self.waiting.replace(waiting);
         Ok(())
+    }
+
+    /// Whether there may be a leap between the last reading that counted and `present`. The monotonic
+    /// clock shows leaps of any size. The cluster's record has the large ones, should that clock jump too.
+    async fn may_have_leapt(&self, backup: &Backup, present: Version) -> Result<bool> {
+        let Some((last, then)) = self.counted.get() else { return Ok(true) };
+        if present.time_since(last) > backup.host.runtime.now() - then + DRIFT_MAX {
+            return Ok(true);
+        }
+        let leaps = backup.database.run(async |tx| Leaps::read(&tx).await);
+        Ok(present.since(last) > LEAP_MIN && leaps.await?.skipped.iter().any(|(_, to)| *to > last))
     }
 
     pub fn add_to(&self, manifest: &mut Manifest) {
@@ -92,7 +115,10 @@ fn append(readings: &mut Vec<ClockReading>, new: ClockReading) {
     let is_full = readings.len() >= READINGS_MAX;
     match &mut readings[..] {
         [.., last] if new.version <= last.version => {}
-        [.., first, last] if is_full || (first.agrees_with(*last) && first.agrees_with(new)) => {
+        [.., last] if is_full => {
+            *last = ClockReading { follows_leap: last.follows_leap || new.follows_leap, ..new }
+        }
+        [.., first, last] if first.is_continued_by(*last) && first.is_continued_by(new) => {
             *last = new
         }
         _ => readings.push(new),

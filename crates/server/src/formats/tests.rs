@@ -399,7 +399,7 @@ fn backup_objects() {
     manifest.logged_through = Some(Version(25));
     manifest.add_range("".into(), "m".into(), file(30));
     for (version, unix_micros) in [(Version(31), 99), (Version(32), 101)] {
-        manifest.add_clock(ClockReading { version, unix_micros });
+        manifest.add_clock(ClockReading::new(version, unix_micros));
     }
     (manifest.pages, manifest.expired_below) = (vec![file(4)], Version(3));
     check(&[BackupId(6)], &[]);

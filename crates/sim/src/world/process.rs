@@ -62,6 +62,7 @@ struct Shared {
 #[derive(Default)]
 struct State {
     clock: Clock,
+    time_of_day_error: Duration,
     dead: bool,
     pauses: u32,
     /// The tasks that woke during a pause.
@@ -176,6 +177,12 @@ impl Process {
         self.adjust_clock(|clock| clock.reading += by);
     }
 
+    /// Sets the time of day ahead, and leaves the monotonic clock alone.
+    #[cfg(test)]
+    pub fn step_time_of_day(&self, by: Duration) {
+        self.0.state.lock().time_of_day_error += by;
+    }
+
     pub fn set_clock_rate(&self, rate: f64) {
         self.adjust_clock(|clock| clock.rate = rate);
     }
@@ -198,7 +205,9 @@ impl Process {
     }
 
     pub(super) fn time_of_day(&self) -> Duration {
-        if self.0.scheduling.knows_time_of_day { self.true_time() } else { self.read_clock() }
+        let error = self.0.state.lock().time_of_day_error;
+        error
+            + if self.0.scheduling.knows_time_of_day { self.true_time() } else { self.read_clock() }
     }
 
     pub(super) fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {

@@ -270,6 +270,38 @@ fn a_time_is_exact_although_the_store_was_away_and_then_the_power() {
 }
 
 #[test]
+fn a_leap_is_not_counted_as_time_although_the_clocks_jump_as_far() {
+    for (leap, is_monotonic_too) in [(12 * SECOND, false), (600 * SECOND, true)] {
+        let mut scenario = Scenario::calm(5);
+        scenario.hardware.scheduling.knows_time_of_day = !is_monotonic_too;
+        stage(scenario, async move |cluster, story| {
+            let site = Site::new(cluster, story);
+            site.start_backup(SECOND).await;
+            cluster.sleep(20 * SECOND).await;
+            let kept = site.backed_up().await;
+            site.write(|tx| tx.set("k", "the versions are now up to date")).await;
+            let present = site.database.run(|tx| tx.read_version()).await.unwrap();
+            let worker = site.database.view().get().unwrap().distributor.clone().unwrap();
+            for process in cluster.machine_at(&worker.address).unwrap().processes() {
+                if is_monotonic_too {
+                    process.leap_clock(leap)
+                } else {
+                    process.step_time_of_day(leap)
+                }
+            }
+            site.database
+                .advance_version_past(present.plus(leap.as_micros() as u64))
+                .await
+                .unwrap();
+            site.backed_up().await;
+            let start =
+                site.catalog().await.start_of_last(12 * SECOND, Duration::MAX).await.unwrap();
+            assert!(Version(0) < start && start <= kept, "keeps from {start}, and not from {kept}");
+        });
+    }
+}
+
+#[test]
 fn a_time_has_no_later_commit_although_the_disks_stalled() {
     let mut scenario = Scenario::calm(5);
     scenario.settings.failure_timeout = 5 * SECOND;
