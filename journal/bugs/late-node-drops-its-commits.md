@@ -1,6 +1,7 @@
 # late-node-drops-its-commits
 
 **As it stands:** fixed. A node that comes back after `force-recover` stays out, with its data, if its log or its store is past the branch point.
+One that has joined before the point was decided sets aside what it has beyond it, in its log as in its store.
 
 **How it showed.** A site was off. One zone was restored from snapshots taken 30 s earlier, and forced. When the real machines booted, they all moved into the new history.
 The superseded one could no longer be listed, read out or chosen. Of 206 acknowledged rows, 162 were in stores that were set aside, and 44, which only logs had, were destroyed.
@@ -29,5 +30,31 @@ Those now have the command reach that node, so they still check a dropped store 
 
 **Cost.** A late node that is ahead only by empty batches stays too, until an operator erases it.
 
-**What remains.** A node that moves before the point is decided cannot go back. If the recovery then ends without it, its store is set aside, and its log's last batches are dropped, as the plan said.
-A store with nothing beyond the point rejoins. So if the snapshots were only seconds old, the superseded history can keep its logs and have too few stores to be read out.
+## A node that has joined too early
+
+A node that moves before the point is decided cannot go back. If the recovery then ended without it, its store was set aside, but its log's last batches were trimmed like any others.
+
+**Fix.** A segment of an ancestor founding that has a write beyond the branch point is neither reused nor removed (`log/set_aside.rs`). `status` and `salvage list` show it as `log`,
+its machine is not safe to remove, `salvage print` prints the writes, and only `salvage discard` erases them. While the point is undecided, all the parent's segments stay.
+So do those with a chunk from the last second before the point, since its large commit may lie beyond it, in another team.
+
+| option | why not, or why |
+|---|---|
+| The recovery waits for every node that has moved | It cannot know them, and one may be gone for good |
+| Rename the segments, as stores are | The same file holds batches up to the point, which stores may still need. It would also be a new stored format |
+| Keep each segment with any batch beyond the point | Most such batches are empty, and an operator would have to discard nothing, node by node |
+| **Work it out at each start, from the segment's name and contents** | Nothing new is stored. But a discard lasts only once the file is gone, which waits for the trim. A restart before that lists the log again |
+
+**Cost.** A log cannot tell whether its tail was acknowledged, so it keeps it. A founding does not record which of its branches were forced, so after one forced recovery, a later `readdress` can set a tail aside too.
+
+## A history with logs and too few stores
+
+A store with nothing beyond the point rejoins. So if the snapshots were only seconds old, the superseded history can keep its logs and have too few stores to start.
+No commit is destroyed: those up to the point are in the new history, and those beyond it are in the logs, which are stopped and keep their files.
+They could not be read, though. Now a stopped log answers `salvage print` too, from its successor's branch point on.
+
+Such a history still cannot be *served* again, as [the runbook](../../docs/runbooks.md#when-lost-machines-come-back) says. That needs its rows as they were at the point, which the new history's own commits overwrite.
+Only a frozen second copy of every store, after every forced recovery, would keep those.
+
+**Tests.** In `staged/supersession.rs`: `logs_that_join_a_recovery_which_ends_without_them_keep_their_commits_until_discarded`, with the mutant `log-erases-dropped-commits`,
+and `the_commits_of_a_superseded_history_whose_stores_have_left_are_read_from_its_logs`.

@@ -107,6 +107,22 @@ pub struct NodeReport {
     pub payload_room_bytes: usize,
     /// As proxy, it has lately been too slow with a large commit, and far slower than another node.
     pub has_narrow_link: bool,
+    pub dropped_commits: DroppedCommits,
+}
+
+/// Whether a log has commits that a forced recovery has dropped.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DroppedCommits {
+    #[default]
+    None,
+    /// The log has yet to learn the branch point, or to read its segments.
+    Unknown,
+    SetAside,
+}
+
+impl DroppedCommits {
+    /// What operators call them, in place of a store's name.
+    pub const NAME: &str = "log";
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -15,7 +15,7 @@ use ledgerline_protocol::{
     Address, ClusterState, GenerationId, LogSet, Machine, NodeId, Process, Version, Zone,
     limits::COPIES,
     status::{
-        Distribution, NodeStatus, Problem, Status,
+        Distribution, DroppedCommits, NodeStatus, Problem, Status,
         health::{has_bad_disk, has_damaged_log, set_aside, shared_hosts},
     },
 };
@@ -119,8 +119,9 @@ impl<'a> Redundancy<'a> {
         let mut nodes = self.status.nodes.iter().filter(|it| it.info.process.machine == *machine);
         let is_undecided = |node: &NodeStatus| {
             let has_rows = node.report.storage.iter().any(|it| it.holds_shards || it.is_rebuilding);
-            (has_rows || node.report.is_opening_store)
-                && self.distribution.may_have_write_offs
+            let may_have_rows =
+                (has_rows || node.report.is_opening_store) && self.distribution.may_have_write_offs;
+            (may_have_rows || node.report.dropped_commits == DroppedCommits::Unknown)
                 && !has_bad_disk(self.status, node)
         };
         nodes.any(|node| {

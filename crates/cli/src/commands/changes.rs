@@ -101,7 +101,7 @@ pub fn is_broken_pipe(error: &io::Error) -> bool {
 }
 
 /// Scripts depend on these names: add to them, but change none.
-fn line(version: Version, Mutation { kind, key, operand }: Mutation) -> Value {
+pub fn line(version: Version, Mutation { kind, key, operand }: Mutation) -> Value {
     use MutationKind::*;
     let [key, operand] = [key, operand].map(|bytes| Escaped(bytes).unquoted());
     let name = match kind {

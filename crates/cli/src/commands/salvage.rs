@@ -1,21 +1,29 @@
-//! `ledgerline salvage`: the stores that nodes have set aside, because they have rows that were written off.
+//! `ledgerline salvage`: the stores that nodes have set aside, because they have rows that were written off,
+//! and the commits in their logs that a forced recovery has dropped.
 
 use std::{
     io::{self, BufWriter, Write},
     pin::pin,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use futures::{StreamExt, TryStreamExt};
 use ledgerline_client::{
     Database,
-    admin::{Loaded, SetAsideStore},
+    admin::{Loaded, SetAsideLog, SetAsideStore},
 };
-use ledgerline_protocol::{Address, messages::storage::StoreHoldings};
-use serde_json::json;
+use ledgerline_protocol::{
+    Address, KeyRange,
+    messages::{
+        log::{Batch, ChunkedCommit},
+        storage::StoreHoldings,
+    },
+    status::DroppedCommits,
+};
+use serde_json::{Value, json};
 
-use super::{ClusterArgs, parse_address, range::RangeArgs};
+use super::{ClusterArgs, changes::line, parse_address, range::RangeArgs};
 use crate::{
     escape::Escaped,
     terminal::{Consent, note, say},
@@ -63,11 +71,15 @@ pub struct StoreArgs {
     /// The node that keeps the store
     #[arg(value_name = "HOST:PORT", value_parser = parse_address)]
     node: Address,
-    /// The store's name, such as kept-1
+    /// The store's name, such as kept-1, or `log` for the commits that a forced recovery dropped
     name: String,
 }
 
 impl StoreArgs {
+    fn log(&self) -> Option<SetAsideLog> {
+        (self.name == DroppedCommits::NAME).then(|| SetAsideLog { node: self.node.clone() })
+    }
+
     async fn find(&self) -> Result<(Database, SetAsideStore, StoreHoldings)> {
         let (Self { node, name, .. }, database) = (self, self.cluster.connect()?.database);
         let stores = SetAsideStore::list(database.rpc(), node).await?;
@@ -90,6 +102,10 @@ impl Salvage {
                 outcome => outcome,
             },
             Self::Load { store, range } => {
+                ensure!(
+                    store.log().is_none(),
+                    "a log cannot be loaded: use `ledgerline salvage print`"
+                );
                 let (range, (database, store, _)) = (range.range()?, store.find().await?);
                 let loaded = store.load(&database, range).await;
                 let Loaded { written, present } =
@@ -97,6 +113,9 @@ impl Salvage {
                 Ok(say!("Loaded {written} rows, and left out {present} whose keys have a value.")?)
             }
             Self::Discard { store, consent } => {
+                if let Some(log) = store.log() {
+                    return discard_log(&store.cluster, &log, consent).await;
+                }
                 let (database, store, holds) = store.find().await?;
                 describe(&store, &holds)?;
                 say!("Discarding it erases those rows for good.")?;
@@ -115,7 +134,17 @@ async fn list(cluster: &ClusterArgs) -> Result<()> {
         let address = &node.info.process.address;
         if node.down_for.is_some() {
             note(format_args!("{address} is down, and may have more"));
-        } else if let Some(storage) = node.report.storage {
+            continue;
+        }
+        match node.report.dropped_commits {
+            DroppedCommits::None => {}
+            DroppedCommits::Unknown => note(format_args!("{address} has yet to read its log")),
+            DroppedCommits::SetAside => {
+                describe_log(address)?;
+                is_any = true;
+            }
+        }
+        if let Some(storage) = node.report.storage {
             for name in &storage.unknown_folders {
                 say!(
                     "{address} has a folder storage/{name} that is not its own, and is never opened or erased"
@@ -149,6 +178,10 @@ fn describe(SetAsideStore { node, name }: &SetAsideStore, holds: &StoreHoldings)
 }
 
 async fn print(store: &StoreArgs, range: &RangeArgs, all: bool) -> Result<()> {
+    if let Some(log) = store.log() {
+        ensure!(range.range()? == KeyRange::USER, "a log is printed whole: leave out the range");
+        return print_log(&store.cluster, &log).await;
+    }
     let (range, (database, store, _)) = (range.range()?, store.find().await?);
     let mut pages = pin!(match all {
         true => store.all_rows(database.rpc(), range).left_stream(),
@@ -162,4 +195,49 @@ async fn print(store: &StoreArgs, range: &RangeArgs, all: bool) -> Result<()> {
         }
     }
     Ok(out.flush()?)
+}
+
+fn describe_log(node: &Address) -> io::Result<()> {
+    say!("{node} {} has commits that a forced recovery dropped", DroppedCommits::NAME)
+}
+
+async fn discard_log(cluster: &ClusterArgs, log: &SetAsideLog, consent: Consent) -> Result<()> {
+    let (cluster, node) = (cluster.connect()?, &log.node);
+    let nodes = cluster.status().await?.nodes;
+    let found = nodes.iter().find(|it| it.info.process.address == *node && it.down_for.is_none());
+    ensure!(
+        found.is_some_and(|it| it.report.dropped_commits == DroppedCommits::SetAside),
+        "the cluster has no log set aside at {node}: see `ledgerline salvage list`"
+    );
+    describe_log(node)?;
+    say!("Discarding it erases those commits for good.")?;
+    consent.ask("discard")?;
+    log.discard(cluster.database.rpc()).await?;
+    Ok(say!("Discarded the dropped commits on {node}.")?)
+}
+
+async fn print_log(cluster: &ClusterArgs, log: &SetAsideLog) -> Result<()> {
+    let database = cluster.connect()?.database;
+    let (mut pages, mut out) = (pin!(log.batches(database.rpc())), BufWriter::new(io::stdout()));
+    while let Some(batches) = pages.try_next().await? {
+        batches.iter().flat_map(lines).try_for_each(|line| writeln!(out, "{line}"))?;
+    }
+    Ok(out.flush()?)
+}
+
+/// As `ledgerline changes` prints them, but a large commit's chunks may be in other logs.
+fn lines(Batch { batch_id, mutations, chunked_commit, .. }: &Batch) -> Vec<Value> {
+    let (version, mut lines) = (batch_id.version, Vec::new());
+    match chunked_commit {
+        Some(ChunkedCommit::Chunk { first, mutations }) => {
+            lines.extend(mutations.iter().map(|it| line(version, it)));
+            lines.iter_mut().for_each(|it| it["chunk_of"] = json!(first.version));
+        }
+        Some(ChunkedCommit::Delivery { first }) => {
+            lines.push(json!({"version": version, "op": "commit_chunks", "of": first.version}))
+        }
+        None => {}
+    }
+    lines.extend(mutations.iter().map(|it| line(version, it)));
+    lines
 }

@@ -16,6 +16,6 @@ pub use self::{
     liveness::{Liveness, Plan, Verdicts, dial_all},
     refounding::Refounding,
     requests::{AdminError, configure, found, metrics, newest_view, status},
-    salvage::{Loaded, SetAsideStore},
+    salvage::{Loaded, SetAsideLog, SetAsideStore},
     write_off::WriteOff,
 };

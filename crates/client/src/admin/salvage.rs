@@ -1,10 +1,11 @@
-//! Reading out, loading and discarding the stores that nodes have set aside.
+//! Reading out, loading and discarding the stores and logs that nodes have set aside.
 
 use futures::{Stream, TryStreamExt, future::try_join_all, stream};
 use ledgerline_protocol::{
     Address, Key, KeyRange, Value,
     messages::{
         Call,
+        log::{Batch, DiscardDropped, ReadDropped},
         storage::{DiscardSetAside, Holdings, ReadSetAside, Salvaged, StoreHoldings, StoreState},
     },
 };
@@ -76,7 +77,7 @@ impl SetAsideStore {
     }
 
     pub async fn discard(&self, rpc: &Rpc) -> Result<(), AdminError> {
-        self.ask(rpc, &DiscardSetAside { name: self.name.clone() })
+        ask(rpc, &self.node, &DiscardSetAside { name: self.name.clone() })
             .await?
             .map_err(AdminError::Rejected)
     }
@@ -88,19 +89,38 @@ impl SetAsideStore {
     ) -> impl Stream<Item = Result<Vec<(Key, Value)>, AdminError>> {
         stream::try_unfold(first, move |mut request| async move {
             let Salvaged { rows, next } =
-                self.ask(rpc, &request).await?.map_err(AdminError::Rejected)?;
+                ask(rpc, &self.node, &request).await?.map_err(AdminError::Rejected)?;
             Ok(next.map(|next| {
                 request.range.begin = next;
                 (rows.rows, request)
             }))
         })
     }
+}
 
-    /// With no time limit, since opening or deleting a large store takes long.
-    async fn ask<R: Call>(&self, rpc: &Rpc, request: &R) -> Result<R::Reply, AdminError> {
-        let reply = rpc.call(&self.node, request).await;
-        reply.map_err(|reason| AdminError::Unreachable { address: self.node.clone(), reason })
+/// The commits in a node's log that a forced recovery has dropped.
+pub struct SetAsideLog {
+    pub node: Address,
+}
+
+impl SetAsideLog {
+    /// A page at a time, in the order in which the log wrote them. The node may be of a superseded history.
+    pub fn batches(&self, rpc: &Rpc) -> impl Stream<Item = Result<Vec<Batch>, AdminError>> {
+        stream::try_unfold((rpc.unaffiliated(), 0), move |(rpc, page)| async move {
+            let batches = ask(&rpc, &self.node, &ReadDropped { page }).await?;
+            Ok(batches.map_err(AdminError::Rejected)?.map(|batches| (batches, (rpc, page + 1))))
+        })
     }
+
+    pub async fn discard(&self, rpc: &Rpc) -> Result<(), AdminError> {
+        call(rpc, &self.node, &DiscardDropped).await
+    }
+}
+
+/// With no time limit, since opening or deleting a large store takes long.
+async fn ask<R: Call>(rpc: &Rpc, node: &Address, request: &R) -> Result<R::Reply, AdminError> {
+    let reply = rpc.call(node, request).await;
+    reply.map_err(|reason| AdminError::Unreachable { address: node.clone(), reason })
 }
 
 async fn set_absent(tx: Transaction, rows: &[(Key, Value)]) -> crate::Result<usize> {

@@ -351,3 +351,14 @@ pub struct FoundCommits {
     /// The search stopped at the trim point, so no other log can be expected to do better.
     pub trimmed: bool,
 }
+
+/// Some of the log's batches that a forced recovery has dropped. Pages count from zero, and may be empty.
+/// The reply is `None` after the last.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadDropped {
+    pub page: usize,
+}
+
+/// Lets the log erase the batches that a forced recovery has dropped.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DiscardDropped;

@@ -109,6 +109,8 @@ requests! {
     50 Node     Call   resolver::CheckBatch => Vec<(u16, proxy::Abort)>;
     51 Client   Stream resolver::AwaitTurn => crate::Version;
 
+    53 Operator Call   log::ReadDropped => Result<Option<Vec<log::Batch>>, String>;
+    54 Operator Call   log::DiscardDropped => ();
     55 Node     Notice log::Settled => ();
     56 Node     Call   log::StagePiece => Result<(), log::LogError>;
     57 Node     Notice log::Stage => ();

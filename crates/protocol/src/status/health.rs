@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use super::{DiskTest, NodeStatus, Problem, Role, Status};
+use super::{DiskTest, DroppedCommits, NodeStatus, Problem, Role, Status};
 use crate::{
     Machine,
     limits::{COPIES, failures_survivable_max},
@@ -56,9 +56,12 @@ pub fn is_rebuilding(node: &NodeStatus) -> bool {
     node.report.storage.as_ref().is_some_and(|storage| storage.is_rebuilding)
 }
 
-/// The node's stores that have written-off or superseded rows, of which there may be no other copy.
-pub fn set_aside(node: &NodeStatus) -> &[String] {
-    node.report.storage.as_ref().map_or(&[], |storage| &storage.set_aside)
+/// The node's stores that have written-off or superseded rows, and its log if that has dropped commits.
+/// There may be no other copy of those.
+pub fn set_aside(node: &NodeStatus) -> Vec<&str> {
+    let stores = node.report.storage.iter().flat_map(|storage| &storage.set_aside);
+    let has_log = node.report.dropped_commits == DroppedCommits::SetAside;
+    stores.map(String::as_str).chain(has_log.then_some(DroppedCommits::NAME)).collect()
 }
 
 pub fn is_nearly_full(status: &Status, node: &NodeStatus) -> bool {

@@ -5,7 +5,7 @@
 //! own. An index only saves time. A segment without one is scanned, and a frame that has been
 //! damaged since is found out when it is [read back](super::scrub).
 
-use ledgerline_protocol::{BatchId, BatchNumber, GenerationId, messages::log::Stripe};
+use ledgerline_protocol::{BatchId, BatchNumber, GenerationId, Version, messages::log::Stripe};
 
 use super::{frame::Frame, segment_name::SegmentName};
 
@@ -34,6 +34,11 @@ impl Index {
 
     pub fn listing(&self, generation: GenerationId) -> Option<&Listing> {
         self.listings.iter().find(|listing| listing.stripe.generation == generation)
+    }
+
+    pub fn newest_version(&self) -> Version {
+        let lasts = self.listings().filter_map(|listing| listing.batches.last());
+        lasts.map(|(batch_id, ..)| batch_id.version).max().unwrap_or_default()
     }
 
     pub fn note(

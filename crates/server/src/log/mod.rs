@@ -12,6 +12,7 @@
 //!   even if its disk has failed.
 //! - Another cluster's segments, or a clone's, are never counted, served or erased. Every request names its
 //!   generation, whose id is random, and each segment's [name](segment_name) tells its founding.
+//! - Commits that a forced recovery has dropped are [set aside](set_aside), and only an operator erases them.
 //! - A disk that cannot be read is never taken for an empty one. Only a [bad sector](crate::bad_sectors)
 //!   counts as damage.
 //!
@@ -35,6 +36,7 @@ mod searches;
 pub mod segment;
 pub mod segment_name;
 mod serve;
+mod set_aside;
 mod staged_payloads;
 mod staging;
 mod store;
@@ -55,9 +57,9 @@ use ledgerline_protocol::{
     messages::{
         Request,
         log::{
-            Advance, Append, Batch, ConfirmUnsealed, FetchBatch, FetchRun, Fill, FindCommits,
-            FollowStaged, Inherit, LogError, Memory, Open, Seal, SealReply, Settled, Stage,
-            StagePiece, Stripe, Subscribe,
+            Advance, Append, Batch, ConfirmUnsealed, DiscardDropped, FetchBatch, FetchRun, Fill,
+            FindCommits, FollowStaged, Inherit, LogError, Memory, Open, ReadDropped, Seal,
+            SealReply, Settled, Stage, StagePiece, Stripe, Subscribe,
         },
     },
 };
@@ -74,6 +76,7 @@ use self::{
     searches::Searches,
     segment::{Location, Segment},
     segment_name::Writer,
+    set_aside::SetAside,
     store::{Store, Wanted},
     unnamed::Unnamed,
 };
@@ -98,6 +101,7 @@ pub struct Log {
     /// By generation and team.
     replicas: RefCell<BTreeMap<(GenerationId, usize), Rc<Replica>>>,
     unnamed: Unnamed,
+    set_aside: SetAside,
     /// Bounded by the batches in flight, and by [`Self::skip_backlog`].
     unwritten: Signal<Vec<(Frame, Waiter)>>,
     cache: RefCell<BatchCache>,
@@ -142,6 +146,7 @@ impl Log {
             loaded: Signal::new(false),
             replicas: RefCell::default(),
             unnamed: Unnamed::default(),
+            set_aside: SetAside::default(),
             unwritten: Signal::default(),
             cache: RefCell::default(),
             recent_ids: RefCell::default(),
@@ -315,6 +320,13 @@ impl Log {
                     }
                 })
             }),
+            ReadDropped::TAG => incoming.call().map(|(ReadDropped { page }, reply)| {
+                self.tasks.spawn(async move { reply.send(&this.read_dropped(page).await) })
+            }),
+            DiscardDropped::TAG => incoming.call().map(|(DiscardDropped, reply)| {
+                self.set_aside.discard();
+                reply.send(&())
+            }),
             _ => None,
         }
     }
@@ -481,12 +493,13 @@ impl Log {
         waiters.into_iter().for_each(|waiter| waiter.answer(&reply));
     }
 
-    fn trim(&self, store: &mut Store) {
+    fn trim(self: &Rc<Self>, store: &mut Store) {
         let Some(cluster_state) = self.host.cluster_state() else { return };
         let relation = |it: Writer| cluster_state.founding.compare_at(it.founding, Version(0));
         for file in store.disown(|writer| relation(writer) == Some(Relation::Unrelated)) {
             tracing::warn!(%file, "the log leaves a file of another cluster as it is: move it away");
         }
+        let freed = self.review_dropped(store);
         let trim = self.trim.get().max(self.host.directives.read(|directives| directives.trim));
         self.trim.set(trim);
         let unchosen = |generation: &GenerationId| generation.ordinal > cluster_state.ordinal();
@@ -516,6 +529,7 @@ impl Log {
             matches!(wanted(generation), Wanted::None)
                 || named.any(|named| team.is_none_or(|team| team == named))
         }));
+        surplus.extend(freed);
         self.kept_bytes.set(store.kept_bytes());
         self.has_bad_blocks.set(store.has_bad_blocks());
         if !surplus.is_empty() {

@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, io, rc::Rc, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_protocol::{BatchNumber, GenerationId};
+use ledgerline_protocol::{BatchNumber, GenerationId, Version};
 use ledgerline_runtime::{Disk, Runtime, probe};
 
 use super::{
@@ -44,6 +44,8 @@ pub struct Store {
     /// Spent segments for reuse. They are taken oldest first, because each holds the index of the
     /// one before.
     spares: VecDeque<Rc<Segment>>,
+    /// Spent segments that have been [reserved](Self::reserve).
+    reserved: Vec<Closed>,
     last_sequence: u64,
 }
 
@@ -61,6 +63,8 @@ struct Closed {
     lasts: Vec<(GenerationId, BatchNumber)>,
     /// Then it may hold more than is known, so it gets no index, and each start scans it anew.
     has_bad_blocks: bool,
+    newest: Version,
+    was_reserved: bool,
 }
 
 /// Which batches of a generation are still wanted.
@@ -101,6 +105,7 @@ impl Store {
             active: None,
             unwritten_index: None,
             spares: VecDeque::new(),
+            reserved: Vec::new(),
             last_sequence: names.last().map_or(0, |name| name.sequence),
         };
         let open = async |name: SegmentName| {
@@ -199,7 +204,13 @@ impl Store {
 
     fn close(&mut self, segment: Rc<Segment>, index: Index, bad_blocks: usize) {
         let lasts = index.listings().map(|of| (of.stripe.generation, of.last())).collect();
-        self.closed.push(Closed { segment, lasts, has_bad_blocks: bad_blocks > 0 });
+        self.closed.push(Closed {
+            segment,
+            lasts,
+            has_bad_blocks: bad_blocks > 0,
+            newest: index.newest_version(),
+            was_reserved: false,
+        });
         self.unwritten_index = (bad_blocks == 0).then_some(index);
     }
 
@@ -228,6 +239,22 @@ impl Store {
         self.closed.extract_if(.., is_foreign).map(|closed| closed.segment.name).collect()
     }
 
+    /// Keeps each segment for as long as `is_reserved` says, given its newest version. One that has ever been
+    /// reserved is not reused, so that it does not linger as a spare. Returns the files to remove.
+    pub fn reserve(
+        &mut self,
+        mut is_reserved: impl FnMut(&Rc<Segment>, Version) -> bool,
+    ) -> Vec<String> {
+        if let Some(active) = &self.active {
+            is_reserved(&active.segment, active.index.newest_version());
+        }
+        for closed in &mut self.closed {
+            closed.was_reserved |= is_reserved(&closed.segment, closed.newest);
+        }
+        let freed = self.reserved.extract_if(.., |it| !is_reserved(&it.segment, it.newest));
+        freed.map(|it| it.segment.name.file_name()).collect()
+    }
+
     /// Gives up the segments that hold nothing wanted, and returns the files to remove.
     ///
     /// A segment with bad blocks may hold any batch of an earlier boot, so it stays while
@@ -249,7 +276,12 @@ impl Store {
         let is_unknown = |it: &Closed| it.has_bad_blocks && are_old_batches_wanted;
         let spent =
             self.closed.extract_if(.., |it| !is_unknown(it) && it.lasts.iter().all(is_spent));
-        self.spares.extend(spent.map(|closed| closed.segment));
+        for closed in spent {
+            match closed.was_reserved {
+                true => self.reserved.push(closed),
+                false => self.spares.push_back(closed.segment),
+            }
+        }
         let extra = if self.has_space_to_spare() { self.closed.len() / SPARES_DIVISOR } else { 0 };
         // A node that has ceased to be a log must not sit on the room that its storage lacks.
         let is_serving = |active: &&Active| {

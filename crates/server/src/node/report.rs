@@ -50,6 +50,7 @@ impl Node {
             resolver: pipeline.resolver.as_ref().map(|resolver| resolver.report()),
             disk_test: Some(self.disk_tester.report(self.host.runtime.now())),
             log_lacks_through: self.log.lacks_through(),
+            dropped_commits: self.log.dropped_commits(),
             whole_logs: self.log.whole_generations(),
             is_opening_store: self.storage.is_opening(),
             payload_room_bytes: self.host.settings.staged_bytes_max(),

@@ -14,6 +14,7 @@ use ledgerline_protocol::{
             Probe, ReportDistribution, Seek, Survey, TimeSample,
         },
         coordinator::AskCoordinator,
+        log::ReadDropped,
         proxy::{Commit, GetReadVersion, ResolveCommits},
         resolver::{AwaitTurn, CheckBatch},
         sequencer::{AdvanceVersion, BorrowRoom, FollowWatermark, GetWatermark, Order},
@@ -32,13 +33,18 @@ impl Node {
             // Drop the request at once: if it waited, it could be of another founding than the node
             // then joins.
             30.. if self.host.rpc.founding().is_none() => None,
+            // A stopped node answers this too.
+            tag if tag == ReadDropped::TAG => {
+                self.log.handle(incoming);
+                Some(())
+            }
             // Only a caller that names no founding gets this far.
             DeclareLost::TAG | 20.. if self.host.rpc.cluster_identity().is_stopped() => None,
             70.. => {
                 self.storage.handle(incoming);
                 Some(())
             }
-            55..70 => {
+            53..70 => {
                 self.log.handle(incoming);
                 Some(())
             }

@@ -2,15 +2,15 @@
 
 use std::{future::pending, rc::Rc, sync::Arc, time::Duration};
 
-use futures::future::join_all;
+use futures::{TryStreamExt, future::join_all};
 use ledgerline_client::{
     Database, Error,
-    admin::{self, Histories, Refounding},
+    admin::{self, Histories, Refounding, SetAsideLog},
 };
 use ledgerline_protocol::{
     Address, FoundingId, ProtocolRange, Trust, Version,
-    messages::control::{Identify, Learn},
-    status::NodeClass,
+    messages::control::{Configure, Identify, Learn},
+    status::{NodeClass, health::set_aside},
 };
 use ledgerline_rpc::Rpc;
 use ledgerline_runtime::race;
@@ -470,6 +470,73 @@ fn late_logs_let_a_first_recovery_end_and_join_it_only_if_it_waits_for_them() {
         cluster.sleep(5 * SECOND).await;
         assert_eq!(are_of(cluster, &logs, founding).await, [true; 3]);
         assert_reads(&application(cluster), "dropped").await;
+    });
+}
+
+/// How many of the `machines` can show the write of "dropped" among their logs' dropped commits.
+async fn count_keepers(cluster: &Cluster, machines: &[Rc<Machine>]) -> usize {
+    let (rpc, mut count) = (operator_rpc(cluster), 0);
+    for node in addresses(machines) {
+        let batches = SetAsideLog { node }.batches(&rpc).try_concat().await.unwrap();
+        let has = |value: &[u8]| {
+            batches.iter().any(|it| it.mutations.iter().any(|it| it.operand == value))
+        };
+        assert!(!has(b"old"), "the recovery has kept that commit");
+        count += usize::from(has(b"dropped"));
+    }
+    count
+}
+
+#[test]
+fn logs_that_join_a_recovery_which_ends_without_them_keep_their_commits_until_discarded() {
+    on_seeds(4, separate_roles(), async |cluster, story| {
+        let Late { logs, stores, .. } = start_from_snapshots(cluster, story, Duration::ZERO).await;
+        let plan = plan_force(cluster).await;
+        for log in &logs {
+            enrol(cluster, &plan, log).await;
+        }
+        let forced = carry_out(cluster, plan).await;
+        restore_power(cluster, &[&logs[..], &stores].concat());
+        cluster.sleep(60 * SECOND).await;
+        let restart = async || {
+            cut_power(cluster, &logs);
+            restore_power(cluster, &logs);
+            cluster.sleep(20 * SECOND).await;
+        };
+        restart().await;
+        assert_eq!(are_of(cluster, &logs, forced).await, [true; 3]);
+        assert_reads(&application(cluster), "old").await;
+        // Of the three logs that had it, one may be the one that was put back.
+        assert!(count_keepers(cluster, &logs).await >= 2, "an acknowledged commit was erased");
+
+        let (operator, file) = (Operator::new(cluster), cluster.file());
+        let (rpc, names) = (operator.database.rpc(), logs.iter().map(|it| it.name.clone()));
+        admin::configure(rpc, &file, Configure::Exclude(names.collect())).await.unwrap();
+        cluster.sleep(60 * SECOND).await;
+        let status = admin::status(rpc, &file).await.unwrap();
+        let keepers = Vec::from_iter(status.nodes.iter().filter(|it| set_aside(it) == ["log"]));
+        assert!(keepers.len() >= 2);
+        assert!(keepers.iter().all(|it| !status.safe_to_remove.contains(&it.info.process.machine)));
+
+        for node in addresses(&logs) {
+            SetAsideLog { node }.discard(rpc).await.unwrap();
+        }
+        cluster.sleep(5 * SECOND).await;
+        restart().await;
+        assert_eq!(count_keepers(cluster, &logs).await, 0);
+        assert_eq!(admin::status(rpc, &file).await.unwrap().safe_to_remove.len(), 3);
+    });
+}
+
+#[test]
+fn the_commits_of_a_superseded_history_whose_stores_have_left_are_read_from_its_logs() {
+    on_seeds(4, separate_roles(), async |cluster, story| {
+        let Late { logs, stores, .. } = start_from_snapshots(cluster, story, Duration::ZERO).await;
+        let forced = carry_out(cluster, plan_force(cluster).await).await;
+        restore_power(cluster, &[&logs[..], &stores].concat());
+        cluster.sleep(90 * SECOND).await;
+        assert_eq!(are_of(cluster, &stores, forced).await, [true; 2]);
+        assert!(count_keepers(cluster, &logs).await >= 2);
     });
 }
 

@@ -2,7 +2,7 @@
 
 use ledgerline_protocol::{
     shard_map::Replica,
-    status::{NodeStatus, RecoveryStatus, Status, upgrade},
+    status::{DroppedCommits, NodeStatus, RecoveryStatus, Status, upgrade},
 };
 use serde_json::{Value, json};
 
@@ -97,6 +97,7 @@ fn node(status: &Status, node: &NodeStatus) -> Value {
         "disk_free_bytes": report.disk_free_bytes,
         "disk_error": report.disk_error,
         "bad_disk": super::has_bad_disk(status, node),
+        "log_set_aside": report.dropped_commits == DroppedCommits::SetAside,
         "damaged_log": super::has_damaged_log(status, node),
         "rebuilding": super::is_rebuilding(node),
         "storage": storage,
