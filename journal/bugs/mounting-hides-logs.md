@@ -15,22 +15,27 @@ To replace such a team is too late, since the batches of that second stay on it.
 
 | proof | why it is one |
 |---|---|
-| The node is of the pipeline class | It has never owned a shard |
 | It holds shards | A stand-in gets none |
-| Its disk is in the oldest set of logs | Nothing is trimmed while a shard has no copy, so that set is from before. A stand-in is not recruited into a retired team |
-| Its disk is an appointed coordinator's | An unproven node is not appointed until the owners are known, and a stand-in is then the last choice |
+| Its disk is in the oldest set of logs | Nothing is trimmed while a shard has no copy, so that set is from before. A retired team recruits only once the owners are known, and takes no stand-in |
 
-The last two are in the cluster state, so they outlast a power cut, and hold while the shard map itself is stranded and no distributor can report.
+Both are on disk, so they outlast a power cut, and hold while the shard map itself is stranded and no distributor can report.
 After an ordinary failure the surviving logs are proven, so the rule seldom changes a placement. It never causes a recovery.
 
-**Progress.** A team needs only one proven node, and any coordinator that has its appointed disk is one. Stand-ins may take the only machines that have other nodes, so a search that fails is repeated with stand-ins last.
+**Two proofs were wrong**, and are deleted. Reading found both, and no seed did.
+
+- *An appointed coordinator's disk.* A set of three, or one that has lost its quorum to declared losses, takes new members at once. A known stand-in is appointed as the last choice, and a forced recovery appoints whoever runs.
+  To store which members were proven would be sound too, but changes two stored formats, and helps only when no node that has data can write.
+- *The pipeline class.* A fallback server has that class, and owns shards.
+
+**Progress.** A team needs only one proven node. Any two failures leave one of each shard's three owners, and one log of the oldest set. Stand-ins may take the only machines that have other nodes, so a search that fails is repeated with stand-ins last.
 If no other node can be a log, commits wait. No system can do better: a commit that is acknowledged then is only in folders that the operator is about to hide.
 
 **Other options.** A mark on a node's first boot is lost when it restarts, and a stored one needs a new format. To copy a retired team's batches off stand-ins leaves a window in which a mount hides them.
 The list of known nodes is among the system keys, which may be the stranded ones.
 
-**What the rule does not cover.** Three folders that are hidden at once on nodes that stand in for no stranded shard are three lost disks. And a set of three coordinators, or one that has lost its quorum to declared losses,
-takes new members at once, proven or not. A stand-in that is appointed so passes for proven with a controller that has neither a distributor's report nor its predecessor's list. No seed has shown that.
+**The limit.** Three folders that are hidden at once, on nodes that stand in for no stranded shard, are three lost disks. No system with three copies can do better. A node on an unmounted volume sees what one on a replaced disk sees: an empty folder.
+A cluster that heals must use the second, so it uses the first, and the mounts then take away whatever those three alone have. [The runbook](../../docs/runbooks.md) says to mount them one at a time.
 
-**Tests.** `data_folders_that_are_mounted_late_hide_no_commit`, `a_controller_that_knows_no_owners_gives_no_team_three_unknown_nodes`, and the mistake `empty-folders`, which random seeds draw. 2,000 of its seeds pass, 0 to 999 among them.
-The mutants are `stranded-owners-get-logs` and `unproven-nodes-get-logs`. The rules for retired teams and coordinators come from reading, and have no test of their own.
+**Tests.** `data_folders_that_are_mounted_late_hide_no_commit`, `a_controller_that_knows_no_owners_gives_no_team_three_unknown_nodes`, `neither_a_coordinators_seat_nor_a_class_proves_that_a_node_is_no_stand_in`,
+and the mistake `empty-folders`, which random seeds draw. 2,000 of its seeds passed with the second fix, 0 to 999 among them.
+The mutants are `stranded-owners-get-logs`, `unproven-nodes-get-logs` and `coordinators-pass-for-proven`. That stand-ins stay out of retired teams, and are the last choice for a coordinator, has no test of its own.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ledgerline_protocol::{Address, ClusterState, Process, shard_map::Replica, status::NodeClass};
+use ledgerline_protocol::{Address, ClusterState, Process, shard_map::Replica};
 
 use super::roster::{Member, Roster};
 
@@ -22,17 +22,15 @@ impl Roster {
     /// is not. No distributor does so while the shard map itself has no copy.
     ///
     /// A stand-in gets no shards. The logs are not trimmed while a shard has no copy, so the oldest set is from
-    /// before then. And the disks of the appointed coordinators count, so that those who elect a controller
-    /// can be its logs.
+    /// before then. A seat among the coordinators proves nothing, since a stand-in gets one if it is needed.
+    /// Nor does the pipeline class, since fallback servers own shards.
     pub fn possible_stand_ins(&self, cluster_state: &ClusterState) -> BTreeSet<&Address> {
         let oldest = cluster_state.log_sets().next().filter(|_| self.owners.is_empty());
         let Some(oldest) = oldest else { return BTreeSet::new() };
         let is_proven = |Member { info, report, .. }: &Member| {
             let is_own = |log: &Process| log.boot.seems_to_share_disk_with(info.process.boot);
-            info.class == NodeClass::Pipeline
-                || report.storage.as_ref().is_some_and(|storage| storage.holds_shards)
+            report.storage.as_ref().is_some_and(|storage| storage.holds_shards)
                 || oldest.teams.iter().flatten().any(is_own)
-                || cluster_state.coordinators.disks.contains(&info.id)
         };
         self.up().filter(|it| !is_proven(it)).map(|it| &it.process().address).collect()
     }

@@ -121,7 +121,7 @@ impl Controller {
         let voters = candidates.iter().filter(|(it, _)| it.can_vote());
         // Three coordinators survive no failure, so more are added without waiting.
         let is_urgent = old.len() == COPIES && candidates.len() > COPIES;
-        // To be appointed would pass for proof that a node is no stand-in.
+        // Stand-ins can be made the last choice only once they are known.
         let doubtful = roster.possible_stand_ins(cluster_state);
         let may_appoint = candidates.iter().all(|(_, it)| !doubtful.contains(&it.address))
             || self.host.lost.read(|lost| lost.depletes(cluster_state));

@@ -156,6 +156,21 @@ fn a_controller_that_knows_no_owners_gives_no_team_three_unknown_nodes() {
     }
 }
 
+/// Nodes 3 to 6 may stand in for fallback servers, or have been appointed because too few coordinators were left.
+#[test]
+fn neither_a_coordinators_seat_nor_a_class_proves_that_a_node_is_no_stand_in() {
+    for class in [NodeClass::Any, NodeClass::Pipeline] {
+        let (mut roster, now) = (Roster::default(), Instant::default());
+        (0..7).for_each(|node| _ = roster.hear(heartbeat(process(node, node), class), now));
+        (0..3).for_each(|node| roster.charge(&process(node, node).address, Charge::Stuck, now));
+        let coordinators = Coordinators::new(1, roster.members().skip(2).map(|it| &it.info));
+        let state = ClusterState { retired: vec![logs(1)], ..ClusterState::first(coordinators) };
+        for team in place_at(&roster, &state, now).expect("there is a safe team").teams {
+            assert!(team.iter().filter(|log| log.boot.0 >= 3).count() < 3, "{class:?}: {team:?}");
+        }
+    }
+}
+
 #[test]
 fn a_blamed_node_is_avoided() {
     let mut roster = roster(5, 5);
