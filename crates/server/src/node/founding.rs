@@ -9,10 +9,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::FutureExt;
+use futures::{FutureExt, future::pending};
 use ledgerline_client::founding;
 use ledgerline_protocol::{ClusterState, messages::control::DiskContents};
-use ledgerline_runtime::{probe, race};
+use ledgerline_runtime::{Signal, probe, race};
 
 use super::{identity::Identity, state::Node, supersession::note_contacts};
 use crate::twin_file::TwinFile;
@@ -27,7 +27,15 @@ const REMEMBER_TIMEOUT: Duration = Duration::from_secs(10);
 impl Node {
     /// Saves each new cluster state. Ends when the folder has moved to another founding, and the
     /// node must restart.
-    pub(super) async fn keep_identity(&self, mut file: TwinFile<Identity>, mut identity: Identity) {
+    ///
+    /// `is_upgrading` is given if the folder has yet to record that its stores have headers. It turns false
+    /// when they do.
+    pub(super) async fn keep_identity(
+        &self,
+        mut file: TwinFile<Identity>,
+        mut identity: Identity,
+        mut is_upgrading: Option<Signal<bool>>,
+    ) {
         let host = &self.host;
         if identity.founding.is_none() {
             let (offered, founding) = loop {
@@ -46,12 +54,26 @@ impl Node {
             [offered].into_iter().chain(latest).for_each(|cluster_state| host.learn(cluster_state));
         }
         loop {
+            let is_adopted = is_upgrading.as_ref().is_some_and(|it| !it.get());
+            if is_adopted && identity.save_adoption(&mut file, &*self.disk).await.is_ok() {
+                is_upgrading = None;
+            }
+            let adoption_due = async {
+                match &is_upgrading {
+                    Some(_) if is_adopted => host.runtime.sleep(SAVE_RETRY_DELAY).await,
+                    Some(is_upgrading) => is_upgrading.wait_until(|it| !it).await,
+                    None => pending().await,
+                }
+                None
+            };
             let saved = identity.cluster_state.as_ref().map(|cluster_state| cluster_state.revision);
             self.remembered.set(identity.cluster_state.clone());
             let newer = |it: &Arc<ClusterState>| (Some(it.revision) > saved).then(|| it.clone());
             let learned = race(self.successor(), host.wait_for_cluster_state(newer));
             let stopped = host.rpc.cluster_identity().stopped_by_other_than(&identity.stopped_by);
-            let cluster_state = match race(stopped.map(Err), learned.map(Ok)).await {
+            let news = race(stopped.map(Err), learned.map(Ok));
+            let Some(news) = race(news.map(Some), adoption_due).await else { continue };
+            let cluster_state = match news {
                 Ok(cluster_state) => cluster_state,
                 Err(stopped_by) => {
                     probe("node: its history is superseded, or has a rival");

@@ -51,6 +51,7 @@ pub(crate) struct Identity {
 }
 
 impl Identity {
+    /// Also says whether the adoption of stores is over and on disk. If not, [`Self::save_adoption`] is due.
     pub(super) async fn load(
         runtime: &Runtime,
         disk: &dyn Disk,
@@ -58,7 +59,7 @@ impl Identity {
         cluster: &ClusterFile,
         address: &Address,
         release: &Release,
-    ) -> Result<(TwinFile<Self>, Self), NodeError> {
+    ) -> Result<(TwinFile<Self>, Self, bool), NodeError> {
         let expected = cluster.id;
         let names = disk.list().await?;
         let (mut file, saved) = TwinFile::<Self>::open(disk, "identity").await?;
@@ -123,6 +124,7 @@ impl Identity {
         if let Some(Found::Named(_) | Found::Nameless) = found {
             check_labelled_id(runtime, cluster, identity.founding, identity.node, address).await?;
         }
+        let had_adopted_stores = identity.has_adopted_stores;
         if let Some(listing) = listing
             && identity.claim_stores(stores, listing).await?
             && !std::mem::replace(&mut identity.has_adopted_stores, true)
@@ -134,8 +136,8 @@ impl Identity {
             _ = disk.remove(name).await;
         }
         // An older release keeps no label. A full disk must not keep the node from starting.
-        _ = identity.replace_labels(disk, &names).await;
-        Ok((file, identity))
+        let is_labelled = identity.replace_labels(disk, &names).await.is_ok();
+        Ok((file, identity, had_adopted_stores && is_labelled))
     }
 
     /// Refuses a folder that `release` cannot open. A raised version goes into both twins, so that the
@@ -186,6 +188,22 @@ impl Identity {
             Err(SurveyError::Disk(_)) => Ok(None),
             Err(SurveyError::NotUnderstood(reason)) => Err(not_understood(reason).into()),
         }
+    }
+
+    /// Records that the stores have their headers. The label goes first, since a rename needs the least room.
+    pub(super) async fn save_adoption(
+        &mut self,
+        file: &mut TwinFile<Self>,
+        disk: &dyn Disk,
+    ) -> io::Result<()> {
+        self.has_adopted_stores = true;
+        self.save_label(disk).await?;
+        // An identity that has no cluster state is saved with the next one.
+        if self.cluster_state.is_some() {
+            file.save(self).await?;
+            file.save(self).await?;
+        }
+        Ok(())
     }
 
     pub(super) async fn save_label(&self, disk: &dyn Disk) -> io::Result<()> {

@@ -80,7 +80,7 @@ pub async fn run(
     let NodeOptions { cluster, address, machine, zone, class, settings } = options;
     let Hardware { runtime, listener, disk, stores, object_stores } = hardware;
     let release = Release::speaking(runtime.protocols());
-    let (file, identity) =
+    let (file, identity, is_adoption_saved) =
         Identity::load(&runtime, &*disk, &*stores, &cluster, &address, &release).await?;
     let (rpc, mut loopback) = Rpc::with_loopback(runtime.clone(), cluster.id, address.clone());
     identity.founding.inspect(|&founding| rpc.cluster_identity().join(founding));
@@ -96,12 +96,13 @@ pub async fn run(
         let coordinator =
             Coordinator::start(host.clone(), tasks.clone(), &*disk, has_lost_identity).await?;
         let database = Database::attach(host.rpc.clone(), host.view.clone());
+        let is_upgrading = Signal::new(!identity.has_adopted_stores);
         let storage = Storage::start(
             host.clone(),
             tasks.clone(),
             database.clone(),
             stores,
-            !identity.has_adopted_stores,
+            is_upgrading.clone(),
             disk.clone(),
         );
         let node = Rc::new(Node {
@@ -149,7 +150,7 @@ pub async fn run(
         let halted = async { node.host.halt.wait().await.into() };
         let failed = race(halted, node.keep_checking_address()).map(Err);
         let moved = async {
-            node.keep_identity(file, identity).await;
+            node.keep_identity(file, identity, (!is_adoption_saved).then_some(is_upgrading)).await;
             runtime.sleep(LEAVE_LINGER).await;
             Exit::Restart
         };

@@ -106,7 +106,7 @@ impl Storage {
         tasks: Tasks,
         database: Database,
         custody: Rc<dyn Custody>,
-        is_upgrading: bool,
+        is_upgrading: Signal<bool>,
         disk: Arc<dyn Disk>,
     ) -> Rc<Self> {
         let database = database.with_options(Options::system());
@@ -116,6 +116,7 @@ impl Storage {
         tasks.spawn(cache.clone().keep_filling());
         let engine = Rc::new(cache);
         let stores = Rc::new(Stores::new(host.clone(), custody, engine.clone(), is_upgrading));
+        tasks.spawn(stores.clone().finish_upgrade());
         let set_aside = Rc::new(SetAside::new(stores.clone()));
         let quarantine = Quarantine::new(
             host.clone(),

@@ -12,6 +12,7 @@ use std::time::Duration;
 use ledgerline_engine::{Custody, Engine, Place, Result};
 use ledgerline_protocol::{ClusterState, FoundingId};
 use ledgerline_runtime::{Signal, probe};
+use tokio::sync::Mutex;
 
 use super::gate::{Permit, Scope};
 use super::header::{StoreHeader, Stranger};
@@ -25,7 +26,9 @@ pub struct Stores {
     host: Rc<Host>,
     custody: Rc<dyn Custody>,
     /// Until the stores of an earlier release all have their headers.
-    is_upgrading: Cell<bool>,
+    is_upgrading: Signal<bool>,
+    /// Keeps one survey from writing a header for a store that another has adopted, and that may have moved since.
+    adopting: Mutex<()>,
     /// The engines that may be open.
     engines: RefCell<BTreeMap<Place, Rc<dyn Engine>>>,
     strangers: RefCell<Vec<(Place, Stranger)>>,
@@ -71,12 +74,20 @@ impl Stores {
         host: Rc<Host>,
         custody: Rc<dyn Custody>,
         live: Rc<dyn Engine>,
-        is_upgrading: bool,
+        is_upgrading: Signal<bool>,
     ) -> Self {
-        let (is_upgrading, engines) =
-            (is_upgrading.into(), RefCell::new([(Place::Live, live)].into()));
-        let (strangers, has_leftovers) = Default::default();
-        Self { host, custody, is_upgrading, engines, strangers, has_leftovers }
+        let engines = RefCell::new([(Place::Live, live)].into());
+        let (adopting, strangers, has_leftovers) = Default::default();
+        Self { host, custody, is_upgrading, adopting, engines, strangers, has_leftovers }
+    }
+
+    /// Writes the headers that a full disk has refused as soon as it has room. Until then, a store from
+    /// elsewhere could pass for the node's own.
+    pub async fn finish_upgrade(self: Rc<Self>) {
+        while self.is_upgrading.get() {
+            self.host.runtime.sleep(DISK_RETRY_AFTER).await;
+            _ = self.survey().await;
+        }
     }
 
     /// The live store, which is a blank one if the node has none of its own.
@@ -204,6 +215,8 @@ impl Stores {
     }
 
     async fn survey(&self) -> Result<Survey> {
+        let _adopting =
+            if self.is_upgrading.get() { Some(self.adopting.lock().await) } else { None };
         let survey = loop {
             let (listing, cluster_state) = (self.custody.list().await?, self.host.cluster_state());
             let own = self.header(self.host.rpc.founding());

@@ -387,6 +387,44 @@ fn an_upgraded_node_that_loses_its_identity_adopts_no_store_without_a_header() {
     }
 }
 
+/// The node gets room for its headers while it runs, and is not started again before it loses its identity.
+#[test]
+fn a_node_that_was_upgraded_on_a_full_disk_adopts_no_second_store() {
+    let foreign = disk_of_another_cluster();
+    with_owners_and_spares(async move |cluster, story, owners, _| {
+        let (database, node) = (&story.operator.database, &owners[0].nodes[0]);
+        for _ in 0..1000 {
+            set_row(database, "yes").await;
+        }
+        cluster.sleep(TIME_LIMIT).await;
+        cluster.take_down(node);
+        let disk = node.drive.borrow().mount(&cluster.director).0;
+        for name in ["identity.0", "identity.1"] {
+            disk.open(name).await.unwrap().write(8, "rubbish".into()).await.unwrap();
+        }
+        node.drive.borrow().remove_headers(&[]);
+        let label = label_as_before_the_upgrade(node);
+        node.drive.borrow().set_trouble(Some(DiskTrouble::Full(0)));
+        cluster.bring_up(node);
+        // Any longer, and its shards would be moved away, and the store erased.
+        cluster.sleep(SECOND / 20).await;
+        assert!(node.handle().is_some(), "a full disk stopped the node");
+        assert_eq!(node.drive.borrow().file_names("founding-"), [label]);
+        node.drive.borrow().set_trouble(None);
+        cluster.sleep(3 * SECOND).await;
+
+        cluster.take_down(node);
+        node.drive.borrow_mut().replace_stores(&foreign);
+        node.drive.borrow().remove_headers(&[]);
+        node.drive.borrow().remove_files("identity.");
+        cluster.bring_up(node);
+        assert_never_serves_theirs(cluster, database, node).await;
+        cluster.sleep(TIME_LIMIT).await;
+        cluster.take_down(node);
+        assert!(rows_on(node, "kept").await.contains(&b"theirs".into()), "erased a foreign row");
+    });
+}
+
 #[test]
 fn a_store_is_read_although_its_disk_has_no_room_for_its_first_header() {
     with_owners_and_spares(async |cluster, story, owners, _| {
