@@ -22,6 +22,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [set-aside-half-moved](set-aside-half-moved.md) | A power cut while a store was being set aside hid it from `salvage` | fixed |
 | [small-commits-slow-hot-key](small-commits-slow-hot-key.md) | A flood of commits that are just too small to be paced slows those who share a hot key | open |
 | [mounting-hides-logs](mounting-hides-logs.md) | Nodes on empty data folders became logs, whose commits the returning volumes hid | fixed |
+| [choose-without-shard-map](choose-without-shard-map.md) | `history choose` stopped the history that served, for one that had no shard map | fixed |
 | [superseded-seeds-hide-history](superseded-seeds-hide-history.md) | With only superseded seeds, `force-recover` refused a history that needed it, and `status` advised `init` | fixed |
 | [wide-conflicts-starve-writers](wide-conflicts-starve-writers.md) | Blind writes of a conflict range over others' keys kept nearly all their commits from succeeding | partly fixed |
 | [aborted-commits-memory](aborted-commits-memory.md) | Commits that lost a conflict took all four logs far past their memory | fixed |
@@ -253,6 +254,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [world-readable](world-readable.md) | Any local user could read logs, stores and folder backups | fixed |
 | [write-off-clears-kept-copy](write-off-clears-kept-copy.md) | `force-recover` cleared a lost shard although a former owner had kept it | fixed |
 | [write-off-drops-commits](write-off-drops-commits.md) | Commits during a write-off were in feeds and backups, and not in the cluster | fixed |
+| [write-off-advice-stops-cluster](write-off-advice-stops-cluster.md) | `force-recover` advised stopping a node that the cluster needed | fixed |
 | [write-off-misses-middle](write-off-misses-middle.md) | A write-off erased rows that were served between the holes of a shard | fixed |
 | [write-off-of-healthy-shards](write-off-of-healthy-shards.md) | `force-recover` erased shards whose copies came back while it asked, and could leave them dead | fixed |
 | [written-off-shard-cleared-twice](written-off-shard-cleared-twice.md) | The new owner of a written-off shard cleared it again if its store was damaged before there were other copies | fixed |

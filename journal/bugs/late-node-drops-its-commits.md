@@ -54,7 +54,7 @@ No commit is destroyed: those up to the point are in the new history, and those 
 They could not be read, though. Now a stopped log answers `salvage print` too, from its successor's branch point on.
 
 Such a history still cannot be *served* again, as [the runbook](../../docs/runbooks.md#when-lost-machines-come-back) says. That needs its rows as they were at the point, which the new history's own commits overwrite.
-Only a frozen second copy of every store, after every forced recovery, would keep those.
+Only a frozen second copy of every store, after every forced recovery, would keep those. `history choose` and `read-out` [refuse](choose-without-shard-map.md) a history without its shard map.
 
 **Tests.** In `staged/supersession.rs`: `logs_that_join_a_recovery_which_ends_without_them_keep_their_commits_until_discarded`, with the mutant `log-erases-dropped-commits`,
 and `the_commits_of_a_superseded_history_whose_stores_have_left_are_read_from_its_logs`.

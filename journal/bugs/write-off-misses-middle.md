@@ -16,7 +16,7 @@ All of a shard's servers are asked. The command now names such nodes also when i
 **Test.** `a_shard_is_not_written_off_while_rows_between_its_holes_are_served`, which also follows the command's advice to its end. The mutant is `write-off-misses-middle`.
 The simulator missed it because its one story of sealed slices had them in the middle of a shard.
 
-**Cost.** More shards wait for their servers to be stopped before they can be given up, and the cluster is `UNAVAILABLE` meanwhile. No layout changes.
+**Cost.** More shards wait for [`--give-up-parts`](write-off-advice-stops-cluster.md) before they can be given up, and the cluster is `UNAVAILABLE` meanwhile. No layout changes.
 
 **What was left, and is closed** by [the gate](../erasing.md). No server of an earlier build can join a cluster, and `Holdings` lists every part that a node has. A part on a node that was stopped for the write-off is set aside when that node returns.
 

@@ -46,6 +46,9 @@ pub struct ForceRecover {
     /// Nodes that have changed addresses, and that the cluster file does not name
     #[arg(value_name = "HOST:PORT", value_delimiter = ',', value_parser = parse_address)]
     nodes: Vec<Address>,
+    /// Also give up the shards of which running nodes have only parts. No row that is left is erased
+    #[arg(long)]
+    give_up_parts: bool,
     #[command(flatten)]
     loss: Loss,
 }
@@ -70,7 +73,11 @@ impl ForceRecover {
             cluster = follow(&self.cluster, &plan)?;
             _ = timeout(STORAGE_TIMEOUT, until_available(&cluster)).await;
         }
-        let outcome = match WriteOff::plan(&cluster.database, &cluster.file).await? {
+        let plan = match self.give_up_parts {
+            true => WriteOff::plan_with_parts(&cluster.database, &cluster.file).await?,
+            false => WriteOff::plan(&cluster.database, &cluster.file).await?,
+        };
+        let outcome = match plan {
             Some(plan) => {
                 describe_write_off(&plan, &cluster.status().await?)?;
                 let word = if plan.ranges().next().is_some() { "lose data" } else { "yes" };
@@ -86,11 +93,19 @@ impl ForceRecover {
         if outcome.is_err() {
             let obstacles = WriteOff::obstacles(&cluster.database, &cluster.file).await;
             let obstacles = Vec::from_iter(obstacles.iter().flatten().map(Address::as_str));
+            let advice = match self.give_up_parts {
+                true => {
+                    "Some of those cannot say what they have. Let their stores open, and run this \
+                     again. If a disk fails, keep it, and start its node on another"
+                }
+                false => {
+                    "Save what can be read. To give up the rest, leave those nodes running, and \
+                     run this again with --give-up-parts"
+                }
+            };
             ensure!(
                 obstacles.is_empty(),
-                "some keys have no whole copy, but a part of them may be left on {}. Save what \
-                 can be read. To give up the rest, stop those nodes, and run this again. If they \
-                 have the last copies of other keys, first add machines and exclude theirs",
+                "some keys have no whole copy, but a part of them may be left on {}. {advice}",
                 obstacles.join(", ")
             );
         }
@@ -132,7 +147,7 @@ fn describe_write_off(plan: &WriteOff, status: &Status) -> io::Result<()> {
     say!("No node that is up has a copy of these keys:")?;
     plan.ranges().try_for_each(|range| say!("  {}", keys(range)))?;
     for address in plan.salvageable() {
-        say!("{address} may have old rows of them, in a store that it cannot serve.")?;
+        say!("{address} may have some rows of them, but cannot serve them all.")?;
     }
     status.nodes.iter().filter_map(unknown_folders).try_for_each(|line| say!("{line}"))?;
     say!(

@@ -32,8 +32,10 @@ pub enum Left {
     Nothing,
     /// These nodes may have some rows, in stores that serve nothing.
     Salvageable(Vec<Replica>),
-    /// These nodes have a part, or cannot say.
+    /// Some of these nodes cannot say what they have, and the others have a part.
     Perhaps(Vec<Replica>),
+    /// Each of these nodes has a part.
+    Parts(Vec<Replica>),
     /// This node has all of it, although the map no longer says so.
     Kept(Replica),
     /// An owner or a destination has all of it.
@@ -50,7 +52,7 @@ impl Left {
     pub fn keepers(&self) -> &[Replica] {
         match self {
             Self::Nothing | Self::Whole => &[],
-            Self::Salvageable(nodes) | Self::Perhaps(nodes) => nodes,
+            Self::Salvageable(nodes) | Self::Perhaps(nodes) | Self::Parts(nodes) => nodes,
             Self::Kept(node) => std::slice::from_ref(node),
         }
     }
@@ -128,8 +130,11 @@ impl Nodes {
 fn left_of(shard: &Shard, reports: &[(&Replica, Option<HoldingsReport>)]) -> Left {
     let assignees = BTreeSet::from_iter(shard.assignees().map(|server| server.node));
     let (mut whole, mut partial, mut salvageable) = (None, Vec::new(), Vec::new());
+    let mut is_in_doubt = false;
     for &(node, ref report) in reports {
-        match report.as_ref().map_or(Holding::Unknown, |report| report.holding(&shard.range)) {
+        let holding = report.as_ref().map_or(Holding::Unknown, |it| it.holding(&shard.range));
+        is_in_doubt |= holding == Holding::Unknown;
+        match holding {
             Holding::Whole { .. } if assignees.contains(&node.node) => return Left::Whole,
             Holding::Whole { .. } => _ = whole.get_or_insert(node),
             Holding::Partial | Holding::Unknown => partial.push(node.clone()),
@@ -139,7 +144,8 @@ fn left_of(shard: &Shard, reports: &[(&Replica, Option<HoldingsReport>)]) -> Lef
     }
     match whole {
         Some(keeper) => Left::Kept(keeper.clone()),
-        None if !partial.is_empty() => Left::Perhaps(partial),
+        None if is_in_doubt => Left::Perhaps(partial),
+        None if !partial.is_empty() => Left::Parts(partial),
         None if !salvageable.is_empty() => Left::Salvageable(salvageable),
         None => Left::Nothing,
     }

@@ -40,6 +40,7 @@ impl<'a, P: Plan> Cleared<'a, P> {
     ) -> Result<Self, AdminError> {
         let verdicts = plan.test_absent(rpc, cluster).await;
         check(&verdicts, assume_gone).map_err(AdminError::Rejected)?;
+        plan.check_viable()?;
         Ok(Self { plan, verdicts })
     }
 

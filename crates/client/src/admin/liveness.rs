@@ -19,7 +19,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_rpc::{Rpc, RpcError};
 
-use super::requests::{Directory, call, directory};
+use super::requests::{AdminError, Directory, call, directory};
 
 /// Long enough for a lost packet to be sent again, and short of the time limit of a [`Seek`].
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -30,6 +30,12 @@ pub type Verdicts = BTreeMap<Machine, Liveness>;
 pub trait Plan {
     /// Tests each machine that the plan does without.
     fn test_absent(&self, rpc: &Rpc, cluster: &ClusterFile) -> impl Future<Output = Verdicts>;
+
+    /// Fails if the nodes that have answered are not enough for the plan. This comes after the test of
+    /// life, whose refusal names the absent node that may have what they lack.
+    fn check_viable(&self) -> Result<(), AdminError> {
+        Ok(())
+    }
 }
 
 /// What is known of a machine, with the evidence in words. The livelier compares greater.

@@ -17,11 +17,12 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use futures::future::join_all;
 use ledgerline_protocol::{
-    Address, BatchId, ClusterFile, ClusterState, Coordinators, Founding, FoundingId, LogSet,
-    Machine, Process, ProtocolRange,
+    Address, BatchId, ClusterFile, ClusterState, Coordinators, Founding, FoundingId, Key, KeyRange,
+    LogSet, Machine, Process, ProtocolRange,
     limits::COPIES,
     lineage::{Branch, BranchKind},
     messages::control::{DiskContents, Learn, Survey},
+    shard_map::SHARDS,
 };
 use ledgerline_rpc::Rpc;
 
@@ -42,6 +43,7 @@ pub struct Refounding {
     /// The machines with logs that did not answer, and that a forced recovery does without.
     pub absent_logs: BTreeSet<Machine>,
     absent: Absent,
+    has_shard_map: bool,
 }
 
 /// The nodes that a plan does without.
@@ -61,6 +63,19 @@ impl Plan for Refounding {
             Absent::Unanswered { .. } => Liveness::of_absent(rpc, cluster, &self.nodes).await,
             Absent::Listed(absent) => Liveness::of_stopped(rpc, &self.nodes, absent).await,
         }
+    }
+
+    /// Choosing a history without its shard map would stop the one that serves, for one that cannot.
+    fn check_viable(&self) -> Result<(), AdminError> {
+        if self.has_shard_map || !matches!(self.absent, Absent::Listed(_)) {
+            return Ok(());
+        }
+        Err(AdminError::Rejected(format!(
+            "nothing was changed, since the nodes of history {} that answer lack its shard map: \
+             start those that are down, and name those that the cluster file does not. If its \
+             stores have joined another history, it cannot be started again",
+            self.branch().parent
+        )))
     }
 }
 
@@ -311,6 +326,15 @@ impl Found {
         self.0.iter().any(|node| node.info.process.address == *address)
     }
 
+    /// The map may span several shards, and so be spread over several nodes.
+    fn has_shard_map(&self) -> bool {
+        let mut parts = Vec::from_iter(self.0.iter().flat_map(|node| &node.shard_map_parts));
+        parts.sort_by_key(|part| &part.begin);
+        let reach =
+            |end: Key, part: &KeyRange| if part.contains(&end) { part.end.clone() } else { end };
+        parts.into_iter().fold(SHARDS.begin, reach) >= SHARDS.end
+    }
+
     fn newest_cluster_state(&self) -> Result<&ClusterState, AdminError> {
         let records = self.0.iter().filter_map(|node| node.cluster_state.as_deref());
         let newest = records.max_by_key(|cluster_state| cluster_state.revision);
@@ -448,6 +472,7 @@ impl Found {
             nodes,
             absent_logs: BTreeSet::new(),
             absent: Absent::Nobody,
+            has_shard_map: self.has_shard_map(),
         })
     }
 }
@@ -480,6 +505,7 @@ mod tests {
             cluster_state: None,
             register: None,
             logs: Default::default(),
+            shard_map_parts: Vec::new(),
         });
         let refusal = Found(found.into()).check_all_of(&Coordinators::new(1, &members));
         let refusal = refusal.unwrap_err().to_string();

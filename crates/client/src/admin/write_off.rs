@@ -10,6 +10,9 @@
 //! Nothing is given up that can still be reached. The servers themselves are asked what they have,
 //! for the plan, and again before each transaction. One that has kept a whole shard from an earlier
 //! stay gets it back as it is, with no mark and no clear, even if it is excluded or meant for the pipeline.
+//!
+//! A shard of which only parts are left is given up only if the operator asks for that too. Their nodes go
+//! on running, since the cluster may need them as logs, coordinators or seeds, or for other shards.
 
 use std::collections::BTreeSet;
 
@@ -45,6 +48,10 @@ struct Handover {
 }
 
 impl Handover {
+    fn is_given_up(&self) -> bool {
+        !matches!(self.left, Left::Kept(_))
+    }
+
     fn still_fits(&self, left: &Left) -> bool {
         *left == self.left || left.is_lost() && self.left.is_lost()
     }
@@ -56,18 +63,36 @@ impl WriteOff {
         database: &Database,
         cluster: &ClusterFile,
     ) -> Result<Option<Self>, AdminError> {
-        let Census { shards, status, nodes } = Census::take(database, cluster).await?;
+        let mut census = Census::take(database, cluster).await?;
+        census.shards.retain(|(_, left)| !matches!(left, Left::Parts(_)));
+        Ok(Self::of(census))
+    }
+
+    /// Like [`plan`](Self::plan), but also gives up the shards of which servers have only parts. A new
+    /// owner keeps the part that its live store has, and the other rows are set aside.
+    pub async fn plan_with_parts(
+        database: &Database,
+        cluster: &ClusterFile,
+    ) -> Result<Option<Self>, AdminError> {
+        Census::take(database, cluster).await.map(Self::of)
+    }
+
+    fn of(Census { shards, status, nodes }: Census) -> Option<Self> {
         let heirs = status.nodes.iter().filter(|node| could_inherit(&status, node));
-        let mut in_turn = heirs.map(|node| node.info.replica()).cycle();
+        let heirs = Vec::from_iter(heirs.map(|node| node.info.replica()));
+        let mut in_turn = heirs.iter().cycle();
         let shards = Vec::from_iter(shards.into_iter().filter_map(|(shard, left)| {
             let heir = match &left {
                 Left::Nothing | Left::Salvageable(_) => in_turn.next()?,
-                Left::Kept(keeper) => keeper.clone(),
+                Left::Parts(keepers) => {
+                    keepers.iter().find(|it| heirs.contains(it)).or_else(|| in_turn.next())?
+                }
+                Left::Kept(keeper) => keeper,
                 Left::Perhaps(_) | Left::Whole => return None,
             };
-            Some(Handover { shard, heir, left })
+            Some(Handover { shard, heir: heir.clone(), left })
         }));
-        Ok((!shards.is_empty()).then(|| Self { shards, nodes: nodes.addresses() }))
+        (!shards.is_empty()).then(|| Self { shards, nodes: nodes.addresses() })
     }
 
     /// The nodes for whose sake a shard is not given up, although it has no whole copy: they have a
@@ -77,25 +102,26 @@ impl WriteOff {
         cluster: &ClusterFile,
     ) -> Result<BTreeSet<Address>, AdminError> {
         let Census { shards, .. } = Census::take(database, cluster).await?;
-        let in_doubt = shards.iter().filter(|(_, left)| matches!(left, Left::Perhaps(_)));
+        let in_doubt =
+            shards.iter().filter(|(_, left)| matches!(left, Left::Perhaps(_) | Left::Parts(_)));
         Ok(in_doubt.flat_map(|(_, left)| left.keepers()).map(|it| it.address.clone()).collect())
     }
 
-    /// The nodes that may have old rows of the keys that are given up, in stores that serve nothing.
+    /// The nodes that may have some rows of the keys that are given up.
     pub fn salvageable(&self) -> BTreeSet<&Address> {
-        let lost = self.shards.iter().filter(|it| it.left.is_lost());
+        let lost = self.shards.iter().filter(|it| it.is_given_up());
         lost.flat_map(|it| it.left.keepers()).map(|node| &node.address).collect()
     }
 
     /// The keys that a former owner gets back, in order, each with its address.
     pub fn given_back(&self) -> impl Iterator<Item = (&KeyRange, &Address)> {
-        let kept = self.shards.iter().filter(|it| !it.left.is_lost());
+        let kept = self.shards.iter().filter(|it| !it.is_given_up());
         kept.map(|it| (&it.shard.range, &it.heir.address))
     }
 
     /// The keys that are given up, in order.
     pub fn ranges(&self) -> impl Iterator<Item = &KeyRange> {
-        self.shards.iter().filter(|it| it.left.is_lost()).map(|it| &it.shard.range)
+        self.shards.iter().filter(|it| it.is_given_up()).map(|it| &it.shard.range)
     }
 
     pub(super) async fn execute(
@@ -150,7 +176,7 @@ async fn hand_over(tx: Transaction, shards: &[Handover]) -> crate::Result<bool> 
         tx.get(DISTRIBUTOR_LOCK_KEY).await?.and_then(|value| DistributorLock::decode(&value).ok());
     let revision = distributor_lock.ok_or(Error::CorruptShardMap)?.revision + 1;
     tx.set(DISTRIBUTOR_LOCK_KEY, DistributorLock { holder: 0, revision }.encode());
-    for (old, Handover { heir, left, .. }) in now.iter().zip(shards) {
+    for (old, handover @ Handover { heir, .. }) in now.iter().zip(shards) {
         let range = &old.range;
         let new = Shard { range: range.clone(), owners: vec![heir.clone()], moving: None };
         tx.set(shard_map::shard_key(&range.begin), new.encode());
@@ -160,7 +186,7 @@ async fn hand_over(tx: Transaction, shards: &[Handover]) -> crate::Result<bool> 
         }
         tx.set(shard_map::assignment_key(heir.node, &range.begin), &range.end);
         let mark = shard_map::written_off_key(&range.begin);
-        if left.is_lost() {
+        if handover.is_given_up() {
             tx.set(mark, shard_map::encode_number(heir.node.0));
         } else {
             tx.clear(mark);

@@ -10,8 +10,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Ballot, BatchNumber, BootId, ClusterState, FoundingId, GenerationId, Machine, NodeId,
-    Process, ProtocolVersion, Standing, Version, View,
+    Address, Ballot, BatchNumber, BootId, ClusterState, FoundingId, GenerationId, KeyRange,
+    Machine, NodeId, Process, ProtocolVersion, Standing, Version, View,
     messages::coordinator::Answer,
     status::{Distribution, NodeInfo, NodeReport, NodeStatus},
 };
@@ -66,6 +66,8 @@ pub struct DiskContents {
     /// The generations of which the node is a log, each with the index of its team. With each is
     /// the boot that wrote the log, which tells the member even if the node has lost its id.
     pub logs: BTreeMap<(GenerationId, usize), BootId>,
+    /// The ranges that reach into the shard map, and that the node's stores may be able to serve.
+    pub shard_map_parts: Vec<KeyRange>,
 }
 
 /// To any node: this cluster state is chosen. A cluster is founded by telling its seeds the first

@@ -11,7 +11,11 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::pending};
 use ledgerline_client::founding;
-use ledgerline_protocol::{ClusterState, messages::control::DiskContents};
+use ledgerline_protocol::{
+    ClusterState,
+    messages::{control::DiskContents, storage::StoreState},
+    shard_map::SHARDS,
+};
 use ledgerline_runtime::{Signal, probe, race};
 
 use super::{identity::Identity, state::Node, supersession::note_contacts};
@@ -139,6 +143,10 @@ impl Node {
         let logs = self.log.memberships().await;
         let (info, cluster_state) = (self.host.info.clone(), self.host.cluster_state());
         let standing = self.host.rpc.cluster_identity().standing();
-        DiskContents { info, standing, cluster_state, register: self.coordinator.inspect(), logs }
+        let register = self.coordinator.inspect();
+        let mut stores = self.storage.holdings(&SHARDS).stores;
+        stores.retain(|store| !matches!(store.state, StoreState::SetAside(_)));
+        let shard_map_parts = stores.into_iter().flat_map(|store| store.ranges).collect();
+        DiskContents { info, standing, cluster_state, register, logs, shard_map_parts }
     }
 }

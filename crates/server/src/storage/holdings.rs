@@ -14,7 +14,7 @@ use super::store::{Manifest, Store};
 use super::{State, Storage};
 
 impl Storage {
-    pub(super) fn holdings(&self, within: &KeyRange) -> HoldingsReport {
+    pub(crate) fn holdings(&self, within: &KeyRange) -> HoldingsReport {
         let unknown = || unserved(StoreState::Unknown, &Manifest::of_all_keys(), within);
         let live = match &*self.state.borrow() {
             State::Opening(_) => Some(unknown()),

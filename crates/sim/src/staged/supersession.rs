@@ -5,7 +5,7 @@ use std::{future::pending, rc::Rc, sync::Arc, time::Duration};
 use futures::{TryStreamExt, future::join_all};
 use ledgerline_client::{
     Database, Error,
-    admin::{self, Histories, Refounding, SetAsideLog},
+    admin::{self, Cleared, Histories, Refounding, SetAsideLog},
 };
 use ledgerline_protocol::{
     Address, FoundingId, ProtocolRange, Trust, Version,
@@ -597,5 +597,29 @@ fn an_original_loses_no_node_to_a_clone_that_has_one_of_its_addresses() {
             pending().await
         };
         race(assert_both_serve(cluster, &originals, old), give_up_the_fifth).await;
+    });
+}
+
+/// The history keeps three logs, which are enough to found it again, and none of its stores.
+#[test]
+fn a_history_without_its_shard_map_is_neither_chosen_nor_read_out() {
+    on_seeds(4, separate_roles(), async |cluster, story| {
+        let Late { founding, logs, stores } =
+            start_from_snapshots(cluster, story, 20 * SECOND).await;
+        carry_out(cluster, plan_force(cluster).await).await;
+        stores.iter().for_each(|store| erase(store));
+        restore_power(cluster, &[logs, stores].concat());
+        cluster.sleep(30 * SECOND).await;
+
+        let (operator, file) = (Operator::new(cluster), cluster.file());
+        let (rpc, all) = (operator.database.rpc(), addresses(&cluster.machines()));
+        let histories = Histories::survey(rpc, &file, &all).await.unwrap();
+        let chosen = Refounding::choose(&histories, &file, founding).unwrap();
+        for plan in [chosen, Refounding::read_out(&histories, founding).unwrap()] {
+            let refusal = Cleared::test(&plan, rpc, &file, &[]).await.err();
+            let refusal = refusal.expect("would start a history that cannot serve").to_string();
+            assert!(refusal.contains("lack its shard map"), "{refusal}");
+        }
+        assert_reads(&application(cluster), "old").await;
     });
 }

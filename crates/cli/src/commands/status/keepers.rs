@@ -33,7 +33,7 @@ pub async fn describe(cluster: &Cluster, status: &Status) -> Vec<(Machine, Strin
                 "has the only copy of some shards, which it used to own. `ledgerline force-recover` \
                  gives them back to it"
             }
-            Left::Perhaps(_) => "may have a part of some shards that have no whole copy",
+            Left::Perhaps(_) | Left::Parts(_) => "may have a part of some shards that have no whole copy",
             _ => "may have old rows of some shards that have no copy, in a store that it cannot serve",
         };
         (node.machine.clone(), format!("Keep the disk of {}: it {has}.", node.address))
