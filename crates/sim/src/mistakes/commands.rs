@@ -23,7 +23,7 @@ impl Stage<'_> {
         absent: Option<&Absence>,
     ) -> Result<(), String> {
         let (database, file) = (&story.operator.database, self.cluster.file());
-        let (doubted, stopped) = (RefCell::default(), RefCell::new(Vec::new()));
+        let doubted = RefCell::default();
         let attempt = async || {
             story.operator.look_again().await;
             let is_whole =
@@ -43,17 +43,19 @@ impl Stage<'_> {
                 Ok(None) if is_whole == Some(true) => return Ok(None),
                 Ok(None) => {
                     let obstacles = WriteOff::obstacles(database, &file).await.unwrap_or_default();
-                    let mut nodes = self.cluster.nodes();
-                    nodes.retain(|node| obstacles.contains(&node.address));
-                    // The command says to stop a node that has only a part. One that is opening its store gets time.
-                    if doubted.replace(obstacles.clone()) == obstacles {
-                        nodes.iter().for_each(|node| self.cluster.take_down(node));
-                        stopped.borrow_mut().extend(nodes);
+                    // The command says to add `--give-up-parts`. A node that is still copying gets time.
+                    if doubted.replace(obstacles.clone()) == obstacles
+                        && !obstacles.is_empty()
+                        && let Ok(Some(plan)) = WriteOff::plan_with_parts(database, &file).await
+                    {
+                        probe("mistake: a shard was written off although a node had a part of it");
+                        plan
+                    } else {
+                        self.cluster.sleep(STATUS_LAG).await;
+                        return Ok(Some(format!(
+                            "there is nothing to write off, beside {obstacles:?}"
+                        )));
                     }
-                    self.cluster.sleep(STATUS_LAG).await;
-                    return Ok(Some(format!(
-                        "there is nothing to write off, beside {obstacles:?}"
-                    )));
                 }
                 Err(refusal) => return Ok(Some(refusal.to_string())),
             };
@@ -74,10 +76,6 @@ impl Stage<'_> {
         };
         story.eventually("let its lost shards be written off", attempt).await?;
         tally.end_write_off();
-        for node in stopped.take() {
-            probe("mistake: a node with part of a shard was stopped for a write-off");
-            self.cluster.bring_up(&node);
-        }
         Ok(())
     }
 }

@@ -186,12 +186,13 @@ impl Stage<'_> {
         new.within(TIME_LIMIT, "commit", new.commit()).await
     }
 
-    /// `None` if the history has too few nodes left to be chosen.
+    /// `None` if the history has too few nodes or stores left to be chosen.
     async fn take_back(&self, id: FoundingId) -> Result<Option<Story>, String> {
         let (cluster, file) = (self.cluster, self.cluster.file());
         let database =
             cluster.connect(&cluster.director, self.story.operator.machine, Trust::Operator);
-        let plan = match Refounding::choose(&self.survey(&database).await?, &file, id) {
+        let plan = Refounding::choose(&self.survey(&database).await?, &file, id);
+        let plan = match plan.and_then(|plan| plan.check_viable().map(|()| plan)) {
             Ok(plan) => plan,
             Err(refusal) => {
                 tracing::info!(%refusal, "the dropped history cannot be chosen");
