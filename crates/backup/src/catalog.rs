@@ -5,18 +5,33 @@
 
 use std::{future::ready, ops::RangeInclusive, pin::pin, time::Duration};
 
-use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
+use futures::{
+    Stream, StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use ledgerline_protocol::{KeyRange, Mutation, MutationKind, Version, codec};
 use ledgerline_runtime::Runtime;
 
 use crate::{
     Clock, Error, Repository, Result,
     clock::DOUBT_MAX,
-    manifest::{BackupId, Entry, Manifest, Object},
+    manifest::{BackupId, Entry, LogFile, Manifest, Object, PageLink},
     spawned,
 };
 
 const READS_AT_ONCE: usize = 16;
+
+type Pages<'a> = BoxStream<'a, (Version, Result<Vec<Entry>>)>;
+
+/// What a walk through the pages is for.
+#[derive(Clone, Copy, PartialEq)]
+enum Walk {
+    Entries,
+    /// It skips the pages that have no reading of the clock.
+    Readings,
+    /// It reads spare copies too, and reports damage that it could do without.
+    Copies,
+}
 
 pub struct Catalog {
     pub(crate) repository: Repository,
@@ -55,20 +70,43 @@ impl Catalog {
 
     /// The entries of each page that has any from `since` on, in order, and then the manifest's own.
     /// Each page comes with its version.
-    pub(crate) fn pages(
-        &self,
-        since: Version,
-    ) -> impl Stream<Item = (Version, Result<Vec<Entry>>)> {
-        let pages = stream::iter(self.manifest.pages.iter().filter(move |it| it.version >= since));
-        let reads = pages.map(|page| self.repository.read_page(page).map(|it| (page.version, it)));
+    pub(crate) fn pages(&self, since: Version) -> Pages<'_> {
+        self.walk(since, Walk::Entries)
+    }
+
+    fn walk(&self, since: Version, walk: Walk) -> Pages<'_> {
+        let since = since.max(self.manifest.expired_below);
         let newest = (Version(u64::MAX), Ok(self.manifest.entries.clone()));
-        reads.buffered(READS_AT_ONCE).chain(stream::once(ready(newest)))
+        let older = self.leaves(self.manifest.pages.clone(), since, walk);
+        older.chain(stream::once(ready(newest))).boxed()
+    }
+
+    /// The lowest pages at and below `links`. A page that cannot be read stands for all below it.
+    fn leaves(&self, mut links: Vec<PageLink>, since: Version, walk: Walk) -> Pages<'_> {
+        links.retain(|link| {
+            link.file.version >= since && (link.has_readings || walk != Walk::Readings)
+        });
+        let reads = stream::iter(links).map(move |PageLink { file, spare, .. }| async move {
+            let (mut entries, mut damage) = (self.repository.read_page(&file).await, None);
+            if let Some(spare) = spare.filter(|_| entries.is_err() || walk == Walk::Copies) {
+                let mut other = self.repository.read_page(&spare).await;
+                if matches!(entries, Err(Error::Damaged(_))) {
+                    std::mem::swap(&mut entries, &mut other);
+                }
+                damage = other.err().filter(|_| walk == Walk::Copies);
+            }
+            let lower = Vec::from_iter(entries.iter().flatten().filter_map(Entry::page).cloned());
+            let own = lower.is_empty().then_some(entries);
+            let own = damage.map(Err).into_iter().chain(own).map(|it| (file.version, it));
+            stream::iter(Vec::from_iter(own)).chain(self.leaves(lower, since, walk)).boxed()
+        });
+        reads.buffered(READS_AT_ONCE).flatten().boxed()
     }
 
     /// The readings of the clock from `since` on, less those in damaged pages.
     pub async fn clock(&self, since: Version) -> Result<Clock> {
         let since = self.windows().first().map_or(since, |window| since.max(*window.start()));
-        let (mut clock, mut pages) = (Clock::default(), pin!(self.pages(since)));
+        let (mut clock, mut pages) = (Clock::default(), self.walk(since, Walk::Readings));
         clock.skip_through(since);
         while let Some((version, entries)) = pages.next().await {
             match entries {
@@ -119,13 +157,13 @@ impl Catalog {
             MutationKind::ClearRange => *key < *range.end && *range.begin < *operand,
             _ => range.contains(key),
         };
-        let mut pages = pin!(self.pages(from));
+        let mut pages = self.pages(from);
         while let Some((_, entries)) = pages.next().await {
             for entry in entries? {
-                let Entry::Log { after, file } = entry else { continue };
+                let Entry::Log(LogFile { after, range: part, file }) = entry else { continue };
                 if after >= to {
                     return Ok(true);
-                } else if file.version > from {
+                } else if file.version > from && part.intersects(range) {
                     let commits = self.repository.read_data(&file).await?;
                     let mut within =
                         commits.iter().filter(|it| from < it.version && it.version <= to);
@@ -159,7 +197,7 @@ impl Catalog {
     /// Every file that has not expired. It goes on after a page that cannot be read.
     pub fn files(&self) -> impl Stream<Item = Result<Object>> {
         let floor = self.manifest.expired_below;
-        self.pages(floor).flat_map(move |(_, entries)| {
+        self.walk(floor, Walk::Copies).flat_map(move |(_, entries)| {
             stream::iter(match entries {
                 Ok(entries) => {
                     let files = entries.iter().filter_map(Entry::file);

@@ -16,6 +16,17 @@ pub enum Error {
          nodes and this command share"
     )]
     NoBackup,
+    #[error("the key file cannot be used: {0}")]
+    KeyFile(String),
+    #[error("the backup is encrypted: pass its key with --key-file")]
+    KeyNeeded,
+    #[error("the backup is encrypted with another key than the one in that key file")]
+    WrongKey,
+    #[error("a key file was given, but the backup is not encrypted")]
+    NotEncrypted,
+    /// The text of an error that a task met.
+    #[error("{0}")]
+    Worker(String),
     #[error("that place holds another backup: choose an empty one")]
     OtherBackup,
     #[error("that place is not empty, it has `{0}`: choose an empty one")]

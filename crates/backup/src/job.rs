@@ -3,7 +3,11 @@
 //! The operator writes the [`Job`], and the worker its [`Progress`]. Each of the worker's
 //! transactions reads both, and goes on only if the job and the epoch are still its own.
 
-use std::{num::NonZeroU64, ops::RangeInclusive, time::Duration};
+use std::{
+    num::{NonZeroU32, NonZeroU64},
+    ops::RangeInclusive,
+    time::Duration,
+};
 
 use ledgerline_client::{Database, Options, Transaction};
 use ledgerline_protocol::{
@@ -11,7 +15,7 @@ use ledgerline_protocol::{
     stored::{self, Stored},
 };
 
-use crate::{Catalog, Error, Repository, Result, manifest::BackupId};
+use crate::{Catalog, Error, Place, Repository, Result, manifest::BackupId};
 
 pub const JOB_KEY: &[u8] = b"\xff/backup/job";
 const PROGRESS_KEY: &[u8] = b"\xff/backup/progress";
@@ -22,8 +26,7 @@ pub struct Job {
     /// place.
     pub id: BackupId,
     pub is_running: bool,
-    /// Where the backup is stored. Any client can read this, so it holds no secret.
-    pub url: String,
+    pub place: Place,
     pub schedule: Schedule,
 }
 
@@ -31,10 +34,13 @@ pub struct Job {
 pub struct Schedule {
     /// A snapshot begins at least this often, and sooner if the log has far outgrown the last.
     pub snapshot_interval: Duration,
-    pub snapshot_bytes_per_second: NonZeroU64,
+    /// `None` for a rate that ends a snapshot within half a day.
+    pub snapshot_bytes_per_second: Option<NonZeroU64>,
+    /// How many nodes copy. `None` for as many as the rates need.
+    pub workers: Option<NonZeroU32>,
 }
 
-/// How far the backup has got. Every field but `trouble` describes a manifest that is already
+/// How far the backup has got. Every field but `workers` and `trouble` describes a manifest that is already
 /// stored.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
@@ -46,6 +52,8 @@ pub struct Progress {
     pub is_mending: bool,
     /// The size so far of the snapshot that is under way or needed, if one is.
     pub snapshot_bytes: Option<u64>,
+    /// How many nodes are copying.
+    pub workers: u32,
     /// Why the backup is not advancing, if the worker knows.
     pub trouble: Option<String>,
 }
@@ -119,7 +127,7 @@ pub async fn status(database: &Database) -> Result<Option<Status>> {
 pub async fn start(
     database: &Database,
     repository: &Repository,
-    url: &str,
+    place: &Place,
     schedule: Schedule,
 ) -> Result<()> {
     let last = status(database).await?;
@@ -131,7 +139,7 @@ pub async fn start(
     };
     let id = match &last {
         Some(last) if Some(last.id) == found => last.id,
-        Some(last) if last.is_running => return Err(Error::AlreadyRunning(last.url.clone())),
+        Some(last) if last.is_running => return Err(Error::AlreadyRunning(last.place.url.clone())),
         _ => {
             let id = BackupId(database.runtime().random());
             repository.claim(id).await?;
@@ -140,14 +148,14 @@ pub async fn start(
     };
     // Another URL may lead to a copy, which may lack files, or be older than the cluster knows.
     let mut windows_of_copy = None;
-    if last.is_some_and(|last| last.id == id && last.url != url)
+    if last.is_some_and(|last| last.id == id && last.place.url != place.url)
         && (has_windows || repository.manifest().await?.is_some())
     {
         let catalog = Catalog::load(repository.clone()).await?;
         catalog.check_complete().await?;
         windows_of_copy = Some(catalog.windows());
     }
-    let job = Job { id, is_running: true, url: url.into(), schedule };
+    let job = Job { id, is_running: true, place: place.clone(), schedule };
     let begin = async |tx: Transaction| {
         match Status::read(&tx).await? {
             // Whatever these two say from now on is news from a worker.
@@ -155,7 +163,9 @@ pub async fn start(
                 let windows = windows_of_copy.clone().unwrap_or(old.progress.windows);
                 Progress { windows, trouble: None, snapshot_bytes: None, ..old.progress }.write(&tx)
             }
-            Some(old) if old.job.is_running => return Err(Error::AlreadyRunning(old.job.url)),
+            Some(old) if old.job.is_running => {
+                return Err(Error::AlreadyRunning(old.job.place.url));
+            }
             // The epoch goes on counting, so that no earlier worker can take the job for its own.
             Some(old) => Progress { epoch: old.progress.epoch, ..Progress::default() }.write(&tx),
             None => {}

@@ -4,37 +4,59 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_protocol::{KeyRange, Version, stored::Stored};
-use serde::{Deserialize, Serialize};
+use ledgerline_protocol::{
+    KeyRange, Version, codec,
+    stored::{FormatError, Stored},
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
+    Place,
     job::{Job, Progress, Schedule},
-    manifest::{BackupId, ClockReading, Entry, Manifest, Object, Page, Snapshot},
+    manifest::{
+        BackupId, ClockReading, Entry, Label, LogFile, Manifest, Object, Page, PageLink, Snapshot,
+    },
     restore::{Checkpoint, Goal, Sizes},
 };
 
+/// Decodes a value of format version 1, which releases up to 7f152596 wrote, from its layout `L`.
+fn decode_first<T: Stored, L: DeserializeOwned>(
+    version: u8,
+    layout: &[u8],
+    load: impl FnOnce(L) -> Option<T>,
+) -> Option<Result<T, FormatError>> {
+    let malformed = FormatError::Malformed { name: T::NAME, version };
+    (version == 1).then(|| codec::decode(layout).ok().and_then(load).ok_or(malformed))
+}
+
 #[derive(Serialize, Deserialize)]
-pub struct BackupIdLayout {
+pub struct LabelLayout {
     id: u64,
+    key_check: Option<Bytes>,
 }
 
-/// The id is read before any other object, so its format version also covers the names of objects.
-impl Stored for BackupId {
+/// The label is read before any other object, so its format version also covers the names of objects,
+/// and their encryption.
+impl Stored for Label {
     const NAME: &'static str = "backup-id";
-    const VERSION: u8 = 1;
-    type Layout = BackupIdLayout;
+    const VERSION: u8 = 2;
+    type Layout = LabelLayout;
 
-    fn to_layout(&self) -> BackupIdLayout {
-        BackupIdLayout { id: self.0 }
+    fn to_layout(&self) -> LabelLayout {
+        LabelLayout { id: self.id.0, key_check: self.key_check.clone() }
     }
 
-    fn from_layout(layout: BackupIdLayout) -> Option<Self> {
-        Some(Self(layout.id))
+    fn from_layout(LabelLayout { id, key_check }: LabelLayout) -> Option<Self> {
+        Some(Self { id: BackupId(id), key_check })
+    }
+
+    fn decode_earlier(version: u8, layout: &[u8]) -> Option<Result<Self, FormatError>> {
+        decode_first(version, layout, |id| Some(Self { id: BackupId(id), key_check: None }))
     }
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct ManifestLayout {
+pub struct ManifestLayout<P = PageLinkLayout, E = EntriesLayout> {
     logged_through: Option<u64>,
     logged_bytes: u64,
     snapshots: Vec<SnapshotLayout>,
@@ -42,13 +64,13 @@ pub struct ManifestLayout {
     snapshots_begun: u64,
     expired_below: u64,
     clock: Option<(ClockReadingLayout, ClockReadingLayout)>,
-    pages: Vec<ObjectLayout>,
-    entries: EntriesLayout,
+    pages: Vec<P>,
+    entries: E,
 }
 
 impl Stored for Manifest {
     const NAME: &'static str = "backup-manifest";
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
     type Layout = ManifestLayout;
 
     fn to_layout(&self) -> ManifestLayout {
@@ -66,24 +88,34 @@ impl Stored for Manifest {
     }
 
     fn from_layout(layout: ManifestLayout) -> Option<Self> {
-        Some(Self {
-            logged_through: layout.logged_through.map(Version),
-            logged_bytes: layout.logged_bytes,
-            snapshots: layout.snapshots.into_iter().map(Into::into).collect(),
-            unfinished: layout.unfinished.map(|(snapshot, key)| (snapshot.into(), key)),
-            snapshots_begun: layout.snapshots_begun,
-            expired_below: Version(layout.expired_below),
-            clock: layout.clock.map(|(newest, kept)| (newest.into(), kept.into())),
-            pages: layout.pages.into_iter().map(Into::into).collect(),
-            entries: layout.entries.load(),
+        layout.load()
+    }
+
+    fn decode_earlier(version: u8, layout: &[u8]) -> Option<Result<Self, FormatError>> {
+        decode_first(version, layout, ManifestLayout::<FirstObjectLayout, FirstEntriesLayout>::load)
+    }
+}
+
+impl<P: Into<PageLink>, E: Into<Page>> ManifestLayout<P, E> {
+    fn load(self) -> Option<Manifest> {
+        Some(Manifest {
+            logged_through: self.logged_through.map(Version),
+            logged_bytes: self.logged_bytes,
+            snapshots: self.snapshots.into_iter().map(Into::into).collect(),
+            unfinished: self.unfinished.map(|(snapshot, key)| (snapshot.into(), key)),
+            snapshots_begun: self.snapshots_begun,
+            expired_below: Version(self.expired_below),
+            clock: self.clock.map(|(newest, kept)| (newest.into(), kept.into())),
+            pages: self.pages.into_iter().map(Into::into).collect(),
+            entries: self.entries.into().0,
         })
-        .filter(Self::is_consistent)
+        .filter(Manifest::is_consistent)
     }
 }
 
 impl Stored for Page {
     const NAME: &'static str = "backup-page";
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
     type Layout = EntriesLayout;
 
     fn to_layout(&self) -> EntriesLayout {
@@ -91,7 +123,11 @@ impl Stored for Page {
     }
 
     fn from_layout(layout: EntriesLayout) -> Option<Self> {
-        Some(Self(layout.load()))
+        Some(layout.into())
+    }
+
+    fn decode_earlier(version: u8, layout: &[u8]) -> Option<Result<Self, FormatError>> {
+        decode_first(version, layout, |entries: FirstEntriesLayout| Some(entries.into()))
     }
 }
 
@@ -100,10 +136,11 @@ impl Stored for Page {
 pub struct EntriesLayout {
     /// For each range file: its snapshot, its first key, its end key and its object.
     ranges: Vec<(u64, Bytes, Bytes, ObjectLayout)>,
-    /// Each log file, with the version after which it begins.
-    logs: Vec<(u64, ObjectLayout)>,
-    /// A reading that may follow a leap is listed twice.
-    clock: Vec<ClockReadingLayout>,
+    /// For each log file: the version after which it begins, its first key, its end key and its object.
+    logs: Vec<(u64, Bytes, Bytes, ObjectLayout)>,
+    pages: Vec<PageLinkLayout>,
+    /// Each reading, and whether it may follow a leap.
+    clock: Vec<(ClockReadingLayout, bool)>,
 }
 
 impl EntriesLayout {
@@ -114,30 +151,96 @@ impl EntriesLayout {
                 Entry::Range { snapshot, begin, end, file } => {
                     layout.ranges.push((*snapshot, begin.clone(), end.clone(), file.into()))
                 }
-                Entry::Log { after, file } => layout.logs.push((after.0, file.into())),
+                Entry::Log(LogFile { after, range, file }) => {
+                    layout.logs.push((after.0, range.begin.clone(), range.end.clone(), file.into()))
+                }
+                Entry::Page(link) => layout.pages.push(link.into()),
                 Entry::Clock(reading) => {
-                    let copies = 1 + usize::from(reading.follows_leap);
-                    layout.clock.resize(layout.clock.len() + copies, (*reading).into());
+                    layout.clock.push(((*reading).into(), reading.follows_leap))
                 }
             }
         }
         layout
     }
+}
 
-    fn load(self) -> Vec<Entry> {
-        let ranges = self.ranges.into_iter().map(|(snapshot, begin, end, file)| Entry::Range {
+impl From<EntriesLayout> for Page {
+    fn from(EntriesLayout { ranges, logs, pages, clock }: EntriesLayout) -> Self {
+        let ranges = ranges.into_iter().map(|(snapshot, begin, end, file)| Entry::Range {
             snapshot,
             begin,
             end,
             file: file.into(),
         });
-        let logs = self.logs.into_iter();
-        let logs =
-            logs.map(|(after, file)| Entry::Log { after: Version(after), file: file.into() });
-        let clock = self.clock.chunk_by(PartialEq::eq).map(|same| {
-            Entry::Clock(ClockReading { follows_leap: same.len() > 1, ..same[0].into() })
+        let logs = logs.into_iter().map(|(after, begin, end, file)| {
+            let (after, range) = (Version(after), KeyRange { begin, end });
+            Entry::Log(LogFile { after, range, file: file.into() })
         });
-        ranges.chain(logs).chain(clock).collect()
+        let pages = pages.into_iter().map(|link| Entry::Page(link.into()));
+        let clock = clock
+            .into_iter()
+            .map(|(it, follows_leap)| Entry::Clock(ClockReading { follows_leap, ..it.into() }));
+        Self(ranges.chain(logs).chain(pages).chain(clock).collect())
+    }
+}
+
+#[derive(Deserialize)]
+struct FirstEntriesLayout {
+    ranges: Vec<(u64, Bytes, Bytes, FirstObjectLayout)>,
+    /// Each of these has all keys.
+    logs: Vec<(u64, FirstObjectLayout)>,
+    clock: Vec<ClockReadingLayout>,
+}
+
+impl From<FirstEntriesLayout> for Page {
+    fn from(FirstEntriesLayout { ranges, logs, clock }: FirstEntriesLayout) -> Self {
+        let (ranges, logs, all) = (ranges.into_iter(), logs.into_iter(), KeyRange::USER);
+        Self::from(EntriesLayout {
+            ranges: ranges
+                .map(|(number, begin, end, file)| (number, begin, end, file.into()))
+                .collect(),
+            logs: logs
+                .map(|(after, file)| (after, all.begin.clone(), all.end.clone(), file.into()))
+                .collect(),
+            pages: Vec::new(),
+            clock: clock.into_iter().map(|reading| (reading, false)).collect(),
+        })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct PageLinkLayout {
+    file: ObjectLayout,
+    spare: Option<ObjectLayout>,
+    height: u8,
+    has_readings: bool,
+}
+
+impl From<&PageLink> for PageLinkLayout {
+    fn from(&PageLink { ref file, ref spare, height, has_readings }: &PageLink) -> Self {
+        Self { file: file.into(), spare: spare.as_ref().map(Into::into), height, has_readings }
+    }
+}
+
+impl From<PageLinkLayout> for PageLink {
+    fn from(PageLinkLayout { file, spare, height, has_readings }: PageLinkLayout) -> Self {
+        Self { file: file.into(), spare: spare.map(Into::into), height, has_readings }
+    }
+}
+
+impl From<FirstObjectLayout> for PageLink {
+    fn from(file: FirstObjectLayout) -> Self {
+        PageLinkLayout { file: file.into(), spare: None, height: 0, has_readings: true }.into()
+    }
+}
+
+/// An object's name, version, size and checksum.
+#[derive(Deserialize)]
+struct FirstObjectLayout(String, u64, u64, u64);
+
+impl From<FirstObjectLayout> for ObjectLayout {
+    fn from(FirstObjectLayout(name, version, bytes, checksum): FirstObjectLayout) -> Self {
+        Self { name, version, bytes, checksum, content_bytes: bytes }
     }
 }
 
@@ -172,17 +275,18 @@ struct ObjectLayout {
     version: u64,
     bytes: u64,
     checksum: u64,
+    content_bytes: u64,
 }
 
 impl From<&Object> for ObjectLayout {
-    fn from(&Object { ref name, version, bytes, checksum }: &Object) -> Self {
-        Self { name: name.clone(), version: version.0, bytes, checksum }
+    fn from(&Object { ref name, version, bytes, checksum, content_bytes }: &Object) -> Self {
+        Self { name: name.clone(), version: version.0, bytes, checksum, content_bytes }
     }
 }
 
 impl From<ObjectLayout> for Object {
-    fn from(ObjectLayout { name, version, bytes, checksum }: ObjectLayout) -> Self {
-        Self { name, version: Version(version), bytes, checksum }
+    fn from(ObjectLayout { name, version, bytes, checksum, content_bytes }: ObjectLayout) -> Self {
+        Self { name, version: Version(version), bytes, checksum, content_bytes }
     }
 }
 
@@ -210,32 +314,55 @@ pub struct JobLayout {
     is_running: bool,
     url: String,
     snapshot_interval_micros: u64,
+    /// Zero for the default, as with `workers`.
     snapshot_bytes_per_second: u64,
+    workers: u32,
+    key_file: Option<String>,
 }
 
 impl Stored for Job {
     const NAME: &'static str = "backup-job";
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
     type Layout = JobLayout;
 
     fn to_layout(&self) -> JobLayout {
-        let Schedule { snapshot_interval, snapshot_bytes_per_second } = self.schedule;
+        let Schedule { snapshot_interval, snapshot_bytes_per_second, workers } = self.schedule;
         JobLayout {
             id: self.id.0,
             is_running: self.is_running,
-            url: self.url.clone(),
+            url: self.place.url.clone(),
             snapshot_interval_micros: snapshot_interval.as_micros().try_into().unwrap_or(u64::MAX),
-            snapshot_bytes_per_second: snapshot_bytes_per_second.get(),
+            snapshot_bytes_per_second: snapshot_bytes_per_second.map_or(0, u64::from),
+            workers: workers.map_or(0, u32::from),
+            key_file: self.place.key_file.clone(),
         }
     }
 
     fn from_layout(layout: JobLayout) -> Option<Self> {
         let schedule = Schedule {
             snapshot_interval: Duration::from_micros(layout.snapshot_interval_micros),
-            snapshot_bytes_per_second: layout.snapshot_bytes_per_second.try_into().ok()?,
+            snapshot_bytes_per_second: layout.snapshot_bytes_per_second.try_into().ok(),
+            workers: layout.workers.try_into().ok(),
         };
-        let JobLayout { id, is_running, url, .. } = layout;
-        Some(Self { id: BackupId(id), is_running, url, schedule })
+        let JobLayout { id, is_running, url, key_file, .. } = layout;
+        Some(Self { id: BackupId(id), is_running, place: Place { url, key_file }, schedule })
+    }
+
+    fn decode_earlier(version: u8, layout: &[u8]) -> Option<Result<Self, FormatError>> {
+        /// Version 1 stored its default rate as if it had been asked for.
+        const FIRST_DEFAULT_RATE: u64 = 32_000_000;
+        decode_first(version, layout, |(id, is_running, url, snapshot_interval_micros, rate)| {
+            let snapshot_bytes_per_second = if rate == FIRST_DEFAULT_RATE { 0 } else { rate };
+            Self::from_layout(JobLayout {
+                id,
+                is_running,
+                url,
+                snapshot_interval_micros,
+                snapshot_bytes_per_second,
+                workers: 0,
+                key_file: None,
+            })
+        })
     }
 }
 
@@ -246,23 +373,38 @@ pub struct ProgressLayout {
     is_mending: bool,
     snapshot_bytes: Option<u64>,
     trouble: Option<String>,
+    workers: u32,
 }
 
 impl Stored for Progress {
     const NAME: &'static str = "backup-progress";
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
     type Layout = ProgressLayout;
 
     fn to_layout(&self) -> ProgressLayout {
-        let Self { epoch, windows, is_mending, snapshot_bytes, trouble } = self.clone();
+        let Self { epoch, windows, is_mending, snapshot_bytes, trouble, workers } = self.clone();
         let windows = windows.iter().map(|window| (window.start().0, window.end().0)).collect();
-        ProgressLayout { epoch, windows, is_mending, snapshot_bytes, trouble }
+        ProgressLayout { epoch, windows, is_mending, snapshot_bytes, trouble, workers }
     }
 
     fn from_layout(layout: ProgressLayout) -> Option<Self> {
-        let ProgressLayout { epoch, windows, is_mending, snapshot_bytes, trouble } = layout;
+        let ProgressLayout { epoch, windows, is_mending, snapshot_bytes, trouble, workers } =
+            layout;
         let windows = windows.into_iter().map(|(from, to)| Version(from)..=Version(to)).collect();
-        Some(Self { epoch, windows, is_mending, snapshot_bytes, trouble })
+        Some(Self { epoch, windows, is_mending, snapshot_bytes, trouble, workers })
+    }
+
+    fn decode_earlier(version: u8, layout: &[u8]) -> Option<Result<Self, FormatError>> {
+        decode_first(version, layout, |(epoch, windows, is_mending, snapshot_bytes, trouble)| {
+            Self::from_layout(ProgressLayout {
+                epoch,
+                windows,
+                is_mending,
+                snapshot_bytes,
+                trouble,
+                workers: 1,
+            })
+        })
     }
 }
 

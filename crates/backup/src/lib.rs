@@ -15,6 +15,7 @@
 //! Like the roles, this crate sees no real clock or store, so the simulator runs it.
 
 mod catalog;
+mod cipher;
 mod clock;
 pub mod compare;
 pub mod data_file;
@@ -23,6 +24,7 @@ pub mod job;
 mod layout;
 pub mod manifest;
 pub mod page_size;
+pub mod parts;
 pub mod repository;
 pub mod restore;
 
@@ -30,6 +32,7 @@ pub use catalog::Catalog;
 pub use clock::Clock;
 pub use error::{Damage, Error, Result};
 use futures::FutureExt;
+pub use ledgerline_protocol::messages::backup::Place;
 use ledgerline_runtime::Runtime;
 pub use repository::{Repository, Writer};
 

@@ -1,16 +1,25 @@
 //! The manifest: the one object that says what a backup has. A file counts only once a manifest
 //! lists it, with its length and checksum, so one that is missing, cut or changed is always noticed.
 //!
-//! It is rewritten every second, so all but its newest [`Entry`]s move to *pages*, which are written
-//! once. Both are [stored](ledgerline_protocol::stored) with a checksum.
+//! It is rewritten every few seconds, so all but its newest [`Entry`]s move to a tree of *pages*, which
+//! are written once. Both are [stored](ledgerline_protocol::stored) with a checksum.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
-use ledgerline_protocol::{Key, SYSTEM_BEGIN, Version};
+pub use ledgerline_protocol::messages::backup::Object;
+use ledgerline_protocol::{Key, KeyRange, SYSTEM_BEGIN, Version};
 
 /// Drawn when a backup is started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BackupId(pub u64);
+
+/// What a backup says of itself. It is never encrypted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Label {
+    pub id: BackupId,
+    /// If the backup is encrypted, a value that only its key gives.
+    pub key_check: Option<bytes::Bytes>,
+}
 
 pub struct Page(pub Vec<Entry>);
 
@@ -19,7 +28,7 @@ pub struct Manifest {
     /// Every commit up to here has been copied, back to the last gap. `None` before the start, and
     /// after a gap until the log has begun again.
     pub logged_through: Option<Version>,
-    /// The total size of all log files ever listed.
+    /// The total size of all log files ever listed. Like a snapshot's, it is before compression.
     pub logged_bytes: u64,
     /// The complete snapshots, oldest first.
     pub snapshots: Vec<Snapshot>,
@@ -31,7 +40,7 @@ pub struct Manifest {
     /// The newest reading of the clock, and the newest that is among the entries.
     pub clock: Option<(ClockReading, ClockReading)>,
     /// The objects that hold older entries, one [`Page`] each, oldest first.
-    pub pages: Vec<Object>,
+    pub pages: Vec<PageLink>,
     /// The entries that are newer than those in `pages`.
     pub entries: Vec<Entry>,
 }
@@ -39,7 +48,7 @@ pub struct Manifest {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Snapshot {
     pub number: u64,
-    /// The versions of the snapshot's first and last range file.
+    /// The lowest and the highest version of its range files.
     pub first: Version,
     pub last: Version,
     pub bytes: u64,
@@ -58,21 +67,30 @@ pub enum Entry {
         end: Key,
         file: Object,
     },
-    /// The commits above `after`, through the file's version. Stretches without any have no file.
-    Log {
-        after: Version,
-        file: Object,
-    },
+    /// These are in the order of their `after`.
+    Log(LogFile),
+    Page(PageLink),
     Clock(ClockReading),
 }
 
+/// The commits to `range` above `after`, through the file's version. Its range clears may reach further,
+/// and count only within `range`. Stretches without commits have no file.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Object {
-    pub name: String,
-    /// The highest version that the object holds data for. Its name has this too, for expiry.
-    pub version: Version,
-    pub bytes: u64,
-    pub checksum: u64,
+pub struct LogFile {
+    pub after: Version,
+    pub range: KeyRange,
+    pub file: Object,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PageLink {
+    pub file: Object,
+    /// A second copy, of a page whose loss would cost all those below it.
+    pub spare: Option<Object>,
+    /// A page of height 0 lists files and readings. Any other lists pages that are one lower.
+    pub height: u8,
+    /// Whether there may be readings of the clock in it, or below it.
+    pub has_readings: bool,
 }
 
 /// The time of day at which a version was committed.
@@ -87,9 +105,13 @@ pub struct ClockReading {
 impl Entry {
     pub fn file(&self) -> Option<&Object> {
         match self {
-            Self::Range { file, .. } | Self::Log { file, .. } => Some(file),
-            Self::Clock(_) => None,
+            Self::Range { file, .. } | Self::Log(LogFile { file, .. }) => Some(file),
+            Self::Page(_) | Self::Clock(_) => None,
         }
+    }
+
+    pub(crate) fn page(&self) -> Option<&PageLink> {
+        if let Self::Page(link) = self { Some(link) } else { None }
     }
 
     pub fn reading(&self) -> Option<ClockReading> {
@@ -98,7 +120,9 @@ impl Entry {
 
     pub(crate) fn version(&self) -> Version {
         match self {
-            Self::Range { file, .. } | Self::Log { file, .. } => file.version,
+            Self::Range { file, .. }
+            | Self::Log(LogFile { file, .. })
+            | Self::Page(PageLink { file, .. }) => file.version,
             Self::Clock(reading) => reading.version,
         }
     }
@@ -134,7 +158,7 @@ impl Manifest {
         let snapshots = self.snapshots.iter().chain(self.unfinished.iter().map(|(it, _)| it));
         let ends = snapshots.flat_map(|it| [Some(it.last), it.log_end]).flatten();
         let files = self.entries.iter().map(Entry::version);
-        let pages = self.pages.iter().map(|page| page.version);
+        let pages = self.pages.iter().map(|page| page.file.version);
         ends.chain(files).chain(pages).chain(self.logged_through).max().unwrap_or_default()
     }
 
@@ -166,14 +190,19 @@ impl Manifest {
         self.windows().last().is_some_and(|window| Some(*window.end()) != self.logged_through)
     }
 
-    /// Takes note of the commits up to `through`, which are in `file` if there were any.
-    pub fn add_log(&mut self, after: Version, through: Version, file: Option<Object>) {
+    /// Takes note of the commits up to `through`, of which the `files` have all.
+    pub fn add_log(&mut self, after: Version, through: Version, mut files: Vec<LogFile>) {
         assert_eq!(self.logged_through, Some(after), "the log must have no hole");
         self.logged_through = Some(through);
-        if let Some(file) = file {
-            self.logged_bytes += file.bytes;
-            self.entries.push(Entry::Log { after, file });
-        }
+        self.logged_bytes += files.iter().map(|log| log.file.content_bytes).sum::<u64>();
+        files.sort_by_key(|log| log.after);
+        self.entries.extend(files.into_iter().map(Entry::Log));
+    }
+
+    /// The places of some of its pages that are due to be listed in a higher one.
+    pub fn pages_to_fold(&self, fan_out: usize) -> Option<Range<usize>> {
+        let is_level = |run: &[PageLink]| run.iter().all(|page| page.height == run[0].height);
+        self.pages.windows(fan_out).position(is_level).map(|first| first..first + fan_out)
     }
 
     /// The first key that the next range file must have.
@@ -190,8 +219,8 @@ impl Manifest {
             let number = self.snapshots_begun;
             (Snapshot { number, first, last, bytes: 0, logged_bytes, log_end: None }, Key::new())
         });
-        assert!(snapshot.last <= last, "a snapshot's versions must not fall");
-        (snapshot.last, snapshot.bytes) = (last, snapshot.bytes + file.bytes);
+        (snapshot.first, snapshot.last) = (snapshot.first.min(first), snapshot.last.max(last));
+        snapshot.bytes += file.content_bytes;
         self.entries.push(Entry::Range {
             snapshot: snapshot.number,
             begin,
@@ -218,7 +247,7 @@ impl Manifest {
         let floor = self.expired_below.max(version);
         self.expired_below = floor;
         self.snapshots.retain(|snapshot| snapshot.first >= floor);
-        self.pages.retain(|page| page.version >= floor);
+        self.pages.retain(|page| page.file.version >= floor);
     }
 }
 
@@ -227,7 +256,13 @@ mod tests {
     use super::*;
 
     fn file(version: u64) -> Object {
-        Object { name: "f".into(), version: Version(version), bytes: 9, checksum: 8 }
+        Object {
+            name: "f".into(),
+            version: Version(version),
+            bytes: 9,
+            checksum: 8,
+            content_bytes: 9,
+        }
     }
 
     /// Two snapshots, a gap in the middle of a third, and a fourth.
@@ -238,14 +273,18 @@ mod tests {
         manifest.add_range(middle.clone(), end.clone(), file(20));
         assert_eq!(manifest.windows(), [], "the log has not reached the snapshot's end");
         manifest.add_range(start.clone(), end.clone(), file(30));
-        manifest.add_log(Version(5), Version(40), Some(file(40)));
+        manifest.add_log(
+            Version(5),
+            Version(40),
+            vec![LogFile { after: Version(5), range: KeyRange::USER, file: file(40) }],
+        );
         manifest.add_range(start.clone(), middle, file(41));
         assert!(!manifest.is_mending());
         manifest.add_gap();
         assert!(manifest.is_mending());
         manifest.logged_through = Some(Version(60));
         manifest.add_range(start, end, file(61));
-        manifest.add_log(Version(60), Version(70), None);
+        manifest.add_log(Version(60), Version(70), Vec::new());
         manifest
     }
 

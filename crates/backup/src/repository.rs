@@ -2,32 +2,42 @@
 //!
 //! | name | what |
 //! |---|---|
-//! | `backup` | The backup's id, so that two are never mixed |
+//! | `backup` | The backup's [`Label`], so that two are never mixed |
 //! | `manifests/EPOCH` | The [`Manifest`] of the worker with that epoch. The highest one counts |
 //! | `ranges/`, `logs/`, `pages/` `VERSION-EPOCH-SERIAL` | Written once, and listed in the manifest |
 //! | `expired/VERSION` | What matters only below the highest of these may be deleted. It has the manifest that the expiry went by, or nothing |
 //! | `unconfirmed/EPOCH-VERSION-SERIAL` | Empty. The next worker may never see the snapshots from that version on, so no expiry relies on them |
+//! | `confirmed/EPOCH-0-SERIAL` | Empty. Cancels the earlier marks in `unconfirmed/`, for a worker that may not delete them |
 //!
 //! A store has no locks, and a write that timed out may land at any time. So every name has just one
 //! writer, which uses it for nothing else: each worker has a new *epoch* from the cluster, and takes
 //! another after any failure. A worker that has been replaced can only leave files that nobody lists.
 //! For that, a worker must see every failure to write its manifest, so those writes are never retried.
 
-use std::{cell::Cell, future::ready, io, sync::Arc};
+use std::{
+    cell::{Cell, RefCell},
+    future::ready,
+    io,
+    sync::Arc,
+};
 
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt};
+use futures::{Stream, TryStreamExt, channel::oneshot};
 use ledgerline_protocol::{
-    Version, codec,
-    messages::changes::Committed,
+    Key, Version, codec,
+    messages::{
+        backup::{Place, WriterId},
+        changes::Committed,
+    },
     stored::{self, Stored},
 };
-use ledgerline_runtime::ObjectStore;
+use ledgerline_runtime::{ObjectStore, ObjectStores, Runtime, probe};
 
 use crate::{
     Error, Result,
+    cipher::Cipher,
     data_file::{self, DataFile},
-    manifest::{BackupId, Entry, Manifest, Object, Page},
+    manifest::{BackupId, Entry, Label, Manifest, Object, Page, PageLink},
 };
 
 /// The object with the backup's id.
@@ -36,11 +46,12 @@ pub const ID: &str = "backup";
 pub const MANIFESTS: &str = "manifests";
 const EXPIRED: &str = "expired";
 const UNCONFIRMED: &str = "unconfirmed";
+const CONFIRMED: &str = "confirmed";
 const RANGES: &str = "ranges";
 const LOGS: &str = "logs";
 const PAGES: &str = "pages";
 /// All the folders that a backup has.
-pub const FOLDERS: [&str; 6] = [MANIFESTS, EXPIRED, UNCONFIRMED, RANGES, LOGS, PAGES];
+pub const FOLDERS: [&str; 7] = [MANIFESTS, EXPIRED, UNCONFIRMED, CONFIRMED, RANGES, LOGS, PAGES];
 
 /// A listing may name a manifest that a new worker has deleted by the time that it is read.
 const MANIFEST_ATTEMPTS: usize = 3;
@@ -49,15 +60,69 @@ const DELETES_AT_ONCE: usize = 32;
 #[derive(Clone)]
 pub struct Repository {
     store: Arc<dyn ObjectStore>,
+    cipher: Option<Arc<Cipher>>,
 }
 
 impl Repository {
+    /// For a backup that is not encrypted.
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
-        Self { store }
+        Self { store, cipher: None }
+    }
+
+    /// The place may still be empty. [`Self::id`] says whether it has a backup that the key fits.
+    pub async fn open(stores: &dyn ObjectStores, place: &Place, runtime: &Runtime) -> Result<Self> {
+        let mut this = Self::new(stores.open(&place.url).await?);
+        if let Some(path) = &place.key_file {
+            let key = stores.read_key(path).await;
+            let key = key.map_err(|error| Error::KeyFile(format!("{path}: {error}")))?;
+            let id = this.label().await?.map_or(BackupId(0), |label| label.id);
+            this.cipher = Some(Arc::new(Cipher::new(&key, id, runtime)?));
+        }
+        Ok(this)
+    }
+
+    async fn label(&self) -> Result<Option<Label>> {
+        self.store.get(ID).await?.map(|bytes| decode(ID, &bytes)).transpose()
     }
 
     pub async fn id(&self) -> Result<BackupId> {
-        decode(ID, &self.store.get(ID).await?.ok_or(Error::NoBackup)?)
+        let Label { id, key_check } = self.label().await?.ok_or(Error::NoBackup)?;
+        match (key_check, &self.cipher) {
+            (Some(check), Some(cipher)) if check != cipher.key_check() => Err(Error::WrongKey),
+            (Some(_), None) => Err(Error::KeyNeeded),
+            (None, Some(_)) => Err(Error::NotEncrypted),
+            _ => Ok(id),
+        }
+    }
+
+    /// Checks that the store has the backup with this id. A shared folder that is not mounted takes
+    /// writes too, and would keep them on this machine.
+    pub async fn check_id(&self, id: BackupId) -> Result<()> {
+        if self.id().await? == id { Ok(()) } else { Err(Error::OtherBackup) }
+    }
+
+    /// Runs `work` off the event loop.
+    pub(crate) async fn compute<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let (this, (sender, result)) = (self.clone(), oneshot::channel());
+        self.store.compute(Box::new(move || _ = sender.send(work(&this))));
+        result.await.expect("the work has panicked")
+    }
+
+    fn encrypt(&self, name: &str, content: Bytes) -> Bytes {
+        match &self.cipher {
+            Some(cipher) => cipher.encrypt(name, content),
+            None => content,
+        }
+    }
+
+    fn decrypt(&self, name: &str, bytes: Bytes) -> Result<Bytes> {
+        match &self.cipher {
+            Some(cipher) => cipher.decrypt(name, bytes),
+            None => Ok(bytes),
+        }
     }
 
     /// Writes a new backup's id to the store, which must be empty but for an id that was never used.
@@ -66,7 +131,10 @@ impl Repository {
         match others.try_next().await? {
             Some(_) if self.id().await.is_ok() => Err(Error::OtherBackup),
             Some((name, _)) => Err(Error::PlaceNotEmpty(name)),
-            None => Ok(self.store.put(ID, encode(&id)).await?),
+            None => {
+                let key_check = self.cipher.as_deref().map(|it| it.for_backup(id).key_check());
+                Ok(self.store.put(ID, encode(&Label { id, key_check })).await?)
+            }
         }
     }
 
@@ -83,7 +151,7 @@ impl Repository {
                 return Ok(None);
             };
             if let Some(bytes) = self.store.get(&name).await? {
-                let mut manifest: Manifest = decode(&name, &bytes)?;
+                let mut manifest: Manifest = decode(&name, &self.decrypt(&name, bytes)?)?;
                 manifest.expire_below(self.expired_below().await?);
                 return Ok(Some((epoch, manifest)));
             } else if attempts.next() == Some(MANIFEST_ATTEMPTS) {
@@ -103,44 +171,69 @@ impl Repository {
 
     /// The version from which on snapshots may be only in a manifest that the next worker has not seen.
     pub(crate) async fn unconfirmed_from(&self) -> Result<Option<Version>> {
-        let notes: Vec<_> = self.numbered(UNCONFIRMED).try_collect().await?;
-        let versions = notes.iter().filter_map(|(_, name)| name.split('-').nth(1)?.parse().ok());
+        let confirmed = self.last_confirmation().await?;
+        let marks: Vec<_> = self.numbered(UNCONFIRMED).try_collect().await?;
+        let marks = marks.iter().filter(|mark| mark_order(mark) > confirmed);
+        let versions = marks.filter_map(|(_, name)| name.split('-').nth(1)?.parse().ok());
         Ok(versions.min().map(Version))
+    }
+
+    async fn last_confirmation(&self) -> Result<Option<(u64, u64)>> {
+        let marks: Vec<_> = self.numbered(CONFIRMED).try_collect().await?;
+        Ok(marks.iter().filter_map(mark_order).max())
     }
 
     /// What the latest expiry has left of the manifest that it went by. Earlier builds did not store that.
     pub(crate) async fn kept_by_expiry(&self) -> Result<Option<Manifest>> {
         let Some((_, name)) = self.highest(EXPIRED).await? else { return Ok(None) };
         let bytes = self.store.get(&name).await?.filter(|bytes| !bytes.is_empty());
-        bytes.map(|bytes| decode(&name, &bytes)).transpose()
+        bytes.map(|bytes| decode(&name, &self.decrypt(&name, bytes)?)).transpose()
     }
 
     pub(crate) async fn read_page(&self, page: &Object) -> Result<Vec<Entry>> {
-        decode(&page.name, &self.read(page).await?).map(|Page(entries)| entries)
+        self.read(page, |name, content| decode(name, &content).map(|Page(entries)| entries)).await
     }
 
     pub(crate) async fn read_data(&self, file: &Object) -> Result<Vec<Committed>> {
-        let blocks = data_file::decode(&self.read(file).await?);
-        blocks.ok_or_else(|| Error::damaged(&file.name, "is in a format that this release lacks"))
+        let fault = "is in a format that this release lacks";
+        self.read(file, move |name, content| {
+            data_file::decode(&content).ok_or_else(|| Error::damaged(name, fault))
+        })
+        .await
     }
 
-    async fn read(&self, Object { name, bytes, checksum, .. }: &Object) -> Result<Bytes> {
-        let fault = match self.store.get(name).await? {
-            None => "is missing".into(),
-            Some(found) if found.len() as u64 != *bytes => {
-                format!("has {} bytes, and should have {bytes}", found.len())
-            }
-            Some(found) if codec::checksum(&found) != *checksum => "fails its checksum".into(),
-            Some(found) => return Ok(found),
+    async fn read<T: Send + 'static>(
+        &self,
+        object: &Object,
+        decode: impl FnOnce(&str, Bytes) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let Object { name, bytes, checksum, .. } = object.clone();
+        let found = self.store.get(&name).await?;
+        let check = move |this: &Self| {
+            let fault = match found {
+                None => "is missing".into(),
+                Some(found) if found.len() as u64 != bytes => {
+                    format!("has {} bytes, and should have {bytes}", found.len())
+                }
+                Some(found) if codec::checksum(&found) != checksum => "fails its checksum".into(),
+                Some(found) => return decode(&name, this.decrypt(&name, found)?),
+            };
+            Err(Error::damaged(&name, fault))
         };
-        Err(Error::damaged(name, fault))
+        self.compute(check).await
     }
 
     /// Deletes all that has expired in `kept`, listed or not, and says how many objects. The mark
     /// goes first, so that an expiry that is cut short leaves nothing that seems restorable.
     pub(crate) async fn expire(&self, kept: &Manifest) -> Result<usize> {
         let floor = kept.expired_below;
-        self.store.put(&format!("{EXPIRED}/{:020}", floor.0), encode(kept)).await?;
+        let mark = format!("{EXPIRED}/{:020}", floor.0);
+        self.store.put(&mark, self.encrypt(&mark, encode(kept))).await?;
+        // A worker may lack the right to delete these.
+        self.delete_below(MANIFESTS, self.newest_epoch().await?.unwrap_or(0)).await?;
+        let (confirmed_epoch, _) = self.last_confirmation().await?.unwrap_or_default();
+        self.delete_below(UNCONFIRMED, confirmed_epoch).await?;
+        self.delete_below(CONFIRMED, confirmed_epoch).await?;
         self.delete_below(EXPIRED, floor.0).await?;
         let mut deleted = 0;
         for folder in [RANGES, LOGS, PAGES] {
@@ -178,6 +271,11 @@ fn number(folder: &str, name: &str) -> Option<u64> {
     parts[0].parse().ok().filter(|_| is_own)
 }
 
+/// The epoch and the serial number in the name of a mark, which give the order in which marks were made.
+fn mark_order((epoch, name): &(u64, String)) -> Option<(u64, u64)> {
+    Some((*epoch, name.rsplit('-').next()?.parse().ok()?))
+}
+
 fn encode(value: &impl Stored) -> Bytes {
     stored::with_checksum(stored::encode(value)).into()
 }
@@ -200,38 +298,92 @@ impl Writer {
         Self { repository, epoch, serial: Cell::new(0) }
     }
 
+    /// For one task of a worker. The leader's own writer counts as task 0.
+    pub fn of_task(repository: Repository, WriterId { epoch, task }: WriterId) -> Self {
+        Self { repository, epoch, serial: Cell::new(u64::from(task) << u32::BITS) }
+    }
+
+    fn next_serial(&self) -> u64 {
+        self.serial.replace(self.serial.get() + 1)
+    }
+
     pub async fn put_range(&self, version: Version, file: DataFile) -> Result<Object> {
-        self.put(RANGES, version, file.finish()).await
+        self.put(RANGES, version, file.finish(), data_file::compress).await
     }
 
-    pub async fn put_log(&self, through: Version, file: DataFile) -> Result<Object> {
-        self.put(LOGS, through, file.finish()).await
+    /// Also returns a sample of the file's keys.
+    pub async fn put_log(&self, through: Version, file: DataFile) -> Result<(Object, Vec<Key>)> {
+        let file = file.finish();
+        let (sample, file) =
+            self.repository.compute(|_| (data_file::sample_keys(&file), file)).await;
+        Ok((self.put(LOGS, through, file, data_file::compress).await?, sample))
     }
 
-    pub async fn put_page(&self, entries: Vec<Entry>) -> Result<Object> {
+    pub async fn put_page(&self, entries: Vec<Entry>) -> Result<PageLink> {
         let version = entries.iter().map(Entry::version).max().unwrap_or_default();
-        self.put(PAGES, version, encode(&Page(entries))).await
+        let height = if let [Entry::Page(lower), ..] = &entries[..] { lower.height + 1 } else { 0 };
+        let has_readings = entries.iter().any(|entry| {
+            matches!(entry, Entry::Clock(_) | Entry::Page(PageLink { has_readings: true, .. }))
+        });
+        let page = encode(&Page(entries));
+        let put = || self.put(PAGES, version, page.clone(), |page| page);
+        let (file, spare) = (put().await?, if height > 0 { Some(put().await?) } else { None });
+        Ok(PageLink { file, spare, height, has_readings })
     }
 
-    async fn put(&self, folder: &str, version: Version, bytes: Bytes) -> Result<Object> {
-        let serial = self.serial.replace(self.serial.get() + 1);
-        let name = format!("{folder}/{:020}-{}-{serial}", version.0, self.epoch);
-        let checksum = codec::checksum(&bytes);
-        let object = Object { name, version, bytes: bytes.len() as u64, checksum };
-        self.repository.store.put(&object.name, bytes).await?;
+    /// Moves the `manifest`'s entries to pages of `entries_max`, and its pages to higher ones, as far
+    /// as is due. Meanwhile others may only add entries to it.
+    pub async fn put_pages(&self, manifest: &RefCell<Manifest>, entries_max: usize) -> Result<()> {
+        let due = manifest.borrow().entries.len() / entries_max;
+        for _ in 0..due {
+            let entries = manifest.borrow().entries[..entries_max].to_vec();
+            let page = self.put_page(entries).await?;
+            manifest.borrow_mut().entries.drain(..entries_max);
+            manifest.borrow_mut().pages.push(page);
+        }
+        let next_run = || manifest.borrow().pages_to_fold((entries_max / 4).max(2));
+        while let Some(run) = next_run() {
+            probe("backup: wrote a page of pages");
+            let lower = manifest.borrow().pages[run.clone()].to_vec();
+            let page = self.put_page(lower.into_iter().map(Entry::Page).collect()).await?;
+            manifest.borrow_mut().pages.splice(run, [page]);
+        }
+        Ok(())
+    }
+
+    async fn put(
+        &self,
+        folder: &str,
+        version: Version,
+        content: Bytes,
+        pack: fn(Bytes) -> Bytes,
+    ) -> Result<Object> {
+        let name = format!("{folder}/{:020}-{}-{}", version.0, self.epoch, self.next_serial());
+        let prepare = move |repository: &Repository| {
+            let content_bytes = content.len() as u64;
+            let stored = repository.encrypt(&name, pack(content));
+            let (bytes, checksum) = (stored.len() as u64, codec::checksum(&stored));
+            (Object { name, version, bytes, checksum, content_bytes }, stored)
+        };
+        let (object, stored) = self.repository.compute(prepare).await;
+        self.repository.store.put(&object.name, stored).await?;
         Ok(object)
     }
 
     /// Stores the manifest. Calls must not overlap.
     pub async fn put_manifest(&self, manifest: &Manifest) -> Result<()> {
         let name = format!("{MANIFESTS}/{:020}", self.epoch);
-        Ok(self.repository.store.replace(&name, encode(manifest)).await?)
+        Ok(self
+            .repository
+            .store
+            .replace(&name, self.repository.encrypt(&name, encode(manifest)))
+            .await?)
     }
 
     /// Keeps expiries from relying on the snapshots from `first` on. Call it before storing the first
     /// manifest from which one can be restored: that may land after the next worker has read the one before.
     pub async fn mark_unconfirmed(&self, first: Version) -> Result<()> {
-        let serial = self.serial.replace(self.serial.get() + 1);
+        let serial = self.next_serial();
         let name = format!("{UNCONFIRMED}/{:020}-{}-{serial}", self.epoch, first.0);
         Ok(self.repository.store.put(&name, Bytes::new()).await?)
     }
@@ -239,7 +391,12 @@ impl Writer {
     /// Lets expiries rely on all that this epoch has stored. Call it only once the cluster has said,
     /// after the last manifest was stored, that no later worker has begun.
     pub async fn confirm(&self) -> Result<()> {
-        self.repository.delete_below(UNCONFIRMED, self.epoch + 1).await.map(drop)
+        if self.repository.delete_below(UNCONFIRMED, self.epoch + 1).await.is_err() {
+            probe("backup: could not delete its marks");
+            let name = format!("{CONFIRMED}/{:020}-0-{}", self.epoch, self.next_serial());
+            self.repository.store.put(&name, Bytes::new()).await?;
+        }
+        Ok(())
     }
 
     /// Deletes the manifests of earlier epochs. Call it only once this epoch has stored its own.

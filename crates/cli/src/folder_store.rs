@@ -109,6 +109,10 @@ impl ObjectStore for FolderStore {
         listing(listed, walk).boxed()
     }
 
+    fn compute(&self, work: Box<dyn FnOnce() + Send>) {
+        IO.spawn_blocking(work);
+    }
+
     fn delete(&self, name: &str) -> BoxFuture<'static, io::Result<()>> {
         self.run(name, |root, name| found(fs::remove_file(root.join(name))).map(drop))
     }

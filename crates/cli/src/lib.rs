@@ -3,6 +3,7 @@
 #![deny(clippy::print_stdout, reason = "it panics if the reader has left: use `terminal`")]
 
 pub mod authority;
+mod aws;
 pub mod commands;
 mod escape;
 mod files;

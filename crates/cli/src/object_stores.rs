@@ -3,7 +3,8 @@
 use std::{
     collections::BTreeSet,
     error::Error,
-    io,
+    fs::File,
+    io::{self, Read},
     path::PathBuf,
     sync::{Arc, LazyLock},
     time::Duration,
@@ -17,14 +18,14 @@ use futures::{
 use ledgerline_runtime::{ObjectStore, ObjectStores};
 use object_store::{
     BackoffConfig, ClientConfigKey, ObjectStoreExt, RetryConfig, RetryError,
-    aws::{AmazonS3Builder, AmazonS3ConfigKey},
+    aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum},
     path::Path,
     prefix::PrefixStore,
 };
 use tokio::runtime::{Builder, Runtime};
 use url::Url;
 
-use crate::folder_store::FolderStore;
+use crate::{aws, folder_store::FolderStore};
 
 /// A restore has dozens of files on their way at once, so only silence is given up on soon.
 const TIMEOUTS: [(ClientConfigKey, &str); 2] =
@@ -34,6 +35,7 @@ const THREADS: usize = 4;
 pub const NAMES_AHEAD_MAX: usize = 1024;
 /// An error's text is cut here, since the cluster keeps it for every client to read.
 const ERROR_CHARS_MAX: usize = 400;
+const KEY_FILE_BYTES_MAX: u64 = 4096;
 
 /// A thread for the object store's I/O. Signing and encrypting megabytes must not hold up a node's
 /// event loop.
@@ -61,8 +63,23 @@ impl RealStores {
 impl ObjectStores for RealStores {
     fn open(&self, url: &str) -> BoxFuture<'static, io::Result<Arc<dyn ObjectStore>>> {
         let (location, stores) = (Location::parse(url), *self);
-        let opened = IO.spawn_blocking(move || location?.open(stores));
+        let opened = IO.spawn_blocking(move || location?.with_profile()?.open(stores));
         async { opened.await?.map_err(|error| io::Error::other(format!("{error:#}"))) }.boxed()
+    }
+
+    fn read_key(&self, path: &str) -> BoxFuture<'static, io::Result<Bytes>> {
+        let path = PathBuf::from(path);
+        let read = IO.spawn_blocking(move || {
+            let found = path.metadata()?;
+            if !found.is_file() || found.len() > KEY_FILE_BYTES_MAX {
+                return Err(io::Error::other(format!(
+                    "expected a file of at most {KEY_FILE_BYTES_MAX} bytes"
+                )));
+            }
+            let mut key = Vec::new();
+            File::open(path)?.take(KEY_FILE_BYTES_MAX).read_to_end(&mut key).map(|_| key.into())
+        });
+        async { read.await? }.boxed()
     }
 }
 
@@ -109,6 +126,12 @@ impl Location {
         }
     }
 
+    fn with_profile(self) -> Result<Self> {
+        let Self::S3 { bucket, prefix } = self else { return Ok(self) };
+        let bucket = aws::with_profile(*bucket, |name| std::env::var(name).ok())?;
+        Ok(Self::S3 { bucket: bucket.into(), prefix })
+    }
+
     fn open(self, stores: RealStores) -> Result<Arc<dyn ObjectStore>> {
         let (mut bucket, prefix) = match self {
             Self::Folder(path) => {
@@ -120,6 +143,9 @@ impl Location {
         #[allow(deprecated, reason = "as for the nodes' own TLS, which has no other")]
         let provider = rustls::crypto::ring::default_provider();
         _ = provider.install_default();
+        bucket = with_region(bucket)?;
+        // Object Lock refuses a write without a checksum, and some stores cannot delete in bulk.
+        bucket = bucket.with_checksum_algorithm(Checksum::SHA256).with_disable_bulk_delete(true);
         let mut options = Vec::from(TIMEOUTS);
         if endpoint(&bucket).is_some_and(|endpoint| endpoint.starts_with("http://")) {
             options.push((ClientConfigKey::AllowHttp, "true"));
@@ -146,6 +172,26 @@ fn with_endpoint(bucket: AmazonS3Builder, endpoint: &str) -> Result<AmazonS3Buil
     ensure!(is_http, "expected an `endpoint` such as https://host or http://host:9000");
     // S3 Express would ask AWS for a session, whatever the endpoint.
     Ok(bucket.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint).with_s3_express(false))
+}
+
+/// Asks the bucket for its region, if nothing names one. Stores other than AWS seldom care.
+fn with_region(bucket: AmazonS3Builder) -> Result<AmazonS3Builder> {
+    if bucket.get_config_value(&AmazonS3ConfigKey::Region).is_some() {
+        return Ok(bucket);
+    }
+    let name = bucket.get_config_value(&AmazonS3ConfigKey::Bucket).expect("the URL names it");
+    let ask = |server: &str| {
+        IO.block_on(aws::region_of(&format!("{}/{name}", server.trim_end_matches('/'))))
+    };
+    let unknown = "cannot find the bucket's region: add ?region=NAME to the URL";
+    Ok(match endpoint(&bucket) {
+        Some(server) => {
+            bucket.with_region(ask(&server).ok().flatten().unwrap_or("us-east-1".into()))
+        }
+        None => {
+            bucket.with_region(ask("https://s3.amazonaws.com").context(unknown)?.context(unknown)?)
+        }
+    })
 }
 
 /// The endpoint that requests go to, unless that is AWS's own.
@@ -224,6 +270,10 @@ impl ObjectStore for Store {
         listing(listed, walk).boxed()
     }
 
+    fn compute(&self, work: Box<dyn FnOnce() + Send>) {
+        IO.spawn_blocking(work);
+    }
+
     fn delete(&self, name: &str) -> BoxFuture<'static, io::Result<()>> {
         let delete = async |store: Client, path| found(store.delete(&path).await).map(drop);
         self.run(&self.retrying, name, delete)
@@ -263,6 +313,7 @@ mod tests {
 
     use super::*;
 
+    const REGION: &str = "x-amz-bucket-region: far-away-1";
     const TOKEN: &str = "MADE-UP-SESSION-TOKEN";
 
     /// Gives each request, by its number and head, a status and a body.
@@ -278,7 +329,7 @@ mod tests {
     }
 
     async fn bucket_of(stores: RealStores, answer: Answer) -> Arc<dyn ObjectStore> {
-        let url = format!("s3://bucket/notes?endpoint={}", serve(answer).await);
+        let url = format!("s3://bucket/notes?region=any&endpoint={}", serve(answer).await);
         Location::parse_over(credentials(), &url).unwrap().open(stores).unwrap()
     }
 
@@ -297,7 +348,7 @@ mod tests {
                 let (status, body) = answer(number, &head);
                 let fields =
                     format!("etag: 0\r\nconnection: close\r\ncontent-length: {}", body.len());
-                let response = format!("HTTP/1.1 {status} \r\n{fields}\r\n\r\n{body}");
+                let response = format!("HTTP/1.1 {status} \r\n{fields}\r\n{REGION}\r\n\r\n{body}");
                 socket.write_all(response.as_bytes()).await.unwrap();
             }
         });
@@ -333,6 +384,22 @@ mod tests {
         let url = format!("s3://bucket/notes?endpoint={named}&region=eu-west-1");
         let store = Location::parse_over(environment, &url).unwrap().open(RealStores::HASTY);
         store.unwrap().put("a", Bytes::new()).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn requests_name_the_buckets_own_region_and_suit_object_lock() {
+        let server = serve(|_, head| {
+            let is_right = match head.split(' ').next().unwrap() {
+                "PUT" => head.contains("x-amz-checksum-sha256: "),
+                method => method == "DELETE",
+            };
+            (if is_right && head.contains("/far-away-1/s3/") { 200 } else { 403 }, String::new())
+        });
+        let url = format!("s3://bucket/notes?endpoint={}", server.await);
+        let open = move || Location::parse_over(credentials(), &url)?.open(RealStores::HASTY);
+        let store = IO.spawn_blocking(open).await.unwrap().unwrap();
+        store.put("a", "content".into()).await.unwrap();
+        store.delete("a").await.unwrap();
     }
 
     #[test]

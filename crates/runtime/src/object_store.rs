@@ -18,9 +18,15 @@ pub trait ObjectStore: Send + Sync {
     fn list(&self, folder: &str) -> BoxStream<'static, io::Result<(String, u64)>>;
     /// Succeeds too if there is no such object.
     fn delete(&self, name: &str) -> BoxFuture<'static, io::Result<()>>;
+    /// Runs `work` on an object's bytes, such as compression, where it holds up no event loop.
+    fn compute(&self, work: Box<dyn FnOnce() + Send>) {
+        work();
+    }
 }
 
 /// Finds the store that a URL names.
 pub trait ObjectStores: Send + Sync {
     fn open(&self, url: &str) -> BoxFuture<'static, io::Result<Arc<dyn ObjectStore>>>;
+    /// The contents of the local file that has a backup's key.
+    fn read_key(&self, path: &str) -> BoxFuture<'static, io::Result<Bytes>>;
 }

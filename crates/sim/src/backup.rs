@@ -5,7 +5,7 @@ use std::{cell::RefCell, future::pending, ops::RangeInclusive, rc::Rc, sync::Arc
 
 use futures::{TryStreamExt, future::join};
 use ledgerline_backup::{
-    Catalog, Error, Repository,
+    Catalog, Error, Place, Repository,
     job::{self, Schedule},
     manifest::Object,
     restore::{Moment, Progress, Request, Sizes, restore},
@@ -24,7 +24,9 @@ use crate::{
     world::{BucketTrouble, SimRng},
 };
 
-pub const URL: &str = "sim://bucket";
+pub fn place() -> Place {
+    Place { url: "sim://bucket".into(), key_file: None }
+}
 
 pub fn scratch() -> Arc<MemoryFile> {
     Arc::default()
@@ -51,9 +53,10 @@ impl BackupDrill {
     pub async fn start(&self) {
         let schedule = Schedule {
             snapshot_interval: self.rng.millis(300.0, 30_000.0),
-            snapshot_bytes_per_second: self.rng.pick(&[200_000, 50_000_000]).try_into().unwrap(),
+            snapshot_bytes_per_second: self.rng.pick(&[200_000, 50_000_000]).try_into().ok(),
+            workers: None,
         };
-        while job::start(&self.database, &self.repository(), URL, schedule).await.is_err() {
+        while job::start(&self.database, &self.repository(), &place(), schedule).await.is_err() {
             self.cluster.sleep(Duration::from_millis(100)).await;
         }
     }

@@ -24,7 +24,7 @@ use ledgerline_runtime::{probe, race};
 
 use crate::{
     audit,
-    backup::{URL, scratch},
+    backup::{place, scratch},
     cluster::{Cluster, Machine},
     model::{self, History, Row},
     operator::Operator,
@@ -68,9 +68,10 @@ impl Drill {
         self.fill(old).await;
         let schedule = Schedule {
             snapshot_interval: rng.millis(300.0, 30_000.0),
-            snapshot_bytes_per_second: rng.pick(&[10_000, 50_000_000]).try_into().unwrap(),
+            snapshot_bytes_per_second: rng.pick(&[10_000, 50_000_000]).try_into().ok(),
+            workers: None,
         };
-        job::start(old, &self.repository(), URL, schedule).await.map_err(failed)?;
+        job::start(old, &self.repository(), &place(), schedule).await.map_err(failed)?;
         let has_leapt = self.beside_applications(old, self.lose_disks(story)).await;
         cluster.sleep(rng.millis(2000.0, 5000.0)).await;
 

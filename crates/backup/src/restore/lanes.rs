@@ -7,7 +7,7 @@
 use std::collections::BinaryHeap;
 
 use ledgerline_protocol::{
-    Key, KeyRange, Mutation, MutationKind, Mutations, MutationsBuilder, Version,
+    Key, KeyRange, Mutation, MutationKind, Mutations, MutationsBuilder,
     messages::changes::Committed,
 };
 
@@ -41,8 +41,12 @@ impl Lane {
     }
 
     /// Builds the lanes that replay `commits` up to the goal's version, less what the range files
-    /// in `bases` already have.
-    pub fn of_log(commits: &[Committed], bases: &[Base], goal: &Goal) -> Vec<Self> {
+    /// in `bases` already have. They come file by file, each with the keys that it is for.
+    pub fn of_log(
+        commits: &[(KeyRange, Vec<Committed>)],
+        bases: &[Base],
+        goal: &Goal,
+    ) -> Vec<Self> {
         let (mut points, mut clears) = wanted(commits, bases, goal);
         points.sort_unstable_by(|a, b| (a.1.key, a.0).cmp(&(b.1.key, b.0)));
         clears.sort_unstable_by_key(|(_, clear)| clear.key);
@@ -72,25 +76,29 @@ type Placed<'a> = (usize, Mutation<'a>);
 /// The mutations of single keys, and the range clears. A range file has all up to its own version
 /// already, and applying one of those again would repeat an atomic operation.
 fn wanted<'a>(
-    commits: &'a [Committed],
+    files: &'a [(KeyRange, Vec<Committed>)],
     bases: &'a [Base],
     goal: &'a Goal,
 ) -> (Vec<Placed<'a>>, Vec<Placed<'a>>) {
-    let newest_base = bases.last().map_or(Version(0), |base| base.file.version);
-    let commits = commits.iter().filter(|commit| commit.version <= goal.version);
-    let mutations = commits.flat_map(|it| it.mutations.iter().map(|one| (it.version, one)));
+    let commits = files.iter().flat_map(|(part, commits)| commits.iter().map(move |it| (part, it)));
+    let commits = commits.filter(|(_, commit)| commit.version <= goal.version);
+    let mutations =
+        commits.flat_map(|(part, it)| it.mutations.iter().map(move |one| (part, it.version, one)));
     let (mut points, mut clears) = (Vec::new(), Vec::new());
-    for (place, (version, mutation)) in mutations.enumerate() {
-        // Bases were read in key order, so those that lack a version come first.
-        let lacking = match version > newest_base {
-            true => bases.last(),
-            false => bases[..bases.partition_point(|base| base.file.version < version)].last(),
-        };
-        let Some(Base { range: KeyRange { end, .. }, .. }) = lacking else { continue };
-        let begin = &goal.range.begin[..];
+    for (place, (part, version, mutation)) in mutations.enumerate() {
+        let lacks = |base: &Base| base.file.version < version;
+        let bases = &bases[bases.partition_point(|base| *base.range.end <= *mutation.key)..];
         if mutation.kind == MutationKind::ClearRange {
-            clears.extend(cut(mutation, begin, end).map(|clear| (place, clear)));
-        } else if (begin..&end[..]).contains(&mutation.key) {
+            let Some(clear) = cut(mutation, &part.begin, &part.end) else { continue };
+            let bases = &bases[..bases.partition_point(|base| *base.range.begin < *clear.operand)];
+            for run in bases.chunk_by(|a, b| lacks(a) == lacks(b)).filter(|run| lacks(&run[0])) {
+                let (begin, end) = (&run[0].range.begin, &run[run.len() - 1].range.end);
+                clears.extend(cut(clear, begin, end).map(|clear| (place, clear)));
+            }
+        } else if let Some(base) = bases.first().filter(|base| base.range.contains(mutation.key))
+            && lacks(base)
+            && part.contains(mutation.key)
+        {
             points.push((place, mutation));
         }
     }
@@ -156,7 +164,7 @@ fn split_between_keys<'s, 'a>(
 mod tests {
     use std::collections::BTreeMap;
 
-    use ledgerline_protocol::{MutationKind::*, atomic};
+    use ledgerline_protocol::{MutationKind::*, Version, atomic};
     use proptest::{collection::vec, prelude::*, sample::select};
 
     use super::*;
@@ -183,6 +191,7 @@ mod tests {
             log in vec(vec((select(&[Set, Clear, ClearRange, Add, AppendIfFits]), 0..8u8, 0..9u8), 0..4), 30),
             mut versions in vec(0..=30u64, 4),
             (begin, end) in (0..4u8, 4..9u8),
+            cut in 1..8u8,
             transaction_bytes in 1..60usize,
         ) {
             let commits = Vec::from_iter(log.iter().zip(1..).map(|(batch, version)| {
@@ -196,21 +205,22 @@ mod tests {
                 rows.retain(|key, _| range.contains(key));
                 rows
             };
-            versions.sort();
+            versions[3] = *versions.iter().max().unwrap();
             let (range, version) = (KeyRange::new(vec![begin], vec![end]), Version(versions[3]));
             let sizes = Sizes { transaction_bytes, ..Sizes::default() };
             let goal = Goal { backup: BackupId(0), range, version, snapshot: 0, sizes };
             let bases = Vec::from_iter((0..3).zip(&versions).filter_map(|(third, &version)| {
                 let range = KeyRange::new(vec![3 * third], vec![3 * third + 3]);
                 let (name, version) = (String::new(), Version(version));
-                let file = Object { name, version, bytes: 0, checksum: 0 };
+                let file = Object { name, version, bytes: 0, checksum: 0, content_bytes: 0 };
                 Some(Base { range: range.intersection(&goal.range)?, file })
             }));
 
             let mut rows: Rows =
                 bases.iter().flat_map(|base| snapshot(base.file.version.0, &base.range)).collect();
             for stage in commits.chunks(17) {
-                for lane in Lane::of_log(stage, &bases, &goal).iter().rev() {
+                let parts = [(0, cut), (cut, 9)].map(|(begin, end)| (KeyRange::new(vec![begin], vec![end]), stage.to_vec()));
+                for lane in Lane::of_log(&parts, &bases, &goal).iter().rev() {
                     lane.transactions.iter().for_each(|mutations| apply(&mut rows, mutations));
                 }
             }

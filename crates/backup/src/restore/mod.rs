@@ -34,7 +34,7 @@ pub use self::{
     lease::{Unfinished, unfinished, with_lease},
     plan::{Goal, Moment, Sizes},
 };
-use crate::{Catalog, Error, Repository, Result, manifest::Object, spawned};
+use crate::{Catalog, Error, Repository, Result, manifest::LogFile, spawned};
 
 const LANES_AT_ONCE: usize = 64;
 /// While one stage of the log is written, the next are read and sorted.
@@ -197,11 +197,12 @@ async fn begin(
 }
 
 /// The lanes that replay one stage of the log.
-async fn log_lanes(repository: &Repository, plan: &Plan, files: &[Object]) -> Result<Vec<Lane>> {
+async fn log_lanes(repository: &Repository, plan: &Plan, files: &[LogFile]) -> Result<Vec<Lane>> {
     let mut commits = Vec::new();
     for some in files.chunks(LANES_AT_ONCE) {
-        let reads = Vec::from_iter(some.iter().map(|file| repository.read_data(file)));
-        commits.extend(try_join_all(reads).await?.into_iter().flatten());
+        let reads = Vec::from_iter(some.iter().map(|log| repository.read_data(&log.file)));
+        let read = try_join_all(reads).await?;
+        commits.extend(some.iter().map(|log| log.range.clone()).zip(read));
     }
     Ok(Lane::of_log(&commits, &plan.bases, &plan.goal))
 }
@@ -251,7 +252,7 @@ impl Loader {
     /// A stage's lanes, each with the bytes of files that it stands for.
     async fn prepare(self: Arc<Self>, stage: Stage) -> Result<Vec<(Work, u64)>> {
         let bytes = stage.bytes();
-        let files: Vec<Object> = match stage {
+        let files = match stage {
             Stage::Log(files) => files,
             Stage::Ranges(bases) => {
                 let work = |base: Base| (Work::RangeFile(base.clone()), base.file.bytes);

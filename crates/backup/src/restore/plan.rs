@@ -1,14 +1,14 @@
 //! Which files a restore needs, and in which order. The same backup, range and version always give
 //! the same plan, so that a restore can be resumed by counting.
 
-use std::{pin::pin, time::Duration};
+use std::time::Duration;
 
 use futures::StreamExt;
 use ledgerline_protocol::{KeyRange, Version, codec};
 
 use crate::{
     Catalog, Result,
-    manifest::{BackupId, Entry, Object},
+    manifest::{BackupId, Entry, LogFile, Object},
 };
 
 /// Bounds the keys in which a stage keeps its progress.
@@ -58,7 +58,7 @@ pub struct Base {
 #[derive(Clone)]
 pub enum Stage {
     Ranges(Vec<Base>),
-    Log(Vec<Object>),
+    Log(Vec<LogFile>),
 }
 
 pub struct Plan {
@@ -73,7 +73,7 @@ impl Plan {
     pub async fn new(catalog: &Catalog, goal: Goal) -> Result<Self> {
         let not_restorable = || catalog.not_restorable(format!("version {}", goal.version));
         let snapshot = catalog.manifest.snapshots.iter().find(|it| it.number == goal.snapshot);
-        let mut pages = pin!(catalog.pages(snapshot.ok_or_else(not_restorable)?.first));
+        let mut pages = catalog.pages(snapshot.ok_or_else(not_restorable)?.first);
         let (mut bases, mut logs) = (Vec::new(), Vec::new());
         let (mut has_bases, mut has_logs) = (false, false);
         while !(has_bases && has_logs)
@@ -86,9 +86,11 @@ impl Plan {
                         let range = KeyRange::new(begin, end).intersection(&goal.range);
                         bases.extend(range.map(|range| Base { range, file }));
                     }
-                    Entry::Log { after, file } => {
-                        has_logs |= file.version >= goal.version;
-                        logs.push((after, file));
+                    Entry::Log(log) => {
+                        let is_last =
+                            log.file.version >= goal.version && log.range.covers(&goal.range);
+                        has_logs |= is_last || log.after >= goal.version;
+                        logs.extend(log.range.intersects(&goal.range).then_some(log));
                     }
                     _ => {}
                 }
@@ -102,20 +104,21 @@ impl Plan {
         let spread = spread(&bases);
         let ranges = spread.chunks(RANGE_FILES_PER_STAGE).map(|some| Stage::Ranges(some.to_vec()));
         let mut stages = Vec::from_iter(ranges);
-        let oldest = bases[0].file.version;
+        let oldest =
+            bases.iter().map(|base| base.file.version).min().expect("they cover the range");
         let mut stage_bytes = 0;
-        for (after, file) in logs {
-            if file.version <= oldest || after >= goal.version {
+        for log in logs {
+            if log.file.version <= oldest || log.after >= goal.version {
                 continue;
             }
             match stages.last_mut() {
                 Some(Stage::Log(files)) if stage_bytes < goal.sizes.log_stage_bytes => {
-                    files.push(file.clone());
-                    stage_bytes += file.bytes;
+                    stage_bytes += log.file.content_bytes;
+                    files.push(log);
                 }
                 _ => {
-                    stages.push(Stage::Log(vec![file.clone()]));
-                    stage_bytes = file.bytes;
+                    stage_bytes = log.file.content_bytes;
+                    stages.push(Stage::Log(vec![log]));
                 }
             }
         }
@@ -139,7 +142,7 @@ impl Stage {
     pub fn files(&self) -> Vec<&Object> {
         match self {
             Self::Ranges(bases) => bases.iter().map(|base| &base.file).collect(),
-            Self::Log(files) => files.iter().collect(),
+            Self::Log(logs) => logs.iter().map(|log| &log.file).collect(),
         }
     }
 

@@ -205,7 +205,7 @@ mod tests {
             (memory_bytes, transaction_bytes, piece_bytes) in (0..200usize, 1..40usize, 1..600usize),
         ) {
             let (range, sizes) = (KeyRange::USER, Sizes { transaction_bytes, ..Sizes::default() });
-            let file = Object { name: String::new(), version: Version(0), bytes: 0, checksum: 0 };
+            let file = Object { name: String::new(), version: Version(0), bytes: 0, checksum: 0, content_bytes: 0 };
             let bases = [Base { range: range.clone(), file }];
             let goal = Goal { backup: BackupId(0), range, version: Version(1), snapshot: 0, sizes };
             let mut base = Rows::from_iter((0..8).step_by(2).map(|key| (vec![key].into(), "old".into())));
@@ -215,7 +215,7 @@ mod tests {
                 let one = std::slice::from_ref;
                 let mutations = stage.iter().map(|it| Mutation::new(it.0, one(&it.1), one(&it.2)));
                 let commit = Committed { version: Version(1), mutations: mutations.collect() };
-                let lanes = Lane::of_log(&[commit], &bases, &goal);
+                let lanes = Lane::of_log(&[(KeyRange::USER, vec![commit])], &bases, &goal);
                 let lanes = lanes.iter().zip(counts.iter().cycle());
                 let committed = lanes.flat_map(|(lane, count)| lane.transactions.iter().take(*count));
                 let mutations = Vec::from_iter(committed.flat_map(Mutations::iter));

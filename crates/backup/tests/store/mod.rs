@@ -14,7 +14,7 @@ use futures::{
 };
 use ledgerline_backup::{
     Repository,
-    manifest::{BackupId, Object},
+    manifest::{BackupId, Label, Object},
 };
 use ledgerline_protocol::{Version, stored};
 use ledgerline_runtime::ObjectStore;
@@ -23,13 +23,19 @@ struct Memory(Mutex<BTreeMap<String, Bytes>>);
 
 /// A backup that has only its id.
 pub fn repository() -> Repository {
-    let id = stored::with_checksum(stored::encode(&BackupId(1)));
+    let id = stored::with_checksum(stored::encode(&Label { id: BackupId(1), key_check: None }));
     Repository::new(Arc::new(Memory(Mutex::new([("backup".into(), id.into())].into()))))
 }
 
 pub fn file(folder: &str, version: Version, serial: u64) -> Object {
     let name = format!("{folder}/{:020}-1-{serial}", version.0);
-    Object { name, version, bytes: 100, checksum: serial.wrapping_mul(u64::MAX / 7) }
+    Object {
+        name,
+        version,
+        bytes: 100,
+        content_bytes: 100,
+        checksum: serial.wrapping_mul(u64::MAX / 7),
+    }
 }
 
 impl ObjectStore for Memory {

@@ -1,7 +1,9 @@
 //! `ledgerline backup`: starts, watches, stops, verifies and thins out a continuous backup.
 
 use std::{
+    num::NonZeroU32,
     ops::RangeInclusive,
+    path::PathBuf,
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -9,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use ledgerline_backup::{
-    Catalog, Error, Repository,
+    Catalog, Error, Place, Repository,
     job::{self, Schedule, Status},
 };
 use ledgerline_client::Database;
@@ -67,9 +69,31 @@ pub struct Start {
     /// Begin a new snapshot at least this often
     #[arg(long, value_name = "TIME", default_value = "24h", value_parser = crate::units::duration)]
     snapshot_every: Duration,
-    /// How much a snapshot reads in a second
-    #[arg(long, value_name = "SIZE", default_value = "32MB", value_parser = crate::units::rate)]
-    snapshot_rate: ByteSize,
+    /// How much a snapshot reads in a second [default: enough to end within half a day, and at least 32MB]
+    #[arg(long, value_name = "SIZE", value_parser = crate::units::rate)]
+    snapshot_rate: Option<ByteSize>,
+    /// How many nodes copy [default: as many as the rates need]
+    #[arg(long, value_name = "COUNT")]
+    workers: Option<NonZeroU32>,
+    #[command(flatten)]
+    key: KeyArgs,
+}
+
+#[derive(Args)]
+pub struct KeyArgs {
+    /// The key of an encrypted backup: a file of 32 random bytes or more, at the same path on every node
+    #[arg(long, value_name = "FILE")]
+    key_file: Option<PathBuf>,
+}
+
+impl KeyArgs {
+    pub fn place(&self, url: &str) -> Result<Place> {
+        let absolute = |path| {
+            let path = std::path::absolute(path)?.into_os_string().into_string();
+            path.ok().context("the key file's path is not UTF-8")
+        };
+        Ok(Place { url: url.into(), key_file: self.key_file.as_ref().map(absolute).transpose()? })
+    }
 }
 
 /// A backup that is only read, or is changed without its cluster.
@@ -80,6 +104,8 @@ pub struct Source {
     /// The backup. With this, no cluster is needed [default: the cluster's own]
     #[arg(long, value_name = "URL", value_parser = parse_url)]
     from: Option<String>,
+    #[command(flatten)]
+    key: KeyArgs,
 }
 
 pub fn parse_url(text: &str) -> Result<String> {
@@ -87,13 +113,14 @@ pub fn parse_url(text: &str) -> Result<String> {
 }
 
 /// A wrong URL fails at once. A store that has answered is then given time to get over trouble.
-pub async fn load_catalog(url: &str) -> Result<Catalog> {
-    open(RealStores::HASTY, url).await?.id().await?;
-    Ok(Catalog::load(open(RealStores::PATIENT, url).await?).await?)
+pub async fn load_catalog(place: &Place) -> Result<Catalog> {
+    open(RealStores::HASTY, place).await?.id().await?;
+    Ok(Catalog::load(open(RealStores::PATIENT, place).await?).await?)
 }
 
-async fn open(stores: RealStores, url: &str) -> Result<Repository> {
-    Ok(Repository::new(stores.open(url).await.with_context(|| format!("cannot open {url}"))?))
+async fn open(stores: RealStores, place: &Place) -> Result<Repository> {
+    let opened = Repository::open(&stores, place, &real::runtime(None)).await;
+    opened.with_context(|| format!("cannot open {}", place.url))
 }
 
 impl Backup {
@@ -114,15 +141,18 @@ impl Backup {
 
 impl Start {
     async fn run(self) -> Result<()> {
-        let rate = self.snapshot_rate.as_u64().try_into().context("--snapshot-rate cannot be 0")?;
-        let schedule =
-            Schedule { snapshot_interval: self.snapshot_every, snapshot_bytes_per_second: rate };
+        let rate = self.snapshot_rate.map(|rate| rate.as_u64().try_into()).transpose();
+        let schedule = Schedule {
+            snapshot_interval: self.snapshot_every,
+            snapshot_bytes_per_second: rate.context("--snapshot-rate cannot be 0")?,
+            workers: self.workers,
+        };
+        let place = self.key.place(&self.to)?;
         let database = self.cluster.connect_as_operator().await?;
         if let Location::Folder(folder) = Location::parse(&self.to)? {
             std::fs::create_dir_all(&folder).with_context(|| folder.display().to_string())?;
         }
-        job::start(&database, &open(RealStores::HASTY, &self.to).await?, &self.to, schedule)
-            .await?;
+        job::start(&database, &open(RealStores::HASTY, &place).await?, &place, schedule).await?;
         // Not earlier, since starting puts in the windows of a copy.
         let before = job::status(&database).await?.map(|status| status.progress.windows);
 
@@ -167,8 +197,9 @@ async fn show_status(database: &Database, as_json: bool) -> Result<()> {
 
 /// Returns whether the store has answered, with this backup.
 async fn forget_expired(status: &mut Status, patience: Duration) -> bool {
-    let load =
-        async { anyhow::Ok(Catalog::load(open(RealStores::HASTY, &status.job.url).await?).await?) };
+    let load = async {
+        anyhow::Ok(Catalog::load(open(RealStores::HASTY, &status.job.place).await?).await?)
+    };
     let Ok(Ok(catalog)) = timeout(patience, load).await else { return false };
     status.apply_expiry(&catalog);
     catalog.id() == status.job.id
@@ -250,12 +281,14 @@ impl Source {
         connect: impl AsyncFn(&ClusterArgs) -> Result<Database>,
     ) -> Result<(Catalog, Option<Database>)> {
         if let Some(url) = &self.from {
-            return Ok((load_catalog(url).await?, None));
+            return Ok((load_catalog(&self.key.place(url)?).await?, None));
         }
         let database = connect(&self.cluster).await.context("without --from")?;
         let status = job::status(&database).await?;
         let status = status.context("this cluster has no backup: name one with --from")?;
-        Ok((load_catalog(&status.job.url).await?, Some(database)))
+        let mut place = self.key.place(&status.job.place.url)?;
+        place.key_file = place.key_file.or(status.job.place.key_file);
+        Ok((load_catalog(&place).await?, Some(database)))
     }
 }
 
@@ -281,10 +314,13 @@ pub async fn print_windows(catalog: &Catalog) -> Result<()> {
 fn describe(status @ Status { job, progress, .. }: &Status, is_confirmed: bool) -> String {
     let state = match (job.is_running, &progress.trouble) {
         (false, _) => "is stopped".into(),
+        (true, None) if progress.workers > 1 => {
+            format!("is running, on {} nodes", progress.workers)
+        }
         (true, None) => "is running".into(),
         (true, Some(trouble)) => format!("is IN TROUBLE: {trouble}"),
     };
-    let mut lines = vec![format!("The backup to {} {state}.", job.url)];
+    let mut lines = vec![format!("The backup to {} {state}.", job.place.url)];
     let window = |it: &RangeInclusive<Version>| format!("versions {} to {}", it.start(), it.end());
     let windows = Vec::from_iter(progress.windows.iter().map(window)).join(", then a GAP, then ");
     lines.push(match status.lag() {
@@ -306,7 +342,7 @@ fn status_json(status: Option<&Status>, is_confirmed: bool) -> Value {
     let windows = progress.windows.iter();
     json!({
         "running": status.is_some_and(|status| status.job.is_running),
-        "url": status.map(|status| &status.job.url),
+        "url": status.map(|status| &status.job.place.url),
         "restorable_from": progress.windows.last().map_or(0, |window| window.start().0),
         "restorable_to": progress.restorable_to().unwrap_or_default(),
         "restorable": windows.map(|it| json!({"from": it.start(), "to": it.end()})).collect::<Value>(),
@@ -314,6 +350,8 @@ fn status_json(status: Option<&Status>, is_confirmed: bool) -> Value {
         "gaps": progress.gaps(),
         "lag_seconds": status.and_then(Status::lag).map(|lag| lag.as_secs_f64()),
         "snapshot_bytes": progress.snapshot_bytes,
+        "workers": status.filter(|status| status.job.is_running).map_or(0, |_| progress.workers),
+        "encrypted": status.is_some_and(|status| status.job.place.key_file.is_some()),
         "trouble": progress.trouble,
         "version": status.map(|status| status.version),
     })

@@ -39,6 +39,8 @@ pub struct Restore {
     time: Option<Duration>,
     #[command(flatten)]
     range: RangeArgs,
+    #[command(flatten)]
+    key: backup::KeyArgs,
     /// Delete whatever the cluster has in those keys now
     #[arg(long)]
     overwrite: bool,
@@ -53,7 +55,7 @@ impl Restore {
             return abandon(&self.cluster.connect_as_operator().await?).await;
         };
         let range = self.range.range()?;
-        let catalog = backup::load_catalog(from).await?;
+        let catalog = backup::load_catalog(&self.key.place(from)?).await?;
         let moment = match (self.version, self.time) {
             (Some(version), _) => Moment::Version(Version(version)),
             (None, Some(time)) => Moment::Time(time),

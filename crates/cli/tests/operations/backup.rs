@@ -265,6 +265,50 @@ async fn a_restore_that_was_cut_short_shows_and_outlasts_other_restores_and_expi
 }
 
 #[tokio::test]
+async fn an_encrypted_backup_shows_no_data_and_refuses_a_wrong_key_or_a_swapped_object() {
+    let (fixture, [ours, other]) =
+        (Fixture::start(|_| {}).await, [(); 2].map(|()| BackupFolder::new()));
+    let [key, wrong, short] = [("key", 32), ("wrong", 40), ("short", 31)].map(|(name, length)| {
+        let path = ours.0.path().join(name);
+        fs::write(&path, "k".repeat(length)).unwrap();
+        path.to_str().unwrap().to_owned()
+    });
+    let start = async |to: &BackupFolder, key| {
+        fixture.run(&["backup", "start", "--to", &to.url(), "--key-file", key]).await
+    };
+    start(&ours, &short).await.fails_with(&["32 random bytes"]);
+    fixture.shell("set secret-1 secret").await.output();
+    for (folder, write) in [(&other, "set a b"), (&ours, "set secret-2 secret")] {
+        start(folder, &key).await.output();
+        fixture.shell(write).await.output();
+        fixture.run(&["backup", "stop"]).await.output();
+    }
+    let mut grep = Command::new("grep");
+    grep.args(["-r", "secret\\|ranges/"]).arg(ours.path());
+    assert_eq!(grep.status().await.unwrap().code(), Some(1), "it has data or names in the clear");
+
+    let (from, rows) = (&ours.url(), snapshot(fixture.cluster.database()).await.1);
+    let restore = async |from, key| {
+        fixture.run(&["restore", "--from", from, "--overwrite", "--key-file", key]).await
+    };
+    fixture.run(&["restore", "--from", from, "--overwrite"]).await.fails_with(&["--key-file"]);
+    fixture.run(&["backup", "start", "--to", from]).await.fails_with(&["--key-file"]);
+    restore(from, &wrong).await.fails_with(&["another key"]);
+    let plain = BackupFolder::copy_of(OLD_BACKUP);
+    let plain_url = plain.url();
+    restore(&plain_url, &key).await.fails_with(&["not encrypted"]);
+    fixture.shell("clear secret-1; clear secret-2").await.output();
+    restore(from, &key).await.output();
+    assert_eq!(snapshot(fixture.cluster.database()).await.1, rows);
+    fixture.run(&["backup", "verify"]).await.output();
+
+    let foreign = other.first_file_in("manifests");
+    fs::remove_file(ours.first_file_in("manifests")).unwrap();
+    fs::copy(&foreign, ours.path().join(foreign.strip_prefix(other.path()).unwrap())).unwrap();
+    restore(from, &key).await.fails_with(&["manifests/", "fails authentication"]);
+}
+
+#[tokio::test]
 async fn a_backup_that_can_restore_nothing_does_not_look_fresh() {
     let fixture = Fixture::start(|plan| plan.metrics_base_port = Some(24600)).await;
     let (destination, plan) = (BackupFolder::new(), fixture.cluster.plan());

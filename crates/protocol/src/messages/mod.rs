@@ -1,5 +1,6 @@
 //! Every request that a node answers, grouped by the role that answers it.
 
+pub mod backup;
 pub mod changes;
 pub mod control;
 pub mod coordinator;
@@ -95,6 +96,7 @@ requests! {
 
     25 Client   Stream changes::FollowChanges => Result<changes::Changes, changes::TooFarBehind>;
     26 Client   Call   changes::HoldChanges => Result<(), changes::HoldError>;
+    27 Node     Stream backup::RunTask => backup::TaskReport;
 
     30 Client   Call   proxy::GetReadVersion => Result<crate::Version, proxy::Refusal>;
     31 Client   Call   proxy::Commit => proxy::CommitOutcome;

@@ -1,86 +1,179 @@
-//! Copying the commit stream into log files.
+//! Having the commit stream copied into log files, in *parts*: key ranges that each have a worker.
+//!
+//! All parts end a file at the same batch, every two seconds of versions, which ends a *round*. The
+//! manifest takes only whole rounds. So it never has one part's commits without another's, and after
+//! any round the parts can be cut anew, or given to other nodes.
 
-use std::pin::pin;
+use std::collections::VecDeque;
 
-use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_backup::{Error, Result, data_file::DataFile};
-use ledgerline_protocol::{KeyRange, Version};
-use ledgerline_runtime::{probe, race};
+use futures::future::try_join_all;
+use ledgerline_backup::{Result, manifest::LogFile, parts::cut_evenly};
+use ledgerline_protocol::{
+    Key, KeyRange, Version,
+    messages::backup::{Task, TaskReport},
+};
+use ledgerline_runtime::{probe, provoke};
 
-use super::session::Session;
-use crate::cursor::{CommitReader, NoEntry};
+use super::{
+    session::{IDLE_TICKS, Session},
+    worker::ends_round,
+    workers::{Failure, Placement, Running},
+};
 
-const UPLOADS_AT_ONCE: usize = 4;
-/// A log file that is not full is closed after this many checkpoint intervals.
-const CHECKPOINTS_PER_FILE: u32 = 2;
+const TICKS_PER_ROUND: u32 = 2;
+/// A part should fill about this many files in a round: 23 MB/s with 2 GiB of memory, and at most
+/// 64 MB/s. Its worker is then mostly idle, and catches up quickly.
+const FILES_PER_ROUND: u64 = 8;
+/// Parts are cut by the traffic of this many rounds, and then kept for as long.
+const ROUNDS_MEASURED: usize = 3;
 /// The backup counts commits as lost once the logs have yielded nothing for this multiple of
 /// `replace_after`.
 const STALL_WAITS: u32 = 2;
 
+enum Interruption {
+    /// The next commits are lost.
+    Gap,
+    Failed(Failure),
+}
+
+/// What one part has copied in one round.
+#[derive(Default)]
+struct Round {
+    through: Version,
+    files: Vec<LogFile>,
+    /// Keys that were written, each with the bytes that it stands for.
+    sample: Vec<(Key, u64)>,
+}
+
 impl Session<'_> {
-    /// Copies the commits above `after`. Returns `Ok` only when the next commits are lost, which
-    /// leaves a gap.
-    pub async fn copy_log(&self, after: Version) -> Result<()> {
-        let (host, rpc) = (&self.backup.host, self.backup.host.rpc.separate());
-        let open = async || CommitReader::after(host, rpc.clone(), after, &KeyRange::USER).await;
-        let Some(reader) = self.retry_read(open).await else { return Ok(()) };
-        let files = stream::unfold((reader, after), async |(mut reader, after)| {
-            let (through, file) = self.fill_log_file(&mut reader, after).await?;
-            Some(((after, through, file), (reader, through)))
-        });
-        let uploads = files.map(async |(after, through, file)| {
-            let file = match file.bytes() {
-                0 => None,
-                _ => Some(self.writer.put_log(through, file).await?),
-            };
-            Ok::<_, Error>((after, through, file))
-        });
-        let mut uploads = pin!(uploads.buffered(UPLOADS_AT_ONCE));
-        while let Some((after, through, file)) = uploads.try_next().await? {
-            self.manifest.borrow_mut().add_log(after, through, file);
-        }
-        Ok(())
-    }
-
-    /// Reads commits into `file` until it is full or due. Even an idle cluster commits empty
-    /// batches, so versions serve as the timer.
-    async fn fill_log_file(
-        &self,
-        reader: &mut CommitReader,
-        after: Version,
-    ) -> Option<(Version, DataFile)> {
-        let span = self.checkpoint_interval() * CHECKPOINTS_PER_FILE;
-        let mut file = DataFile::default();
+    /// Copies the commits that the manifest lacks. Returns `Ok` only when the next ones are lost,
+    /// which leaves a gap.
+    pub async fn copy_log(&self) -> Result<()> {
+        let (mut parts, mut last_failed_at) = (vec![KeyRange::USER], None);
         loop {
-            let commit = self.retry_read(async || reader.next().await).await?;
-            assert!(commit.version > after, "a commit would be in two log files");
-            file.push(commit.version, &commit.mutations);
-            if file.bytes() >= self.file_bytes() || commit.version.time_since(after) >= span {
-                return Some((commit.version, file));
-            }
-        }
-    }
-
-    /// Retries `read` until it succeeds. `None` if the commits that it wants are trimmed, or have
-    /// not come through many checkpoints, in which case every log that had them has lost its disk.
-    async fn retry_read<T>(&self, mut read: impl AsyncFnMut() -> Result<T, NoEntry>) -> Option<T> {
-        let reading = async {
-            loop {
-                match read().await {
-                    Ok(found) => return Some(found),
-                    Err(NoEntry::Trimmed) => return None,
-                    Err(NoEntry::Lost) => {}
+            match self.copy_parts(&parts).await {
+                Ok(better) => parts = better,
+                Err(Interruption::Gap) => return Ok(()),
+                Err(Interruption::Failed(failure)) => {
+                    self.workers.on_failure(failure)?;
+                    // Two failures at one version suggest that the logs or the store are at fault.
+                    // Only the leader's own node judges that.
+                    let reached = self.manifest.borrow().logged_through;
+                    if std::mem::replace(&mut last_failed_at, reached) == reached {
+                        parts = vec![KeyRange::USER];
+                    }
                 }
             }
+        }
+    }
+
+    /// Copies round after round, until other parts would be better.
+    async fn copy_parts(&self, parts: &[KeyRange]) -> Result<Vec<KeyRange>, Interruption> {
+        let mut after = self.manifest.borrow().logged_through.expect("the log has begun");
+        let round_versions = self.round_versions();
+        let placement = if parts.len() == 1 { Placement::OwnNode } else { Placement::AnyNode };
+        let mut tasks = Vec::from_iter(parts.iter().cloned().map(|range| {
+            self.start_task(placement, |writer| Task::CopyLog {
+                writer,
+                range,
+                after,
+                round_versions,
+            })
+        }));
+        let mut samples = VecDeque::new();
+        loop {
+            let rounds = tasks.iter_mut().zip(parts);
+            let rounds =
+                try_join_all(rounds.map(|(task, range)| self.read_round(task, range, after)));
+            let (rounds, mut files, mut sample) = (rounds.await?, Vec::new(), Vec::new());
+            let through = rounds[0].through;
+            for round in rounds {
+                assert_eq!(round.through, through, "parts must end a round at the same batch");
+                files.extend(round.files);
+                sample.extend(round.sample);
+            }
+            self.manifest.borrow_mut().add_log(after, through, files);
+            after = through;
+            samples.truncate(ROUNDS_MEASURED - 1);
+            samples.push_front(sample);
+            if (parts.len() == 1 || samples.len() == ROUNDS_MEASURED)
+                && let Some(better) = self.better_parts(parts, &samples).await
+            {
+                probe("backup: cut its log into other parts");
+                return Ok(better);
+            }
+        }
+    }
+
+    fn round_versions(&self) -> u64 {
+        (self.backup.tick() * TICKS_PER_ROUND).as_micros() as u64
+    }
+
+    async fn read_round(
+        &self,
+        task: &mut Running<'_>,
+        range: &KeyRange,
+        after: Version,
+    ) -> Result<Round, Interruption> {
+        let limit = STALL_WAITS * self.settings().replace_after;
+        let ticks_max = limit.div_duration_f64(self.backup.tick()).ceil() as u64 + IDLE_TICKS;
+        let (mut round, mut fed_at) =
+            (Round { through: after, ..Round::default() }, self.ticks.get());
+        while !ends_round(after, round.through, self.round_versions()) {
+            match task.next().await.map_err(Interruption::Failed)? {
+                TaskReport::Logged { through, file, sample } => {
+                    let after = std::mem::replace(&mut round.through, through);
+                    if let Some(file) = file {
+                        let bytes = file.content_bytes / sample.len().max(1) as u64;
+                        round.sample.extend(sample.into_iter().map(|key| (key, bytes)));
+                        round.files.push(LogFile { after, range: range.clone(), file });
+                    }
+                }
+                TaskReport::Trimmed => return Err(Interruption::Gap),
+                // The cluster has committed all this while, so every log that had them has lost its disk.
+                TaskReport::Alive { is_starved: true } if self.ticks.get() > fed_at + ticks_max => {
+                    probe("backup: gave up waiting for the logs");
+                    return Err(Interruption::Gap);
+                }
+                TaskReport::Alive { is_starved: true } => continue,
+                _ => {}
+            }
+            fed_at = self.ticks.get();
+        }
+        Ok(round)
+    }
+
+    /// Other parts, if the traffic in the `samples` of the last rounds is worth the change.
+    async fn better_parts(
+        &self,
+        parts: &[KeyRange],
+        samples: &VecDeque<Vec<(Key, u64)>>,
+    ) -> Option<Vec<KeyRange>> {
+        let sample = Vec::from_iter(samples.iter().flatten().cloned());
+        let bytes: u64 = sample.iter().map(|(_, bytes)| bytes).sum();
+        let part_bytes = FILES_PER_ROUND * (self.backup.file_bytes() * samples.len()) as u64;
+        let needed_for = |bytes: u64| match self.job.schedule.workers {
+            Some(count) => count.get() as usize,
+            None => bytes.div_ceil(part_bytes).max(1) as usize,
         };
-        let stalled = async {
-            let limit = STALL_WAITS * self.settings().replace_after;
-            let checkpoints = limit.div_duration_f64(self.checkpoint_interval()).ceil() as u64;
-            let due = self.checkpoints.get() + checkpoints.max(CHECKPOINTS_PER_FILE.into());
-            self.checkpoints.wait_until(|count| *count > due).await;
-            probe("backup: gave up waiting for the logs");
-            None
+        let is_provoked = provoke("backup: cuts its log anew");
+        let needed = needed_for(bytes) + 2 * usize::from(is_provoked);
+        if needed == 1 && parts.len() == 1 {
+            return None;
+        }
+        self.workers.survey().await;
+        let heaviest = |parts: &[KeyRange]| {
+            let mut loads = vec![0; parts.len()];
+            for (key, bytes) in &sample {
+                loads[parts.partition_point(|part| part.begin <= key) - 1] += bytes;
+            }
+            loads.into_iter().max().unwrap_or(0)
         };
-        race(reading, stalled).await
+        let better =
+            cut_evenly(&KeyRange::USER, sample.clone(), needed.min(self.workers.available()));
+        let are_too_many = parts.len() > needed_for(2 * bytes).min(self.workers.available());
+        let is_worth_it = 3 * heaviest(&better) < 2 * heaviest(parts);
+        Some(better)
+            .filter(|better| (are_too_many || is_worth_it || is_provoked) && better != parts)
     }
 }

@@ -1,10 +1,14 @@
-//! The backup worker: copies the log and snapshots to an object store. `ledgerline-backup` has the
-//! formats, and says how the two add up to a restore.
+//! Backups: copies the log and snapshots to an object store. `ledgerline-backup` has the formats, and
+//! says how the two add up to a restore.
 //!
-//! It runs beside the distributor, and so moves on when that node fails. All that lasts is in the
-//! store's manifest. A worker takes a new epoch from the cluster, reads that manifest, and goes on
-//! from it in a [`session`], if it is of the cluster's own history ([`ownership`]). After any failure,
-//! it begins another session.
+//! The *leader* runs beside the distributor, and so moves on when that node fails. It alone writes the
+//! manifest, which has all that lasts. A leader takes a new epoch from the cluster, reads that manifest,
+//! and goes on from it in a [`session`], if it is of the cluster's own history ([`ownership`]). After any
+//! failure, it begins another session.
+//!
+//! The bytes pass through [`workers`], which are any nodes. A [`worker`] writes files under names of its
+//! own, and reports them. They count only once the leader lists them, so a worker that dies, lags or
+//! runs twice can only leave files that nobody reads.
 //!
 //! Commits never wait for it. While the store is down, a hold keeps the logs from being trimmed. If
 //! that is broken and commits are lost, the manifest notes a *gap*, and a new snapshot is taken.
@@ -14,21 +18,32 @@ mod log;
 pub mod ownership;
 mod session;
 mod snapshot;
+mod worker;
+mod workers;
 
 use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 
 use ledgerline_backup::{
-    Error,
+    Error, Place, Repository, Result,
     job::{JOB_KEY, Job, Status},
+    manifest::BackupId,
 };
 use ledgerline_client::{Database, Options};
 use ledgerline_protocol::status::BackupReport;
 use ledgerline_runtime::{Instant, ObjectStores, probe, race};
 
-use crate::{host::Host, settings::WATCH_POLL};
+use crate::{host::Host, memory::Share, settings::WATCH_POLL};
 
 /// The pause between sessions.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// The ticks in a window of versions. That makes one a second.
+const TICKS_PER_WINDOW: u32 = 5;
+const FILE_BYTES_MAX: usize = 16 << 20;
+
+/// The time that a window of versions takes.
+fn window(host: &Host) -> Duration {
+    Duration::from_micros(host.settings.window_versions)
+}
 
 pub struct Backup {
     host: Rc<Host>,
@@ -37,12 +52,28 @@ pub struct Backup {
     /// While this node works on a job: its status, and when that was true.
     status: RefCell<Option<(Status, Instant)>>,
     readings: clock::Readings,
+    worker: worker::Worker,
 }
 
 impl Backup {
     pub fn new(host: Rc<Host>, database: &Database, stores: Arc<dyn ObjectStores>) -> Self {
         let database = database.with_options(Options::system());
-        Self { host, database, stores, status: RefCell::default(), readings: Default::default() }
+        let (status, readings, worker) = Default::default();
+        Self { host, database, stores, status, readings, worker }
+    }
+
+    fn tick(&self) -> Duration {
+        window(&self.host) / TICKS_PER_WINDOW
+    }
+
+    /// The size at which a file is cut.
+    fn file_bytes(&self) -> usize {
+        (self.host.settings.memory(Share::Backup) / worker::FILES_IN_MEMORY).min(FILE_BYTES_MAX)
+    }
+
+    async fn open(&self, place: &Place, id: BackupId) -> Result<Repository> {
+        let repository = Repository::open(&*self.stores, place, &self.host.runtime).await?;
+        repository.check_id(id).await.map(|()| repository)
     }
 
     /// Works on the cluster's backup job, whenever there is one, until dropped. The work commits every

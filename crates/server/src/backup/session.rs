@@ -1,4 +1,4 @@
-//! One worker's run, under one epoch.
+//! One leader's run, under one epoch.
 //!
 //! The [log](super::log) and the [snapshots](super::snapshot) each add files to the manifest in
 //! memory. A *checkpoint* writes that to the store, and only then tells the cluster, which moves
@@ -8,7 +8,6 @@
 use std::{
     cell::{Cell, RefCell},
     convert::Infallible,
-    time::Duration,
 };
 
 use ledgerline_backup::{
@@ -17,35 +16,38 @@ use ledgerline_backup::{
     manifest::Manifest,
 };
 use ledgerline_client::Transaction;
-use ledgerline_protocol::{Version, holds};
+use ledgerline_protocol::{
+    Version, holds,
+    messages::backup::{RunTask, Task, WriterId},
+};
 use ledgerline_runtime::{Signal, probe, race};
 
 use super::{
     Backup,
     ownership::{Announcements, Origin},
+    workers::{Placement, Running, Workers},
 };
-use crate::{Settings, cursor::place_hold, history::FORCED_LEAP_MIN, memory::Share};
+use crate::{Settings, cursor::place_hold, history::FORCED_LEAP_MIN};
 
-/// The checkpoints in a window of versions. That makes one a second.
-const CHECKPOINTS_PER_WINDOW: u64 = 5;
-/// The store is asked about expiry, and about other writers, once in so many checkpoints.
-const CHECKPOINTS_PER_EXPIRY_CHECK: u64 = 10;
+/// A manifest that lists no new commit and no new snapshot is stored only once in so many ticks.
+pub const IDLE_TICKS: u64 = 3;
+/// The store is asked about expiry, and about other writers, once in so many ticks.
+const TICKS_PER_EXPIRY_CHECK: u64 = 10;
 /// The most manifest entries that wait before they are moved to a page. Fewer do where files are
 /// small too.
 const PAGE_ENTRIES_MAX: usize = 256;
 const WINDOWS_REPORTED: usize = 16;
-/// Four log files and two range files may be in memory at once.
-const FILES_IN_MEMORY: usize = 6;
-const FILE_BYTES_MAX: usize = 16 << 20;
 
 pub struct Session<'a> {
     pub backup: &'a Backup,
     pub job: &'a Job,
     pub writer: Writer,
     pub manifest: RefCell<Manifest>,
-    /// Counts the checkpoints. Each shows that the cluster commits, and that the object store takes
-    /// writes.
-    pub checkpoints: Signal<u64>,
+    pub workers: Workers,
+    /// Counts the chances for a checkpoint. It soon stands still unless the cluster commits, and the
+    /// object store takes writes.
+    pub ticks: Signal<u64>,
+    tasks_started: Cell<u32>,
     repository: Repository,
     epoch: u64,
     /// The epoch of the manifest that the session went on from.
@@ -77,9 +79,7 @@ pub async fn run(backup: &Backup, job: &Job) -> Error {
 }
 
 async fn work(backup: &Backup, job: &Job, progress: &Progress) -> Result<Infallible> {
-    let (repository, epoch) =
-        (Repository::new(backup.stores.open(&job.url).await?), progress.epoch);
-    check_store_id(&repository, job).await?;
+    let (repository, epoch) = (backup.open(&job.place, job.id).await?, progress.epoch);
     let (found, manifest) = match repository.manifest().await? {
         Some((found, manifest)) => {
             (Some(found), adopt(backup, &repository, found, manifest).await?)
@@ -95,7 +95,9 @@ async fn work(backup: &Backup, job: &Job, progress: &Progress) -> Result<Infalli
         writer: Writer::new(repository.clone(), epoch),
         last_usable: Cell::new(manifest.usable_snapshots().last().map(|it| it.number)),
         manifest: RefCell::new(manifest),
-        checkpoints: Signal::default(),
+        workers: Workers::new(backup.host.clone()),
+        ticks: Signal::default(),
+        tasks_started: Cell::new(0),
         repository,
         epoch,
         found,
@@ -150,8 +152,7 @@ async fn is_growing(
     mut highest: Version,
 ) -> Result<bool> {
     for _ in 0..2 {
-        let window = Duration::from_micros(backup.host.settings.window_versions);
-        backup.host.runtime.sleep(window).await;
+        backup.host.runtime.sleep(super::window(&backup.host)).await;
         match repository.manifest().await?.map(|(_, manifest)| manifest.highest_version()) {
             Some(now) if now > highest => highest = now,
             _ => return Ok(false),
@@ -162,12 +163,6 @@ async fn is_growing(
 
 fn forced_generation(backup: &Backup) -> Option<u64> {
     backup.host.cluster_state()?.founding.forced_generation
-}
-
-/// Checks that the store has this backup's id. A shared folder that is not mounted takes writes
-/// too, and would keep them on this machine.
-async fn check_store_id(repository: &Repository, job: &Job) -> Result<()> {
-    if repository.id().await? == job.id { Ok(()) } else { Err(Error::OtherBackup) }
 }
 
 /// Changes the job's progress, unless the job or the epoch is no longer this worker's. Returns the
@@ -196,22 +191,24 @@ impl Session<'_> {
         &self.backup.host.settings
     }
 
-    pub fn checkpoint_interval(&self) -> Duration {
-        Duration::from_micros(self.settings().window_versions / CHECKPOINTS_PER_WINDOW)
-    }
-
-    /// The size at which a file is cut.
-    pub fn file_bytes(&self) -> usize {
-        (self.settings().memory(Share::Backup) / FILES_IN_MEMORY).min(FILE_BYTES_MAX)
+    pub fn start_task(
+        &self,
+        placement: Placement,
+        task: impl FnOnce(WriterId) -> Task,
+    ) -> Running<'_> {
+        self.tasks_started.update(|count| count + 1);
+        let task = task(WriterId { epoch: self.epoch, task: self.tasks_started.get() });
+        let request = RunTask { place: self.job.place.clone(), backup: self.job.id.0, task };
+        self.workers.start(&request, placement)
     }
 
     async fn keep_copying(&self) -> Result<Infallible> {
         loop {
             // Begin the log before any range file is read, so that the log has every commit that a
             // range file lacks.
-            let after = self.begin_log().await?;
+            self.begin_log().await?;
             let snapshots = async { match self.take_snapshots().await? {} };
-            race(self.copy_log(after), snapshots).await?;
+            race(self.copy_log(), snapshots).await?;
             probe("backup: its log has a gap");
             tracing::warn!(
                 "the logs no longer have what the backup lacks: it takes a new snapshot"
@@ -220,17 +217,17 @@ impl Session<'_> {
         }
     }
 
-    /// The version after which to copy: where the manifest ends, or else the present.
-    async fn begin_log(&self) -> Result<Version> {
-        if let Some(through) = self.manifest.borrow().logged_through {
-            return Ok(through);
+    /// Begins the manifest's log at the present, unless it has one.
+    async fn begin_log(&self) -> Result<()> {
+        if self.manifest.borrow().logged_through.is_some() {
+            return Ok(());
         }
         let hold = transact(self.backup, self.job, Some(self.epoch), async |tx, _| {
             self.hold(tx, tx.read_version().await?).await
         });
         let (Status { version, .. }, _) = hold.await?;
         self.manifest.borrow_mut().logged_through = Some(version);
-        Ok(version)
+        Ok(())
     }
 
     /// Moves the backup's hold to `version`. A hold that stays broken is no reason to stop: the
@@ -241,37 +238,37 @@ impl Session<'_> {
     }
 
     async fn keep_checkpointing(&self) -> Result<Infallible> {
+        let entries_max = (self.backup.file_bytes() >> 10).clamp(1, PAGE_ENTRIES_MAX);
+        let (mut stored, mut stored_at) = (None, 0);
         loop {
-            let pause = self.backup.host.runtime.sleep(self.checkpoint_interval());
-            let count = self.checkpoints.get();
-            if count.is_multiple_of(CHECKPOINTS_PER_EXPIRY_CHECK) {
+            let tick = self.ticks.get();
+            if tick.is_multiple_of(TICKS_PER_EXPIRY_CHECK) {
                 if self.repository.newest_epoch().await? > Some(self.epoch) {
                     return Err(Error::Deposed);
                 }
                 let floor = self.repository.expired_below().await?;
                 self.manifest.borrow_mut().expire_below(floor);
             }
-            self.write_page_if_due().await?;
-            self.checkpoint().await?;
-            if count == 0 {
-                self.writer.delete_older_manifests().await?;
+            self.writer.put_pages(&self.manifest, entries_max).await?;
+            let contents = {
+                let manifest = self.manifest.borrow();
+                let last_usable = manifest.usable_snapshots().last().map(|it| it.number);
+                Some((manifest.logged_bytes, last_usable, manifest.is_mending()))
+            };
+            if contents != stored || tick >= stored_at + IDLE_TICKS {
+                self.checkpoint().await?;
+                (stored, stored_at) = (contents, tick);
             }
-            self.checkpoints.set(count + 1);
-            pause.await;
+            // Older manifests do no harm, and the nodes may lack the right to delete.
+            if tick == 0
+                && let Err(error) = self.writer.delete_older_manifests().await
+            {
+                tracing::debug!(%error, "the backup's older manifests stay until it is expired");
+            }
+            self.ticks.set(tick + 1);
+            // Counted from the end of the write, since some stores take only one a second for each name.
+            self.backup.host.runtime.sleep(self.backup.tick()).await;
         }
-    }
-
-    async fn write_page_if_due(&self) -> Result<()> {
-        let count = self.manifest.borrow().entries.len();
-        if count >= PAGE_ENTRIES_MAX.min(self.file_bytes() >> 10) {
-            probe("backup: wrote a page of its manifest");
-            let entries = self.manifest.borrow().entries.clone();
-            let page = self.writer.put_page(entries).await?;
-            let manifest = &mut *self.manifest.borrow_mut();
-            manifest.entries.drain(..count);
-            manifest.pages.push(page);
-        }
-        Ok(())
     }
 
     /// Commits that a manifest with all that is known so far may be stored.
@@ -289,7 +286,7 @@ impl Session<'_> {
         self.backup.readings.add_to(&mut self.manifest.borrow_mut());
         let manifest = self.manifest.borrow().clone();
         self.announce().await?;
-        check_store_id(&self.repository, self.job).await?;
+        self.repository.check_id(self.job.id).await?;
         let new = Vec::from_iter(
             manifest.usable_snapshots().filter(|it| Some(it.number) > self.last_usable.get()),
         );
@@ -305,6 +302,7 @@ impl Session<'_> {
                 windows: windows[windows.len().saturating_sub(WINDOWS_REPORTED)..].to_vec(),
                 snapshot_bytes: manifest.snapshot_bytes(),
                 is_mending: manifest.is_mending(),
+                workers: self.workers.busy() as u32,
                 trouble: None,
             };
             let mut announced = Announcements::read(tx).await?;
@@ -317,7 +315,7 @@ impl Session<'_> {
         });
         report.await?;
         // Any later worker now reads this manifest, or one that goes on from it.
-        if !new.is_empty() || self.checkpoints.get() == 0 {
+        if !new.is_empty() || self.ticks.get() == 0 {
             self.writer.confirm().await?;
         }
         new.last().inspect(|snapshot| self.last_usable.set(Some(snapshot.number)));

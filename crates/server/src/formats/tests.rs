@@ -11,7 +11,7 @@ use std::{
 use ledgerline_backup::{
     self as backup,
     job::{Job, Progress, Schedule},
-    manifest::{BackupId, ClockReading, Object, Page},
+    manifest::{BackupId, ClockReading, Entry, Label, LogFile, Object, Page, PageLink},
     restore::{Checkpoint, Goal, Sizes},
 };
 use ledgerline_protocol::{
@@ -390,20 +390,31 @@ fn hold() {
 
 #[test]
 fn backup_objects() {
-    let file = |n| Object { name: format!("f{n}"), version: Version(n), bytes: 9, checksum: 8 };
+    let file = |n| Object {
+        name: format!("f{n}"),
+        version: Version(n),
+        bytes: 9,
+        checksum: 8,
+        content_bytes: 11,
+    };
     let logged_through = Some(Version(5));
     let mut manifest = backup::manifest::Manifest { logged_through, ..Default::default() };
     manifest.add_range("".into(), KeyRange::USER.end, file(10));
-    manifest.add_log(Version(5), Version(20), Some(file(20)));
+    manifest.add_log(
+        Version(5),
+        Version(20),
+        vec![LogFile { after: Version(5), range: KeyRange::new("a", "b"), file: file(20) }],
+    );
     manifest.add_gap();
     manifest.logged_through = Some(Version(25));
     manifest.add_range("".into(), "m".into(), file(30));
     for (version, unix_micros) in [(Version(31), 99), (Version(32), 101)] {
         manifest.add_clock(ClockReading::new(version, unix_micros));
     }
-    (manifest.pages, manifest.expired_below) = (vec![file(4)], Version(3));
-    check(&[BackupId(6)], &[]);
-    check(&[Page(manifest.entries.clone())], &[]);
+    let page = PageLink { file: file(4), spare: Some(file(5)), height: 2, has_readings: true };
+    (manifest.pages, manifest.expired_below) = (vec![page.clone()], Version(3));
+    check(&[Label { id: BackupId(6), key_check: Some("tag".into()) }], &[]);
+    check(&[Page(manifest.entries.clone()), Page(vec![Entry::Page(page)])], &[]);
     check(&[manifest], &[]);
 }
 
@@ -411,12 +422,21 @@ fn backup_objects() {
 fn backup_keys() {
     let schedule = Schedule {
         snapshot_interval: std::time::Duration::from_secs(2),
-        snapshot_bytes_per_second: 3.try_into().unwrap(),
+        snapshot_bytes_per_second: 3.try_into().ok(),
+        workers: 4.try_into().ok(),
     };
-    check(&[Job { id: BackupId(6), is_running: true, url: "s3://b".into(), schedule }], &[]);
+    let place = backup::Place { url: "s3://b".into(), key_file: Some("/k".into()) };
+    check(&[Job { id: BackupId(6), is_running: true, place, schedule }], &[]);
     let (windows, trouble) = (vec![Version(2)..=Version(3)], Some("why".into()));
     check(
-        &[Progress { epoch: 1, windows, is_mending: true, snapshot_bytes: Some(4), trouble }],
+        &[Progress {
+            epoch: 1,
+            windows,
+            is_mending: true,
+            snapshot_bytes: Some(4),
+            workers: 5,
+            trouble,
+        }],
         &[],
     );
     let (range, sizes) =

@@ -110,7 +110,7 @@ pub async fn run(
             controller: Signal::default(),
             pipeline: Pipelines::new(host.clone(), tasks.clone()),
             log: Log::start(host.clone(), tasks.clone(), disk.clone()),
-            backup: Backup::new(host.clone(), &database, object_stores),
+            backup: Backup::new(host.clone(), &database, object_stores).into(),
             change_feeds: ChangeFeeds::new(host.clone(), tasks.clone(), &database),
             load: Load::new(&runtime).into(),
             leaving: handle.leaving,

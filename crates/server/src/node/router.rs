@@ -7,6 +7,7 @@ use ledgerline_protocol::{
     View,
     messages::{
         Request,
+        backup::RunTask,
         changes::{FollowChanges, HoldChanges},
         control::{
             Complain, Configure, DeclareLost, ExchangeStandings, FindController, FollowView,
@@ -66,6 +67,9 @@ impl Node {
                 self.change_feeds.handle(incoming);
                 Some(())
             }
+            RunTask::TAG => incoming.stream().map(|(request, feed)| {
+                self.tasks.spawn(self.backup.clone().on_run_task(request, feed))
+            }),
             AskCoordinator::TAG => {
                 incoming.call().map(|(ask, reply)| self.coordinator.on_ask(ask, reply))
             }

@@ -40,7 +40,7 @@ pub(super) struct Node {
     pub(super) log: Rc<Log>,
     pub(super) storage: Rc<Storage>,
     pub(super) database: Database,
-    pub(super) backup: Backup,
+    pub(super) backup: Rc<Backup>,
     pub(super) change_feeds: Rc<ChangeFeeds>,
     pub(super) load: RefCell<Load>,
     pub(super) disk_tester: DiskTester,

@@ -31,11 +31,25 @@ pub struct Bucket {
     rng: SimRng,
     objects: Signal<BTreeMap<String, Bytes>>,
     trouble: Signal<Option<BucketTrouble>>,
+    /// While it is strict: when each name was last written.
+    written_at: Signal<Option<BTreeMap<String, Duration>>>,
 }
 
 impl Bucket {
     pub fn new(director: Process, rng: SimRng) -> Self {
-        Self { director, rng, objects: Signal::default(), trouble: Signal::default() }
+        Self {
+            director,
+            rng,
+            objects: Signal::default(),
+            trouble: Signal::default(),
+            written_at: Signal::default(),
+        }
+    }
+
+    /// A strict bucket refuses to delete, and to write a name twice within a second.
+    #[cfg(test)]
+    pub fn set_strict(&self, is_strict: bool) {
+        self.written_at.set(is_strict.then(BTreeMap::new));
     }
 
     pub fn set_trouble(&self, trouble: Option<BucketTrouble>) {
@@ -78,6 +92,10 @@ impl ObjectStores for Bucket {
     fn open(&self, _url: &str) -> BoxFuture<'static, io::Result<Arc<dyn ObjectStore>>> {
         std::future::ready(Ok(Arc::new(self.clone()) as Arc<dyn ObjectStore>)).boxed()
     }
+
+    fn read_key(&self, path: &str) -> BoxFuture<'static, io::Result<Bytes>> {
+        std::future::ready(Ok(path.repeat(32).into())).boxed()
+    }
 }
 
 impl ObjectStore for Bucket {
@@ -93,7 +111,17 @@ impl ObjectStore for Bucket {
 
     fn replace(&self, name: &str, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {
         let name = name.to_owned();
-        self.request(move |objects| _ = objects.insert(name, bytes))
+        let this = self.clone();
+        let write = self.request(move |objects| {
+            let now = this.director.true_time();
+            match this.written_at.update(|times| times.as_mut()?.insert(name.clone(), now)) {
+                Some(last) if now - last < Duration::from_secs(1) => {
+                    Err(io::Error::other("slow down"))
+                }
+                _ => Ok(objects.insert(name, bytes)),
+            }
+        });
+        write.map(|outcome| outcome?.map(drop)).boxed()
     }
 
     fn get(&self, name: &str) -> BoxFuture<'static, io::Result<Option<Bytes>>> {
@@ -111,6 +139,9 @@ impl ObjectStore for Bucket {
     }
 
     fn delete(&self, name: &str) -> BoxFuture<'static, io::Result<()>> {
+        if self.written_at.read(Option::is_some) {
+            return std::future::ready(Err(io::ErrorKind::PermissionDenied.into())).boxed();
+        }
         let name = name.to_owned();
         self.request(move |objects| _ = objects.remove(&name))
     }

@@ -16,7 +16,7 @@ use ledgerline_runtime::{Signal, race};
 use super::{SECOND, stage};
 use crate::{
     audit,
-    backup::{URL, scratch},
+    backup::{place, scratch},
     cluster::Cluster,
     model::Row,
     scenario::Scenario,
@@ -25,9 +25,9 @@ use crate::{
 };
 
 /// A cluster that backs itself up, and into whose keys under `k` that backup is restored.
-struct Site {
-    cluster: Rc<Cluster>,
-    database: Database,
+pub(super) struct Site {
+    pub cluster: Rc<Cluster>,
+    pub database: Database,
 }
 
 fn keys() -> KeyRange {
@@ -40,7 +40,7 @@ fn request(moment: Moment, may_overwrite: bool) -> Request {
 }
 
 impl Site {
-    fn new(cluster: &Rc<Cluster>, story: &Story) -> Self {
+    pub fn new(cluster: &Rc<Cluster>, story: &Story) -> Self {
         Self { cluster: cluster.clone(), database: story.operator.database.clone() }
     }
 
@@ -49,23 +49,23 @@ impl Site {
         self.database.runtime().unix_time()
     }
 
-    fn repository(&self) -> Repository {
+    pub fn repository(&self) -> Repository {
         Repository::new(Arc::new(self.cluster.bucket.clone()))
     }
 
-    async fn catalog(&self) -> Catalog {
+    pub async fn catalog(&self) -> Catalog {
         Catalog::load(self.repository()).await.unwrap()
     }
 
-    async fn start_backup(&self, snapshot_interval: Duration) {
-        let snapshot_bytes_per_second = 50_000_000.try_into().unwrap();
-        let schedule = Schedule { snapshot_interval, snapshot_bytes_per_second };
-        job::start(&self.database, &self.repository(), URL, schedule).await.unwrap();
+    pub async fn start_backup(&self, snapshot_interval: Duration) {
+        let snapshot_bytes_per_second = 50_000_000.try_into().ok();
+        let schedule = Schedule { snapshot_interval, snapshot_bytes_per_second, workers: None };
+        job::start(&self.database, &self.repository(), &place(), schedule).await.unwrap();
         self.backed_up().await;
     }
 
     /// Waits until the present can be restored, and returns its version.
-    async fn backed_up(&self) -> Version {
+    pub async fn backed_up(&self) -> Version {
         let status = async || job::status(&self.database).await.unwrap().unwrap();
         let present = status().await.version;
         while status().await.progress.restorable_to() < Some(present) {
@@ -74,7 +74,7 @@ impl Site {
         present
     }
 
-    async fn write(&self, write: impl Fn(&Transaction)) {
+    pub async fn write(&self, write: impl Fn(&Transaction)) {
         let commit = self.database.run(async |tx| {
             write(&tx);
             Ok(())
@@ -82,7 +82,7 @@ impl Site {
         commit.await.unwrap();
     }
 
-    async fn rows(&self) -> Vec<Row> {
+    pub async fn rows(&self) -> Vec<Row> {
         audit::read_all(&self.database, keys()).await.unwrap()
     }
 
@@ -102,7 +102,7 @@ impl Site {
         }
     }
 
-    async fn restore(&self, moment: Moment, may_overwrite: bool) -> Result<Restored, Error> {
+    pub async fn restore(&self, moment: Moment, may_overwrite: bool) -> Result<Restored, Error> {
         restore(&self.database, &self.catalog().await, &request(moment, may_overwrite), drop).await
     }
 
