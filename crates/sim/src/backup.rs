@@ -36,6 +36,7 @@ pub struct BackupDrill {
     cluster: Rc<Cluster>,
     database: Database,
     rng: SimRng,
+    place: RefCell<Place>,
     /// What status has called restorable, and the version before which that has been given up.
     promised: RefCell<(Vec<RangeInclusive<Version>>, Version)>,
 }
@@ -43,20 +44,28 @@ pub struct BackupDrill {
 impl BackupDrill {
     pub fn new(cluster: &Rc<Cluster>, database: &Database) -> Self {
         let (cluster, database, rng) = (cluster.clone(), database.clone(), cluster.rng.fork());
-        Self { cluster, database, rng, promised: RefCell::default() }
+        Self { cluster, database, rng, place: place().into(), promised: RefCell::default() }
     }
 
-    fn repository(&self) -> Repository {
-        Repository::new(Arc::new(self.cluster.bucket.clone()))
+    async fn repository(&self) -> Result<Repository, Error> {
+        let place = self.place.borrow().clone();
+        Repository::open(&self.cluster.bucket, &place, self.database.runtime()).await
+    }
+
+    async fn catalog(&self) -> Result<Catalog, Error> {
+        Catalog::load(self.repository().await?).await
     }
 
     pub async fn start(&self) {
         let schedule = Schedule {
             snapshot_interval: self.rng.millis(300.0, 30_000.0),
             snapshot_bytes_per_second: self.rng.pick(&[200_000, 50_000_000]).try_into().ok(),
-            workers: None,
+            workers: self.rng.pick(&[0, 0, 2, 5]).try_into().ok(),
         };
-        while job::start(&self.database, &self.repository(), &place(), schedule).await.is_err() {
+        let place = &self.place.borrow().clone();
+        let start =
+            async || job::start(&self.database, &self.repository().await?, place, schedule).await;
+        while start().await.is_err() {
             self.cluster.sleep(Duration::from_millis(100)).await;
         }
     }
@@ -64,6 +73,7 @@ impl BackupDrill {
     /// Starts the backup, and then stops, restarts and expires it at random until dropped.
     pub async fn disturb(&self) {
         let Self { cluster, database, rng, .. } = self;
+        self.place.borrow_mut().key_file = rng.chance(0.3).then(|| "key".into());
         let duration = cluster.scenario.fault_mix.duration;
         cluster.sleep(duration.mul_f64(rng.fraction().powi(3))).await;
         self.start().await;
@@ -91,7 +101,7 @@ impl BackupDrill {
     }
 
     async fn expire(&self) {
-        let Ok(mut catalog) = Catalog::load(self.repository()).await else { return };
+        let Ok(mut catalog) = self.catalog().await else { return };
         let Some(version) = self.pick_version(&catalog) else { return };
         let given_up = self.promised.borrow().1.max(version);
         self.promised.borrow_mut().1 = given_up;
@@ -132,7 +142,7 @@ impl BackupDrill {
         self.cluster.machines().iter().for_each(|machine| self.cluster.cut_power(machine));
         self.cluster.sleep(Duration::from_secs(1)).await;
 
-        let catalog = Catalog::load(self.repository()).await.map_err(failed)?;
+        let catalog = self.catalog().await.map_err(failed)?;
         self.check_promises(&catalog)?;
         catalog.verify(self.database.runtime(), drop).await.map_err(failed)?;
         self.restore_elsewhere(&catalog, snapshots, contents).await?;

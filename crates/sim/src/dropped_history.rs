@@ -66,10 +66,12 @@ impl Drill {
     async fn run(&self, story: &Story) -> Result<(), String> {
         let (Self { cluster, rng, .. }, old) = (self, &story.operator.database);
         self.fill(old).await;
+        let snapshot_interval = rng.millis(300.0, 30_000.0);
         let schedule = Schedule {
-            snapshot_interval: rng.millis(300.0, 30_000.0),
+            snapshot_interval,
             snapshot_bytes_per_second: rng.pick(&[10_000, 50_000_000]).try_into().ok(),
-            workers: None,
+            // No draw of its own, so that the seeds which stories name keep their faults.
+            workers: (snapshot_interval.subsec_micros() % 4).try_into().ok(),
         };
         job::start(old, &self.repository(), &place(), schedule).await.map_err(failed)?;
         let has_leapt = self.beside_applications(old, self.lose_disks(story)).await;
