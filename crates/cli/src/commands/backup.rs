@@ -16,7 +16,7 @@ use ledgerline_backup::{
 };
 use ledgerline_client::Database;
 use ledgerline_protocol::Version;
-use ledgerline_runtime::{ObjectStores, real};
+use ledgerline_runtime::real;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 

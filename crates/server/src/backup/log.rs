@@ -72,10 +72,10 @@ impl Session<'_> {
         let mut after = self.manifest.borrow().logged_through.expect("the log has begun");
         let round_versions = self.round_versions();
         let placement = if parts.len() == 1 { Placement::OwnNode } else { Placement::AnyNode };
-        let mut tasks = Vec::from_iter(parts.iter().cloned().map(|range| {
+        let mut tasks = Vec::from_iter(parts.iter().map(|part| {
             self.start_task(placement, |writer| Task::CopyLog {
                 writer,
-                range,
+                range: part.clone(),
                 after,
                 round_versions,
             })

@@ -12,6 +12,7 @@ use ledgerline_protocol::{
     Key, KeyRange,
     messages::backup::{Task, TaskReport},
 };
+use ledgerline_runtime::race;
 
 use super::{session::Session, workers::Placement};
 
@@ -44,23 +45,30 @@ impl Session<'_> {
     pub async fn take_snapshots(&self) -> Result<Infallible> {
         loop {
             self.ticks.wait_until(|_| self.is_snapshot_due()).await;
-            self.workers.survey().await;
-            let Some(data_bytes) = self.workers.data_bytes() else {
-                self.backup.host.runtime.sleep(self.backup.tick()).await;
-                continue;
+            let snapshot = self.plan_snapshot().await;
+            let is_outgrown = async {
+                loop {
+                    self.backup.host.runtime.sleep(super::window(&self.backup.host)).await;
+                    let fresh = self.plan_snapshot().await;
+                    let is_too_slow = snapshot.bytes_per_second < fresh.bytes_per_second / 10 * 9;
+                    if is_too_slow || 2 * snapshot.workers <= fresh.workers {
+                        return Ok(());
+                    }
+                }
             };
-            let schedule = self.job.schedule;
-            let rate =
-                schedule.snapshot_bytes_per_second.map_or(default_rate(data_bytes), u64::from);
-            let workers = schedule
-                .workers
-                .map_or(rate.div_ceil(WORKER_BYTES_PER_SECOND), |it| it.get().into());
-            let workers = workers.min(self.workers.available() as u64);
-            let waiting = RefCell::default();
-            Snapshot { session: self, data_bytes, workers, bytes_per_second: rate, waiting }
-                .take()
-                .await?;
+            race(snapshot.take(), is_outgrown).await?;
         }
+    }
+
+    /// The pace for the rest of a snapshot, by the cluster's present size.
+    async fn plan_snapshot(&self) -> Snapshot<'_> {
+        self.workers.survey().await;
+        let (schedule, data_bytes) = (self.job.schedule, self.workers.data_bytes());
+        let rate = schedule.snapshot_bytes_per_second.map_or(default_rate(data_bytes), u64::from);
+        let workers =
+            schedule.workers.map_or(rate.div_ceil(WORKER_BYTES_PER_SECOND), |it| it.get().into());
+        let (workers, waiting) = (workers.min(self.workers.available() as u64), RefCell::default());
+        Snapshot { session: self, data_bytes, workers, bytes_per_second: rate, waiting }
     }
 
     fn is_snapshot_due(&self) -> bool {

@@ -35,7 +35,7 @@ pub struct Workers {
     host: Rc<Host>,
     /// The nodes that may get tasks, the least busy first.
     nodes: RefCell<Vec<Address>>,
-    data_bytes: Cell<Option<u64>>,
+    data_bytes: Cell<u64>,
     surveyed: Cell<Option<Instant>>,
     failed_at: RefCell<BTreeMap<Address, Instant>>,
     running: RefCell<Vec<(Address, Discriminant<Task>)>>,
@@ -70,17 +70,14 @@ impl Workers {
     pub async fn survey(&self) {
         let (host, now) = (&self.host, self.host.runtime.now());
         self.failed_at.borrow_mut().retain(|_, then| now - *then < self.patience());
-        let is_fresh = self.surveyed.get().is_some_and(|then| now - then < window(host));
-        if is_fresh && self.data_bytes.get().is_some() {
+        if self.surveyed.get().is_some_and(|then| now - then < window(host)) {
             return;
         }
         self.surveyed.set(Some(now));
         let status = host.rpc.call(host.address(), &GetStatus { forwarded: false });
         let Ok(Ok(status)) = host.runtime.timeout(window(host), status).await else { return };
         let stores = status.nodes.iter().filter_map(|node| node.report.storage.as_ref());
-        if status.distribution.is_some() {
-            self.data_bytes.set(Some(stores.map(|it| it.bytes).sum::<u64>() / COPIES as u64));
-        }
+        self.data_bytes.set(stores.map(|it| it.bytes).sum::<u64>() / COPIES as u64);
         let is_well = |node: &&NodeStatus| node.down_for.is_none() && node.problem.is_none();
         let mut nodes = Vec::from_iter(status.nodes.iter().filter(is_well));
         // Every commit waits for these roles, so they are spared unless the cluster is tiny.
@@ -97,8 +94,8 @@ impl Workers {
         self.nodes.replace(nodes.iter().map(|node| node.info.process.address.clone()).collect());
     }
 
-    /// The size of one copy of the cluster's data, once a survey has told it.
-    pub fn data_bytes(&self) -> Option<u64> {
+    /// The size of one copy of the cluster's data, by the last survey.
+    pub fn data_bytes(&self) -> u64 {
         self.data_bytes.get()
     }
 
