@@ -12,12 +12,13 @@
 //! An engine knows only its own store: [`Custody`] keeps a node's stores apart, and moves or erases them.
 
 mod custody;
+pub mod files;
 mod model;
-#[cfg(feature = "folders")]
 mod pool;
 #[cfg(feature = "rocksdb")]
 mod rocks;
 mod rows;
+pub mod values;
 
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;

@@ -7,9 +7,9 @@
 #![allow(clippy::disallowed_methods, reason = "it paces the real disk")]
 
 use std::ffi::OsStr;
-use std::fs::File;
+use std::fs;
 use std::io;
-use std::os::unix::{ffi::OsStrExt, fs::MetadataExt};
+use std::os::unix::ffi::OsStrExt;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Weak};
@@ -18,7 +18,8 @@ use std::time::{Duration, Instant};
 
 use rust_rocksdb::event_listener::{CompactionJobInfo, EventListener};
 
-use super::values::{Removed, ValueFile};
+use crate::files::File;
+use crate::values::{Removed, ValueFile};
 
 const STEP_BYTES: u64 = 1 << 20;
 /// The deleter rests this many times as long as each step took, so a busy disk slows it down.
@@ -36,7 +37,7 @@ pub(super) struct Deleter {
 }
 
 struct Job {
-    file: File,
+    file: Arc<dyn File>,
     /// The readers of a value file. A table has none, since RocksDB deletes it only when nothing
     /// can read it.
     readers: Weak<ValueFile>,
@@ -81,26 +82,26 @@ impl EventListener for UsedTables {
     fn on_compaction_completed(&self, job: &CompactionJobInfo) {
         let was_only_moved = |input: &&[u8]| job.output_files().any(|output| output == *input);
         for path in job.input_files().filter(|input| !was_only_moved(input)) {
-            if let Ok(file) = File::options().write(true).open(OsStr::from_bytes(path)) {
-                _ = self.0.try_send(Some(Job::new(file, Weak::new())));
+            if let Ok(file) = fs::File::options().write(true).open(OsStr::from_bytes(path)) {
+                _ = self.0.try_send(Some(Job::new(Arc::new(file), Weak::new())));
             }
         }
     }
 }
 
 impl Job {
-    fn new(file: File, readers: Weak<ValueFile>) -> Self {
+    fn new(file: Arc<dyn File>, readers: Weak<ValueFile>) -> Self {
         Self { file, readers, deadline: Instant::now() + DELETION_TIMEOUT }
     }
 
     fn shrink(&self, must_stop: &AtomicBool) -> io::Result<()> {
-        while self.file.metadata()?.nlink() > 0 || self.readers.strong_count() > 0 {
+        while self.file.links()? > 0 || self.readers.strong_count() > 0 {
             if Instant::now() >= self.deadline || must_stop.load(Relaxed) {
                 return Ok(());
             }
             std::thread::sleep(DELETION_POLL);
         }
-        let steps = (0..self.file.metadata()?.len().div_ceil(STEP_BYTES)).rev();
+        let steps = (0..self.file.len()?.div_ceil(STEP_BYTES)).rev();
         for step in steps.take_while(|_| !must_stop.load(Relaxed)) {
             let began = Instant::now();
             self.file.set_len(step * STEP_BYTES)?;
@@ -118,13 +119,13 @@ mod tests {
     fn only_a_file_without_a_name_is_shrunk() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("table");
-        let file = File::create(&path).unwrap();
+        let file = Arc::new(fs::File::create(&path).unwrap());
         file.set_len(3 * STEP_BYTES + 1).unwrap();
         let job = Job { file, readers: Weak::new(), deadline: Instant::now() };
         job.shrink(&false.into()).unwrap();
-        assert_eq!(job.file.metadata().unwrap().len(), 3 * STEP_BYTES + 1);
+        assert_eq!(job.file.len().unwrap(), 3 * STEP_BYTES + 1);
         std::fs::remove_file(path).unwrap();
         job.shrink(&false.into()).unwrap();
-        assert_eq!(job.file.metadata().unwrap().len(), 0);
+        assert_eq!(job.file.len().unwrap(), 0);
     }
 }

@@ -27,7 +27,8 @@ use super::budget::Budget;
 use super::index::{self, LAYOUT, LAYOUT_KEY, METADATA_KEY};
 use super::manifest;
 use super::usage::Usage;
-use super::values::{self, ValueFiles};
+use crate::files::RealFolder;
+use crate::values::{self, ValueFiles};
 use crate::{EngineError, Result};
 
 const CURRENT: &str = "CURRENT";
@@ -151,7 +152,7 @@ fn check_manifest(folder: &Path) -> Result<()> {
 }
 
 pub(super) fn check_value_files(db: &DB, folder: &Path) -> Result<()> {
-    let lengths = ValueFiles::open(folder)?.list()?;
+    let lengths = ValueFiles::open(RealFolder::new(folder))?.list()?;
     for (number, file) in Usage::load_files(db)? {
         if lengths.get(&number).is_none_or(|bytes| *bytes < file.bytes) {
             return Err(EngineError::Corrupt(format!("value file {number} is missing or short")));

@@ -31,7 +31,6 @@ mod store;
 mod sweep;
 mod turn;
 mod usage;
-mod values;
 mod writer;
 
 use std::ops::Range;

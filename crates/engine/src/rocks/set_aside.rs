@@ -17,9 +17,10 @@ use std::path::Path;
 use rust_rocksdb::DB;
 
 use super::usage::Usage;
-use super::values::ValueFiles;
 use crate::Result;
 use crate::custody::folders;
+use crate::files::RealFolder;
+use crate::values::{ValueFiles, file_name};
 
 /// The last bytes of a table.
 const TABLE_MAGIC: u64 = 0x88e2_41b7_85f4_cff7;
@@ -42,9 +43,10 @@ pub(super) fn unknown_files(index: &DB, store: &Path, has_values: bool) -> Resul
     let folder = folders::create_leftovers(store)?;
     let there = |path: &Path| folder.join(path.file_name().expect("it is a file"));
     if has_values {
-        let (known, values) = (Usage::load_files(index)?, ValueFiles::open(store)?);
+        let (known, values) =
+            (Usage::load_files(index)?, ValueFiles::open(RealFolder::new(store))?);
         for (number, bytes) in values.list()? {
-            let path = values.path(number);
+            let path = store.join(file_name(number));
             match known.get(&number) {
                 None => fs::rename(&path, there(&path))?,
                 // A file that has another link is never cut.

@@ -2,7 +2,7 @@
 #![allow(clippy::disallowed_methods, reason = "it times real scans")]
 
 use std::ops::{ControlFlow, Range};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::JoinHandle;
@@ -16,9 +16,10 @@ use super::collector::Collector;
 use super::deleter::Deleter;
 use super::index::{self, Entry, METADATA_KEY, Tombstones};
 use super::room::Room;
-use super::values::{Pointer, Reads, ValueFiles};
 use super::writer::Writer;
 use super::{inspection, sectors, set_aside};
+use crate::files::RealFolder;
+use crate::values::{Pointer, Reads, ValueFiles};
 use crate::{Batch, Cached, Direction, EngineError, Limit, Result, Rows, Visitor};
 
 /// A cached scan runs on the event loop, which counts only the rows that it is shown. So it turns
@@ -42,6 +43,7 @@ pub(super) struct Store {
 /// What readers and the writer share.
 pub(super) struct Disk {
     pub db: DB,
+    pub path: PathBuf,
     pub values: ValueFiles,
     pub tombstones: Tombstones,
     pub deleter: Deleter,
@@ -96,9 +98,11 @@ impl Store {
             inspection::note_durable(path, index::count_of_changes(&db)?);
         }
         let metadata = db.get(METADATA_KEY)?;
-        let (values, tombstones) = (ValueFiles::open(path)?, Tombstones::count(&db, budget)?);
+        let (values, tombstones) =
+            (ValueFiles::open(RealFolder::new(path))?, Tombstones::count(&db, budget)?);
         let disk = Disk {
             db,
+            path: path.into(),
             values,
             tombstones,
             deleter,
@@ -249,7 +253,7 @@ type Wanted<'a> = &'a mut dyn FnMut(usize, &[u8], Pointer);
 
 impl Disk {
     pub fn folder(&self) -> &Path {
-        self.values.folder()
+        &self.path
     }
 
     /// Only a sound store takes a bad sector for damage: see [`sectors`].

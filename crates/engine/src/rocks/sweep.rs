@@ -16,8 +16,8 @@ use rust_rocksdb::DB;
 use super::index::{Changes, SWEEP_KEY};
 use super::room::Room;
 use super::usage::{Position, Usage, short_end};
-use super::values::FileNumber;
 use crate::Result;
+use crate::values::FileNumber;
 
 /// Victims are chosen while the other files have more garbage than this share of the live data.
 /// More would mean less to move, but more laps within the same space.

@@ -18,7 +18,7 @@ use rust_rocksdb::{DB, ReadTier};
 use twox_hash::XxHash3_64;
 
 use super::index::{self, Changes, FILE_PREFIX, SAMPLE_PREFIX, Tombstones};
-use super::values::{FileNumber, Pointer};
+use crate::values::{FileNumber, Pointer};
 use crate::{Direction, EngineError, Result};
 
 /// With this many samples, a file's live share is known to about 6%.

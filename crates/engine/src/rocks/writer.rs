@@ -25,7 +25,7 @@ use super::store::{Condition, Disk};
 use super::sweep::Sweep;
 use super::turn::Turn;
 use super::usage::{FileUsage, Usage};
-use super::values::{Appender, FileNumber, Reads};
+use crate::values::{Appender, FileNumber, Reads};
 use crate::{Batch, Direction, EngineError, Limit, Result, Rows};
 
 /// Smaller values stay in the index, where a scan finds them without a read each.
@@ -400,7 +400,8 @@ fn wait_for_failed_compaction(disk: &Disk) -> Result<()> {
 mod tests {
     use super::*;
     use crate::SimpleBatch;
-    use crate::rocks::{budget::Budget, deleter::Deleter, values::ValueFiles};
+    use crate::rocks::{budget::Budget, deleter::Deleter};
+    use crate::{files::RealFolder, values::ValueFiles};
 
     fn open(path: &std::path::Path) -> (Disk, Writer) {
         let budget = Budget { memory_bytes: 4 << 20, disk_reserve_bytes: 0 };
@@ -408,10 +409,12 @@ mod tests {
         options.create_if_missing(true);
         let db = rust_rocksdb::DB::open(&options, path).unwrap();
         let tombstones = index::Tombstones::count(&db, budget).unwrap();
-        let (values, deleter) = (ValueFiles::open(path).unwrap(), Deleter::start().unwrap());
+        let (values, deleter) =
+            (ValueFiles::open(RealFolder::new(path)).unwrap(), Deleter::start().unwrap());
         let (condition, flushed_sequence) = (Condition::Sound, Default::default());
         let disk = Disk {
             db,
+            path: path.into(),
             values,
             tombstones,
             deleter,

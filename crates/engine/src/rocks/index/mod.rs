@@ -23,7 +23,7 @@ use rust_rocksdb::{DB, ErrorKind, ReadOptions, ReadTier, WriteBatch, WriteOption
 pub(super) use tombstones::Tombstones;
 
 use super::budget::Budget;
-use super::values::Pointer;
+use crate::values::Pointer;
 use crate::{Direction, EngineError, KEY_END, Result};
 
 pub(super) const METADATA_KEY: &[u8] = KEY_END;

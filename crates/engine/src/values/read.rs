@@ -6,11 +6,9 @@
 use std::cell::RefCell;
 use std::io::ErrorKind;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use super::ring::{self, Extent};
-use super::{Buffer, Pointer, ValueFile, hash_key};
+use super::{Buffer, Extent, Pointer, ValueFile, hash_key};
 use crate::{EngineError, Result};
 
 /// Reading this much that nobody wants costs a disk about as much as another request does.
@@ -49,20 +47,39 @@ impl Reads {
     }
 
     /// Delivers each value with its slot, in any order.
-    pub fn run(mut self, mut deliver: impl FnMut(usize, &[u8])) -> Result<()> {
+    pub fn run(self, mut deliver: impl FnMut(usize, &[u8])) -> Result<()> {
+        self.each(|read, value| deliver(read.slot, value))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(super) fn are_on_a_real_disk(&self) -> bool {
+        self.0.first().is_some_and(|read| read.file.file.descriptor().is_some())
+    }
+
+    pub(super) fn run_and_cache(self, mut deliver: impl FnMut(usize, &[u8])) -> Result<()> {
+        self.each(|read, value| {
+            read.file.cache.insert(read.pointer, value);
+            deliver(read.slot, value);
+        })
+    }
+
+    fn each(mut self, mut deliver: impl FnMut(&Read, &[u8])) -> Result<()> {
         self.0.sort_unstable_by_key(|read| (read.pointer.file, read.pointer.offset));
         let mut rest = &self.0[..];
         while !rest.is_empty() {
             let (extents, places) = plan_wave(rest);
             let wave = rest.split_off(..places.len()).expect("it planned no more");
             let mut buffer = read_wave(&extents)?;
-            for (Read { slot, key_hash, pointer, .. }, place) in wave.iter().zip(places) {
+            for (read @ Read { key_hash, pointer, .. }, place) in wave.iter().zip(places) {
                 let record = &buffer.bytes()[place..][..pointer.record_bytes() as usize];
                 let (value, checksum) = record.split_at(pointer.bytes);
                 if checksum != pointer.checksum(*key_hash, value) {
                     return Err(EngineError::Corrupt(format!("{pointer:?} fails its checksum")));
                 }
-                deliver(*slot, value);
+                deliver(read, value);
             }
             BUFFER.set(Some(buffer));
         }
@@ -78,13 +95,13 @@ fn plan_wave(reads: &[Read]) -> (Vec<Extent<'_>>, Vec<usize>) {
         let used = extents.last().map_or(0, |last| last.place.end);
         let neighbour = extents.last().filter(|last| {
             let end = last.offset + last.place.len() as u64;
-            std::ptr::eq(last.file, file) && wanted.start <= end + GAP_BYTES_MAX
+            Arc::ptr_eq(last.file, file) && wanted.start <= end + GAP_BYTES_MAX
         });
         let (offset, start) =
             neighbour.map_or((wanted.start, used), |it| (it.offset, it.place.start));
         let place = start..start + (wanted.end - offset) as usize;
         let is_joined = neighbour.is_some();
-        let is_full = place.end > WAVE_BYTES || (!is_joined && extents.len() == ring::ENTRIES);
+        let is_full = place.end > WAVE_BYTES || (!is_joined && extents.len() == 32);
         if is_full && !extents.is_empty() {
             break;
         }
@@ -100,24 +117,22 @@ fn read_wave(extents: &[Extent]) -> Result<Buffer> {
     let bytes = extents.last().map_or(0, |last| last.place.end);
     let reused = BUFFER.take().and_then(|mut it| (it.bytes().len() >= bytes).then_some(it));
     let mut buffer = reused.unwrap_or_else(|| Buffer::new(bytes.next_power_of_two()));
-    let mut is_read = vec![false; extents.len()];
-    if extents.len() > 1 {
-        buffer = ring::read(extents, buffer, &mut is_read)?;
+    let is_read = &mut vec![false; extents.len()];
+    #[cfg(feature = "folders")]
+    if extents.len() > 1 && extents[0].file.descriptor().is_some() {
+        buffer = super::ring::read(extents, buffer, is_read)?;
     }
-    for (extent, _) in extents.iter().zip(is_read).filter(|(_, is)| !is) {
+    for (extent, _) in extents.iter().zip(is_read).filter(|(_, is)| !**is) {
         read_extent(extent, &mut buffer.bytes()[extent.place.clone()])?;
     }
     Ok(buffer)
 }
 
 fn read_extent(extent: &Extent, target: &mut [u8]) -> Result<()> {
-    let mut filled = 0;
-    while filled < extent.needed_bytes {
-        match extent.file.read_at(&mut target[filled..], extent.offset + filled as u64) {
-            Ok(0) => return Err(EngineError::Corrupt("a value file is cut short".into())),
-            Err(error) if error.kind() == ErrorKind::Interrupted => {}
-            bytes => filled += bytes?,
+    match extent.file.read_at_least(target, extent.offset, extent.needed_bytes) {
+        Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
+            Err(EngineError::Corrupt("a value file is cut short".into()))
         }
+        outcome => Ok(outcome?),
     }
-    Ok(())
 }

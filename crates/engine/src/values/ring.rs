@@ -6,39 +6,33 @@
 #![allow(unsafe_code, reason = "the kernel writes into our buffer")]
 
 use std::cell::RefCell;
-use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::ops::Range;
 use std::os::fd::AsRawFd;
 
 use io_uring::{IoUring, opcode, types::Fd};
 
-use super::Buffer;
+use super::{Buffer, Extent};
 
-pub const ENTRIES: usize = 32;
+const ENTRIES: usize = 32;
 
 thread_local! {
     static RING: RefCell<Option<IoUring>> = RefCell::new(new_ring());
 }
 
-/// A part of a file, and where in the buffer it goes.
-pub struct Extent<'a> {
-    pub file: &'a File,
-    pub offset: u64,
-    pub place: Range<usize>,
-    /// How much of it the file must have. The rest only fills its last sector.
-    pub needed_bytes: usize,
-}
-
 /// Marks the extents that it has read whole. It takes the buffer, since it may be unable to tell
 /// when the kernel has finished with it.
-pub fn read(extents: &[Extent], mut buffer: Buffer, is_read: &mut [bool]) -> io::Result<Buffer> {
+pub(super) fn read(
+    extents: &[Extent],
+    mut buffer: Buffer,
+    is_read: &mut [bool],
+) -> io::Result<Buffer> {
     let Some(mut ring) = RING.take() else { return Ok(buffer) };
     let memory = buffer.bytes();
     let (start, bytes) = (memory.as_mut_ptr(), memory.len());
     assert!(extents.len() <= ENTRIES, "too many extents for the ring");
     assert!(extents.iter().all(|it| it.place.end <= bytes), "an extent is beyond the buffer");
     for (index, Extent { file, offset, place, .. }) in extents.iter().enumerate() {
+        let file = file.descriptor().expect("the file is on a real disk");
         let target = start.wrapping_add(place.start);
         let read = opcode::Read::new(Fd(file.as_raw_fd()), target, place.len() as u32);
         let read = read.offset(*offset).build().user_data(index as u64);

@@ -12,34 +12,36 @@
 //! so a file can be copied to a disk with larger sectors, where it may end inside one.
 
 mod append;
+mod cache;
 mod read;
+mod reader;
+#[cfg(feature = "folders")]
 mod ring;
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-pub(super) use append::Appender;
+pub use append::Appender;
+pub use cache::Cache;
 use parking_lot::RwLock;
-pub(super) use read::Reads;
-use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags};
+pub use read::Reads;
+pub use reader::Reader;
 use twox_hash::XxHash3_64;
 
-pub(super) const EXTENSION: &str = "values";
+use crate::files::{Access, BLOCK_BYTES, File, Folder};
+
+pub const EXTENSION: &str = "values";
 const CHECKSUM_BYTES: usize = 4;
-/// Writes are aligned to at least this, and so are reads unless the file system allows less.
-const BLOCK_BYTES_MIN: usize = 4096;
 /// The largest sector that Linux supports.
 const SECTOR_BYTES_MAX: usize = 64 << 10;
 
-pub(super) type FileNumber = u64;
+pub type FileNumber = u64;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Pointer {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Pointer {
     pub file: FileNumber,
     pub offset: u64,
     /// The length of the value alone.
@@ -58,36 +60,38 @@ impl Pointer {
 }
 
 /// A value file, open for reading. Whoever holds one can read it, even once it has been removed.
-pub(super) struct ValueFile {
-    pub file: File,
+pub struct ValueFile {
+    pub file: Arc<dyn File>,
     read_alignment: u64,
+    cache: Arc<Cache>,
 }
 
 /// The value files of one store.
-pub(super) struct ValueFiles {
-    folder: PathBuf,
+pub struct ValueFiles {
+    folder: Arc<dyn Folder>,
     open: RwLock<BTreeMap<FileNumber, Arc<ValueFile>>>,
     /// Whether reads bypass the kernel's cache. They are aligned either way.
     is_direct: AtomicBool,
+    cache: Arc<Cache>,
 }
 
 impl ValueFiles {
     /// Opens all that are in `folder`.
-    pub fn open(folder: &Path) -> io::Result<Self> {
-        let (open, is_direct) = Default::default();
-        let files = Self { folder: folder.into(), open, is_direct };
-        for entry in fs::read_dir(folder)? {
-            let path = entry?.path();
-            let stem = path.file_stem().filter(|_| path.extension() == Some(EXTENSION.as_ref()));
-            if let Some(number) = stem.and_then(|stem| stem.to_str()?.parse().ok()) {
+    pub fn open(folder: Arc<dyn Folder>) -> io::Result<Self> {
+        let (open, is_direct, cache) = Default::default();
+        let files = Self { folder, open, is_direct, cache };
+        for name in files.folder.list()? {
+            if let Some((stem, EXTENSION)) = name.split_once('.')
+                && let Ok(number) = stem.parse()
+            {
                 files.add(number)?;
             }
         }
         Ok(files)
     }
 
-    pub fn folder(&self) -> &Path {
-        &self.folder
+    pub fn cache(&self) -> &Cache {
+        &self.cache
     }
 
     pub fn get(&self, number: FileNumber) -> Option<Arc<ValueFile>> {
@@ -96,42 +100,37 @@ impl ValueFiles {
 
     /// The files, with the length of each.
     pub fn list(&self) -> io::Result<BTreeMap<FileNumber, u64>> {
-        let open = self.open.read();
-        open.iter().map(|(number, it)| Ok((*number, it.file.metadata()?.size()))).collect()
+        self.open.read().iter().map(|(number, it)| Ok((*number, it.file.len()?))).collect()
     }
 
-    /// Makes a new file, whose name is durable.
+    /// Makes a new file, whose name is durable. No number may be used twice while the files are open.
     pub fn create(&self, number: FileNumber) -> io::Result<Appender> {
-        let file = File::create_new(self.path(number))?;
-        set_direct(&file, true);
-        File::open(&self.folder)?.sync_all()?;
+        let file = self.folder.create(&file_name(number))?;
+        file.set_direct(true);
+        self.folder.sync()?;
         self.add(number)?;
-        let block_bytes = direct_alignment(&file).max(BLOCK_BYTES_MIN);
+        let block_bytes = file.alignment().max(BLOCK_BYTES);
         Ok(Appender::new(number, file, block_bytes))
     }
 
-    /// Leaves a file alone that has another link, as it has while it is [set aside](super::set_aside).
+    /// Leaves a file alone that has another link, as it has while it is set aside.
     pub fn truncate(&self, number: FileNumber, bytes: u64) -> io::Result<()> {
-        let file = File::options().write(true).open(self.path(number))?;
-        if file.metadata()?.nlink() > 1 { Ok(()) } else { file.set_len(bytes) }
+        let file = self.folder.open(&file_name(number), Access::Write)?;
+        if file.links()? > 1 { Ok(()) } else { file.set_len(bytes) }
     }
 
     /// Removes a file. Its space is freed once the result has been dropped, and its last reader has
     /// finished.
     pub fn remove(&self, number: FileNumber) -> io::Result<Removed> {
-        let writable = File::options().write(true).open(self.path(number))?;
-        fs::remove_file(self.path(number))?;
+        let writable = self.folder.open(&file_name(number), Access::Write)?;
+        self.folder.remove(&file_name(number))?;
         let readers = self.open.write().remove(&number).expect("the file is open");
         Ok(Removed { writable, readers })
     }
 
     pub fn set_direct(&self, is_direct: bool) {
         if self.is_direct.swap(is_direct, Relaxed) != is_direct {
-            for open in self.open.read().values() {
-                set_direct(&open.file, is_direct);
-                // What it has cached so far would never be read again.
-                _ = rustix::fs::fadvise(&open.file, 0, None, Advice::DontNeed);
-            }
+            self.open.read().values().for_each(|open| open.file.set_direct(is_direct));
         }
     }
 
@@ -140,39 +139,33 @@ impl ValueFiles {
     }
 
     fn add(&self, number: FileNumber) -> io::Result<()> {
-        let file = File::open(self.path(number))?;
-        _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
-        set_direct(&file, self.is_direct());
-        let read_alignment = direct_alignment(&file) as u64;
-        self.open.write().insert(number, Arc::new(ValueFile { file, read_alignment }));
+        let file = self.folder.open(&file_name(number), Access::Read)?;
+        file.expect_random_reads();
+        file.set_direct(self.is_direct());
+        let (read_alignment, cache) = (file.alignment() as u64, self.cache.clone());
+        self.open.write().insert(number, Arc::new(ValueFile { file, read_alignment, cache }));
         Ok(())
-    }
-
-    pub fn path(&self, number: FileNumber) -> PathBuf {
-        self.folder.join(format!("{number:06}.{EXTENSION}"))
     }
 }
 
+pub fn file_name(number: FileNumber) -> String {
+    format!("{number:06}.{EXTENSION}")
+}
+
 /// A file without a name.
-pub(super) struct Removed {
-    pub writable: File,
+pub struct Removed {
+    pub writable: Arc<dyn File>,
     /// Shared with the reads that are still under way.
     pub readers: Arc<ValueFile>,
 }
 
-/// A file system that has no direct I/O refuses, and then the kernel's cache is used.
-fn set_direct(file: &File, is_direct: bool) {
-    _ = rustix::fs::fcntl_setfl(file, if is_direct { OFlags::DIRECT } else { OFlags::empty() });
-}
-
-/// What the offset and the length of a direct request must be a multiple of. A kernel that is too old to
-/// say has no sectors larger than [`BLOCK_BYTES_MIN`].
-fn direct_alignment(file: &File) -> usize {
-    let status = rustix::fs::statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
-    match status.map_or(0, |it| it.stx_dio_offset_align.max(it.stx_dio_mem_align)) {
-        0 => BLOCK_BYTES_MIN,
-        alignment => alignment as usize,
-    }
+/// A part of a file, and where in a [`Buffer`] it goes.
+struct Extent<'a> {
+    file: &'a Arc<dyn File>,
+    offset: u64,
+    place: Range<usize>,
+    /// How much of it the file must have. The rest only fills its last sector.
+    needed_bytes: usize,
 }
 
 /// Memory that direct I/O can use.

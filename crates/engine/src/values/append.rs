@@ -1,10 +1,10 @@
 //! Writing a value file.
 
-use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
 use super::{Buffer, FileNumber, Pointer, hash_key};
+use crate::files::File;
 
 /// Writes go straight to the disk, one at a time. So this is the most that a log's sync or a cold
 /// read can find ahead of it.
@@ -12,7 +12,7 @@ const WRITE_BYTES: usize = 256 << 10;
 
 pub struct Appender {
     pub number: FileNumber,
-    file: File,
+    file: Arc<dyn File>,
     /// Each write is a multiple of this.
     block_bytes: usize,
     written_bytes: u64,
@@ -21,8 +21,9 @@ pub struct Appender {
     buffered_bytes: usize,
 }
 
+#[allow(clippy::len_without_is_empty, reason = "it is the length of a file")]
 impl Appender {
-    pub(super) fn new(number: FileNumber, file: File, block_bytes: usize) -> Self {
+    pub(super) fn new(number: FileNumber, file: Arc<dyn File>, block_bytes: usize) -> Self {
         let buffer = Buffer::new(WRITE_BYTES.next_multiple_of(block_bytes));
         Self {
             number,
@@ -56,7 +57,7 @@ impl Appender {
         self.buffer.bytes()[self.buffered_bytes..padded].fill(0);
         self.buffered_bytes = padded;
         self.write_buffer()?;
-        self.file.sync_data()?;
+        self.file.sync()?;
         self.synced_bytes = self.written_bytes;
         Ok(true)
     }
