@@ -18,7 +18,7 @@
    In memory the top rate is 28,300 to 34,000 saves a second, against 32,700 to 34,900. Real conditions were not measured again.
 4. **The code has grown.** One function now decides erasing, where eleven did, in 117 lines for 430. With what gathers its evidence it is [606](erasing.md). [A store's identity](store-identity.md) went from 540 lines to 1,100, and [histories](foundings.md) gained about 1,050.
 5. **Random seeds now draw an operator's mistakes, and keep finding faults. Two failures are open, and can fail CI.** In seed 9002543, `history choose` stopped the history that served, for one whose stores with the shard map had all rejoined.
-   [A patch](patches/choose-needs-shard-map.patch) for e819da4a refuses that, and the seed passes with it. It is not applied: its refusal comes before the test of life, so `a_history_is_neither_chosen_nor_read_out_while_one_of_its_nodes_is_frozen` failed. Put it after that test.
+   The command now refuses that.
    Of about 900 seeds of `--mistake forced`, 9100889 failed at de52373b:
    after `history choose`, which left three nodes, a write-off did not end. By the trace, the operator stopped a node that had part of a shard, as the command advises. That was the history's only seed, and one of its three logs. No check had seen a lost row by then.
    CI's 3,200 fresh seeds hold about 60 of that mistake, so roughly one run in six may meet one of the two. Of five other faults that the mistakes found, four are fixed, and the fifth loses nothing. Treat a failing seed as a bug.
