@@ -170,4 +170,9 @@ pub trait Engine {
     fn promised_bytes(&self) -> u64 {
         0
     }
+
+    /// The garbage that it should have collected by now.
+    fn debt_bytes(&self) -> u64 {
+        0
+    }
 }

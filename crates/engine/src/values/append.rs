@@ -7,8 +7,9 @@ use super::{Buffer, FileNumber, Pointer, hash_key};
 use crate::files::File;
 
 /// Writes go straight to the disk, one at a time. So this is the most that a log's sync or a cold
-/// read can find ahead of it.
-const WRITE_BYTES: usize = 256 << 10;
+/// read can find ahead of it, and what each wait for a slow disk achieves. A whole megabyte would be two
+/// requests on a device that takes 254 pages in one, as virtio does.
+const WRITE_BYTES: usize = 960 << 10;
 
 pub struct Appender {
     pub number: FileNumber,
@@ -24,7 +25,7 @@ pub struct Appender {
 #[allow(clippy::len_without_is_empty, reason = "it is the length of a file")]
 impl Appender {
     pub(super) fn new(number: FileNumber, file: Arc<dyn File>, block_bytes: usize) -> Self {
-        let buffer = Buffer::new(WRITE_BYTES.next_multiple_of(block_bytes));
+        let buffer = Buffer::new(WRITE_BYTES.next_multiple_of(block_bytes), block_bytes);
         Self {
             number,
             file,
@@ -54,7 +55,7 @@ impl Appender {
             return Ok(false);
         }
         let padded = self.buffered_bytes.next_multiple_of(self.block_bytes);
-        self.buffer.bytes()[self.buffered_bytes..padded].fill(0);
+        self.buffer[self.buffered_bytes..padded].fill(0);
         self.buffered_bytes = padded;
         self.write_buffer()?;
         self.file.sync()?;
@@ -64,11 +65,11 @@ impl Appender {
 
     fn push(&mut self, mut bytes: &[u8]) -> io::Result<()> {
         while !bytes.is_empty() {
-            let room = &mut self.buffer.bytes()[self.buffered_bytes..];
+            let room = &mut self.buffer[self.buffered_bytes..];
             let fitting = bytes.split_off(..room.len().min(bytes.len())).expect("it has as many");
             room[..fitting.len()].copy_from_slice(fitting);
             self.buffered_bytes += fitting.len();
-            if self.buffered_bytes == self.buffer.bytes().len() {
+            if self.buffered_bytes == self.buffer.len() {
                 self.write_buffer()?;
             }
         }
@@ -76,7 +77,7 @@ impl Appender {
     }
 
     fn write_buffer(&mut self) -> io::Result<()> {
-        self.file.write_all_at(&self.buffer.bytes()[..self.buffered_bytes], self.written_bytes)?;
+        self.file.write_all_at(&self.buffer[..self.buffered_bytes], self.written_bytes)?;
         self.written_bytes += std::mem::take(&mut self.buffered_bytes) as u64;
         Ok(())
     }

@@ -1,36 +1,60 @@
 //! Values kept in memory, by the place that each has on disk.
 //!
-//! A place is written only once, so an entry is never stale.
+//! A place is written only once, so an entry is never stale. Eviction is by generalized CLOCK: a hit raises an
+//! entry's count, and a hand goes round, lowers each count, and evicts what it finds at zero.
 
-use std::collections::VecDeque;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use indexmap::IndexMap;
 use parking_lot::{Mutex, MutexGuard};
-use rustc_hash::FxHashMap;
+use rustc_hash::FxBuildHasher;
 
 use super::Pointer;
 
-/// What the table and the queue spend on an entry.
-const ENTRY_BYTES: usize = 96;
+/// What a table spends on an entry, with its spare room.
+const ENTRY_BYTES: usize = 112;
+/// A table grows while the lock is held, so each has only a small part of the entries.
+const TABLES: usize = 256;
+/// Values within so many bytes of a file share a table, where a scan finds them side by side.
+const NEIGHBOURHOOD_BYTES: u64 = 64 << 10;
+const COUNT_MAX: u8 = 4;
+/// Once the hand has passed this many entries, it evicts the one that had the lowest count.
+const PASSED_MAX: usize = 64;
+/// No value may take more than this fraction of the cache.
+const VALUE_DIVISOR: usize = 8;
 
 #[derive(Default)]
-pub struct Cache(Mutex<Entries>);
+pub struct Cache {
+    entries: Mutex<Entries>,
+    capacity: AtomicUsize,
+}
 
-#[derive(Default)]
 pub struct Entries {
-    values: FxHashMap<Pointer, Box<[u8]>>,
-    oldest_first: VecDeque<Pointer>,
+    tables: Vec<IndexMap<Pointer, Entry, FxBuildHasher>>,
+    /// A table, and a place in it.
+    hand: (usize, usize),
     bytes: usize,
-    capacity: usize,
+}
+
+struct Entry {
+    value: Box<[u8]>,
+    count: u8,
 }
 
 impl Cache {
     pub fn set_capacity(&self, bytes: usize) {
-        self.lock().capacity = bytes;
+        self.capacity.store(bytes, Relaxed);
+        // Readers get the lock between evictions.
+        while self.lock().evict_above(bytes) {}
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.lock().bytes
     }
 
     /// For many look-ups in a row.
     pub fn lock(&self) -> MutexGuard<'_, Entries> {
-        self.0.lock()
+        self.entries.lock()
     }
 
     pub fn get<T>(&self, pointer: Pointer, take: impl FnOnce(&[u8]) -> T) -> Option<T> {
@@ -38,33 +62,87 @@ impl Cache {
     }
 
     pub fn insert(&self, pointer: Pointer, value: &[u8]) {
-        self.lock().insert(pointer, value.into());
+        assert_eq!(pointer.bytes, value.len(), "the pointer is another value's");
+        let capacity = self.capacity.load(Relaxed);
+        if cost(pointer) <= capacity / VALUE_DIVISOR {
+            let entry = Entry { value: value.into(), count: 1 };
+            let mut entries = self.lock();
+            while entries.evict_above(capacity - cost(pointer)) {}
+            entries.insert(pointer, entry);
+        }
     }
 
+    /// Frees a value that has been replaced, which would otherwise stay until it is evicted.
     pub fn remove(&self, pointer: Pointer) {
-        self.lock().values.remove(&pointer);
+        let _freed_without_the_lock = self.lock().remove(pointer);
     }
 
     pub fn relocate(&self, from: Pointer, to: Pointer) {
+        assert_eq!(from.bytes, to.bytes, "a value keeps its length when it moves");
         let mut entries = self.lock();
-        if let Some(value) = entries.values.remove(&from) {
-            entries.insert(to, value);
+        if let Some(entry) = entries.remove(from) {
+            entries.insert(to, entry);
         }
+    }
+}
+
+impl Default for Entries {
+    fn default() -> Self {
+        Self { tables: (0..TABLES).map(|_| IndexMap::default()).collect(), hand: (0, 0), bytes: 0 }
     }
 }
 
 impl Entries {
     pub fn get(&mut self, pointer: Pointer) -> Option<&[u8]> {
-        self.values.get(&pointer).map(|value| &value[..])
+        let entry = self.tables[table_of(pointer)].get_mut(&pointer)?;
+        if entry.count < COUNT_MAX {
+            entry.count += 1;
+        }
+        Some(&entry.value)
     }
 
-    fn insert(&mut self, pointer: Pointer, value: Box<[u8]>) {
-        self.values.insert(pointer, value);
-        self.oldest_first.push_back(pointer);
-        self.bytes += pointer.bytes + ENTRY_BYTES;
-        while let Some(oldest) = self.oldest_first.pop_front_if(|_| self.bytes > self.capacity) {
-            self.values.remove(&oldest);
-            self.bytes -= oldest.bytes + ENTRY_BYTES;
+    fn insert(&mut self, pointer: Pointer, entry: Entry) {
+        if self.tables[table_of(pointer)].insert(pointer, entry).is_none() {
+            self.bytes += cost(pointer);
         }
     }
+
+    fn remove(&mut self, pointer: Pointer) -> Option<Entry> {
+        let table = &mut self.tables[table_of(pointer)];
+        let entry = table.swap_remove(&pointer)?;
+        if table.len() * 3 < table.capacity() {
+            table.shrink_to(table.len() * 3 / 2);
+        }
+        self.bytes -= cost(pointer);
+        Some(entry)
+    }
+
+    /// Evicts one entry if they take more than `bytes_max`, and says whether it has.
+    fn evict_above(&mut self, bytes_max: usize) -> bool {
+        let (mut passed, mut least) = (0, None);
+        while self.bytes > bytes_max {
+            let (table, place) = self.hand;
+            let Some((&pointer, entry)) = self.tables[table].get_index_mut(place) else {
+                self.hand = ((table + 1) % TABLES, 0);
+                continue;
+            };
+            // An eviction moves the table's newest entry to this place, so the hand goes on then too.
+            self.hand.1 += 1;
+            least = least.filter(|&(count, _)| count <= entry.count);
+            let &mut (count, victim) = least.get_or_insert((entry.count, pointer));
+            if count == 0 || passed == PASSED_MAX {
+                return self.remove(victim).is_some();
+            }
+            (entry.count, passed) = (entry.count - 1, passed + 1);
+        }
+        false
+    }
+}
+
+fn cost(pointer: Pointer) -> usize {
+    pointer.bytes + ENTRY_BYTES
+}
+
+fn table_of(Pointer { file, offset, .. }: Pointer) -> usize {
+    file.wrapping_mul(101).wrapping_add(offset / NEIGHBOURHOOD_BYTES) as usize % TABLES
 }

@@ -13,14 +13,17 @@
 
 mod append;
 mod cache;
+#[cfg(feature = "folders")]
+mod reactor;
 mod read;
 mod reader;
 #[cfg(feature = "folders")]
 mod ring;
+mod wave;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
+use std::ops::{Deref, DerefMut, Range};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -35,8 +38,6 @@ use crate::files::{Access, BLOCK_BYTES, File, Folder};
 
 pub const EXTENSION: &str = "values";
 const CHECKSUM_BYTES: usize = 4;
-/// The largest sector that Linux supports.
-const SECTOR_BYTES_MAX: usize = 64 << 10;
 
 pub type FileNumber = u64;
 
@@ -159,30 +160,32 @@ pub struct Removed {
     pub readers: Arc<ValueFile>,
 }
 
-/// A part of a file, and where in a [`Buffer`] it goes.
-struct Extent<'a> {
-    file: &'a Arc<dyn File>,
-    offset: u64,
-    place: Range<usize>,
-    /// How much of it the file must have. The rest only fills its last sector.
-    needed_bytes: usize,
-}
-
 /// Memory that direct I/O can use.
+#[derive(Default)]
 struct Buffer {
     memory: Vec<u8>,
-    start: usize,
+    aligned: Range<usize>,
 }
 
 impl Buffer {
-    fn new(bytes: usize) -> Self {
-        let memory = vec![0; bytes + SECTOR_BYTES_MAX];
-        Self { start: memory.as_ptr().align_offset(SECTOR_BYTES_MAX), memory }
+    fn new(bytes: usize, alignment: usize) -> Self {
+        let memory = vec![0; bytes + alignment];
+        let start = memory.as_ptr().align_offset(alignment);
+        Self { memory, aligned: start..start + bytes }
     }
+}
 
-    fn bytes(&mut self) -> &mut [u8] {
-        let end = self.start + self.memory.len() - SECTOR_BYTES_MAX;
-        &mut self.memory[self.start..end]
+impl Deref for Buffer {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.memory[self.aligned.clone()]
+    }
+}
+
+impl DerefMut for Buffer {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        &mut self.memory[self.aligned.clone()]
     }
 }
 

@@ -1,30 +1,57 @@
-//! Reading values for an event loop, which must not wait for the disk.
+//! Reading values for an event loop, which must not wait for the disk: by io_uring, or else on threads.
+
+use std::rc::Rc;
 
 use super::Reads;
+use super::wave::Wave;
 use crate::Result;
 use crate::pool::Pool;
 
+/// Enough reads in flight to keep a solid-state disk busy, where io_uring is forbidden.
+const THREADS_MAX: usize = 16;
+
 #[derive(Clone)]
-pub struct Reader(std::rc::Rc<Pool>);
+pub struct Reader {
+    #[cfg(feature = "folders")]
+    reactor: Rc<std::cell::OnceCell<Option<super::reactor::Reactor>>>,
+    threads: Rc<Pool>,
+}
 
 impl Default for Reader {
     fn default() -> Self {
-        Self(Pool::new("engine-values", 8).into())
+        Self {
+            #[cfg(feature = "folders")]
+            reactor: Rc::default(),
+            threads: Pool::new("engine-values", THREADS_MAX).into(),
+        }
     }
 }
 
 impl Reader {
-    /// Like [`Reads::run`], and it puts the values in their cache.
+    /// Like [`Reads::run`], but it does not block, and puts the values in their cache. It may be dropped at any time.
     pub async fn run(&self, reads: Reads, mut deliver: impl FnMut(usize, &[u8])) -> Result<()> {
-        if !reads.are_on_a_real_disk() {
-            return reads.run_and_cache(deliver);
+        let mut reads = reads.sorted();
+        while let Some(mut wave) = reads.next_wave() {
+            match reads.are_on_a_real_disk() {
+                true => wave = self.read(wave).await?,
+                false => wave.read_rest()?,
+            }
+            reads.deliver(wave, |read, value| {
+                read.file.cache.insert(read.pointer, value);
+                deliver(read.slot, value);
+            })?;
         }
-        let read = self.0.run(move || {
-            let mut values = Vec::new();
-            reads.run_and_cache(|slot, value| values.push((slot, value.to_vec())))?;
-            Ok(values)
-        });
-        read.await?.iter().for_each(|(slot, value)| deliver(*slot, value));
         Ok(())
+    }
+
+    async fn read(&self, mut wave: Wave) -> Result<Wave> {
+        #[cfg(feature = "folders")]
+        if let Some(reactor) = self.reactor.get_or_init(super::reactor::Reactor::start) {
+            wave = reactor.read(wave).await?;
+        }
+        if wave.is_read() {
+            return Ok(wave);
+        }
+        self.threads.run(move || wave.read_rest().map(|()| wave)).await
     }
 }
