@@ -39,6 +39,8 @@ struct State {
     pending: Slab<Arc<dyn Task>>,
     /// How many of the pending futures are reads.
     reads: usize,
+    /// Whether a read has had to wait since the last [`Attempt::conclude_reads`].
+    has_new_reads: bool,
     /// How many wait for the commit: watches, and the versionstamp.
     outliving: usize,
     has_read_unreadable_key: bool,
@@ -118,6 +120,15 @@ impl Attempt {
         let mut state = self.0.lock();
         if state.check().is_ok() {
             state.deadline = deadline;
+            recheck_pending(state);
+        }
+    }
+
+    /// Has each read note its conflict range and leave the attempt: now if it is ready, and else as
+    /// soon as it is.
+    pub fn conclude_reads(&self) {
+        let mut state = self.0.lock();
+        if std::mem::take(&mut state.has_new_reads) && state.reads > 0 {
             recheck_pending(state);
         }
     }
@@ -204,6 +215,7 @@ impl Membership {
         if self.key.is_none() {
             self.key = Some(state.pending.insert(future.clone()) as u32);
             state.reads += usize::from(self.tie == Tie::Read);
+            state.has_new_reads |= self.tie == Tie::Read;
             state.outliving += usize::from(self.tie == Tie::Outliving);
         }
         Ok(state.deadline.clone().filter(|_| !has_outlived))

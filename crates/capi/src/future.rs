@@ -2,14 +2,16 @@
 //!
 //! A future is its own task and its own waker, in one allocation. It runs on its caller's thread
 //! until it first has to wait, and from then on the network thread. So a call wakes that thread
-//! only if it has something to send.
+//! only if it has something to send. If it succeeds there, that thread only makes it ready. It is
+//! *concluded*, which finishes a read and leaves the attempt, by the next call that uses the future,
+//! or that commits or ends the attempt. So a transaction's memory stays in one core's cache.
 //!
 //! The program owns it until `fdb_future_destroy`, and the network thread does while it runs the
 //! callbacks. So a callback may use its future even if another thread is destroying it. Invariants:
 //!
 //! - The first outcome wins, be it the task's or a cancellation.
-//! - Its work has let go of what it held before it is ready, and it is ready before a commit that
-//!   waited for it goes on.
+//! - A watch has given back its permit before it is ready. A read is ready, and concluded, before a
+//!   commit that waited for it goes on.
 //! - Every callback runs exactly once, with no lock held: at once if the future is ready, else on
 //!   the network thread. Never inside `cancel`, because bindings call that with locks held.
 
@@ -37,7 +39,7 @@ use crate::{
     fork,
     network::{self, Network},
     tasks::Task,
-    work::{Operation, Work},
+    work::{Operation, Until, Work},
 };
 
 /// Many futures are ready from the start, so a loop written as a chain of callbacks would recurse
@@ -53,7 +55,7 @@ thread_local! {
 pub struct FDBFuture {
     state: Mutex<State>,
     ready: Condvar,
-    /// Whether there is an outcome. Programs ask often, and should need no lock for it.
+    /// Set under the lock. Programs ask often, and should need no lock for it.
     is_ready: AtomicBool,
     /// It is in the network thread's queue.
     is_scheduled: AtomicBool,
@@ -63,8 +65,12 @@ pub struct FDBFuture {
 struct State {
     outcome: Option<Result<Answer>>,
     callbacks: SmallVec<[Callback; 1]>,
-    /// `None` once it has ended. A read's work goes on even if the future is cancelled.
+    /// `None` once it is concluded. A read's work goes on even if the future is cancelled.
     work: Option<Work>,
+    /// The work has succeeded. If there is no outcome yet, concluding it gives one.
+    is_unconcluded: bool,
+    /// A commit may be waiting for it, so the network thread concludes it.
+    is_urgent: bool,
     /// Reads of the answer that have not been matched by a `release_memory`.
     readers: u32,
 }
@@ -97,7 +103,7 @@ impl FDBFuture {
         let future = Arc::new(Self::default());
         let mut state = future.state.lock();
         state.work = Some(work);
-        future.advance(&mut state);
+        future.advance(&mut state, Until::Finished);
         drop(state);
         Ok(future)
     }
@@ -109,37 +115,47 @@ impl FDBFuture {
         Self::spawn(Work::new(Operation::other(work), Membership::new(Arc::default(), Tie::Plain)))
     }
 
-    fn advance(self: &Arc<Self>, state: &mut State) {
-        let Some(work) = &mut state.work else { return };
-        if let Poll::Ready(outcome) = work.poll(self) {
-            self.finish(state, outcome);
+    fn advance(self: &Arc<Self>, state: &mut State, until: Until) {
+        let Some(work) = state.work.as_mut().filter(|_| !state.is_unconcluded) else { return };
+        match work.poll(until, self) {
+            Poll::Pending => {}
+            Poll::Ready(Err(code)) => self.finish(state, Err(code)),
+            Poll::Ready(Ok(Some(answer))) if until == Until::Finished => {
+                self.finish(state, Ok(answer));
+            }
+            Poll::Ready(Ok(answer)) => {
+                state.is_unconcluded = true;
+                self.settle(state, answer.map(Ok));
+            }
         }
     }
 
     fn finish(&self, state: &mut State, outcome: Result<Answer>) {
         let (membership, error) =
             (state.work.take().map(Work::into_membership), outcome.as_ref().err().copied());
-        self.settle(state, outcome);
+        self.settle(state, Some(outcome));
         membership.into_iter().for_each(|membership| membership.finish(error));
     }
 
-    fn settle(&self, state: &mut State, outcome: Result<Answer>) {
-        if state.outcome.is_none() {
-            state.outcome = Some(outcome);
+    fn settle(&self, state: &mut State, outcome: Option<Result<Answer>>) {
+        if !self.is_ready() {
+            state.outcome = outcome;
             self.is_ready.store(true, Release);
             self.ready.notify_all();
         }
     }
 
     pub fn cancel(self: Arc<Self>) {
-        if !self.is_ready() && fork::is_usable() {
-            let mut state = self.state.lock();
+        if fork::is_usable()
+            && let Ok(mut state) = self.lock()
+            && !self.is_ready()
+        {
             match state.work.as_ref().is_some_and(|work| work.membership.tie == Tie::Read) {
-                true => self.settle(&mut state, Err(Code::CANCELLED)),
+                true => self.settle(&mut state, Some(Err(Code::CANCELLED))),
                 false => self.finish(&mut state, Err(Code::CANCELLED)),
             }
             drop(state);
-            ArcWake::wake(self);
+            ArcWake::wake_by_ref(&self);
         }
     }
 
@@ -148,15 +164,16 @@ impl FDBFuture {
     }
 
     pub fn block_until_ready(&self) -> Result<()> {
-        if self.is_ready() {
+        if self.is_ready() && !fork::is_usable() {
             return Ok(());
         }
         fork::check_usable()?;
         let mut state = self.state.lock();
-        if state.outcome.is_none() && network::is_current_thread() {
+        if !self.is_ready() && network::is_current_thread() {
             return Err(Code::BLOCKED_NETWORK_THREAD);
         }
-        self.ready.wait_while(&mut state, |state| state.outcome.is_none());
+        self.ready.wait_while(&mut state, |_| !self.is_ready());
+        state.conclude();
         Ok(())
     }
 
@@ -164,7 +181,7 @@ impl FDBFuture {
         if !self.is_ready() {
             fork::check_usable()?;
             let mut state = self.state.lock();
-            if state.outcome.is_none() {
+            if !self.is_ready() {
                 state.callbacks.push(callback);
                 return Ok(());
             }
@@ -184,12 +201,18 @@ impl FDBFuture {
         Ok(())
     }
 
-    /// After a `fork`, the lock may be held by a thread that is gone.
+    /// Also concludes the future, if that is due. After a `fork`, any lock may be held by a thread
+    /// that is gone.
     fn lock(&self) -> Result<MutexGuard<'_, State>> {
-        match self.state.try_lock() {
-            Some(state) => Ok(state),
-            None => fork::check_usable().map(|()| self.state.lock()),
+        let mut state = match self.state.try_lock() {
+            Some(state) => state,
+            None => fork::check_usable().map(|()| self.state.lock())?,
+        };
+        if state.is_unconcluded {
+            fork::check_usable()?;
+            state.conclude();
         }
+        Ok(state)
     }
 
     pub fn error(&self) -> Result<()> {
@@ -216,6 +239,13 @@ impl FDBFuture {
 }
 
 impl State {
+    fn conclude(&mut self) {
+        if let Some(mut work) = self.work.take_if(|_| std::mem::take(&mut self.is_unconcluded)) {
+            self.outcome.get_or_insert_with(|| work.take_answer());
+            work.into_membership().finish(None);
+        }
+    }
+
     fn answer(&self) -> Result<&Answer> {
         self.outcome.as_ref().ok_or(Code::NOT_READY)?.as_ref().map_err(|code| *code)
     }
@@ -237,8 +267,10 @@ impl Task for FDBFuture {
     fn run(self: Arc<Self>) {
         self.is_scheduled.swap(false, AcqRel);
         let mut state = self.state.lock();
-        self.advance(&mut state);
-        if state.outcome.is_some() {
+        // A cancelled read may have been destroyed too, and then no call would conclude it.
+        let is_urgent = state.is_urgent || self.is_ready();
+        self.advance(&mut state, if is_urgent { Until::Finished } else { Until::Answered });
+        if self.is_ready() {
             let callbacks = std::mem::take(&mut state.callbacks);
             drop(state);
             callbacks.into_iter().for_each(|callback| callback.run(&self));
@@ -247,6 +279,10 @@ impl Task for FDBFuture {
 
     fn recheck(self: Arc<Self>) {
         let mut state = self.state.lock();
+        if state.is_unconcluded {
+            return state.conclude();
+        }
+        state.is_urgent = true;
         if let Some(Err(code)) = state.work.as_mut().map(|work| work.membership.wait(&self)) {
             self.finish(&mut state, Err(code));
         }

@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 
 pub trait Task: Send + Sync {
     fn run(self: Arc<Self>);
-    /// Fails the task at once if its attempt no longer lets it wait, and schedules it.
+    /// Concludes the task if it has succeeded. Otherwise it fails at once if its attempt no longer
+    /// lets it wait, is scheduled, and will be concluded as soon as it ends.
     fn recheck(self: Arc<Self>);
 }
 

@@ -110,6 +110,7 @@ impl Session {
         if self.settings.commits_at_most_once {
             self.attempt.commit_at_most_once();
         }
+        self.attempt.conclude_reads();
         let (client, attempt) = (self.client.clone(), self.attempt.clone());
         let commit = async move {
             attempt.reads_finished().await?;
@@ -245,6 +246,7 @@ impl Session {
     pub fn get_range(&mut self, read: RangeRead, snapshot: bool) -> Started {
         if is_special(&read.begin.key) && !api_predates(630) {
             self.deferred?;
+            self.attempt.conclude_reads();
             return Ok(FDBFuture::ready(special_keys::get_range(
                 &self.client,
                 &self.settings,
@@ -255,8 +257,11 @@ impl Session {
             let boundaries = special_keys::boundaries(&*self.reader(snapshot)?, read);
             return self.start_read(boundaries, |answer| answer);
         }
-        let read = self.reader(snapshot)?.get_range(read.to_scan());
-        self.start(Tie::Read, Operation::GetRange(read))
+        let page = self.reader(snapshot)?.get_range(read.to_scan());
+        match (read.begin.offset, read.end.offset) {
+            (1, 1) => self.start(Tie::Read, Operation::GetRange(page)),
+            _ => self.start_read(page, |it| Answer::rows(it.rows, it.more)),
+        }
     }
 
     pub fn get_mapped_range(&mut self, read: RangeRead, mapper: &[u8], snapshot: bool) -> Started {
@@ -391,6 +396,7 @@ impl Session {
     }
 
     pub fn approximate_size(&self) -> Started {
+        self.attempt.conclude_reads();
         let size = self.deferred.map(|()| Answer::Integer(self.client.approximate_size() as i64));
         Ok(FDBFuture::ready(size))
     }

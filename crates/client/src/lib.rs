@@ -35,6 +35,8 @@ mod connection;
 mod database;
 mod error;
 pub mod founding;
+#[doc(hidden)]
+pub mod handover;
 #[cfg(feature = "real")]
 mod open;
 mod options;

@@ -22,9 +22,7 @@ pub unsafe extern "C" fn fdb_future_cancel(future: *mut FDBFuture) {
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn fdb_future_destroy(future: *mut FDBFuture) {
     unsafe {
-        if fdb_future_is_ready(future) == 0 {
-            fdb_future_cancel(future);
-        }
+        fdb_future_cancel(future);
         destroy(future);
     }
 }

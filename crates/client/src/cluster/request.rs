@@ -38,6 +38,12 @@ pub(crate) struct ScanPart {
     pub reached: Key,
 }
 
+impl ScanPart {
+    pub fn bytes(&self) -> usize {
+        self.rows.iter().map(|(key, value)| key.len() + value.len()).sum()
+    }
+}
+
 impl Request for Get {
     type Found = Option<Value>;
     /// The key comes back, which spares its reader a copy.

@@ -245,7 +245,8 @@ impl Transaction {
         }
         let (attempt_number, caches_reads) = (state.attempt_number, state.options.read_your_writes);
         let (shared, bulk_scans) = (self.shared.clone(), state.options.bulk_scans);
-        Ok(CallContext { shared, attempt_number, deadline, caches_reads, bulk_scans })
+        let has_writes = state.attempt.writes.bytes() > 0;
+        Ok(CallContext { shared, attempt_number, deadline, caches_reads, bulk_scans, has_writes })
     }
 
     /// This client's one value of type `T`, in which a layer keeps what it knows of this cluster.

@@ -94,8 +94,7 @@ impl ReadCache {
     pub fn insert_scan(&mut self, range: &KeyRange, found: &ScanPart, reverse: bool) {
         let ScanPart { rows, reached } = found;
         let (begin, end) = if reverse { (reached, &range.end) } else { (&range.begin, reached) };
-        let bytes: usize = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
-        if !self.make_room(begin.len() + end.len() + bytes, rows.len()) {
+        if !self.make_room(begin.len() + end.len() + found.bytes(), rows.len()) {
             return;
         }
         let (begin, end, first_row) = (self.store(begin), self.store(end), self.rows.len());

@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     Error, Key, KeyRange, KeySelector, Location, Options, Page, Pending, Result, Scan, Value,
-    Version, cluster::ReadVersion,
+    Version, cluster::ReadVersion, handover,
 };
 
 /// A stream's pages grow from the first size to the last, so that a caller who stops early has
@@ -125,7 +125,12 @@ impl Transaction {
         let state = &mut *self.state();
         let context = self.context(state);
         let version = state.attempt.read_version(self.shared.cluster(), &state.options);
-        Box::pin(async move { context?.in_time(pin!(version.get())).await })
+        Box::pin(async move {
+            let context = context?;
+            let version = context.in_time(pin!(version.get())).await?;
+            handover::answered().await;
+            Ok(version)
+        })
     }
 
     /// Reads at `version`, which must be from the last five seconds, instead of at the newest.
@@ -242,6 +247,9 @@ pub(super) fn value_of(
     let fetch = context.cluster().storage.get(version, Key::copy_from_slice(key));
     Box::pin(async move {
         let fetched = context.in_time(fetch).await;
+        if fetched.is_ok() {
+            handover::answered().await;
+        }
         let (_, stored) = context.end_read(fetched, |attempt, (key, stored)| {
             if context.caches_reads {
                 attempt.cache.insert_key(key, stored.as_deref());

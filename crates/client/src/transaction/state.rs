@@ -16,6 +16,7 @@ use crate::{
     Error, KeyRange, Options, Result,
     cluster::{Cluster, ReadVersion, ScanPart, Wanted},
     connection::Connection,
+    handover,
 };
 
 pub(super) struct Shared {
@@ -45,6 +46,7 @@ pub(super) struct CallContext {
     /// As in FoundationDB, turning off read-your-writes turns off the read cache too.
     pub caches_reads: bool,
     pub bulk_scans: bool,
+    pub has_writes: bool,
 }
 
 impl Shared {
@@ -104,6 +106,10 @@ impl CallContext {
             return Ok(found);
         }
         let found = self.cluster().storage.scan(version, range.clone(), wanted).await?;
+        // Writes split a range into several fetches, and may hide the rows of this one.
+        if !self.has_writes && is_last_part(&found, range, wanted) {
+            handover::answered().await;
+        }
         if self.caches_reads {
             self.with_attempt(|attempt| attempt.cache.insert_scan(range, &found, wanted.reverse))?;
         }
@@ -128,4 +134,11 @@ impl CallContext {
         let Cluster { shard_map, storage, .. } = self.cluster();
         storage.measure(&shard_map.shards(range, usize::MAX).await?, range, cut).await
     }
+}
+
+/// Whether `found` ends `range`, or has all that is wanted of it.
+fn is_last_part(found: &ScanPart, range: &KeyRange, wanted: Wanted) -> bool {
+    found.reached == if wanted.reverse { &range.begin } else { &range.end }
+        || found.rows.len() >= wanted.rows
+        || found.bytes() >= wanted.bytes
 }
