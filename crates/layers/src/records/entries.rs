@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::{Buf, BufMut};
+use smallvec::SmallVec;
 
 use super::{IndexId, IndexVersion, Record};
 use crate::{
@@ -14,23 +15,34 @@ use crate::{
 const VERSIONS_TAG: u8 = 0xff;
 
 /// Collects what [`Record::index`] lists.
-pub struct IndexEntries<'a>(&'a mut Entries);
+pub struct IndexEntries<'a> {
+    entries: &'a mut Entries,
+    packed: Vec<u8>,
+}
 
 impl IndexEntries<'_> {
     pub fn add(&mut self, index: IndexId, value: impl TuplePack) {
-        self.0.0.insert(tuple::pack(&(index, value)));
+        self.packed.clear();
+        tuple::pack_into(&(index, value), &mut self.packed);
+        self.entries.0.insert(Entry::from_slice(&self.packed));
     }
 }
 
-/// Each is a packed `(index, value)`. In a list, each follows its length, of two little-endian bytes.
+/// A packed `(index, value)`. Most are short, and take no allocation.
+pub(super) type Entry = SmallVec<[u8; 24]>;
+
+/// In a list, each entry follows its length, of two little-endian bytes.
 #[derive(Debug, Default, PartialEq)]
-pub(super) struct Entries(pub BTreeSet<Vec<u8>>);
+pub(super) struct Entries(pub BTreeSet<Entry>);
 
 impl Entries {
     /// What the present definitions call for.
     pub fn of(record: Option<&impl Record>) -> Self {
         let mut entries = Self::default();
-        record.inspect(|record| record.index(&mut IndexEntries(&mut entries)));
+        if let Some(record) = record {
+            record
+                .index(&mut IndexEntries { entries: &mut entries, packed: Vec::with_capacity(64) });
+        }
         entries
     }
 
@@ -50,21 +62,28 @@ impl Entries {
             let entry = length.and_then(|length| list.split_off(..usize::from(length)));
             let cut_short =
                 || Error::Inconsistent("a record's list of entries is cut short".into());
-            entries.0.insert(entry.ok_or_else(cut_short)?.into());
+            entries.0.insert(Entry::from_slice(entry.ok_or_else(cut_short)?));
         }
         Ok(entries)
     }
 }
 
-/// The versions of the indexes with which a record was saved. They are the first item of its list,
+/// The versions of the indexes with which a record was saved, in order. They are the first item of its list,
 /// unless there are none: the tag, and then each index and its version, of two bytes each.
 #[derive(Debug, Default, PartialEq)]
-pub(super) struct IndexVersions(pub BTreeSet<(IndexId, IndexVersion)>);
+pub(super) struct IndexVersions(pub SmallVec<[(IndexId, IndexVersion); 6]>);
 
 impl IndexVersions {
     /// Those of the present definitions.
     pub fn of<R: Record>(record: Option<&R>) -> Self {
-        Self(record.iter().flat_map(|_| R::INDEX_VERSIONS).copied().collect())
+        let mut versions = SmallVec::from_slice(record.map_or(&[], |_| R::INDEX_VERSIONS));
+        versions.sort_unstable();
+        versions.dedup();
+        Self(versions)
+    }
+
+    pub fn difference(&self, other: &Self) -> impl Iterator<Item = (IndexId, IndexVersion)> {
+        self.0.iter().copied().filter(|version| other.0.binary_search(version).is_err())
     }
 
     pub fn encode_into(&self, list: &mut Vec<u8>) -> Result<()> {

@@ -19,7 +19,8 @@ use parking_lot::Mutex;
 
 use super::{
     CHANGES, COUNTERS, Change, Cursor, INDEXES, IndexId, IndexVersion, RECORDS, Record, RecordId,
-    RecordStore, Slot, Usage, decode_counter, entries::Entries,
+    RecordStore, Slot, Usage, decode_counter,
+    entries::{Entries, Entry},
 };
 use crate::{Continuity, Error, Result, Scan, Transaction, range_of, tuple};
 
@@ -290,11 +291,11 @@ impl<R: Record> RecordStore<R> {
         is_wanted: impl Fn(IndexId) -> bool,
     ) -> Result<BTreeSet<IndexId>> {
         let due = Entries::of(slot.record.as_ref()).0;
-        let wanted = |entry: &Vec<u8>| id_in(entry).filter(|&index| is_wanted(index));
+        let wanted = |entry: &Entry| id_in(entry).filter(|&index| is_wanted(index));
         if let Some(listed) = slot.stored.entries()? {
             return Ok(listed.0.symmetric_difference(&due).filter_map(wanted).collect());
         }
-        let look_up = async |(index, entry): (IndexId, &Vec<u8>)| {
+        let look_up = async |(index, entry): (IndexId, &Entry)| {
             let key = KeyRange::single(&self.entry_key(slot.id, entry));
             Ok::<_, Error>(tx.scan(Scan::of(key).snapshot()).await?.is_empty().then_some(index))
         };

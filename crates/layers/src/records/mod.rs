@@ -142,7 +142,8 @@ impl<R: Record> RecordStore<R> {
         let mut rest = Vec::new();
         if head.parts() > 1 {
             let range = KeyRange::new(self.part_key(id, 1), self.part_key(id, head.parts()));
-            rest = transaction.scan(Scan::of(range)).await?;
+            // Most records have one part, and their futures should not be the larger for this.
+            rest = Box::pin(transaction.scan(Scan::of(range))).await?;
             // Otherwise these could be parts of a save that came after the first row was read.
             check_unwritten()?;
         }

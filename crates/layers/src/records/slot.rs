@@ -141,15 +141,19 @@ impl Head {
 
     /// A first row for `set_versionstamped_value`, given the lengths of the record and of its list.
     /// No transaction can commit one whose lengths do not fit.
-    pub fn template(revision: u64, lengths: Option<(usize, usize)>, first_part: &[u8]) -> Vec<u8> {
+    pub fn template(
+        revision: u64,
+        lengths: Option<(usize, usize)>,
+        first_part: impl Buf,
+    ) -> Vec<u8> {
         let (length, list) =
             lengths.map_or(Self::DELETED, |(record, list)| (record as u32, list as u32 + 1));
-        let mut row = Vec::with_capacity(Self::BYTES + first_part.len() + 4);
+        let mut row = Vec::with_capacity(Self::BYTES + first_part.remaining() + 4);
         row.put_bytes(0, Versionstamp::BYTES);
         row.put_u64_le(revision);
         row.put_u32_le(length);
         row.put_u32_le(list);
-        row.put_slice(first_part);
+        row.put(first_part);
         row.put_u32_le(0);
         row
     }

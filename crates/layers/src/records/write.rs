@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use futures::future::try_join_all;
 use ledgerline_protocol::{KeyRange, key_after};
 
@@ -26,6 +26,7 @@ use crate::{Claims, Epoch, Error, Result, Scan, Transaction, packed_elements, ra
 /// outlast the transaction, at every attempt.
 const SEARCH_BYTES_MAX: usize = 5 << 20;
 const SEARCH_PAGE_ROWS: usize = 2000;
+const LIST_BYTES_FIRST: usize = 128;
 
 /// One record's change, ready to be written.
 struct Replacement {
@@ -37,8 +38,9 @@ struct Replacement {
     found: Entries,
     /// The new record's length, unless it is deleted.
     length: Option<usize>,
-    /// The new record, and its list.
-    body: Vec<u8>,
+    /// The new record, and the list that follows it.
+    record: Vec<u8>,
+    list: Vec<u8>,
     entries: Entries,
     versions: IndexVersions,
 }
@@ -47,12 +49,22 @@ impl Replacement {
     fn new(id: RecordId, old: Stored, new: Option<&impl Record>) -> Result<Self> {
         let (record, entries) = (new.map(Record::encode), Entries::of(new));
         let length = record.as_ref().map(Vec::len);
-        let mut body = record.unwrap_or_default();
+        let (record, mut list) = (record.unwrap_or_default(), Vec::with_capacity(LIST_BYTES_FIRST));
         let versions = IndexVersions::of(new);
-        versions.encode_into(&mut body)?;
-        entries.encode_into(&mut body)?;
+        versions.encode_into(&mut list)?;
+        entries.encode_into(&mut list)?;
         let listed = old.entries()?.unwrap_or_default();
-        Ok(Self { id, old, listed, found: Entries::default(), length, body, entries, versions })
+        Ok(Self {
+            id,
+            old,
+            listed,
+            found: Entries::default(),
+            length,
+            record,
+            list,
+            entries,
+            versions,
+        })
     }
 }
 
@@ -227,6 +239,8 @@ impl<R: Record> RecordStore<R> {
             self.check_unclaimed(claims, id)?;
             ids.insert(id).then_some(()).ok_or_else(|| written_twice(id))?;
         }
+        // Before the writes, or the client would search those for each key.
+        ids.iter().for_each(|&id| transaction.add_read_conflict_key(&self.part_key(id, 0)));
         let (is_destroyed, mut growth) = (self.is_destroyed(claims), Usage::default());
         let mut version_growth = BTreeMap::<_, i64>::new();
         for mut change in changes {
@@ -234,7 +248,6 @@ impl<R: Record> RecordStore<R> {
                 (change.old, change.listed) = Default::default();
             }
             let first_row = self.part_key(change.id, 0);
-            transaction.add_read_conflict_key(&first_row);
             claims.insert(first_row);
             // Tells a query in this transaction which changes it no longer sees.
             claims.extend(change.old.change(change.id).map(|old| self.change_key(old.at)));
@@ -245,9 +258,9 @@ impl<R: Record> RecordStore<R> {
             growth.records += i64::from(new.is_some()) - i64::from(old.is_some());
             growth.bytes += new.unwrap_or(0) as i64 - old.unwrap_or(0) as i64;
             growth.changes += 1;
-            let (old, new) = (change.old.index_versions().0, change.versions.0);
-            old.difference(&new).for_each(|&it| *version_growth.entry(it).or_default() -= 1);
-            new.difference(&old).for_each(|&it| *version_growth.entry(it).or_default() += 1);
+            let (old, new) = (change.old.index_versions(), change.versions);
+            old.difference(&new).for_each(|it| *version_growth.entry(it).or_default() -= 1);
+            new.difference(&old).for_each(|it| *version_growth.entry(it).or_default() += 1);
         }
         for (version, amount) in version_growth {
             transaction.add(self.version_counter(version), amount);
@@ -269,15 +282,15 @@ impl<R: Record> RecordStore<R> {
     }
 
     fn write_parts(&self, transaction: &impl Transaction, change: &Replacement) {
-        let Replacement { id, old, length, body, .. } = change;
-        let mut parts = body.chunks(PART_BYTES);
-        let first = parts.next().unwrap_or_default();
-        let lengths = length.map(|length| (length, body.len() - length));
-        let template = Head::template(old.revision() + 1, lengths, first);
+        let Replacement { id, old, length, record, list, .. } = change;
+        let mut body = Buf::chain(&record[..], &list[..]);
+        let lengths = length.map(|length| (length, list.len()));
+        let template = Head::template(old.revision() + 1, lengths, (&mut body).take(PART_BYTES));
         transaction.set_versionstamped_value(self.part_key(*id, 0), template);
-        let count = 1 + parts.len();
-        for (number, part) in (1..).zip(parts) {
-            transaction.set(self.part_key(*id, number), part.to_vec());
+        let count = 1 + body.remaining().div_ceil(PART_BYTES);
+        for number in 1..count {
+            let part = body.copy_to_bytes(body.remaining().min(PART_BYTES));
+            transaction.set(self.part_key(*id, number), part.into());
         }
         // Engines clear a few single keys more cheaply than a range.
         for number in count..old.parts() {
