@@ -197,7 +197,7 @@ impl Batch<'_> {
             if entries.is_empty() {
                 read.limits.rows = rows.len().max(LOOKUPS_AT_ONCE).min(rows_max - rows.len());
                 read.limits.bytes = room;
-                let page = self.start(read.to_scan())?.await?;
+                let page = self.start(read.clone().into_scan())?.await?;
                 page.rows.last().into_iter().for_each(|(last, _)| read.go_past(last));
                 (entries, has_more_entries) = (page.rows.into(), page.more);
             }

@@ -41,6 +41,7 @@ pub const STREAMING_MODES: [StreamingMode; 7] = {
     ]
 };
 
+#[derive(Clone)]
 pub struct RangeRead {
     pub begin: KeySelector,
     pub end: KeySelector,
@@ -49,7 +50,7 @@ pub struct RangeRead {
 }
 
 /// A batch's limits, with `usize::MAX` for none.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
     pub rows: usize,
     pub bytes: usize,
@@ -76,8 +77,8 @@ impl Limits {
 }
 
 impl RangeRead {
-    pub fn to_scan(&self) -> Scan {
-        let scan = Scan::between(self.begin.clone(), self.end.clone());
+    pub fn into_scan(self) -> Scan {
+        let scan = Scan::between(self.begin, self.end);
         let scan = scan.limit(self.limits.rows).bytes_target(self.limits.bytes);
         if self.reverse { scan.reverse() } else { scan }
     }

@@ -257,8 +257,9 @@ impl Session {
             let boundaries = special_keys::boundaries(&*self.reader(snapshot)?, read);
             return self.start_read(boundaries, |answer| answer);
         }
-        let page = self.reader(snapshot)?.get_range(read.to_scan());
-        match (read.begin.offset, read.end.offset) {
+        let offsets = (read.begin.offset, read.end.offset);
+        let page = self.reader(snapshot)?.get_range(read.into_scan());
+        match offsets {
             (1, 1) => self.start(Tie::Read, Operation::GetRange(page)),
             _ => self.start_read(page, |it| Answer::rows(it.rows, it.more)),
         }

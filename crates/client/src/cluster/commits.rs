@@ -83,26 +83,29 @@ impl Commits {
         let _in_flight = InFlight::begin(proxy, now);
 
         let proxy_lost = async {
-            let silent = async {
+            let silent = async || {
                 loop {
                     self.pipeline.server_lost(proxies.ordinal, proxy).await;
                     let before = proxy.peer.signs_of_life();
-                    if is_large {
-                        self.runtime().sleep_patiently(LARGE_SILENCE_MAX).await;
-                    }
-                    if !is_large || proxy.peer.signs_of_life() == before {
+                    self.runtime().sleep_patiently(LARGE_SILENCE_MAX).await;
+                    if proxy.peer.signs_of_life() == before {
                         break;
                     }
                 }
             };
-            race(self.pipeline.generation_after(proxies.ordinal), silent).await;
+            // What few commits need is boxed, here and below, so that the others' futures are small.
+            if is_large {
+                Box::pin(race(self.pipeline.generation_after(proxies.ordinal), silent())).await;
+            } else {
+                self.pipeline.server_lost(proxies.ordinal, proxy).await;
+            }
             probe("client: a commit's proxy stayed silent");
             None
         };
         let outcome = match race((&mut answer).map(Some), proxy_lost).await {
             Some(Some(outcome)) => outcome,
             // The reply proves nothing.
-            Some(None) => self.resolve(attempt).await,
+            Some(None) => Box::pin(self.resolve(attempt)).await,
             // The proxy is silent, but may yet answer.
             None => {
                 let late_answer = async {
@@ -111,7 +114,7 @@ impl Commits {
                         None => pending().await,
                     }
                 };
-                race(late_answer, self.resolve(attempt)).await
+                Box::pin(race(late_answer, self.resolve(attempt))).await
             }
         };
         if matches!(outcome, Err(Rejection { error: Error::Interrupted, .. })) {

@@ -156,7 +156,10 @@ impl Sealed {
         let outcome = context
             .in_time(pin!(async {
                 let read_version = version.clone().get().await?;
-                watched = Some((read_version, watched_values(&context, &version, &watches).await?));
+                if !watches.is_empty() {
+                    let values = Box::pin(watched_values(&context, &version, &watches));
+                    watched = Some((read_version, values.await?));
+                }
                 // An attempt that was abandoned meanwhile must not land behind its successor's back.
                 context.with_attempt(|_| {})?;
                 if mutations.is_empty() && writes.is_empty() {
@@ -200,9 +203,6 @@ async fn watched_values(
     version: &ReadVersion,
     watches: &[UnarmedWatch],
 ) -> Result<Vec<Option<Value>>> {
-    if watches.is_empty() {
-        return Ok(Vec::new());
-    }
     // Each key is fetched once, however many watch it.
     let unsettled = watches.iter().filter(|it| !it.effect.as_ref().is_some_and(Effect::is_settled));
     let keys = BTreeSet::from_iter(unsettled.map(|watch| &watch.key));

@@ -4,8 +4,9 @@
 //! even after that version has left the window. The cache holds stored rows only: the
 //! transaction's own writes are laid over them by the reader.
 //!
-//! Most transactions never repeat a read, so filling must cost next to nothing. Rows are copied
-//! into one buffer, which takes no allocation for each and keeps no network buffer alive.
+//! Most transactions never repeat a read, so filling must cost next to nothing. Keys and small
+//! values are copied into one buffer, which takes no allocation for each. A get's large value is
+//! shared with its reader.
 
 use std::ops::Range;
 
@@ -18,17 +19,27 @@ use crate::{
 /// A full cache keeps what it has and takes no more, so a long scan pays only for its first pages.
 const BYTES_MAX: usize = 4 << 20;
 /// Spares a typical transaction the first few doublings of its buffers.
-const BYTES_FIRST: usize = 1024;
-const ENTRIES_FIRST: usize = 16;
+const BYTES_FIRST: usize = 512;
+const ENTRIES_FIRST: usize = 8;
+/// A shorter value costs less to copy than to share.
+const SHARED_BYTES_MIN: usize = 128;
 
 /// A place in [`ReadCache::bytes`].
 type Place = Range<u32>;
 
+enum CachedValue {
+    Copied(Place),
+    /// An index into [`ReadCache::shared`].
+    Shared(u32),
+}
+
 #[derive(Default)]
 pub(super) struct ReadCache {
     bytes: Vec<u8>,
+    shared: Vec<Value>,
+    shared_bytes: usize,
     /// Keys and values. Those of one segment are adjacent, and in key order.
-    rows: Vec<(Place, Place)>,
+    rows: Vec<(Place, CachedValue)>,
     /// The cached ranges. They may overlap, but none covers another, so they are sorted by begin
     /// and by end alike.
     segments: Vec<Segment>,
@@ -46,7 +57,7 @@ impl ReadCache {
     pub fn get(&self, key: &[u8]) -> Option<Option<Value>> {
         let rows = &self.rows[self.segment_at(key)?.rows.clone()];
         let found = rows.binary_search_by(|(stored, _)| self.at(stored).cmp(key));
-        Some(found.ok().map(|index| self.copy(&rows[index].1)))
+        Some(found.ok().map(|index| self.value(&rows[index].1)))
     }
 
     /// The first part of `range` in the order of the scan, or `None` if that has not been fetched.
@@ -63,11 +74,12 @@ impl ReadCache {
         let (mut rows, mut bytes) = (Vec::<(Key, Value)>::new(), 0);
         while let Some((key, value)) = if wanted.reverse { ahead.next_back() } else { ahead.next() }
         {
+            let (key, value) = (self.copy(key), self.value(value));
             bytes += key.len() + value.len();
-            let key = self.copy(key);
-            rows.push((key.clone(), self.copy(value)));
+            rows.push((key, value));
             if rows.len() >= wanted.rows || bytes >= wanted.bytes {
-                let reached = if wanted.reverse { key } else { key_after(&key) };
+                let (key, _) = &rows[rows.len() - 1];
+                let reached = if wanted.reverse { key.clone() } else { key_after(key) };
                 return Some(ScanPart { rows, reached });
             }
         }
@@ -75,8 +87,8 @@ impl ReadCache {
         Some(ScanPart { rows, reached })
     }
 
-    pub fn insert_key(&mut self, key: &[u8], value: Option<&[u8]>) {
-        if !self.make_room(key.len() + 1 + value.map_or(0, <[u8]>::len), 1) {
+    pub fn insert_key(&mut self, key: &[u8], value: Option<&Value>) {
+        if !self.make_room(key.len() + 1 + value.map_or(0, Value::len), 1) {
             return;
         }
         // The key, and the key after it, which is one zero longer.
@@ -84,7 +96,13 @@ impl ReadCache {
         let end = begin.start..self.store(&[0]).end;
         let first_row = self.rows.len();
         if let Some(value) = value {
-            let value = self.store(value);
+            let value = if value.len() < SHARED_BYTES_MIN {
+                CachedValue::Copied(self.store(value))
+            } else {
+                self.shared.push(value.clone());
+                self.shared_bytes += value.len() + size_of::<Value>();
+                CachedValue::Shared(self.shared.len() as u32 - 1)
+            };
             self.rows.push((begin.clone(), value));
         }
         self.index(Segment { begin, end, rows: first_row..self.rows.len() });
@@ -94,12 +112,15 @@ impl ReadCache {
     pub fn insert_scan(&mut self, range: &KeyRange, found: &ScanPart, reverse: bool) {
         let ScanPart { rows, reached } = found;
         let (begin, end) = if reverse { (reached, &range.end) } else { (&range.begin, reached) };
-        if !self.make_room(begin.len() + end.len() + found.bytes(), rows.len()) {
+        let bytes = begin.len() + end.len() + found.bytes();
+        if !self.make_room(bytes, rows.len()) {
             return;
         }
+        self.bytes.reserve(bytes);
+        self.rows.reserve(rows.len());
         let (begin, end, first_row) = (self.store(begin), self.store(end), self.rows.len());
         for (key, value) in rows {
-            let row = (self.store(key), self.store(value));
+            let row = (self.store(key), CachedValue::Copied(self.store(value)));
             self.rows.push(row);
         }
         if reverse {
@@ -110,16 +131,17 @@ impl ReadCache {
 
     /// Whether a segment with so many bytes and rows fits.
     fn make_room(&mut self, bytes: usize, rows: usize) -> bool {
-        let total = (self.bytes.len() + bytes)
-            + (self.rows.len() + rows) * size_of::<(Place, Place)>()
+        let total = (self.bytes.len() + self.shared_bytes + bytes)
+            + (self.rows.len() + rows) * size_of::<(Place, CachedValue)>()
             + (self.segments.len() + 1) * size_of::<Segment>();
         if total > BYTES_MAX {
             return false;
         }
-        let is_first = self.segments.is_empty();
-        self.bytes.reserve(if is_first { bytes.max(BYTES_FIRST) } else { bytes });
-        self.rows.reserve(if is_first { rows.max(ENTRIES_FIRST) } else { rows });
-        self.segments.reserve(if is_first { ENTRIES_FIRST } else { 1 });
+        if self.segments.is_empty() {
+            self.bytes.reserve(BYTES_FIRST);
+            self.rows.reserve(ENTRIES_FIRST);
+            self.segments.reserve(ENTRIES_FIRST);
+        }
         true
     }
 
@@ -153,6 +175,13 @@ impl ReadCache {
 
     fn at(&self, place: &Place) -> &[u8] {
         &self.bytes[place.start as usize..place.end as usize]
+    }
+
+    fn value(&self, value: &CachedValue) -> Value {
+        match value {
+            CachedValue::Copied(place) => self.copy(place),
+            CachedValue::Shared(index) => self.shared[*index as usize].clone(),
+        }
     }
 
     fn copy(&self, place: &Place) -> Value {

@@ -252,7 +252,7 @@ pub(super) fn value_of(
         }
         let (_, stored) = context.end_read(fetched, |attempt, (key, stored)| {
             if context.caches_reads {
-                attempt.cache.insert_key(key, stored.as_deref());
+                attempt.cache.insert_key(key, stored.as_ref());
             }
         })?;
         Ok(apply(stored))

@@ -24,7 +24,7 @@ use crate::{Error, KeyRange, MutationKind, Options, Result, Versionstamp};
 /// Up to this many writes are searched one by one instead of being indexed.
 const UNINDEXED_MAX: usize = 64;
 /// Spares a typical transaction the first few doublings of its buffers.
-const MUTATION_BYTES_FIRST: usize = 2048;
+const MUTATION_BYTES_FIRST: usize = 1024;
 const CONFLICT_BYTES_FIRST: usize = 512;
 
 #[derive(Default)]
@@ -45,7 +45,8 @@ pub(super) struct Writes {
 impl Writes {
     pub fn push(&mut self, mutation: Mutation<'_>) {
         if self.mutations.is_empty() {
-            self.mutations = MutationsBuilder::with_capacity(MUTATION_BYTES_FIRST);
+            let bytes = mutation.operand.len() + MUTATION_BYTES_FIRST;
+            self.mutations = MutationsBuilder::with_capacity(bytes);
         }
         self.mutations.push(mutation);
         self.unindexed += 1;
