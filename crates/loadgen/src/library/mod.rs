@@ -5,8 +5,8 @@
 //! file, which share nothing; FoundationDB's own multi-threaded client does the same.
 //!
 //! Every `unsafe` block here is a call that follows that API's documentation: handles outlive
-//! their uses, arguments are copied during the call, and results are copied before their future
-//! is destroyed.
+//! their uses, arguments are copied during the call, and results are used only until their
+//! future is destroyed.
 #![allow(unsafe_code, reason = "this is a C boundary")]
 
 mod api;
@@ -18,6 +18,7 @@ use std::{
     os::unix::ffi::OsStrExt,
     path::Path,
     ptr,
+    rc::Rc,
     sync::Arc,
     thread,
 };
@@ -101,6 +102,7 @@ impl Store for ForeignStore {
         ForeignTransaction {
             api,
             handle,
+            read_version: RefCell::default(),
             serials_taken: Cell::new(0),
             claims: RefCell::default(),
             restores: self.restores.clone(),
@@ -118,6 +120,8 @@ impl Drop for ForeignStore {
 pub struct ForeignTransaction {
     api: &'static Api,
     handle: Handle,
+    /// Shared by all who ask in one attempt.
+    read_version: RefCell<Option<Rc<Pending>>>,
     serials_taken: Cell<u64>,
     claims: RefCell<Claims>,
     restores: Arc<Restores>,
@@ -210,6 +214,22 @@ impl ForeignTransaction {
     }
 }
 
+/// A get's value, in the memory of its future.
+struct HeldValue {
+    _owner: Pending,
+    value: *const u8,
+    length: c_int,
+}
+
+// SAFETY: any thread may read a future's result, and destroy the future.
+unsafe impl Send for HeldValue {}
+
+impl AsRef<[u8]> for HeldValue {
+    fn as_ref(&self) -> &[u8] {
+        unsafe { borrow(self.value, self.length) }
+    }
+}
+
 /// # Safety
 ///
 /// There must be `length` bytes at `data`, for as long as the result is used.
@@ -223,7 +243,8 @@ unsafe fn borrow<'a>(data: *const u8, length: c_int) -> &'a [u8] {
 impl Transaction for ForeignTransaction {
     /// Asks at once, so that a caller who awaits it after a read finds it ready.
     fn read_version(&self) -> impl Future<Output = Result<Version>> {
-        let pending = self.pending(call!(self.transaction_get_read_version()));
+        let ask = || Rc::new(self.pending(call!(self.transaction_get_read_version())));
+        let pending = self.read_version.borrow_mut().get_or_insert_with(ask).clone();
         async move {
             pending.ready().await?;
             let mut version = 0;
@@ -239,7 +260,7 @@ impl Transaction for ForeignTransaction {
         self.api.check(unsafe {
             (self.api.future_get_value)(pending.handle, &mut present, &mut value, &mut length)
         })?;
-        Ok((present != 0).then(|| Bytes::copy_from_slice(unsafe { borrow(value, length) })))
+        Ok((present != 0).then(|| Bytes::from_owner(HeldValue { _owner: pending, value, length })))
     }
 
     async fn scan(&self, mut scan: Scan) -> Result<Vec<Row>> {
@@ -317,6 +338,7 @@ impl Transaction for ForeignTransaction {
 
     async fn on_error(&self, error: Error) -> Result<()> {
         let Error::Foreign { code, .. } = error else { return Err(error) };
+        self.read_version.take();
         self.serials_taken.set(0);
         self.claims.borrow_mut().on_new_attempt();
         self.pending(call!(self.transaction_on_error(; code))).done().await
