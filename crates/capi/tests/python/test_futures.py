@@ -48,6 +48,25 @@ class Order(unittest.TestCase):
             done.wait()
             self.assertEqual(seen, [True] * len(futures), kind)
 
+    def test_a_ready_read_that_nobody_has_looked_at_conflicts_and_keeps_its_rows(self) -> None:
+        for way in ["commit", "reset", "list"] * 20:
+            db[b"unseen/1"], db[b"unseen/2"] = b"1", b"2"
+            tr, done = db.create_transaction(), threading.Event()
+            begin, end = (fdb.KeySelector.first_greater_or_equal(key) for key in [b"unseen/", b"unseen0"])
+            read = tr._get_range(begin, end, 1, fdb.StreamingMode.want_all, 1, False)
+            read.on_ready(partial(lambda event, _read: event.set(), done))
+            done.wait()
+            if way == "commit":
+                db[b"unseen/2"], tr[b"written"] = b"", b""
+                self.assertEqual(error_of(tr.commit()), 0)
+            elif way == "reset":
+                tr.reset()
+            else:
+                prefix = b"\xff\xff/transaction/read_conflict_range/"
+                bounds = [row.key[len(prefix) :] for row in tr.get_range_startswith(prefix)]
+                self.assertEqual(bounds, [b"unseen/", b"unseen/1\0"])
+            self.assertEqual([row.value for row in read.wait()[0]], [b"1"])
+
     def test_a_watch_stops_counting_when_it_or_its_attempt_is_ended(self) -> None:
         db.options.set_max_watches(1)
         self.addCleanup(db.options.set_max_watches, 10_000)

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 
 use futures::{FutureExt, TryStreamExt, future::BoxFuture};
 use ledgerline_client::{
-    Error, Key, KeyRange, KeySelector, MutationKind, MutationKind::*, Page, Scan, Transaction,
-    Value, Version, Versionstamp,
+    Error, Key, KeyRange, KeySelector, MutationKind, MutationKind::*, Page, Pending, Scan,
+    Transaction, Value, Version, Versionstamp, handover,
 };
 use ledgerline_protocol::{Mutation, SYSTEM_BEGIN};
 use proptest::{collection::vec, option, prelude::*, sample::select};
@@ -192,17 +192,27 @@ fn pivot(selector: &KeySelector) -> Key {
 
 fn start(tx: &Transaction, read: &Read) -> BoxFuture<'static, Result<Found, Error>> {
     match read.clone() {
-        Read::Get(key) => tx.get(key).map(|value| value.map(Found::Value)).boxed(),
+        Read::Get(key) => handed_over(tx.get(key)).map(|value| value.map(Found::Value)).boxed(),
         Read::Select(selector) => tx.get_key(selector).map(|key| key.map(Found::Key)).boxed(),
         Read::Range { bounds: [begin, end], reverse, limit, bytes, streamed } => {
+            let is_plain = (begin.offset, end.offset) == (1, 1);
             let scan = Scan::between(begin, end).limit(limit).bytes_target(bytes);
             let scan = if reverse { scan.reverse() } else { scan };
             match streamed {
                 true => tx.scan(scan).try_collect().map(|rows| rows.map(Found::Rows)).boxed(),
+                false if is_plain => {
+                    handed_over(tx.get_range(scan)).map(|page| page.map(Found::Page)).boxed()
+                }
                 false => tx.get_range(scan).map(|page| page.map(Found::Page)).boxed(),
             }
         }
     }
+}
+
+/// Finishes `read` in two steps, as the C API does.
+async fn handed_over<T>(mut read: Pending<T>) -> Result<T, Error> {
+    let finished = std::future::poll_fn(|cx| handover::poll_until_answered(&mut read, cx)).await;
+    finished.unwrap_or_else(|| Ok(read.now_or_never().expect("it waits after its answer").unwrap()))
 }
 
 async fn check(stored: Vec<(Key, Value)>, steps: Vec<Step>, overwrites: bool) {
