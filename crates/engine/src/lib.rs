@@ -13,6 +13,8 @@
 
 mod custody;
 pub mod files;
+#[cfg(feature = "rocksdb")]
+mod leaf;
 mod model;
 mod pool;
 #[cfg(feature = "rocksdb")]
@@ -165,6 +167,10 @@ pub trait Engine {
 
     /// Makes all completed writes survive a power cut.
     fn make_durable(&self) -> Pending<()>;
+
+    /// Lets the engine cache rows in so much memory, beyond what it was made with. The amount may change at
+    /// any time, and holds from the next `open` or `write` at the latest.
+    fn set_cache_bytes(&self, _bytes: usize) {}
 
     /// The disk space that it will need for a while, to merge what it has been given.
     fn promised_bytes(&self) -> u64 {

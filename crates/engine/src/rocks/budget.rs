@@ -10,8 +10,9 @@ const BYTES_FOR_EACH_READER: usize = 3 * MIB;
 
 #[derive(Clone, Copy)]
 pub(super) struct Budget {
-    /// A third is for the block cache, two fifths for a memtable, and the rest for range tombstones,
-    /// the batch that is being written, a step of the collector, and the readers' buffers.
+    /// A quarter is for the block cache, an eighth for leaves and values, two fifths for a memtable, and the
+    /// rest for range tombstones, the batch that is being written, a step of the collector, and the
+    /// readers' buffers.
     pub memory_bytes: usize,
     /// With less than this free on the disk, commits are refused.
     pub disk_reserve_bytes: u64,
@@ -19,7 +20,12 @@ pub(super) struct Budget {
 
 impl Budget {
     pub fn block_cache_bytes(self) -> usize {
-        (self.memory_bytes / 3).max(MIB)
+        (self.memory_bytes / 4).max(MIB)
+    }
+
+    /// For the resident index and the cache of values, before what the owner adds.
+    pub fn cache_bytes(self) -> usize {
+        self.memory_bytes / 8
     }
 
     /// The size of a memtable. The owner makes its writes durable every few seconds, so a second
@@ -51,7 +57,7 @@ impl Budget {
         self.memtable_bytes() / 8
     }
 
-    /// The most that the collector moves while it keeps writes waiting.
+    /// The most that the collector moves in one step.
     pub fn collector_step_bytes(self) -> usize {
         (self.memory_bytes / 16).clamp(MIB / 4, 4 * MIB)
     }

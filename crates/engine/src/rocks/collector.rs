@@ -1,22 +1,24 @@
-//! When garbage is collected: a thread that takes the [`Writer`]'s steps between the owner's writes.
+//! When garbage is collected: a thread that takes the [`Mover`]'s steps beside the owner's writes.
 //!
 //! The sweep advances in proportion to what is written, which spreads its work evenly and bounds the
-//! garbage. It rests after each step for at least as long as that took, so a busy disk slows it
-//! down. If it falls too far behind, writes take steps themselves, which slows their owner.
+//! garbage. It rests only when it is not behind. If it falls too far behind, writes wait for it, which
+//! slows their owner.
 //!
 //! The same thread compacts the index's deletions, when they take too much memory or the disk is full.
 #![allow(clippy::disallowed_methods, reason = "it paces the real disk")]
 
+use std::path::Path;
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex};
 
 use super::index;
+use super::mover::Mover;
 use super::room::Room;
 use super::store::Disk;
 use super::turn;
-use super::writer::Writer;
-use crate::{Batch, EngineError, Result};
+use super::writer::{Ledger, Writer};
+use crate::{Batch, Result};
 
 /// The live bytes that the sweep passes over for each byte written. So a lap ends before the files
 /// have grown by a sixth of the data.
@@ -33,112 +35,129 @@ const IDLE_WAIT_MAX: Duration = Duration::from_secs(5);
 const COMPACTION_POLL: Duration = Duration::from_millis(20);
 
 pub(super) struct Collector {
-    state: Mutex<State>,
-    changed: Condvar,
+    writer: Writer,
+    /// Held for a whole step. A write takes it only when the collector is too far behind.
+    mover: Mutex<Mover>,
+    pace: Mutex<Pace>,
+    pace_changed: Condvar,
 }
 
-struct State {
-    /// The writer, or the error that ended it. After a failure, what it knows may differ from the
-    /// disk.
-    writer: Result<Writer>,
+struct Pace {
     /// How far the sweep is behind the writes.
     debt_bytes: u64,
+    /// Whether there has been a write since the last step began.
+    has_news: bool,
     is_collecting: bool,
 }
 
-impl State {
-    fn change<T>(&mut self, change: impl FnOnce(&mut Writer) -> Result<T>) -> Result<T> {
-        let writer = self.writer.as_mut().map_err(|error| error.clone())?;
-        change(writer).inspect_err(|error| self.writer = Err(error.clone()))
-    }
-
-    /// Says whether there was anything to do.
-    fn step(&mut self, disk: &Disk) -> Result<bool> {
-        let swept = self.change(|writer| writer.collect(disk))?;
-        self.debt_bytes = swept.map_or(0, |swept| self.debt_bytes.saturating_sub(swept));
-        Ok(swept.is_some())
-    }
-
-    fn is_urgent(&mut self, disk: &Disk) -> bool {
-        let space = self.change(|writer| writer.space(disk));
-        self.debt_bytes > 0
-            || disk.room().is_ok_and(Room::is_scarce)
-            || space.is_ok_and(|it| it.used as f64 > SPACE_RATIO_MAX * it.live as f64)
-    }
-}
-
 impl Collector {
-    /// A store that cannot be written has the reason in place of a writer.
-    pub fn new(writer: Result<Writer>, is_collecting: bool) -> Self {
-        let state = State { writer, debt_bytes: 0, is_collecting };
-        Self { state: Mutex::new(state), changed: Condvar::new() }
+    pub fn new(folder: &Path, ledger: Result<Ledger>, is_collecting: bool) -> Self {
+        Self {
+            writer: Writer::new(ledger),
+            mover: Mover::new(folder).into(),
+            pace: Pace { debt_bytes: 0, has_news: false, is_collecting }.into(),
+            pace_changed: Condvar::new(),
+        }
     }
 
     pub fn write(&self, disk: &Disk, batch: &dyn Batch, metadata: &[u8]) -> Result<()> {
-        let mut state = self.state.lock();
-        let written_bytes = state.change(|writer| writer.write(disk, batch, metadata))?;
-        if state.is_collecting {
-            let debt_max = state.change(|writer| writer.space(disk))?.live / DEBT_LAP_DIVISOR;
-            while state.debt_bytes > debt_max && state.step(disk)? {}
-            state.debt_bytes += SWEPT_FOR_EACH_WRITTEN * written_bytes;
-            self.changed.notify_one();
-            wait_for_tombstones(disk)?;
+        let written_bytes = self.or_fail(self.writer.write(disk, batch, metadata))?;
+        if !self.pace.lock().is_collecting {
+            return Ok(());
         }
-        Ok(())
+        while self.is_far_behind(disk)? {
+            let mut mover = self.mover.lock();
+            if !self.is_far_behind(disk)? || !self.step(disk, &mut mover)? {
+                break;
+            }
+        }
+        let mut pace = self.pace.lock();
+        pace.debt_bytes += SWEPT_FOR_EACH_WRITTEN * written_bytes;
+        pace.has_news = true;
+        drop(pace);
+        self.pace_changed.notify_one();
+        wait_for_tombstones(disk)
     }
 
     pub fn make_durable(&self, disk: &Disk) -> Result<()> {
-        self.state.lock().change(|writer| writer.make_durable(disk))
+        self.or_fail(self.writer.make_durable(disk))
+    }
+
+    /// The writes that the sweep has yet to make up for.
+    pub fn debt_bytes(&self) -> u64 {
+        self.pace.lock().debt_bytes / SWEPT_FOR_EACH_WRITTEN
     }
 
     /// The collector's thread. A failure ends it, and the owner's next write reports that.
     pub fn run(&self, disk: &Disk) {
-        let (mut state, mut last_table) = (self.state.lock(), String::new());
-        while state.is_collecting {
+        let mut last_table = String::new();
+        while self.pace.lock().is_collecting {
             let began = Instant::now();
-            let Ok(has_swept) = state.step(disk) else { return };
+            let Ok(has_swept) = self.step(disk, &mut self.mover.lock()) else { return };
             let is_due = disk.tombstones.are_over_budget() || disk.room().is_ok_and(Room::is_full);
             // What goes wrong here does no harm, and RocksDB's own compactions will report it.
-            let compact = || compact_deletions(disk, &mut last_table) == Ok(true);
-            if (is_due && MutexGuard::unlocked(&mut state, compact)) || has_swept {
-                self.rest(&mut state, disk, began.elapsed());
-            } else {
-                self.wait_for_work(&mut state);
+            let has_compacted = is_due && compact_deletions(disk, &mut last_table) == Ok(true);
+            if !has_swept && !has_compacted {
+                self.wait_for_work();
+            } else if !self.is_urgent(disk) {
+                let rest = REST_MAX.min(began.elapsed() * IDLE_REST_FACTOR);
+                self.wait(rest, |pace| pace.debt_bytes > 0);
             }
-        }
-    }
-
-    fn wait_for_work(&self, state: &mut MutexGuard<State>) {
-        let deadline = Instant::now() + IDLE_WAIT_MAX;
-        while state.writer.as_ref().is_ok_and(|writer| writer.turn.is_awaited()) {
-            if !self.changed.wait_for(state, turn::POLL).timed_out()
-                || Instant::now() >= deadline
-                || state.writer.as_mut().is_ok_and(|writer| writer.turn.take())
-            {
-                return;
-            }
-        }
-        if state.is_collecting {
-            _ = self.changed.wait_until(state, deadline);
         }
     }
 
     /// Ends [`Self::run`] after its present step.
     pub fn stop(&self) {
-        let mut state = self.state.lock();
-        (state.writer, state.is_collecting) = (Err(EngineError::Closed), false);
-        self.changed.notify_one();
+        self.pace.lock().is_collecting = false;
+        self.pace_changed.notify_one();
     }
 
-    fn rest(&self, state: &mut MutexGuard<State>, disk: &Disk, step_took: Duration) {
-        let began = Instant::now();
-        while state.is_collecting {
-            let factor = if state.is_urgent(disk) { 1 } else { IDLE_REST_FACTOR };
-            if self.changed.wait_until(state, began + REST_MAX.min(step_took * factor)).timed_out()
+    fn or_fail<T>(&self, outcome: Result<T>) -> Result<T> {
+        outcome.inspect_err(|error| self.writer.fail(error))
+    }
+
+    /// Says whether there was anything to do.
+    fn step(&self, disk: &Disk, mover: &mut Mover) -> Result<bool> {
+        self.writer.with_ledger(|_| Ok(()))?;
+        self.pace.lock().has_news = false;
+        let swept = self.or_fail(mover.step(disk, &self.writer))?;
+        let mut pace = self.pace.lock();
+        pace.debt_bytes = swept.map_or(0, |swept| pace.debt_bytes.saturating_sub(swept));
+        Ok(swept.is_some())
+    }
+
+    fn is_far_behind(&self, disk: &Disk) -> Result<bool> {
+        let debt_bytes = self.pace.lock().debt_bytes;
+        self.writer.with_ledger(|ledger| {
+            let overwritten_bytes = ledger.overwritten.as_ref().map_or(0, |it| it.bytes());
+            Ok(debt_bytes > ledger.space(disk)?.live / DEBT_LAP_DIVISOR
+                || overwritten_bytes > disk.budget.collector_step_bytes())
+        })
+    }
+
+    fn is_urgent(&self, disk: &Disk) -> bool {
+        let space = self.writer.with_ledger(|ledger| ledger.space(disk));
+        disk.room().is_ok_and(Room::is_scarce)
+            || space.is_ok_and(|it| it.used as f64 > SPACE_RATIO_MAX * it.live as f64)
+    }
+
+    fn wait_for_work(&self) {
+        let deadline = Instant::now() + IDLE_WAIT_MAX;
+        while self.mover.lock().turn.is_awaited() {
+            if self.wait(turn::POLL, |pace| pace.has_news)
+                || Instant::now() >= deadline
+                || self.mover.lock().turn.take()
             {
                 return;
             }
         }
+        self.wait(deadline.saturating_duration_since(Instant::now()), |pace| pace.has_news);
+    }
+
+    /// Says whether `is_due`, or the collector's end, came before `timeout`.
+    fn wait(&self, timeout: Duration, is_due: impl Fn(&Pace) -> bool) -> bool {
+        let goes_on = |pace: &mut Pace| pace.is_collecting && !is_due(pace);
+        !self.pace_changed.wait_while_for(&mut self.pace.lock(), goes_on, timeout).timed_out()
     }
 }
 

@@ -1,28 +1,32 @@
 //! The real engine: RocksDB as an index, with large values in files of their own.
 //!
 //! A log-structured tree rewrites each byte five to ten times, and most bytes are in large values.
-//! Without those it is a fifteenth of Quillbox's size. It then fits in the kernel's cache, and a
-//! cold read costs at most one request to the disk.
+//! Without those it is a fifteenth of Quillbox's size. As much of it as fits is [`resident`] in memory, and a cold
+//! read of that costs one request to the disk.
 //!
 //! ```text
-//!  this module: threads ─▶  slot  ─▶ store ─▶ reads ────────────────────┬─▶ index (RocksDB)
-//!                                      └────▶ collector ─▶ writer ──────┴─▶ values
-//!                                             (when)        ├ usage: how much of each file is live
-//!                                                           └ sweep: which files to empty
+//!  this module ─▶ slot ─▶ store ─▶ reads ─────────────────────────┬─▶ resident ─▶ index (RocksDB)
+//!                           └────▶ collector ─▶ mover ─▶ writer ──┴─▶ values
+//!                                  (when)       (a step)  ├ usage: how much of each file is live
+//!                                                         └ sweep: which files to empty
 //! ```
 //!
 //! [`writer`] has the rules that make a crash safe, [`inspection`] and [`sectors`] find damage, and
 //! [`room`] and [`turn`] keep collectors from filling the disk.
 
+mod appends;
 mod budget;
 mod claim;
 mod collector;
+mod compactions;
 mod deleter;
 mod footprint;
-mod hit_rate;
 mod index;
 mod inspection;
 mod manifest;
+mod mover;
+mod reads;
+mod resident;
 mod room;
 mod sectors;
 mod set_aside;
@@ -33,21 +37,24 @@ mod turn;
 mod usage;
 mod writer;
 
+use std::cell::RefCell;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use rust_rocksdb::{ErrorKind, ReadOptions, ReadTier};
+use rust_rocksdb::ErrorKind;
 
 use self::budget::Budget;
 pub use self::footprint::Footprint;
-use self::hit_rate::HitRate;
+use self::reads::{Answer, Located};
+use self::resident::Cursor;
 use self::slot::Slot;
-use self::store::Store;
+use self::store::{Disk, Store};
 use crate::custody::folders::path_of;
 use crate::pool::Pool;
+use crate::values::Reader;
 use crate::{
     Batch, Cached, Direction, Engine, EngineError, Folders, Limit, Pending, Place, Result, Rows,
     Visitor,
@@ -59,8 +66,8 @@ pub struct RocksEngine {
     urgent_readers: Arc<Pool>,
     /// One thread, so that opening waits for a write that its caller has given up on.
     writer: Arc<Pool>,
-    cache_only: ReadOptions,
-    hit_rate: HitRate,
+    value_reader: Reader,
+    cursor: RefCell<Cursor>,
 }
 
 impl RocksEngine {
@@ -86,8 +93,8 @@ impl RocksEngine {
             readers: Arc::new(Pool::new("engine-read", budget.reader_threads())),
             urgent_readers: Arc::new(Pool::new("engine-urgent", budget.reader_threads())),
             writer: Arc::new(Pool::new("engine-write", 1)),
-            cache_only: index::read_options(ReadTier::BlockCache),
-            hit_rate: HitRate::default(),
+            value_reader: Reader::default(),
+            cursor: RefCell::default(),
         }
     }
 
@@ -100,8 +107,8 @@ impl RocksEngine {
             readers: live.readers.clone(),
             urgent_readers: live.urgent_readers.clone(),
             writer: live.writer.clone(),
-            cache_only: index::read_options(ReadTier::BlockCache),
-            hit_rate: HitRate::default(),
+            value_reader: live.value_reader.clone(),
+            cursor: RefCell::default(),
         };
         Folders::new(
             root,
@@ -120,16 +127,40 @@ impl RocksEngine {
         job: impl FnOnce(&Store) -> Result<T> + Send + 'static,
     ) -> Pending<T> {
         let slot = self.own.clone();
-        pool.run(move || job(slot.store.read().as_ref().ok_or(EngineError::Closed)?))
+        pool.run(move || slot.run(job))
     }
 
-    fn run_inline<T>(&self, job: impl FnOnce(&Store) -> Result<Cached<T>>) -> Result<Cached<T>> {
-        let store = self.own.store.try_read().ok_or(EngineError::Closed)?;
-        let store = store.as_ref().ok_or(EngineError::Closed)?;
-        if !self.hit_rate.is_worth_trying() {
-            return Ok(Cached::Cold);
-        }
-        job(store).inspect(|found| self.hit_rate.record(found))
+    fn run_inline<T>(&self, job: impl FnOnce(&Disk, &mut Cursor) -> Result<T>) -> Result<T> {
+        self.if_open(|store| match self.cursor.try_borrow_mut() {
+            Ok(mut cursor) => job(store.disk(), &mut cursor),
+            // A scan's visitor is reading too.
+            Err(_) => job(store.disk(), &mut Cursor::default()),
+        })
+        .unwrap_or(Err(EngineError::Closed))
+    }
+
+    fn if_open<T>(&self, look: impl FnOnce(&Store) -> T) -> Option<T> {
+        self.own.store.try_read()?.as_ref().map(look)
+    }
+
+    /// Reads the values that the event loop has `located`. Otherwise a thread runs `whole_read`, as it does
+    /// after an error of the disk, to tell whether that is a bad sector.
+    fn finish_read<T: Answer>(
+        &self,
+        located: Result<Option<Located<T>>>,
+        whole_read: impl FnOnce(&Store) -> Result<T> + Send + 'static,
+    ) -> Pending<T> {
+        let Ok(Some(Located { mut answer, reads, .. })) = located else {
+            return self.run(&self.readers, whole_read);
+        };
+        let (reader, threads, own) =
+            (self.value_reader.clone(), self.readers.clone(), self.own.clone());
+        Box::pin(async move {
+            match reader.run(reads, |slot, value| answer.fill(slot, value)).await {
+                Ok(()) => Ok(answer),
+                Err(_) => threads.run(move || own.run(whole_read)).await,
+            }
+        })
     }
 }
 
@@ -148,15 +179,16 @@ impl Engine for RocksEngine {
     }
 
     fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>> {
-        self.run_inline(|store| store.get_cached(&self.cache_only, key, value))
+        self.run_inline(|disk, cursor| disk.get_cached(key, cursor, value))
     }
 
     fn get(&self, keys: Vec<Vec<u8>>) -> Pending<Vec<Option<Vec<u8>>>> {
-        self.run(&self.readers, move |store| store.get(&keys))
+        let located = self.run_inline(|disk, cursor| disk.locate_keys(&keys, cursor));
+        self.finish_read(located, move |store| store.disk().get(&keys))
     }
 
     fn get_urgently(&self, keys: Vec<Vec<u8>>) -> Pending<Vec<Option<Vec<u8>>>> {
-        self.run(&self.urgent_readers, move |store| store.get(&keys))
+        self.run(&self.urgent_readers, move |store| store.disk().get(&keys))
     }
 
     fn scan_cached(
@@ -165,12 +197,24 @@ impl Engine for RocksEngine {
         direction: Direction,
         visit: Visitor,
     ) -> Result<Cached<()>> {
-        self.run_inline(|store| store.scan_cached(range, direction, visit))
+        self.run_inline(|disk, cursor| disk.scan_cached(range, direction, cursor, visit))
+    }
+
+    fn copy_cached(
+        &self,
+        range: Range<&[u8]>,
+        rows: &mut Rows,
+        limit: Limit,
+    ) -> Result<Cached<()>> {
+        let push = |key: &[u8], value: &[u8]| rows.push(key, value, limit);
+        self.run_inline(|disk, cursor| disk.scan_cached(range, Direction::Forward, cursor, push))
     }
 
     fn scan(&self, range: Range<&[u8]>, direction: Direction, limit: Limit) -> Pending<Rows> {
+        let located = self
+            .run_inline(|disk, cursor| disk.locate_rows(range.clone(), direction, limit, cursor));
         let (begin, end) = (range.start.to_vec(), range.end.to_vec());
-        self.run(&self.readers, move |store| store.scan(&begin..&end, direction, limit))
+        self.finish_read(located, move |store| store.disk().scan(&begin..&end, direction, limit))
     }
 
     fn write(&self, batch: Arc<dyn Batch>, metadata: Vec<u8>) -> Pending<()> {
@@ -181,11 +225,16 @@ impl Engine for RocksEngine {
         self.run(&self.writer, Store::make_durable)
     }
 
+    fn set_cache_bytes(&self, bytes: usize) {
+        self.own.cache_bytes.store(bytes, Relaxed);
+    }
+
     fn promised_bytes(&self) -> u64 {
-        let store = self.own.store.try_read();
-        store
-            .and_then(|store| Some(store.as_ref()?.disk().promised_bytes.load(Relaxed)))
-            .unwrap_or(0)
+        self.if_open(|store| store.disk().promised_bytes.load(Relaxed)).unwrap_or(0)
+    }
+
+    fn debt_bytes(&self) -> u64 {
+        self.if_open(Store::debt_bytes).unwrap_or(0)
     }
 }
 

@@ -1,27 +1,37 @@
 //! The folder of one store, which may be open.
 
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::RwLock;
 
 use super::budget::Budget;
 use super::sectors;
 use super::store::{Condition, Store};
-use crate::Result;
 use crate::custody::folders;
+use crate::{EngineError, Result};
 
 pub(super) struct Slot {
     pub path: PathBuf,
     condition: Condition,
     budget: Budget,
     tidy: fn(),
+    /// See [`crate::Engine::set_cache_bytes`].
+    pub cache_bytes: AtomicUsize,
     /// Locked for writing only to open and close.
     pub store: RwLock<Option<Store>>,
 }
 
 impl Slot {
     pub fn live(path: PathBuf, budget: Budget, tidy: fn()) -> Self {
-        Self { path, condition: Condition::Sound, budget, tidy, store: RwLock::default() }
+        Self {
+            path,
+            condition: Condition::Sound,
+            budget,
+            tidy,
+            cache_bytes: 0.into(),
+            store: RwLock::default(),
+        }
     }
 
     /// The slot of a damaged store beside this one. All `sharers` together get a quarter of the memory.
@@ -41,8 +51,16 @@ impl Slot {
             }
             Condition::Damaged => attempt()?,
         };
+        store.disk().divide_cache(self.cache_bytes.load(Relaxed));
         *open = Some(store);
         Ok(metadata)
+    }
+
+    /// Runs a job that may block, and may add leaves to the resident index.
+    pub fn run<T>(&self, job: impl FnOnce(&Store) -> Result<T>) -> Result<T> {
+        let store = self.store.read();
+        let store = store.as_ref().ok_or(EngineError::Closed)?;
+        job(store).inspect(|_| store.disk().divide_cache(self.cache_bytes.load(Relaxed)))
     }
 
     pub fn close(&self) {

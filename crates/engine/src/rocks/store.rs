@@ -1,31 +1,27 @@
-//! One open store, with calls that block: the index, the value files, and reads that join the two.
-#![allow(clippy::disallowed_methods, reason = "it times real scans")]
+//! One open store, with calls that block: the index, the value files, and their caches.
 
-use std::ops::{ControlFlow, Range};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant};
 
+use rust_rocksdb::DB;
 use rust_rocksdb::event_listener::{CompactionJobInfo, EventListener, FlushJobInfo};
-use rust_rocksdb::{DB, ErrorKind, ReadOptions, ReadTier};
 
 use super::budget::Budget;
 use super::collector::Collector;
 use super::deleter::Deleter;
-use super::index::{self, Entry, METADATA_KEY, Tombstones};
+use super::index::{self, METADATA_KEY, Tombstones};
+use super::resident::Resident;
 use super::room::Room;
-use super::writer::Writer;
+use super::writer::Ledger;
 use super::{inspection, sectors, set_aside};
 use crate::files::RealFolder;
-use crate::values::{Pointer, Reads, ValueFiles};
-use crate::{Batch, Cached, Direction, EngineError, Limit, Result, Rows, Visitor};
+use crate::values::ValueFiles;
+use crate::{Batch, EngineError, Result};
 
-/// A cached scan runs on the event loop, which counts only the rows that it is shown. So it turns
-/// cold at a run of this many deleted keys, or once shorter runs have taken this long.
-const SKIPPED_INLINE_MAX: u64 = 1024;
-const INLINE_TIME_MAX: Duration = Duration::from_millis(5);
+/// Values keep this part of the cache's memory, however large the index is.
+const VALUES_DIVISOR: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Condition {
@@ -44,7 +40,10 @@ pub(super) struct Store {
 pub(super) struct Disk {
     pub db: DB,
     pub path: PathBuf,
+    pub resident: Resident,
     pub values: ValueFiles,
+    /// The number for the next value file.
+    pub next_file: AtomicU64,
     pub tombstones: Tombstones,
     pub deleter: Deleter,
     pub budget: Budget,
@@ -98,27 +97,17 @@ impl Store {
             inspection::note_durable(path, index::count_of_changes(&db)?);
         }
         let metadata = db.get(METADATA_KEY)?;
-        let (values, tombstones) =
-            (ValueFiles::open(RealFolder::new(path))?, Tombstones::count(&db, budget)?);
-        let disk = Disk {
-            db,
-            path: path.into(),
-            values,
-            tombstones,
-            deleter,
-            budget,
-            condition,
-            flushed_sequence,
-            promised_bytes: 0.into(),
-        };
-        let writer = match condition {
+        let resident = if is_blank { Resident::of_empty_index() } else { Resident::default() };
+        let disk =
+            Disk { resident, flushed_sequence, ..Disk::new(db, deleter, path, budget, condition)? };
+        let ledger = match condition {
             // Recover on a full disk too: the leftovers of a failed write may be what has filled
             // it.
-            Condition::Sound if may_delete.is_ok() => Writer::recover(&disk)?,
-            _ => Writer::without_checks(&disk)?,
+            Condition::Sound if may_delete.is_ok() => Ledger::recover(&disk)?,
+            _ => Ledger::without_checks(&disk)?,
         };
-        let writer = if is_full { Err(EngineError::DiskFull) } else { Ok(writer) };
-        let shared = Arc::new((disk, Collector::new(writer, condition == Condition::Sound)));
+        let ledger = if is_full { Err(EngineError::DiskFull) } else { Ok(ledger) };
+        let shared = Arc::new((disk, Collector::new(path, ledger, condition == Condition::Sound)));
         let (thread, own) = (std::thread::Builder::new(), shared.clone());
         let collecting = thread.name("engine-collect".into()).spawn(move || own.1.run(&own.0))?;
         Ok((Self { shared, collecting: Some(collecting) }, metadata))
@@ -136,103 +125,8 @@ impl Store {
         flushed.map_err(|error| disk.explain_failed_write(error))
     }
 
-    /// A get that `options` keep to the block cache.
-    pub fn get_cached(
-        &self,
-        options: &ReadOptions,
-        key: &[u8],
-        value: &mut Vec<u8>,
-    ) -> Result<Cached<bool>> {
-        if self.disk().tombstones.are_slow_to_sort() {
-            return Ok(Cached::Cold);
-        }
-        let stored = match self.disk().db.get_pinned_opt(key, options) {
-            Err(error) if error.kind() == ErrorKind::Incomplete => return Ok(Cached::Cold),
-            stored => stored?,
-        };
-        match stored.as_deref().map(Entry::decode).transpose()? {
-            Some(Entry::Pointer(_)) => return Ok(Cached::Cold),
-            Some(Entry::Inline(found)) => value.extend_from_slice(found),
-            None => {}
-        }
-        Ok(Cached::Hit(stored.is_some()))
-    }
-
-    pub fn scan_cached(
-        &self,
-        range: Range<&[u8]>,
-        direction: Direction,
-        visit: Visitor,
-    ) -> Result<Cached<()>> {
-        if self.disk().tombstones.are_slow_to_walk() {
-            return Ok(Cached::Cold);
-        }
-        let mut options = index::read_options(ReadTier::BlockCache);
-        options.set_max_skippable_internal_keys(SKIPPED_INLINE_MAX);
-        let (began, mut rows, mut is_cut_short) = (Instant::now(), 0u32, false);
-        let is_complete =
-            index::scan(&self.disk().db, options, range, direction, |key, stored| {
-                rows += 1;
-                let is_late = rows.is_multiple_of(16) && began.elapsed() > INLINE_TIME_MAX;
-                match Entry::decode(stored)? {
-                    Entry::Inline(value) if !is_late => return Ok(visit(key, value)),
-                    _ => is_cut_short = true,
-                }
-                Ok(ControlFlow::Break(()))
-            })?;
-        Ok(if is_complete && !is_cut_short { Cached::Hit(()) } else { Cached::Cold })
-    }
-
-    pub fn get(&self, keys: &[Vec<u8>]) -> Result<Vec<Option<Vec<u8>>>> {
-        self.disk().read(|| self.get_once(keys))
-    }
-
-    pub fn scan(&self, range: Range<&[u8]>, direction: Direction, limit: Limit) -> Result<Rows> {
-        self.disk().read(|| self.scan_once(range.clone(), direction, limit))
-    }
-
-    fn get_once(&self, keys: &[Vec<u8>]) -> Result<Vec<Option<Vec<u8>>>> {
-        let disk = self.disk();
-        let (mut values, reads) = disk.look_up(|wanted| {
-            // Neighbouring keys share the search for their blocks, which costs a lone key more.
-            let found = match keys {
-                [key] => vec![disk.db.get_pinned(key)],
-                _ => disk.db.batched_multi_get_pinned(keys, false),
-            };
-            let mut values = Vec::with_capacity(keys.len());
-            for (key, stored) in keys.iter().zip(found) {
-                values.push(match stored?.as_deref().map(Entry::decode).transpose()? {
-                    Some(Entry::Inline(value)) => Some(value.to_vec()),
-                    Some(Entry::Pointer(pointer)) => {
-                        wanted(values.len(), key, pointer);
-                        None
-                    }
-                    None => None,
-                });
-            }
-            Ok(values)
-        })?;
-        reads.run(|slot, value| values[slot] = Some(value.to_vec()))?;
-        Ok(values)
-    }
-
-    fn scan_once(&self, range: Range<&[u8]>, direction: Direction, limit: Limit) -> Result<Rows> {
-        let disk = self.disk();
-        let (mut rows, reads) = disk.look_up(|wanted| {
-            let (options, mut rows) = (index::read_options(ReadTier::All), Rows::default());
-            index::scan(&disk.db, options, range.clone(), direction, |key, stored| {
-                Ok(match Entry::decode(stored)? {
-                    Entry::Inline(value) => rows.push(key, value, limit),
-                    Entry::Pointer(pointer) => {
-                        wanted(rows.len(), key, pointer);
-                        rows.push_blank(key, pointer.bytes, limit)
-                    }
-                })
-            })?;
-            Ok(rows)
-        })?;
-        reads.run(|slot, value| rows.value_mut(slot).copy_from_slice(value))?;
-        Ok(rows)
+    pub fn debt_bytes(&self) -> u64 {
+        self.shared.1.debt_bytes()
     }
 
     pub fn disk(&self) -> &Disk {
@@ -248,10 +142,29 @@ impl Drop for Store {
     }
 }
 
-/// Is told each pointer that a search of the index meets, with a slot for its value and its key.
-type Wanted<'a> = &'a mut dyn FnMut(usize, &[u8], Pointer);
-
 impl Disk {
+    pub fn new(
+        db: DB,
+        deleter: Deleter,
+        path: &Path,
+        budget: Budget,
+        condition: Condition,
+    ) -> Result<Self> {
+        Ok(Self {
+            path: path.into(),
+            resident: Resident::default(),
+            values: ValueFiles::open(RealFolder::new(path))?,
+            next_file: 0.into(),
+            tombstones: Tombstones::count(&db, budget)?,
+            deleter,
+            db,
+            budget,
+            condition,
+            flushed_sequence: Arc::default(),
+            promised_bytes: 0.into(),
+        })
+    }
+
     pub fn folder(&self) -> &Path {
         &self.path
     }
@@ -276,20 +189,14 @@ impl Disk {
         Room::measure(self.folder(), self.budget.disk_reserve_bytes, promised)
     }
 
-    /// Runs `search`, and keeps hold of the files that it wants. The collector may have removed one
-    /// since the search began, and then a new search finds where the value has gone.
-    fn look_up<T>(&self, mut search: impl FnMut(Wanted) -> Result<T>) -> Result<(T, Reads)> {
-        let mut missed_before = None;
-        loop {
-            let (mut reads, mut missed) = (Reads::default(), None);
-            let found = search(&mut |slot, key, pointer| match self.values.get(pointer.file) {
-                Some(file) => reads.add(slot, key, pointer, file),
-                None => missed = Some(pointer.file),
-            })?;
-            let Some(file) = missed else { return Ok((found, reads)) };
-            if missed_before.replace(file) == Some(file) {
-                return Err(EngineError::Corrupt(format!("value file {file} is missing")));
-            }
+    /// Divides the cache's memory, with `added_bytes` from the owner. The index comes first, since a byte of
+    /// it spares more reads than a byte of a value does.
+    pub fn divide_cache(&self, added_bytes: usize) {
+        // In a damaged store, loading a leaf could meet a bad block that the read itself would not.
+        if self.condition == Condition::Sound {
+            let bytes = self.budget.cache_bytes() + added_bytes;
+            self.resident.set_capacity(bytes - bytes / VALUES_DIVISOR);
+            self.values.cache().set_capacity(bytes.saturating_sub(self.resident.bytes()));
         }
     }
 }

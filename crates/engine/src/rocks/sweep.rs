@@ -15,7 +15,7 @@ use rust_rocksdb::DB;
 
 use super::index::{Changes, SWEEP_KEY};
 use super::room::Room;
-use super::usage::{Position, Usage, short_end};
+use super::usage::{FileUsage, Position, Usage, short_end};
 use crate::Result;
 use crate::values::FileNumber;
 
@@ -56,16 +56,15 @@ impl Sweep {
     ///
     /// A store keeps no more garbage than its disk has room above the reserve. That goes only for
     /// files in which something has died, since moving the others would never end.
-    pub fn choose_victims(
+    pub fn choose_victims<'a>(
         &self,
-        usage: &mut Usage,
+        files: impl Iterator<Item = (&'a FileNumber, &'a mut FileUsage)>,
         live_bytes: u64,
         garbage_min: u64,
         room: Room,
         changes: &mut Changes,
     ) {
-        let (victims, mut others): (Vec<_>, Vec<_>) =
-            usage.files.iter_mut().partition(|(_, file)| file.is_victim());
+        let (victims, mut others): (Vec<_>, Vec<_>) = files.partition(|(_, file)| file.is_victim());
         let mut to_move: u64 = victims.iter().map(|(_, file)| file.live_bytes()).sum();
         let mut garbage: u64 = others.iter().map(|(_, file)| file.garbage_bytes()).sum();
         let garbage_max = (live_bytes as f64 * GARBAGE_SHARE_MAX) as u64 + garbage_min;
@@ -103,16 +102,15 @@ impl Sweep {
     }
 
     /// Goes on to `key`, or to the start of the next lap. All of [`Self::ahead`] before that must
-    /// have been swept. Returns the files that are now empty.
-    pub fn advance(
-        &mut self,
-        key: Option<Vec<u8>>,
-        usage: &Usage,
-        changes: &mut Changes,
-    ) -> Vec<FileNumber> {
+    /// have been swept.
+    pub fn advance(&mut self, key: Option<Vec<u8>>, changes: &mut Changes) {
         let lap = self.position.0;
         self.position = key.map_or((lap + 1, Vec::new()), |key| (lap, key));
         changes.put_own(SWEEP_KEY, &self.position);
+    }
+
+    /// The victims whose keys it has all passed.
+    pub fn empty_files(&self, usage: &Usage) -> Vec<FileNumber> {
         let is_passed = |empty_at: &Position| *empty_at <= self.position;
         let empty =
             usage.files.iter().filter(|(_, it)| it.empty_at.as_ref().is_some_and(is_passed));

@@ -14,10 +14,11 @@ use std::hash::{BuildHasher, RandomState};
 use std::ops::Bound::{Included, Unbounded};
 use std::ops::{ControlFlow, Range};
 
-use rust_rocksdb::{DB, ReadTier};
+use rust_rocksdb::{DB, ReadOptions};
 use twox_hash::XxHash3_64;
 
-use super::index::{self, Changes, FILE_PREFIX, SAMPLE_PREFIX, Tombstones};
+use super::index::{self, Changes, FILE_PREFIX, SAMPLE_PREFIX};
+use super::store::Disk;
 use crate::values::{FileNumber, Pointer};
 use crate::{Direction, EngineError, Result};
 
@@ -156,8 +157,7 @@ impl Usage {
     /// It must come before any other change to `range` in `changes`, since it asks the index.
     pub fn on_clear(
         &mut self,
-        db: &DB,
-        tombstones: &Tombstones,
+        Disk { db, resident, tombstones, .. }: &Disk,
         range: Range<&[u8]>,
         changes: &mut Changes,
     ) -> Result<()> {
@@ -165,8 +165,8 @@ impl Usage {
             return Ok(());
         }
         let [start, end] = [range.start, range.end].map(|key| [SAMPLE_PREFIX, key].concat());
-        tombstones.clear(db, &start..&end, changes);
-        let options = index::read_options(ReadTier::All);
+        tombstones.clear(db, resident, &start..&end, changes);
+        let options = ReadOptions::default();
         let forget = |row: &[u8], _: &[u8]| {
             self.forget_sample(&row[SAMPLE_PREFIX.len()..]);
             Ok(ControlFlow::Continue(()))
@@ -205,9 +205,9 @@ impl Usage {
         self.unsampled = Range::default();
     }
 
-    /// Notes that a file is durable up to `bytes`.
+    /// Notes that a file is durable up to `bytes`. What [`Self::on_append`] has not heard of is garbage.
     pub fn on_sync(&mut self, number: FileNumber, bytes: u64, changes: &mut Changes) {
-        let file = self.files.get_mut(&number).expect("something was appended");
+        let file = self.files.entry(number).or_default();
         file.bytes = bytes;
         file.store(number, changes);
     }

@@ -19,7 +19,7 @@ mod tombstones;
 use std::ops::{ControlFlow, Range};
 
 pub(super) use options::{FLUSHES_IN_A_MERGE, options};
-use rust_rocksdb::{DB, ErrorKind, ReadOptions, ReadTier, WriteBatch, WriteOptions, properties};
+use rust_rocksdb::{DB, ErrorKind, ReadOptions, WriteBatch, WriteOptions, properties};
 pub(super) use tombstones::Tombstones;
 
 use super::budget::Budget;
@@ -59,7 +59,8 @@ impl<'a> Entry<'a> {
         }
     }
 
-    fn encode(self, out: &mut Vec<u8>) {
+    pub fn encode(self, out: &mut Vec<u8>) -> &[u8] {
+        out.clear();
         match self {
             Self::Inline([]) => {}
             Self::Inline(value) => {
@@ -68,11 +69,15 @@ impl<'a> Entry<'a> {
             }
             Self::Pointer(Pointer { file, offset, bytes }) => {
                 out.push(POINTER);
-                postcard::to_io(&(file, offset, bytes), out).expect("a Vec takes any write");
+                postcard::to_io(&(file, offset, bytes), &mut *out).expect("a Vec takes any write");
             }
         }
+        out
     }
 }
+
+/// A key and its new entry, or `None` to delete it.
+pub(super) type Edit<'a> = (&'a [u8], Option<Entry<'a>>);
 
 /// Changes that the index is to take atomically.
 #[derive(Default)]
@@ -82,10 +87,11 @@ pub(super) struct Changes {
 }
 
 impl Changes {
-    pub fn put(&mut self, key: &[u8], entry: Entry) {
-        self.encoded.clear();
-        entry.encode(&mut self.encoded);
-        self.batch.put(key, &self.encoded);
+    pub fn edit(&mut self, (key, entry): Edit) {
+        match entry {
+            Some(entry) => self.batch.put(key, entry.encode(&mut self.encoded)),
+            None => self.batch.delete(key),
+        }
     }
 
     /// For the engine's own rows, from [`KEY_END`] on.
@@ -102,14 +108,8 @@ impl Changes {
     }
 }
 
-pub(super) fn read_options(tier: ReadTier) -> ReadOptions {
-    let mut options = ReadOptions::default();
-    options.set_read_tier(tier);
-    options
-}
-
 /// Visits the rows of `range` as they are stored. Says whether it got to the end or was stopped,
-/// rather than meeting a block that `options` do not let it read.
+/// rather than meeting more deleted keys than `options` allow.
 pub(super) fn scan(
     db: &DB,
     mut options: ReadOptions,
@@ -147,7 +147,7 @@ pub(super) fn scan_prefix(
     *end.last_mut().expect("the prefix ends in a letter") += 1;
     let visit =
         |key: &[u8], stored: &[u8]| visit(&key[prefix.len()..], stored).map(ControlFlow::Continue);
-    scan(db, read_options(ReadTier::All), prefix..&end, Direction::Forward, visit).map(drop)
+    scan(db, ReadOptions::default(), prefix..&end, Direction::Forward, visit).map(drop)
 }
 
 /// How many times the index has been changed. Older releases did not count.

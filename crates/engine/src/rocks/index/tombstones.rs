@@ -10,19 +10,19 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use rust_rocksdb::compaction::CompactionOptions;
-use rust_rocksdb::{DB, LiveFile, ReadTier};
+use rust_rocksdb::{DB, LiveFile, ReadOptions};
 
-use super::{Changes, read_options, scan, total_of_tables};
+use super::{Changes, scan, total_of_tables};
 use crate::rocks::budget::Budget;
-use crate::{Direction, Limit, Result, Rows};
+use crate::rocks::resident::{Cursor, Resident};
+use crate::{Cached, Direction, Limit, Result, Rows};
 
 const FEW_KEYS: usize = 16;
 const FEW_KEYS_AMONG_MANY_TOMBSTONES: usize = 4096;
 /// What a tombstone takes in memory, apart from two copies of its bounds.
 const TOMBSTONE_BYTES: usize = 256;
-/// The event loop has time to sort so many, or to walk so many that are sorted.
-const SORTED_INLINE_MAX: usize = 1 << 10;
-const WALKED_INLINE_MAX: usize = 16 << 10;
+/// A read has time to sort so many.
+const UNSORTED_MAX: usize = 1 << 10;
 const LAST_LEVEL: i32 = 6;
 const COMPACTION_POLL: Duration = Duration::from_millis(50);
 const COMPACTION_POLLS: u32 = 20;
@@ -31,8 +31,8 @@ const COMPACTION_POLLS: u32 = 20;
 pub struct Tombstones {
     budget: Budget,
     in_tables: AtomicUsize,
-    /// Those since the last flush that was asked for.
-    unflushed: AtomicUsize,
+    /// How many had been written at the last flush that was asked for.
+    flushed: AtomicUsize,
     /// The number and the bounds' bytes of all that were written since the store was opened.
     written: AtomicUsize,
     written_bytes: AtomicUsize,
@@ -40,36 +40,30 @@ pub struct Tombstones {
 
 impl Tombstones {
     pub fn count(db: &DB, budget: Budget) -> Result<Self> {
-        let (in_tables, unflushed, written, written_bytes) = Default::default();
-        let tombstones = Self { budget, in_tables, unflushed, written, written_bytes };
+        let (in_tables, flushed, written, written_bytes) = Default::default();
+        let tombstones = Self { budget, in_tables, flushed, written, written_bytes };
         tombstones.count_tables(db).map(|()| tombstones)
     }
 
     /// Adds the clear of a non-empty range to `changes`. It may wait for the disk.
-    pub fn clear(&self, db: &DB, range: Range<&[u8]>, changes: &mut Changes) {
+    pub fn clear(&self, db: &DB, resident: &Resident, range: Range<&[u8]>, changes: &mut Changes) {
         if range.end.strip_suffix(&[0]) == Some(range.start) {
             return changes.batch.delete(range.start);
         }
         let few = if self.are_over_budget() { FEW_KEYS_AMONG_MANY_TOMBSTONES } else { FEW_KEYS };
         // The deletes take memory too.
         let bytes = self.budget.deletes_bytes().saturating_sub(changes.batch.size_in_bytes());
-        if let Some(keys) = keys_within(db, range.clone(), Limit { rows: few, bytes }) {
+        if let Some(keys) = keys_within(db, resident, range.clone(), Limit { rows: few, bytes }) {
             return keys.iter().for_each(|(key, _)| changes.batch.delete(key));
         }
         changes.batch.delete_range(range.start, range.end);
-        self.unflushed.fetch_add(1, Relaxed);
         self.written.fetch_add(1, Relaxed);
         self.written_bytes.fetch_add(range.start.len() + range.end.len(), Relaxed);
     }
 
-    /// Whether any read would take too long for the event loop. A flush ends that.
+    /// Whether the first read after each write would take too long. A flush ends that.
     pub fn are_slow_to_sort(&self) -> bool {
-        self.unflushed.load(Relaxed) > SORTED_INLINE_MAX
-    }
-
-    /// Whether a scan might take too long for the event loop.
-    pub fn are_slow_to_walk(&self) -> bool {
-        self.are_slow_to_sort() || self.in_tables.load(Relaxed) > WALKED_INLINE_MAX
+        self.unflushed() > UNSORTED_MAX
     }
 
     pub fn are_over_budget(&self) -> bool {
@@ -80,12 +74,19 @@ impl Tombstones {
         self.bytes() > 2 * self.budget.range_tombstone_bytes()
     }
 
-    pub fn on_flush(&self, db: &DB) -> Result<()> {
+    /// Flushes the index. Tombstones that are written meanwhile stay counted as unflushed.
+    pub fn flush(&self, db: &DB) -> Result<()> {
+        let written = self.written.load(Relaxed);
+        db.flush()?;
         if self.bytes() > 0 {
             self.count_tables(db)?;
-            self.unflushed.store(0, Relaxed);
+            self.flushed.fetch_max(written, Relaxed);
         }
         Ok(())
+    }
+
+    fn unflushed(&self) -> usize {
+        self.written.load(Relaxed).saturating_sub(self.flushed.load(Relaxed))
     }
 
     /// Compacts the table with the most deletions. Says whether it could.
@@ -131,16 +132,22 @@ impl Tombstones {
 
     fn bytes(&self) -> usize {
         let bounds = self.written_bytes.load(Relaxed) / self.written.load(Relaxed).max(1);
-        (self.in_tables.load(Relaxed) + self.unflushed.load(Relaxed))
-            * (TOMBSTONE_BYTES + 2 * bounds)
+        (self.in_tables.load(Relaxed) + self.unflushed()) * (TOMBSTONE_BYTES + 2 * bounds)
     }
 }
 
 /// The keys of `range`, if they are within `limit`, and are not hidden among many that are deleted.
-fn keys_within(db: &DB, range: Range<&[u8]>, limit: Limit) -> Option<Rows> {
-    let mut options = read_options(ReadTier::All);
+fn keys_within(db: &DB, resident: &Resident, range: Range<&[u8]>, limit: Limit) -> Option<Rows> {
+    let (mut keys, cursor) = (Rows::default(), &mut Cursor::default());
+    let cached = resident.scan_cached(range.clone(), Direction::Forward, cursor, |key, _| {
+        keys.push(key, &[], limit)
+    });
+    if cached == Ok(Cached::Hit(())) {
+        return (!keys.is_limited()).then_some(keys);
+    }
+    keys.clear();
+    let mut options = ReadOptions::default();
     options.set_max_skippable_internal_keys(4 * limit.rows as u64);
-    let mut keys = Rows::default();
     let visit = |key: &[u8], _: &[u8]| Ok(keys.push(key, &[], limit));
     let is_complete = scan(db, options, range, Direction::Forward, visit).ok()?;
     (is_complete && !keys.is_limited()).then_some(keys)
@@ -182,7 +189,7 @@ fn has_room(db: &DB, table: &LiveFile, tables: &[LiveFile], room_bytes: u64) -> 
     if inputs.iter().map(|it| it.size as u64).sum::<u64>() <= room_bytes {
         return Ok(true);
     }
-    let (keys, mut options, mut live_bytes) = (hull(&inputs), read_options(ReadTier::All), 0);
+    let (keys, mut options, mut live_bytes) = (hull(&inputs), ReadOptions::default(), 0);
     options.fill_cache(false);
     scan(db, options, &keys.start..&keys.end, Direction::Forward, |key, stored| {
         live_bytes += (key.len() + stored.len()) as u64;
