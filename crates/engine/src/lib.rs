@@ -93,7 +93,7 @@ pub struct Limit {
     pub bytes: usize,
 }
 
-/// Is shown each key and value of a scan, and says whether to go on.
+/// Is shown each key and value of a scan, and says whether to go on. It must not call the engine.
 pub type Visitor<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>;
 
 /// A key and its new value, or `None` to delete it.

@@ -118,7 +118,7 @@ impl RocksEngine {
     }
 
     pub fn footprint(&self) -> Pending<Footprint> {
-        self.run(&self.readers, |store| Footprint::of(&store.disk().db))
+        self.run(&self.readers, |store| Footprint::of(store.disk()))
     }
 
     fn run<T: Send + 'static>(
@@ -131,12 +131,8 @@ impl RocksEngine {
     }
 
     fn run_inline<T>(&self, job: impl FnOnce(&Disk, &mut Cursor) -> Result<T>) -> Result<T> {
-        self.if_open(|store| match self.cursor.try_borrow_mut() {
-            Ok(mut cursor) => job(store.disk(), &mut cursor),
-            // A scan's visitor is reading too.
-            Err(_) => job(store.disk(), &mut Cursor::default()),
-        })
-        .unwrap_or(Err(EngineError::Closed))
+        self.if_open(|store| job(store.disk(), &mut self.cursor.borrow_mut()))
+            .unwrap_or(Err(EngineError::Closed))
     }
 
     fn if_open<T>(&self, look: impl FnOnce(&Store) -> T) -> Option<T> {
