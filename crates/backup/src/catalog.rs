@@ -210,17 +210,8 @@ impl Catalog {
 
     /// Reads every page and file, and names all that are damaged. `on_progress` is told the bytes so
     /// far, once for each file.
-    pub async fn verify(&self, runtime: &Runtime, on_progress: impl FnMut(u64)) -> Result<()> {
-        self.verify_files(runtime, self.files(), on_progress).await
-    }
-
-    pub(crate) async fn verify_files(
-        &self,
-        runtime: &Runtime,
-        files: impl Stream<Item = Result<Object>>,
-        mut on_progress: impl FnMut(u64),
-    ) -> Result<()> {
-        let checks = files.map(|file| {
+    pub async fn verify(&self, runtime: &Runtime, mut on_progress: impl FnMut(u64)) -> Result<()> {
+        let checks = self.files().map(|file| {
             let repository = self.repository.clone();
             spawned(runtime, async move {
                 let file = file?;
@@ -278,7 +269,7 @@ impl Catalog {
 }
 
 /// Goes on after damage, so as to name all of it at once.
-async fn unless_damaged(checks: impl Stream<Item = Result<()>>) -> Result<()> {
+pub(crate) async fn unless_damaged(checks: impl Stream<Item = Result<()>>) -> Result<()> {
     let (mut checks, mut damage) = (pin!(checks), Vec::new());
     while let Some(outcome) = checks.next().await {
         match outcome {

@@ -56,24 +56,20 @@ pub enum Error {
     NotEmpty(KeyRange),
     #[error(
         "another restore, of {range} as of version {version}, is unfinished, and nothing was \
-         written: run its command again to resume it, restore all of those keys with --overwrite, \
-         or leave them half written with `ledgerline restore --abandon`"
+         written: wait for it, or give it up with `ledgerline restore --abandon`. If it was cut \
+         short, run its command again, or restore all of those keys with --overwrite"
     )]
     OtherRestore { range: KeyRange, version: Version },
-    #[error(
-        "keys in {0} have changed since this restore was interrupted, so it cannot go on, and \
-         nothing was written: pass --overwrite to clear them and begin again"
-    )]
-    KeysChanged(KeyRange),
-    #[error(
-        "this restore cannot go on without sorting its log in a scratch file, and nothing was \
-         written: {0}. Set TMPDIR to a folder with room, or pass --overwrite to begin again"
-    )]
-    Scratch(String),
-    #[error("another restore is running, and nothing was written: try again when it has ended")]
-    RestoreRunning,
-    #[error("another command has taken over this restore")]
-    RestoreTakenOver,
+    #[error("{0} restores are unfinished, which is the limit: try again when one has ended")]
+    TooManyRestores(usize),
+    #[error("several restores are unfinished: name the keys of one, as with --prefix")]
+    SeveralRestores,
+    #[error("{0}")]
+    CannotRestore(String),
+    #[error("the cluster no longer knows this restore: it was abandoned, or it ended long ago")]
+    RestoreGone,
+    #[error("another worker has advanced this part of the restore, or the restore has stopped")]
+    PartChanged,
     #[error("a system key cannot be read: {0}")]
     Format(#[from] FormatError),
     #[error(transparent)]

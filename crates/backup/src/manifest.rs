@@ -147,7 +147,7 @@ impl Manifest {
         self.snapshots.iter().filter(|snapshot| !self.window_of(snapshot).is_empty())
     }
 
-    fn window_of(&self, snapshot: &Snapshot) -> RangeInclusive<Version> {
+    pub(crate) fn window_of(&self, snapshot: &Snapshot) -> RangeInclusive<Version> {
         let end =
             snapshot.log_end.or(self.logged_through).expect("a gap ends every snapshot's log");
         snapshot.last..=end

@@ -14,6 +14,5 @@ pub mod local;
 mod object_stores;
 mod privacy;
 pub mod resources;
-mod scratch;
 mod terminal;
 pub mod units;

@@ -28,6 +28,8 @@ pub enum Error {
     FutureVersion,
     #[error("the cluster is overloaded and turned the transaction away")]
     Overloaded,
+    #[error("the keys are locked while they are restored: see `ledgerline restore status`")]
+    Locked,
 
     #[error("outcome unknown: the commit has landed or never will, but the logs no longer tell")]
     CommitForgotten,
@@ -98,6 +100,7 @@ impl Error {
             | Self::Interrupted
             | Self::TooOld
             | Self::FutureVersion
+            | Self::Locked
             | Self::Overloaded => ErrorKind::NotCommitted,
             Self::CommitForgotten | Self::CommitTimedOut | Self::CommitUnresolved(_) => {
                 ErrorKind::Unknown
@@ -118,6 +121,7 @@ impl Error {
             Self::WatchesDisabled => 1034,
             Self::Unreadable => 1036,
             Self::Overloaded => 1037,
+            Self::Locked => 1038,
             // It promises nothing about the commit, and no retry loop goes on after it.
             Self::CommitUnresolved(_) => 1101,
             Self::BadVersionstamp | Self::BadMetadataVersion | Self::Rejected(_) => 2000,
@@ -139,7 +143,7 @@ impl Error {
     /// [`on_error`](crate::Transaction::on_error) retries.
     pub fn from_code(code: i32) -> Option<Self> {
         use Error::*;
-        [TooOld, FutureVersion, Conflict(None), CommitForgotten, Overloaded]
+        [TooOld, FutureVersion, Conflict(None), CommitForgotten, Overloaded, Locked]
             .into_iter()
             .find(|error| error.code() == code)
     }

@@ -204,6 +204,7 @@ pub struct Configuration {
     pub log_teams: Option<u32>,
     /// Machines to be emptied of roles and data.
     pub excluded: Vec<Machine>,
+    pub locks: crate::locks::RangeLocks,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

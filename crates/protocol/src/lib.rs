@@ -12,6 +12,7 @@ mod ids;
 mod keys;
 pub mod limits;
 pub mod lineage;
+pub mod locks;
 pub mod messages;
 pub mod metrics;
 mod mutation;

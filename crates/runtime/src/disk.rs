@@ -1,8 +1,7 @@
-use std::{future::ready, io, sync::Arc};
+use std::{io, sync::Arc};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
 
 /// The usual and the least [size of a block](File::block_bytes).
 pub const BLOCK_BYTES: usize = 4096;
@@ -42,25 +41,4 @@ pub trait File: Send + Sync {
     }
     /// Writes and syncs, growing the file if need be.
     fn write(&self, offset: u64, bytes: Bytes) -> BoxFuture<'static, io::Result<()>>;
-}
-
-/// A file that is only in memory, for scratch data in tests.
-#[derive(Default)]
-pub struct MemoryFile(Mutex<Vec<u8>>);
-
-impl File for MemoryFile {
-    fn read(&self, offset: u64, len: usize) -> BoxFuture<'static, io::Result<Bytes>> {
-        let all = self.0.lock();
-        let rest = all.get(offset as usize..).unwrap_or_default();
-        Box::pin(ready(Ok(Bytes::copy_from_slice(&rest[..len.min(rest.len())]))))
-    }
-
-    fn write(&self, offset: u64, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {
-        let (mut all, end) = (self.0.lock(), offset as usize + bytes.len());
-        if all.len() < end {
-            all.resize(end, 0);
-        }
-        all[offset as usize..end].copy_from_slice(&bytes);
-        Box::pin(ready(Ok(())))
-    }
 }

@@ -19,7 +19,7 @@ mod time;
 
 use std::{sync::Arc, time::Duration};
 
-pub use disk::{BLOCK_BYTES, Disk, File, MemoryFile};
+pub use disk::{BLOCK_BYTES, Disk, File};
 use futures::{FutureExt, future::BoxFuture};
 use ledgerline_protocol::{
     Address, ProtocolRange,

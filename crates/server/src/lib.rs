@@ -21,6 +21,7 @@ mod history;
 mod host;
 mod link_speed;
 mod links;
+mod locks;
 mod log;
 mod lost;
 pub mod memory;

@@ -7,23 +7,17 @@
 use std::collections::BinaryHeap;
 
 use ledgerline_protocol::{
-    Key, KeyRange, Mutation, MutationKind, Mutations, MutationsBuilder,
-    messages::changes::Committed,
+    KeyRange, Mutation, MutationKind, Mutations, MutationsBuilder, messages::changes::Committed,
 };
 
 use super::plan::{Base, Goal};
 
 pub struct Lane {
-    pub range: KeyRange,
     pub transactions: Vec<Mutations>,
 }
 
 impl Lane {
-    fn new<'a>(
-        range: KeyRange,
-        mutations: impl Iterator<Item = Mutation<'a>>,
-        goal: &Goal,
-    ) -> Self {
+    fn new<'a>(mutations: impl Iterator<Item = Mutation<'a>>, goal: &Goal) -> Self {
         let (mut transactions, mut next) = (Vec::new(), MutationsBuilder::default());
         for mutation in mutations {
             next.push(mutation);
@@ -32,12 +26,12 @@ impl Lane {
             }
         }
         transactions.extend((!next.is_empty()).then(|| next.finish()));
-        Self { range, transactions }
+        Self { transactions }
     }
 
     pub fn of_range_file(base: &Base, blocks: &[Committed], goal: &Goal) -> Self {
         let rows = blocks.iter().flat_map(|block| block.mutations.iter());
-        Self::new(base.range.clone(), rows.filter(|row| base.range.contains(row.key)), goal)
+        Self::new(rows.filter(|row| base.range.contains(row.key)), goal)
     }
 
     /// Builds the lanes that replay `commits` up to the goal's version, less what the range files
@@ -62,8 +56,7 @@ impl Lane {
             clears = &clears[clears.partition_point(|clear| clear.operand <= begin)..];
             let own_clears = clears.iter().take_while(|clear| clear.key < end);
             let own_clears = own_clears.filter_map(|clear| cut(*clear, begin, end));
-            let range = KeyRange::new(Key::copy_from_slice(begin), Key::copy_from_slice(end));
-            lanes.push(Self::new(range, own_clears.chain(own.iter().copied()), goal));
+            lanes.push(Self::new(own_clears.chain(own.iter().copied()), goal));
             (begin, points) = (end, rest);
         }
         lanes
@@ -208,7 +201,7 @@ mod tests {
             versions[3] = *versions.iter().max().unwrap();
             let (range, version) = (KeyRange::new(vec![begin], vec![end]), Version(versions[3]));
             let sizes = Sizes { transaction_bytes, ..Sizes::default() };
-            let goal = Goal { backup: BackupId(0), range, version, snapshot: 0, sizes };
+            let goal = Goal { backup: BackupId(0), range, into_prefix: None, version, snapshot: 0, sizes };
             let bases = Vec::from_iter((0..3).zip(&versions).filter_map(|(third, &version)| {
                 let range = KeyRange::new(vec![3 * third], vec![3 * third + 3]);
                 let (name, version) = (String::new(), Version(version));

@@ -1,18 +1,23 @@
 //! Which files a restore needs, and in which order. The same backup, range and version always give
 //! the same plan, so that a restore can be resumed by counting.
 
-use std::time::Duration;
+use std::{borrow::Cow, collections::BTreeMap, time::Duration};
 
 use futures::StreamExt;
-use ledgerline_protocol::{KeyRange, Version, codec};
+use ledgerline_protocol::{Key, KeyRange, Version, codec};
 
 use crate::{
     Catalog, Result,
     manifest::{BackupId, Entry, LogFile, Object},
+    parts::cut_evenly,
 };
 
-/// Bounds the keys in which a stage keeps its progress.
-const RANGE_FILES_PER_STAGE: usize = 4096;
+/// A stage of range files needs no sorting, so it is this many times as large as one of the log.
+const RANGE_STAGE_FACTOR: u64 = 16;
+/// A worker holds its part's plan in memory, at about 300 bytes for each file.
+const FILES_PER_PART: usize = 100_000;
+/// Parts are cut by the sizes of at most this many runs of range files.
+const RUNS_MAX: usize = 16_384;
 
 /// How a restore names its version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,11 +29,14 @@ pub enum Moment {
     Time(Duration),
 }
 
-/// All that decides a plan, besides the backup.
+/// All that decides what a restore writes, besides the backup.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Goal {
     pub backup: BackupId,
+    /// The keys to take from the backup.
     pub range: KeyRange,
+    /// If this is set, `range` is that of a prefix, and its keys get this one in its place.
+    pub into_prefix: Option<Key>,
     pub version: Version,
     pub snapshot: u64,
     pub sizes: Sizes,
@@ -43,118 +51,179 @@ pub struct Sizes {
 
 impl Default for Sizes {
     fn default() -> Self {
-        Self { transaction_bytes: 200_000, log_stage_bytes: 64 << 20 }
+        Self { transaction_bytes: 200_000, log_stage_bytes: 8 << 20 }
+    }
+}
+
+impl Goal {
+    /// The keys that are written.
+    pub fn target(&self) -> KeyRange {
+        self.into_prefix.as_deref().map_or(self.range.clone(), KeyRange::prefix)
+    }
+
+    /// Where a key of the range, or the range's end, is written.
+    pub(super) fn target_key<'a>(&self, key: &'a [u8]) -> Cow<'a, [u8]> {
+        let Some(prefix) = &self.into_prefix else { return key.into() };
+        match key.strip_prefix(&self.range.begin[..]) {
+            Some(rest) => [prefix, rest].concat().into(),
+            None => self.target().end.to_vec().into(),
+        }
     }
 }
 
 /// A range file, and the part of its range that is wanted.
-#[derive(Clone)]
 pub struct Base {
     pub range: KeyRange,
     pub file: Object,
 }
 
 /// One stage must be complete before the next begins.
-#[derive(Clone)]
 pub enum Stage {
-    Ranges(Vec<Base>),
+    /// Range files, by their places among the plan's.
+    Ranges(Vec<usize>),
     Log(Vec<LogFile>),
 }
 
+/// The work of one part of a restore.
 pub struct Plan {
-    pub goal: Goal,
+    /// Its range is the part's.
+    pub(super) goal: Goal,
     /// The range files, in key order. They cover the goal's range.
-    pub bases: Vec<Base>,
-    pub stages: Vec<Stage>,
+    pub(super) bases: Vec<Base>,
+    pub(super) stages: Vec<Stage>,
+}
+
+/// Passes on the files that the goal may need: range files in key order, and log files in theirs. It
+/// reads only the pages from the snapshot's start to the goal's version.
+async fn find_files(
+    catalog: &Catalog,
+    goal: &Goal,
+    mut on_base: impl FnMut(Base),
+    mut on_log: impl FnMut(LogFile),
+) -> Result<()> {
+    let not_restorable = || catalog.not_restorable(format!("version {}", goal.version));
+    let snapshot = catalog.manifest.snapshots.iter().find(|it| it.number == goal.snapshot);
+    // The catalog may be of an older copy of the backup than the goal was chosen from.
+    let snapshot = snapshot.filter(|it| catalog.manifest.window_of(it).contains(&goal.version));
+    let first = snapshot.ok_or_else(not_restorable)?.first;
+    let (mut pages, mut covered_to, mut has_logs) =
+        (catalog.pages(first), goal.range.begin.clone(), false);
+    while !(covered_to == goal.range.end && has_logs)
+        && let Some((_, entries)) = pages.next().await
+    {
+        for entry in entries? {
+            match entry {
+                Entry::Range { snapshot, begin, end, file } if snapshot == goal.snapshot => {
+                    let Some(range) = KeyRange::new(begin, end).intersection(&goal.range) else {
+                        continue;
+                    };
+                    if std::mem::replace(&mut covered_to, range.end.clone()) != range.begin {
+                        return Err(not_restorable());
+                    }
+                    on_base(Base { range, file });
+                }
+                Entry::Log(log) if log.after >= goal.version => has_logs = true,
+                Entry::Log(log)
+                    if log.file.version > first && log.range.intersects(&goal.range) =>
+                {
+                    has_logs |= log.file.version >= goal.version && log.range.covers(&goal.range);
+                    on_log(log);
+                }
+                _ => {}
+            }
+        }
+    }
+    if covered_to == goal.range.end { Ok(()) } else { Err(not_restorable()) }
+}
+
+/// Ranges with equal shares of the goal's files, and the size of all those. There is one for each
+/// worker, unless they would be tiny or huge: a log file is read by every part that it reaches into.
+pub async fn cut_into_parts(
+    catalog: &Catalog,
+    goal: &Goal,
+    workers: usize,
+) -> Result<(Vec<KeyRange>, u64)> {
+    let (mut runs, mut run_length, mut bases) = (Vec::<(Key, u64)>::new(), 1, 0usize);
+    let on_base = |Base { range, file }| {
+        if bases == RUNS_MAX * run_length {
+            runs = runs.chunks(2).map(|pair| (pair[0].0.clone(), pair[0].1 + pair[1].1)).collect();
+            run_length *= 2;
+        }
+        match runs.last_mut() {
+            Some((_, bytes)) if !bases.is_multiple_of(run_length) => *bytes += file.content_bytes,
+            _ => runs.push((range.begin, file.content_bytes)),
+        }
+        bases += 1;
+    };
+    let (mut log_parts, mut log_bytes, mut logs) = (BTreeMap::<Key, u64>::new(), 0, 0);
+    let on_log = |LogFile { range, file, .. }| {
+        log_bytes += file.content_bytes;
+        if !range.covers(&goal.range) {
+            *log_parts.entry(range.begin).or_default() += file.content_bytes;
+            logs += 1;
+        }
+    };
+    find_files(catalog, goal, on_base, on_log).await?;
+    let bytes = log_bytes + runs.iter().map(|(_, bytes)| bytes).sum::<u64>();
+    let worthwhile = (bytes / goal.sizes.log_stage_bytes.max(1)) as usize;
+    let count = workers.min(worthwhile).max((bases + logs).div_ceil(FILES_PER_PART));
+    runs.extend(log_parts);
+    Ok((cut_evenly(&goal.range, runs, count), bytes))
 }
 
 impl Plan {
-    /// Reads only the pages from the snapshot's start to the goal's version.
-    pub async fn new(catalog: &Catalog, goal: Goal) -> Result<Self> {
-        let not_restorable = || catalog.not_restorable(format!("version {}", goal.version));
-        let snapshot = catalog.manifest.snapshots.iter().find(|it| it.number == goal.snapshot);
-        let mut pages = catalog.pages(snapshot.ok_or_else(not_restorable)?.first);
-        let (mut bases, mut logs) = (Vec::new(), Vec::new());
-        let (mut has_bases, mut has_logs) = (false, false);
-        while !(has_bases && has_logs)
-            && let Some((_, entries)) = pages.next().await
-        {
-            for entry in entries? {
-                match entry {
-                    Entry::Range { snapshot, begin, end, file } if snapshot == goal.snapshot => {
-                        has_bases |= end >= goal.range.end;
-                        let range = KeyRange::new(begin, end).intersection(&goal.range);
-                        bases.extend(range.map(|range| Base { range, file }));
-                    }
-                    Entry::Log(log) => {
-                        let is_last =
-                            log.file.version >= goal.version && log.range.covers(&goal.range);
-                        has_logs |= is_last || log.after >= goal.version;
-                        logs.extend(log.range.intersects(&goal.range).then_some(log));
-                    }
-                    _ => {}
-                }
-            }
-        }
-        let ends = [&goal.range.begin].into_iter().chain(bases.iter().map(|it| &it.range.end));
-        if !ends.eq(bases.iter().map(|it| &it.range.begin).chain([&goal.range.end])) {
-            return Err(not_restorable());
-        }
+    pub async fn new(catalog: &Catalog, whole: &Goal, range: KeyRange) -> Result<Self> {
+        let (goal, mut bases, mut logs) =
+            (Goal { range, into_prefix: None, ..whole.clone() }, Vec::new(), Vec::new());
+        find_files(catalog, &goal, |base| bases.push(base), |log| logs.push(log)).await?;
+        let oldest = bases.iter().map(|base| base.file.version).min();
+        logs.retain(|log| Some(log.file.version) > oldest);
 
-        let spread = spread(&bases);
-        let ranges = spread.chunks(RANGE_FILES_PER_STAGE).map(|some| Stage::Ranges(some.to_vec()));
-        let mut stages = Vec::from_iter(ranges);
-        let oldest =
-            bases.iter().map(|base| base.file.version).min().expect("they cover the range");
-        let mut stage_bytes = 0;
-        for log in logs {
-            if log.file.version <= oldest || log.after >= goal.version {
-                continue;
-            }
-            match stages.last_mut() {
-                Some(Stage::Log(files)) if stage_bytes < goal.sizes.log_stage_bytes => {
-                    stage_bytes += log.file.content_bytes;
-                    files.push(log);
-                }
-                _ => {
-                    stage_bytes = log.file.content_bytes;
-                    stages.push(Stage::Log(vec![log]));
-                }
-            }
-        }
-        Ok(Self { goal, bases, stages })
+        // Any run of files is scattered over all keys. Then every shard takes writes from the start,
+        // and the distributor spreads the shards while they are small.
+        let mut scattered = Vec::from_iter(0..bases.len());
+        scattered.sort_by_key(|index| index.reverse_bits());
+        let bytes = goal.sizes.log_stage_bytes;
+        let ranges =
+            group(scattered, RANGE_STAGE_FACTOR * bytes, |&it| bases[it].file.content_bytes);
+        let logs = group(logs, bytes, |log| log.file.content_bytes);
+        let stages = ranges.into_iter().map(Stage::Ranges).chain(logs.into_iter().map(Stage::Log));
+        Ok(Self { goal, stages: stages.collect(), bases })
     }
 
-    /// A checksum of the plan, and of how it was asked for. If it is unchanged, the command is the
-    /// same, and a resumed restore's counts still mean the same.
-    pub fn checksum(&self, moment: Moment) -> u64 {
-        let mut text = match moment {
-            Moment::Newest => String::new(),
-            Moment::Version(version) => format!("version {}", version.0),
-            Moment::Time(time) => format!("time {}", time.as_micros()),
-        };
-        text.extend(self.stages.iter().flat_map(Stage::files).map(|file| &*file.name));
-        codec::checksum(text.as_bytes())
-    }
-}
-
-impl Stage {
-    pub fn files(&self) -> Vec<&Object> {
-        match self {
-            Self::Ranges(bases) => bases.iter().map(|base| &base.file).collect(),
-            Self::Log(logs) => logs.iter().map(|log| &log.file).collect(),
+    pub(super) fn files<'a>(&'a self, stage: &'a Stage) -> Vec<&'a Object> {
+        match stage {
+            Stage::Ranges(bases) => bases.iter().map(|&base| &self.bases[base].file).collect(),
+            Stage::Log(logs) => logs.iter().map(|log| &log.file).collect(),
         }
     }
 
+    pub(super) fn bytes_of(&self, stage: &Stage) -> u64 {
+        self.files(stage).iter().map(|file| file.content_bytes).sum()
+    }
+
+    /// The size of its files before compression.
     pub fn bytes(&self) -> u64 {
-        self.files().iter().map(|file| file.bytes).sum()
+        self.stages.iter().map(|stage| self.bytes_of(stage)).sum()
+    }
+
+    /// If this is unchanged, a resumed part's counts still mean the same.
+    pub(super) fn checksum(&self) -> u64 {
+        let files = self.stages.iter().flat_map(|stage| self.files(stage));
+        codec::checksum(&Vec::from_iter(files.flat_map(|file| file.checksum.to_le_bytes())))
     }
 }
 
-/// Orders files so that any run of them is scattered over all keys. Then every shard takes writes
-/// from the start, and the distributor spreads the shards while they are small.
-fn spread(bases: &[Base]) -> Vec<Base> {
-    let mut indices = Vec::from_iter(0..bases.len());
-    indices.sort_by_key(|index| index.reverse_bits());
-    indices.into_iter().map(|index| bases[index].clone()).collect()
+/// Cuts `items` into runs, each of which ends as soon as it has `bytes_min`.
+fn group<T>(items: Vec<T>, bytes_min: u64, bytes: impl Fn(&T) -> u64) -> Vec<Vec<T>> {
+    let (mut groups, mut lacking) = (Vec::<Vec<T>>::new(), 0u64);
+    for item in items {
+        if lacking == 0 {
+            groups.push(Vec::new());
+            lacking = bytes_min;
+        }
+        lacking = lacking.saturating_sub(bytes(&item));
+        groups.last_mut().expect("one has been begun").push(item);
+    }
+    groups
 }

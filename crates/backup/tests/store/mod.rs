@@ -18,13 +18,17 @@ use ledgerline_backup::{
 };
 use ledgerline_protocol::{Version, stored};
 use ledgerline_runtime::ObjectStore;
+use lz4_flex::block::{compress_prepend_size, decompress_size_prepended, uncompressed_size};
 
+/// The objects are compressed, since a large catalogue has over a gigabyte of pages.
 struct Memory(Mutex<BTreeMap<String, Bytes>>);
 
 /// A backup that has only its id.
 pub fn repository() -> Repository {
     let id = stored::with_checksum(stored::encode(&Label { id: BackupId(1), key_check: None }));
-    Repository::new(Arc::new(Memory(Mutex::new([("backup".into(), id.into())].into()))))
+    Repository::new(Arc::new(Memory(Mutex::new(
+        [("backup".into(), compress_prepend_size(&id).into())].into(),
+    ))))
 }
 
 pub fn file(folder: &str, version: Version, serial: u64) -> Object {
@@ -38,9 +42,19 @@ pub fn file(folder: &str, version: Version, serial: u64) -> Object {
     }
 }
 
+#[allow(dead_code, reason = "not every test measures")]
+pub fn peak_memory_bytes() -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let line = status.lines().find(|line| line.starts_with("VmHWM")).unwrap();
+    line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() << 10
+}
+
 impl ObjectStore for Memory {
     fn put(&self, name: &str, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {
-        self.0.lock().unwrap().insert(name.into(), bytes);
+        self.0
+            .lock()
+            .unwrap()
+            .insert(name.into(), Bytes::copy_from_slice(&compress_prepend_size(&bytes)));
         ok(()).boxed()
     }
 
@@ -49,13 +63,15 @@ impl ObjectStore for Memory {
     }
 
     fn get(&self, name: &str) -> BoxFuture<'static, io::Result<Option<Bytes>>> {
-        ok(self.0.lock().unwrap().get(name).cloned()).boxed()
+        ok(self.0.lock().unwrap().get(name).map(|it| decompress_size_prepended(it).unwrap().into()))
+            .boxed()
     }
 
     fn list(&self, folder: &str) -> BoxStream<'static, io::Result<(String, u64)>> {
         let objects = self.0.lock().unwrap();
         let inside = objects.iter().filter(|(name, _)| name.starts_with(folder));
-        let inside = inside.map(|(name, bytes)| Ok((name.clone(), bytes.len() as u64)));
+        let inside = inside
+            .map(|(name, bytes)| Ok((name.clone(), uncompressed_size(bytes).unwrap().0 as u64)));
         stream::iter(Vec::from_iter(inside)).boxed()
     }
 

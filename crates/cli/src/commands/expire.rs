@@ -7,10 +7,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use clap::Args;
-use ledgerline_backup::{
-    job,
-    restore::{self, Unfinished},
-};
+use ledgerline_backup::job;
 use ledgerline_client::Options;
 use ledgerline_protocol::Version;
 use ledgerline_server::Leaps;
@@ -58,13 +55,15 @@ impl Expire {
             let leaps = system.run(async |tx| Leaps::read(&tx).await).await?;
             before = before.min(count_back(&leaps, catalog.newest()?, keep));
         }
-        if let Some(database) = &database
-            && let Some(Unfinished { goal, .. }) = restore::unfinished(database).await?
-            && goal.backup == catalog.id()
-            && goal.version < before
-        {
-            say!("Version {} stays, for a restore that is unfinished.", goal.version)?;
-            before = goal.version;
+        if let Some(database) = &database {
+            for goal in
+                super::restore::unfinished(database).await?.iter().map(|it| &it.restore.goal)
+            {
+                if goal.backup == catalog.id() && goal.version < before {
+                    say!("Version {} stays, for a restore that is unfinished.", goal.version)?;
+                    before = goal.version;
+                }
+            }
         }
         let (kept, oldest) = (catalog.oldest_kept(before)?, *catalog.windows()[0].start());
         if oldest < kept {

@@ -21,7 +21,7 @@ pub struct RangeArgs {
     end: Option<Key>,
 }
 
-fn parse_key(text: &str) -> Result<Key> {
+pub fn parse_key(text: &str) -> Result<Key> {
     let key = escape::unescaped(text)?;
     ensure!(key.len() <= KEY_BYTES_MAX, "a key has at most {KEY_BYTES_MAX} bytes");
     ensure!(*key <= *SYSTEM_BEGIN, "keys from \\xff up belong to the system");

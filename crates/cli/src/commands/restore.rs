@@ -1,36 +1,45 @@
-//! `ledgerline restore`: loads a backup into a cluster.
+//! `ledgerline restore`: has a cluster load a backup, shows how far it has got, or gives that up.
 
 use std::{
-    sync::Arc,
+    num::NonZeroU32,
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
-use clap::Args;
+use clap::{Args, Subcommand};
 use ledgerline_backup::{
     Error,
-    restore::{self, Goal, Moment, Request, Sizes, Unfinished},
+    restore::{self, Moment, Phase, Request, Sizes, Status, Trouble},
 };
 use ledgerline_client::Database;
-use ledgerline_protocol::{KeyRange, Version};
+use ledgerline_protocol::{Key, KeyRange, Version};
+use serde_json::{Value, json};
 
-use super::{ClusterArgs, backup, range::RangeArgs};
+use super::{
+    ClusterArgs, backup,
+    range::{RangeArgs, parse_key},
+};
 use crate::{
-    scratch::Scratch,
+    escape::Escaped,
     terminal::{Progress, say},
     units,
 };
 
 #[derive(Args)]
-#[command(after_help = "If it is interrupted, run the same command again, and it goes on.")]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+#[command(after_help = "The cluster does the work, and goes on if this command is interrupted.")]
 pub struct Restore {
+    #[command(subcommand)]
+    query: Option<Query>,
     #[command(flatten)]
     cluster: ClusterArgs,
     /// The backup: file:///folder or s3://bucket/prefix[?endpoint=URL&region=NAME]
     #[arg(long, value_name = "URL", value_parser = backup::parse_url)]
     #[arg(required_unless_present = "abandon")]
     from: Option<String>,
+    #[command(flatten)]
+    key: backup::KeyArgs,
     /// Restore the data as of this version [default: the newest]
     #[arg(long, value_name = "VERSION")]
     version: Option<u64>,
@@ -39,60 +48,87 @@ pub struct Restore {
     time: Option<Duration>,
     #[command(flatten)]
     range: RangeArgs,
-    #[command(flatten)]
-    key: backup::KeyArgs,
+    /// Write the keys of --prefix with this prefix in its place
+    #[arg(long, value_name = "KEY", requires = "prefix", conflicts_with_all = ["begin", "end"], value_parser = parse_prefix)]
+    into_prefix: Option<Key>,
     /// Delete whatever the cluster has in those keys now
     #[arg(long)]
     overwrite: bool,
-    /// Restore nothing, but give up a restore that was cut short. Its keys stay half written
-    #[arg(long, conflicts_with_all = ["from", "version", "time", "overwrite", "prefix", "begin", "end"])]
+    /// The most nodes that work on it [default: all]
+    #[arg(long, value_name = "COUNT")]
+    workers: Option<NonZeroU32>,
+    /// Restore nothing, but give up the unfinished restore of those keys. They stay half written
+    #[arg(long, conflicts_with_all = ["from", "key_file", "version", "time", "overwrite", "into_prefix", "workers"])]
     abandon: bool,
+}
+
+#[derive(Subcommand)]
+enum Query {
+    /// Show the unfinished restores, and the last few others
+    Status {
+        #[command(flatten)]
+        cluster: ClusterArgs,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+}
+
+fn parse_prefix(text: &str) -> Result<Key> {
+    let prefix = parse_key(text)?;
+    ensure!(
+        !prefix.is_empty() && KeyRange::USER.contains(&prefix),
+        "keys under it could be the system's"
+    );
+    Ok(prefix)
 }
 
 impl Restore {
     pub async fn run(self) -> Result<()> {
-        let Some(from) = &self.from else {
-            return abandon(&self.cluster.connect_as_operator().await?).await;
-        };
-        let range = self.range.range()?;
-        let catalog = backup::load_catalog(&self.key.place(from)?).await?;
-        let moment = match (self.version, self.time) {
-            (Some(version), _) => Moment::Version(Version(version)),
-            (None, Some(time)) => Moment::Time(time),
-            (None, None) => Moment::Newest,
-        };
-        let (sizes, scratch) = (Sizes::default(), Arc::new(Scratch::default()));
-        let request = Request { range, moment, may_overwrite: self.overwrite, sizes, scratch };
-        let database = self.cluster.connect_as_operator().await?;
+        match (&self.query, &self.from) {
+            (Some(Query::Status { cluster, json }), _) => {
+                show_statuses(&cluster.connect_available().await?, *json).await
+            }
+            (None, Some(from)) => self.restore(from).await,
+            (None, None) => self.abandon().await,
+        }
+    }
 
-        let (mut line, began, mut first_write) = (Progress::default(), Instant::now(), None);
+    async fn restore(&self, from: &str) -> Result<()> {
+        let request = Request {
+            place: self.key.place(from)?,
+            range: self.range.range()?,
+            into_prefix: self.into_prefix.clone(),
+            moment: match (self.version, self.time) {
+                (Some(version), _) => Moment::Version(Version(version)),
+                (None, Some(time)) => Moment::Time(time),
+                (None, None) => Moment::Newest,
+            },
+            may_overwrite: self.overwrite,
+            workers: self.workers,
+            sizes: Sizes::default(),
+        };
+        let catalog = backup::load_catalog(&request.place).await?;
+        let database = self.cluster.connect_as_operator().await?;
+        let keys = match &self.into_prefix {
+            Some(prefix) => format!("{} into {}", self.range, KeyRange::prefix(prefix)),
+            None => self.range.to_string(),
+        };
+
+        let (mut line, began) = (Progress::default(), Instant::now());
         let on_progress = |progress| match progress {
             restore::Progress::Chosen { version, time } => {
                 let clearing = if self.overwrite { ", in place of what is there" } else { "" };
-                let moment = backup::moment(version, time);
-                _ = say!("Restoring {} as of {moment}{clearing}.", self.range);
-                _ = say!("If this is interrupted, run the same command again, and it goes on.");
+                _ = say!("Restoring {keys} as of {}{clearing}.", backup::moment(version, time));
+                _ = say!(
+                    "Interrupting this command does not stop it: `ledgerline restore --abandon` does."
+                );
             }
-            restore::Progress::Verifying { done, total } => {
-                line.show(format!("Verified {} of {}", ByteSize(done), ByteSize(total)))
-            }
-            restore::Progress::Sorting { done, total } => {
-                line.show(format!("Sorted {} of {} of log", ByteSize(done), ByteSize(total)))
-            }
-            restore::Progress::Auditing { done, total } => line.show(format!(
-                "Checked what is there for {} of {}",
-                ByteSize(done),
-                ByteSize(total)
-            )),
-            restore::Progress::Writing { done, total } => {
-                let (since, before) = *first_write.get_or_insert((Instant::now(), done));
-                let rate = (done - before) as f64 / since.elapsed().as_secs_f64().max(0.1);
-                let [done, total, rate] = [done, total, rate as u64].map(ByteSize);
-                line.show(format!("Restored {done} of {total}, at {rate}/s"))
+            restore::Progress::Running(status) => {
+                line.show(format!("It {}", describe_state(&status)))
             }
         };
-        let work = restore::restore(&database, &catalog, &request, on_progress);
-        let outcome = restore::with_lease(&database, work).await;
+        let outcome = restore::restore(&database, &catalog, &request, on_progress).await;
         drop(line);
         // A version's time is only for the reader, so nothing fails for want of it.
         let moment = async |version| {
@@ -108,44 +144,117 @@ impl Restore {
             outcome => outcome?,
         };
         Ok(say!(
-            "{} {} as of {}, from {} of files, in {:.1} s.",
+            "{} {keys} as of {}, from {} of files, in {:.1} s.",
             if restored.was_resumed { "Resumed, and restored" } else { "Restored" },
-            self.range,
             moment(restored.version).await,
             ByteSize(restored.bytes),
             began.elapsed().as_secs_f64(),
         )?)
     }
+
+    async fn abandon(&self) -> Result<()> {
+        let (range, database) = (self.range.range()?, self.cluster.connect_as_operator().await?);
+        Ok(match restore::abandon(&database, &range).await? {
+            Some(it) if it.phase == Phase::Writing => {
+                say!("Gave up the restore. Keys in {} stay half written.", it.goal.target())
+            }
+            Some(it) => {
+                say!("Gave up the restore of {}. It had written nothing.", it.goal.target())
+            }
+            None => say!("No restore is unfinished in {}.", self.range),
+        }?)
+    }
 }
 
-async fn abandon(database: &Database) -> Result<()> {
-    Ok(match restore::with_lease(database, restore::abandon(database)).await? {
-        Some(Goal { range, .. }) => say!("Gave up the restore. Keys in {range} stay half written."),
-        None => say!("No restore is unfinished."),
+async fn show_statuses(database: &Database, as_json: bool) -> Result<()> {
+    let all = restore::statuses(database).await?;
+    Ok(match as_json {
+        true => say!("{:#}", json!({"restores": Value::from_iter(all.iter().map(status_json))})),
+        false if all.is_empty() => say!("This cluster knows of no restore."),
+        false => all.iter().try_for_each(|status| say!("{}", describe(status))),
     }?)
+}
+
+/// Scripts depend on these names: add to them, but change none.
+fn status_json(status @ Status { restore, done, .. }: &Status) -> Value {
+    let target = restore.goal.target();
+    json!({
+        "url": restore.place.url,
+        "begin": Escaped(&target.begin).unquoted(),
+        "end": Escaped(&target.end).unquoted(),
+        "version": restore.goal.version,
+        "phase": format!("{:?}", restore.phase).to_lowercase(),
+        "running": restore.is_running(),
+        "bytes": restore.bytes,
+        "phase_done": done,
+        "phase_seconds_left": status.time_left().map(|left| left.as_secs_f64()),
+        "trouble": restore.trouble.as_ref().map(|trouble| &trouble.why),
+        "failure": restore.error().map(|error| error.to_string()),
+    })
+}
+
+fn describe(status: &Status) -> String {
+    let goal = &status.restore.goal;
+    format!(
+        "A restore of {} as of version {} {}.",
+        goal.target(),
+        goal.version,
+        describe_state(status)
+    )
+}
+
+fn describe_state(status @ Status { restore, done, elapsed }: &Status) -> String {
+    let verb = match (restore.error(), restore.phase) {
+        (Some(error), Phase::Writing) => {
+            return format!(
+                "was CUT SHORT, and those keys are half written: {error}. Run its command again, or \
+                 give it up with `ledgerline restore --abandon`"
+            );
+        }
+        (Some(error), _) => return format!("failed before it wrote anything: {error}"),
+        (None, Phase::Finished) => return "is finished".into(),
+        (None, Phase::Planning | Phase::Verifying) => "verified",
+        (None, Phase::Writing) => "locked the keys, and written",
+    };
+    let bytes = restore.bytes as f64 * done;
+    let mut text = format!("has {verb} {} of {}", ByteSize(bytes as u64), ByteSize(restore.bytes));
+    if let Some(left) = status.time_left() {
+        let rate = ByteSize((bytes / elapsed.as_secs_f64().max(0.1)) as u64);
+        let left = humantime::format_duration(Duration::from_secs(left.as_secs() + 1));
+        text += &format!(", at {rate}/s, with {left} left");
+    }
+    match &restore.trouble {
+        Some(Trouble { why, needs_command: true }) => {
+            format!(
+                "{text}. It goes on only while its command runs, since the nodes cannot open the backup: {why}"
+            )
+        }
+        Some(Trouble { why, .. }) => format!("{text}. It is IN TROUBLE, and keeps trying: {why}"),
+        None => text,
+    }
 }
 
 /// Fails if writing to `range` could spoil an unfinished restore.
 pub async fn check_untouched(database: &Database, range: &KeyRange) -> Result<()> {
-    match restore::unfinished(database).await?.map(|it| it.goal) {
-        Some(goal) if goal.range.intersection(range).is_some() => {
-            Err(Error::OtherRestore { range: goal.range, version: goal.version }.into())
+    let mut goals = unfinished(database).await?.into_iter().map(|it| it.restore.goal);
+    match goals.find(|goal| goal.target().intersects(range)) {
+        Some(goal) => {
+            Err(Error::OtherRestore { range: goal.target(), version: goal.version }.into())
         }
-        _ => Ok(()),
+        None => Ok(()),
     }
 }
 
-/// What an operator must know of the cluster's unfinished restore, if it has one.
+pub async fn unfinished(database: &Database) -> Result<Vec<Status>> {
+    Ok(restore::statuses(database)
+        .await?
+        .into_iter()
+        .filter(|it| it.restore.is_unfinished())
+        .collect())
+}
+
+/// What an operator must know of the cluster's unfinished restores, if it has any.
 pub async fn describe_unfinished(database: &Database) -> Result<Option<String>> {
-    let describe = |Unfinished { goal: Goal { range, version, .. }, is_running }| {
-        let state = match is_running {
-            true => "is running. Keep applications away from those keys",
-            false => {
-                "was CUT SHORT, and those keys are half written. Run its command again to resume \
-                 it, or give it up with `ledgerline restore --abandon`"
-            }
-        };
-        format!("A restore of {range} as of version {version} {state}.")
-    };
-    Ok(restore::unfinished(database).await?.map(describe))
+    let lines = Vec::from_iter(unfinished(database).await?.iter().map(describe));
+    Ok((!lines.is_empty()).then(|| lines.join("\n")))
 }

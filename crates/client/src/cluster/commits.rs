@@ -213,6 +213,7 @@ async fn definite_outcome(mut reply: PendingReply<CommitOutcome>) -> Option<Outc
 fn rejection(abort: Abort) -> Rejection {
     match abort {
         Abort::Conflict(range) => Error::Conflict(Some(range)).into(),
+        Abort::Locked => Error::Locked.into(),
         Abort::TooOld => Error::TooOld.into(),
         Abort::FutureVersion => Error::FutureVersion.into(),
         Abort::Refused(Refusal::Unavailable) => Error::Interrupted.into(),

@@ -200,6 +200,8 @@ impl Storage {
             // Not on the first replica's word: one that is short of memory keeps a shorter window.
             if outcome.failures.contains(&Some(ReadError::TooOld)) {
                 return Err(Error::TooOld);
+            } else if outcome.failures.contains(&Some(ReadError::Locked)) {
+                return Err(Error::Locked);
             }
             probe("client: no replica could serve a read");
             self.pipeline.check_welcome()?;
@@ -268,6 +270,7 @@ fn explain<T>(outcome: &Outcome<T, ReadError>, replicas: usize) -> Option<Error>
     let (_, error) = (failures.iter().flatten())
         .map(|failure| match failure {
             ReadError::Behind(_) => (0, Error::FutureVersion),
+            ReadError::Locked => (0, Error::Locked),
             ReadError::Overloaded => (1, Error::Overloaded),
             // The shard's new owners copied it after the read version.
             ReadError::NotHere | ReadError::TooOld => (2, Error::TooOld),

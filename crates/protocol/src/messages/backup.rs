@@ -28,6 +28,8 @@ pub enum Task {
     CopyLog { writer: WriterId, range: KeyRange, after: Version, round_versions: u64 },
     /// Copies rows to range files, in key order. If it `yields`, it reads at batch priority.
     CopyRows { writer: WriterId, range: KeyRange, bytes_per_second: u64, yields: bool },
+    /// Verifies or loads one part of a restore, whose state is in the system keys.
+    Restore { id: u64, part: u64 },
 }
 
 /// Keeps the names of one task's files apart from all others.
@@ -56,6 +58,10 @@ pub enum TaskReport {
         end: Key,
         file: Object,
     },
+    /// A stage of a restore's part is complete.
+    Advanced,
+    /// There is no more to do for that part.
+    Done,
     Failed(String),
 }
 

@@ -115,6 +115,17 @@ pub enum Configure {
     Include(Vec<Machine>),
     /// Raises the cluster version to this one, unless it is there already.
     Finalize(ProtocolVersion),
+    /// Places a restore's [lock](crate::locks), and answers after a recovery.
+    Lock {
+        id: u64,
+        range: crate::KeyRange,
+        present: crate::Version,
+    },
+    /// Lifts it for the versions from `at` on.
+    Unlock {
+        id: u64,
+        at: crate::Version,
+    },
 }
 
 /// To any node, from one that has no controller. Answered as soon as the receiver is the controller

@@ -80,6 +80,8 @@ pub enum Abort {
     Refused(Refusal),
     /// The transaction breaks a limit or a permission, and would again.
     Invalid(String),
+    /// The transaction writes keys that a restore has [locked](crate::locks).
+    Locked,
 }
 
 /// Fences these attempts, and then says for each what became of it. Safe to repeat.

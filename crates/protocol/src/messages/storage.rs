@@ -15,6 +15,8 @@ pub enum ReadError {
     /// The server has only reached this version, and will not reach the wanted one soon.
     Behind(Version),
     Overloaded,
+    /// A restore had [locked](crate::locks) the keys at that version.
+    Locked,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -16,6 +16,7 @@
 mod clock;
 mod log;
 pub mod ownership;
+mod restores;
 mod session;
 mod snapshot;
 mod worker;
@@ -76,14 +77,15 @@ impl Backup {
         repository.check_id(id).await.map(|()| repository)
     }
 
-    /// Works on the cluster's backup job, whenever there is one, until dropped. The work commits every
+    /// Leads the cluster's backup and its restores, until dropped. The work commits every
     /// second, so it waits while the logs save their last room.
     pub async fn run(&self) {
         let _forget = ForgetStatus(self);
         let directives = &self.host.directives;
         loop {
             directives.wait_until(|it| !it.admission.is_saving_room).await;
-            race(directives.wait_until(|it| it.admission.is_saving_room), self.follow_jobs()).await;
+            let work = race(self.follow_jobs(), async { match self.lead_restores().await {} });
+            race(directives.wait_until(|it| it.admission.is_saving_room), work).await;
         }
     }
 

@@ -9,7 +9,8 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, lock::Mutex, stream};
 use ledgerline_backup::{
-    Error, Repository, Result, Writer, data_file::DataFile, manifest::BackupId, page_size::PageSize,
+    Catalog, Error, Repository, Result, Writer, data_file::DataFile, manifest::BackupId,
+    page_size::PageSize, restore,
 };
 use ledgerline_client::{Options, Priority, Scan, Transaction};
 use ledgerline_protocol::{
@@ -18,6 +19,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_rpc::Feed;
 use ledgerline_runtime::{Instant, race};
+use tokio::sync::Semaphore;
 
 use super::{Backup, window};
 use crate::{
@@ -30,13 +32,22 @@ const RANGE_UPLOADS_AT_ONCE: usize = 2;
 pub const FILES_IN_MEMORY: usize = LOG_UPLOADS_AT_ONCE + RANGE_UPLOADS_AT_ONCE;
 /// A restore holds many range files in memory, so they stay smaller than log files may be.
 const RANGE_FILE_BYTES_MAX: usize = 4 << 20;
+/// Further parts wait. With two, a small restore need not wait for a large one.
+const RESTORES_AT_ONCE: usize = 2;
 
-#[derive(Default)]
 pub struct Worker {
     /// The backup of the last task, unless that failed. Opening one takes several requests.
     opened: RefCell<Option<(Place, BackupId, Repository)>>,
     /// Tasks that copy rows take turns, which bounds their memory.
     copying_rows: Mutex<()>,
+    restoring: Semaphore,
+}
+
+impl Default for Worker {
+    fn default() -> Self {
+        let (opened, copying_rows) = Default::default();
+        Self { opened, copying_rows, restoring: Semaphore::new(RESTORES_AT_ONCE) }
+    }
 }
 
 struct Work<'a> {
@@ -70,6 +81,13 @@ impl Work<'_> {
                 let _turn = self.backup.worker.copying_rows.lock().await;
                 let writer = Writer::of_task(repository, writer);
                 self.copy_rows(&writer, range, bytes_per_second.max(1), yields).await
+            }
+            Task::Restore { id, part } => {
+                let _turn = self.backup.worker.restoring.acquire().await;
+                let catalog = Catalog::load(repository).await?;
+                let on_stage = async || _ = self.report(TaskReport::Advanced).await;
+                restore::run_part(&self.backup.database, &catalog, id, part, on_stage).await?;
+                self.report(TaskReport::Done).await
             }
         }
     }

@@ -30,6 +30,8 @@ use crate::host::Host;
 /// A worker that copies nothing for this many windows loses its task, and one that has failed gets
 /// none for as long.
 const PATIENCE_WINDOWS: u32 = 6;
+/// A part of a restore may take minutes to plan, or wait as long for its turn.
+const RESTORE_PATIENCE_FACTOR: u32 = 20;
 
 pub struct Workers {
     host: Rc<Host>,
@@ -53,6 +55,7 @@ pub struct Running<'a> {
     node: Address,
     kind: Discriminant<Task>,
     reports: Replies<TaskReport>,
+    patience: Duration,
 }
 
 pub struct Failure {
@@ -119,11 +122,13 @@ impl Workers {
         let (nodes, failed) = (self.nodes.borrow(), self.failed_at.borrow());
         let best = nodes.iter().filter(|node| !failed.contains_key(node)).min_by_key(load);
         let node = best.filter(|_| placement == Placement::AnyNode).unwrap_or(self.host.address());
+        let is_restore = matches!(request.task, Task::Restore { .. });
         running.push((node.clone(), kind));
         Running {
             workers: self,
             node: node.clone(),
             kind,
+            patience: self.patience() * if is_restore { RESTORE_PATIENCE_FACTOR } else { 1 },
             reports: self.host.rpc.stream(node, request),
         }
     }
@@ -137,6 +142,11 @@ impl Workers {
         tracing::warn!(%node, why, "a backup worker has failed: another takes its task");
         self.failed_at.borrow_mut().insert(node, self.host.runtime.now());
         Ok(())
+    }
+
+    /// The leader's own node has failed too, so the others were probably not at fault.
+    pub fn forget_failures(&self) {
+        self.failed_at.take();
     }
 
     fn patience(&self) -> Duration {
@@ -155,7 +165,7 @@ impl Running<'_> {
             match host.runtime.timeout(silence_max, self.reports.next()).await {
                 Ok(Ok(TaskReport::Failed(why))) => return Err(self.failure(why)),
                 Ok(Ok(TaskReport::Alive { .. })) if !is_own => {
-                    if host.runtime.now() - since > self.workers.patience() {
+                    if host.runtime.now() - since > self.patience {
                         return Err(self.failure("it gets no further"));
                     }
                 }

@@ -80,15 +80,22 @@ impl Controller {
             let now = self.host.runtime.now();
             self.roster.update(|roster| roster.proxies_given_back = Some(now));
         }
-        match self
-            .roster
-            .read(|roster| upkeep::configured(roster, &cluster_state.configuration, change))
-        {
-            Ok(configuration) => self
-                .change_cluster_state(ClusterState { configuration, ..cluster_state.clone() })
-                .await
-                .map(Ok),
-            Err(reason) => Ok(Err(reason)),
+        let is_lock = matches!(change, Configure::Lock { .. });
+        let configured =
+            |roster: &_| upkeep::configured(roster, &cluster_state.configuration, change);
+        let configuration = match self.roster.read(configured) {
+            Ok(configuration) => configuration,
+            Err(reason) => return Ok(Err(reason)),
+        };
+        self.change_cluster_state(ClusterState { configuration, ..cluster_state.clone() }).await?;
+        if is_lock {
+            self.recovering_since.set(Some(self.host.runtime.now()));
+            self.recover("a restore is locking its keys".into(), None).await?;
+            self.recovering_since.set(None);
+            if self.cluster_state().ordinal() == cluster_state.ordinal() {
+                return Ok(Err("a recovery must wait for new coordinators".into()));
+            }
         }
+        Ok(Ok(()))
     }
 }

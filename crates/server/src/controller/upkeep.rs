@@ -179,6 +179,8 @@ pub fn configured(
         Configure::Resolvers(resolvers) => new.resolvers = count(resolvers)?,
         Configure::LogTeams(teams) => new.log_teams = count(teams)?,
         Configure::Include(machines) => new.excluded.retain(|machine| !machines.contains(machine)),
+        Configure::Lock { id, range, present } => new.locks.add(id, range, present)?,
+        Configure::Unlock { id, at } => new.locks.lift(id, at),
         Configure::Finalize(_) => unreachable!("the cluster version is not configuration"),
         Configure::Exclude(machines) => {
             new.excluded.extend(machines);

@@ -2,20 +2,21 @@
 
 use bytes::Bytes;
 use ledgerline_protocol::{
-    Address, BatchNumber, BootId, ClusterState, Configuration, Coordinators, Generation, LogSet,
-    Machine, NodeId, Process, ResolverPartition,
+    Address, BatchNumber, BootId, ClusterState, Configuration, Coordinators, Generation, KeyRange,
+    LogSet, Machine, NodeId, Process, ResolverPartition, Version,
     limits::{COPIES, LOG_TEAM_SIZE},
+    locks::{RangeLock, RangeLocks},
     shard_map::ReplicaLayout,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{
     ids::{BatchIdLayout, GenerationIdLayout},
-    lineage::{FoundingLayout, LoadFounding},
+    lineage::{FoundingLayout, LoadFounding, LockLayout},
 };
 
 #[derive(Serialize, Deserialize)]
-pub struct ClusterStateLayout<F = FoundingLayout> {
+pub struct ClusterStateLayout<F: LoadFounding = FoundingLayout> {
     founding: F,
     revision: u64,
     cluster_version: u32,
@@ -24,6 +25,8 @@ pub struct ClusterStateLayout<F = FoundingLayout> {
     founders: Vec<ReplicaLayout>,
     retired: Vec<LogSetLayout>,
     generation: Option<GenerationLayout>,
+    #[serde(bound = "")]
+    locks: F::Locks,
 }
 
 impl From<&ClusterState> for ClusterStateLayout {
@@ -38,6 +41,9 @@ impl From<&ClusterState> for ClusterStateLayout {
             retired,
             generation,
         } = state;
+        let lock = |RangeLock { id, range, lifted_at }| {
+            (id, range.begin, range.end, lifted_at.map(|at| at.0))
+        };
         Self {
             founding: founding.into(),
             revision: *revision,
@@ -47,6 +53,7 @@ impl From<&ClusterState> for ClusterStateLayout {
             founders: convert_all(founders),
             retired: convert_all(retired),
             generation: generation.as_ref().map(Into::into),
+            locks: configuration.locks.0.iter().cloned().map(lock).collect(),
         }
     }
 }
@@ -63,13 +70,22 @@ impl<F: LoadFounding> ClusterStateLayout<F> {
             founders,
             retired,
             generation,
+            locks,
         } = self;
+        let lock = |(id, begin, end, at): LockLayout| RangeLock {
+            id,
+            range: KeyRange { begin, end },
+            lifted_at: at.map(Version),
+        };
         Some(ClusterState {
             founding: founding.load()?,
             revision,
             cluster_version,
             coordinators: coordinators.into(),
-            configuration: configuration.into(),
+            configuration: Configuration {
+                locks: RangeLocks(locks.into_iter().map(lock).collect()),
+                ..configuration.into()
+            },
             founders: convert_all(founders),
             retired: retired.into_iter().map(LogSetLayout::load).collect::<Option<_>>()?,
             generation: match generation {
@@ -117,7 +133,8 @@ struct ConfigurationLayout {
 
 impl From<&Configuration> for ConfigurationLayout {
     fn from(configuration: &Configuration) -> Self {
-        let Configuration { proxies, resolvers, log_teams, ref excluded } = *configuration;
+        let Configuration { proxies, resolvers, log_teams, ref excluded, locks: _ } =
+            *configuration;
         let excluded = excluded.iter().map(Machine::to_string).collect();
         Self { proxies, resolvers, log_teams, excluded }
     }
@@ -127,7 +144,7 @@ impl From<ConfigurationLayout> for Configuration {
     fn from(layout: ConfigurationLayout) -> Self {
         let ConfigurationLayout { proxies, resolvers, log_teams, excluded } = layout;
         let excluded = excluded.into_iter().map(Machine::new).collect();
-        Self { proxies, resolvers, log_teams, excluded }
+        Self { proxies, resolvers, log_teams, excluded, locks: RangeLocks::default() }
     }
 }
 

@@ -9,7 +9,13 @@ use serde::{Deserialize, Serialize};
 use super::ids::BatchIdLayout;
 
 /// A founding's layout in some version of those formats.
+/// A restore's lock: its id, its first key, its end key, and the version at which it was lifted.
+pub type LockLayout = (u64, bytes::Bytes, bytes::Bytes, Option<u64>);
+
 pub trait LoadFounding {
+    /// How a cluster state of the same format version lists its locks.
+    type Locks: IntoIterator<Item = LockLayout> + Serialize + serde::de::DeserializeOwned;
+
     /// `None` if no founding has this layout.
     fn load(self) -> Option<Founding>;
 }
@@ -38,6 +44,8 @@ impl From<&Founding> for FoundingLayout {
 }
 
 impl LoadFounding for FoundingLayout {
+    type Locks = Vec<LockLayout>;
+
     fn load(self) -> Option<Founding> {
         let Self { id, branches, forced_generation, extra_leap, former_addresses } = self;
         Some(Founding {
@@ -107,6 +115,8 @@ pub struct SixthFoundingLayout {
 }
 
 impl LoadFounding for SixthFoundingLayout {
+    type Locks = [LockLayout; 0];
+
     /// Version 6 does not say whether it was the last branch that was forced. Taking it for that one
     /// can only stop a parent that shares addresses with it, and an operator can undo that.
     fn load(self) -> Option<Founding> {

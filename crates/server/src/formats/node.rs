@@ -16,7 +16,7 @@ use super::{
 use crate::{coordinator::acceptor::Register, node::Identity};
 
 #[derive(Serialize, Deserialize)]
-pub struct IdentityLayout<F = FoundingLayout> {
+pub struct IdentityLayout<F: LoadFounding = FoundingLayout> {
     cluster: u64,
     founding: Option<u64>,
     node: u64,
@@ -99,7 +99,7 @@ impl Stored for Identity {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct RegisterLayout<F = FoundingLayout> {
+pub struct RegisterLayout<F: LoadFounding = FoundingLayout> {
     appointment: ClusterStateLayout<F>,
     promised: BallotLayout,
     accepted_ballot: BallotLayout,

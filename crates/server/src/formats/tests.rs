@@ -12,7 +12,7 @@ use ledgerline_backup::{
     self as backup,
     job::{Job, Progress, Schedule},
     manifest::{BackupId, ClockReading, Entry, Label, LogFile, Object, Page, PageLink},
-    restore::{Checkpoint, Goal, Sizes},
+    restore::{CheckpointLayout, Failure, Goal, Part, Phase, Restore, Sizes, Trouble},
 };
 use ledgerline_protocol::{
     Address, Ballot, BatchId, BatchNumber, BootId, ClusterId, ClusterState, CommitId,
@@ -20,6 +20,7 @@ use ledgerline_protocol::{
     Machine, Mutation, MutationKind, Mutations, NodeId, Process, ResolverPartition, Version, Zone,
     holds::{self, Hold},
     lineage::{Branch, BranchKind, BranchPoint},
+    locks::{RangeLock, RangeLocks},
     messages::{
         coordinator::Proposal,
         log::{Batch, ChunkedCommit, Stripe},
@@ -215,6 +216,11 @@ fn cluster_state(revision: u64) -> Arc<ClusterState> {
             resolvers: Some(2),
             log_teams: None,
             excluded: vec![Machine::new("gone")],
+            locks: RangeLocks(vec![RangeLock {
+                id: 3,
+                range: KeyRange::new("a", "b"),
+                lifted_at: Some(Version(4)),
+            }]),
         },
         founders: vec![replica(1)],
         retired: vec![log_set(1)],
@@ -426,7 +432,7 @@ fn backup_keys() {
         workers: 4.try_into().ok(),
     };
     let place = backup::Place { url: "s3://b".into(), key_file: Some("/k".into()) };
-    check(&[Job { id: BackupId(6), is_running: true, place, schedule }], &[]);
+    check(&[Job { id: BackupId(6), is_running: true, place: place.clone(), schedule }], &[]);
     let (windows, trouble) = (vec![Version(2)..=Version(3)], Some("why".into()));
     check(
         &[Progress {
@@ -441,6 +447,29 @@ fn backup_keys() {
     );
     let (range, sizes) =
         (KeyRange::new("a", "b"), Sizes { transaction_bytes: 5, log_stage_bytes: 6 });
-    let goal = Goal { backup: BackupId(2), range, version: Version(3), snapshot: 4, sizes };
-    check(&[Checkpoint { id: 1, goal, plan_checksum: 7, stage: 8 }], &[]);
+    let goal = Goal {
+        backup: BackupId(2),
+        range: range.clone(),
+        into_prefix: Some("c".into()),
+        version: Version(3),
+        snapshot: 4,
+        sizes,
+    };
+    let restore = Restore {
+        may_overwrite: true,
+        workers: 7.try_into().ok(),
+        phase: Phase::Writing,
+        phase_began: Version(8),
+        bytes: 9,
+        trouble: Some(Trouble { why: "slow".into(), needs_command: true }),
+        failure: Some(Failure::Other("why".into())),
+        ..Restore::new(1, place, goal)
+    };
+    check(&[restore], &[]);
+    check(
+        &[Part { range, is_writing: true, stage: 2, done_bytes: 3, bytes: 4, plan_checksum: 5 }],
+        &[],
+    );
+    let checkpoint = b"\x01\x01\x02\x01a\x01b\x03\x04\x05\x06\x07\x08";
+    check(&[stored::decode::<CheckpointLayout>(checkpoint).unwrap()], &[]);
 }

@@ -140,6 +140,8 @@ impl Proxy {
     pub fn on_commit(&self, commit: Commit, reply: Responder<Commit>) {
         if let Err(reason) = validate(&commit, reply.trust()) {
             return reply.send(&CommitOutcome::NotCommitted(Abort::Invalid(reason)));
+        } else if crate::locks::forbid_commit(&self.host, &commit, reply.trust()) {
+            return reply.send(&CommitOutcome::NotCommitted(Abort::Locked));
         }
         let priority = permitted(commit.priority, reply.trust());
         let caller = reply.caller();

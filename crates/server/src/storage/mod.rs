@@ -155,7 +155,9 @@ impl Storage {
             _ => return self.handle_other(incoming),
         };
         self.host.metrics.reads.add(1);
-        read.into_iter().for_each(|read| self.on_read(read));
+        read.and_then(|read| read.unless_locked(&self.host))
+            .into_iter()
+            .for_each(|read| self.on_read(read));
     }
 
     fn on_read(&self, read: Read) {

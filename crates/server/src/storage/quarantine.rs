@@ -441,7 +441,9 @@ impl Quarantine {
 
 fn cut_short(read: Read, part: Option<KeyRange>) -> Read {
     match (read, part) {
-        (Read::Scan(scan, responder), Some(range)) => Read::Part(Scan { range, ..scan }, responder),
+        (Read::Scan(scan, responder), Some(range)) => {
+            Read::Part(Scan { range, ..scan }, responder, ReadError::NotHere)
+        }
         (Read::Fetch(fetch, responder), Some(range)) => {
             Read::Fetch(Fetch { range, ..fetch }, responder)
         }

@@ -204,7 +204,7 @@ impl Reads {
         match read {
             Read::Get(get, _) => store.check_key(&get.key, get.version),
             Read::Scan(storage::Scan { range, version, .. }, _)
-            | Read::Part(storage::Scan { range, version, .. }, _)
+            | Read::Part(storage::Scan { range, version, .. }, ..)
             | Read::Digest(Digest { range, version }, _)
             | Read::Fetch(Fetch { range, version, .. }, _) => {
                 if range.is_empty() {
@@ -219,7 +219,7 @@ impl Reads {
     fn answer(self: &Rc<Self>, read: Read) {
         match read {
             Read::Get(get, responder) => self.get(get, responder),
-            Read::Scan(ref request, _) | Read::Part(ref request, _) => {
+            Read::Scan(ref request, _) | Read::Part(ref request, ..) => {
                 let storage::Scan { version, ref range, reverse, rows_max, bytes_max, is_bulk } =
                     *request;
                 self.shared.traffic.borrow_mut().on_read(&range.begin);

@@ -6,21 +6,39 @@ use ledgerline_protocol::{Key, KeyRange, Trust, Version, codec, key_after};
 use ledgerline_rpc::{CallerId, Responder};
 use serde::{Serialize, Serializer};
 
+use crate::{host::Host, locks};
+
 pub enum Read {
     Get(Get, Responder<Get>),
     Scan(Scan, Responder<Scan>),
-    /// A scan whose range has been cut short, so that more follows its rows.
-    Part(Scan, Responder<Scan>),
+    /// A scan whose range has been cut short, so that more follows its rows. Without rows, it gets the error.
+    Part(Scan, Responder<Scan>, ReadError),
     Digest(Digest, Responder<Digest>),
     Fetch(Fetch, Responder<Fetch>),
 }
 
 impl Read {
+    /// Refuses a read of keys that a restore has locked. A scan gets the rows before those.
+    pub fn unless_locked(self, host: &Host) -> Option<Self> {
+        match self {
+            Self::Get(ref get, _) if locks::forbid_get(host, get) => self.refuse(ReadError::Locked),
+            Self::Scan(scan, responder) => match locks::cut_scan(host, &scan) {
+                None => return Some(Self::Scan(scan, responder)),
+                Some(range) if range.is_empty() => responder.send(&Err(ReadError::Locked)),
+                Some(range) => {
+                    return Some(Self::Part(Scan { range, ..scan }, responder, ReadError::Locked));
+                }
+            },
+            other => return Some(other),
+        }
+        None
+    }
+
     pub fn version(&self) -> Version {
         match self {
             Self::Get(Get { version, .. }, _)
             | Self::Scan(Scan { version, .. }, _)
-            | Self::Part(Scan { version, .. }, _)
+            | Self::Part(Scan { version, .. }, ..)
             | Self::Digest(Digest { version, .. }, _)
             | Self::Fetch(Fetch { version, .. }, _) => *version,
         }
@@ -31,7 +49,7 @@ impl Read {
         match self {
             Self::Get(..) => unreachable!("not a range read"),
             Self::Scan(Scan { range, reverse, .. }, _)
-            | Self::Part(Scan { range, reverse, .. }, _)
+            | Self::Part(Scan { range, reverse, .. }, ..)
             | Self::Fetch(Fetch { range, reverse, .. }, _) => {
                 (range, if *reverse { Direction::Reverse } else { Direction::Forward })
             }
@@ -42,7 +60,7 @@ impl Read {
     pub fn is_backed_up(&self) -> bool {
         match self {
             Self::Get(_, responder) => responder.is_backed_up(),
-            Self::Scan(_, responder) | Self::Part(_, responder) => responder.is_backed_up(),
+            Self::Scan(_, responder) | Self::Part(_, responder, _) => responder.is_backed_up(),
             Self::Digest(_, responder) => responder.is_backed_up(),
             Self::Fetch(_, responder) => responder.is_backed_up(),
         }
@@ -51,7 +69,7 @@ impl Read {
     pub fn caller(&self) -> CallerId {
         match self {
             Self::Get(_, responder) => responder.caller(),
-            Self::Scan(_, responder) | Self::Part(_, responder) => responder.caller(),
+            Self::Scan(_, responder) | Self::Part(_, responder, _) => responder.caller(),
             Self::Digest(_, responder) => responder.caller(),
             Self::Fetch(_, responder) => responder.caller(),
         }
@@ -60,7 +78,7 @@ impl Read {
     pub fn trust(&self) -> Trust {
         match self {
             Self::Get(_, responder) => responder.trust(),
-            Self::Scan(_, responder) | Self::Part(_, responder) => responder.trust(),
+            Self::Scan(_, responder) | Self::Part(_, responder, _) => responder.trust(),
             Self::Digest(_, responder) => responder.trust(),
             Self::Fetch(_, responder) => responder.trust(),
         }
@@ -69,7 +87,7 @@ impl Read {
     pub fn refuse(self, error: ReadError) {
         match self {
             Self::Get(_, responder) => responder.send(&Err(error)),
-            Self::Scan(_, responder) | Self::Part(_, responder) => responder.send(&Err(error)),
+            Self::Scan(_, responder) | Self::Part(_, responder, _) => responder.send(&Err(error)),
             Self::Digest(_, responder) => responder.send(&Err(error)),
             Self::Fetch(_, responder) => responder.send(&Err(error)),
         }
@@ -82,8 +100,8 @@ impl Read {
             Self::Scan(_, responder) => {
                 responder.send_as(&Ok::<_, ReadError>((packed(rows), rows.is_limited())))
             }
-            Self::Part(..) if rows.is_empty() => self.refuse(ReadError::NotHere),
-            Self::Part(_, responder) => {
+            Self::Part(_, responder, error) if rows.is_empty() => responder.send(&Err(error)),
+            Self::Part(_, responder, _) => {
                 responder.send_as(&Ok::<_, ReadError>((packed(rows), true)))
             }
             Self::Digest(request, responder) => responder.send(&Ok(digest(request.range, rows))),

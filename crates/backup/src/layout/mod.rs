@@ -1,6 +1,8 @@
 //! The stored forms of this crate's values. Backups outlive releases, so a new version of one that
 //! is in the object store needs a way to read the old.
 
+mod restore;
+
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,7 +18,6 @@ use crate::{
     manifest::{
         BackupId, ClockReading, Entry, Label, LogFile, Manifest, Object, Page, PageLink, Snapshot,
     },
-    restore::{Checkpoint, Goal, Sizes},
 };
 
 /// Decodes a value of format version 1, which releases up to 7f152596 wrote, from its layout `L`.
@@ -405,55 +406,5 @@ impl Stored for Progress {
                 workers: 1,
             })
         })
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct CheckpointLayout {
-    id: u64,
-    backup: u64,
-    begin: Bytes,
-    end: Bytes,
-    version: u64,
-    snapshot: u64,
-    transaction_bytes: u64,
-    log_stage_bytes: u64,
-    plan_checksum: u64,
-    stage: u64,
-}
-
-/// The checkpoint only counts lanes, so its format version also covers how a plan is cut into them.
-impl Stored for Checkpoint {
-    const NAME: &'static str = "restore-checkpoint";
-    const VERSION: u8 = 1;
-    type Layout = CheckpointLayout;
-
-    fn to_layout(&self) -> CheckpointLayout {
-        let Self { id, goal, plan_checksum, stage } = self.clone();
-        CheckpointLayout {
-            id,
-            backup: goal.backup.0,
-            begin: goal.range.begin,
-            end: goal.range.end,
-            version: goal.version.0,
-            snapshot: goal.snapshot,
-            transaction_bytes: goal.sizes.transaction_bytes as u64,
-            log_stage_bytes: goal.sizes.log_stage_bytes,
-            plan_checksum,
-            stage: stage as u64,
-        }
-    }
-
-    fn from_layout(layout: CheckpointLayout) -> Option<Self> {
-        let CheckpointLayout { id, snapshot, log_stage_bytes, plan_checksum, .. } = layout;
-        let transaction_bytes = layout.transaction_bytes.try_into().ok()?;
-        let goal = Goal {
-            backup: BackupId(layout.backup),
-            range: KeyRange { begin: layout.begin, end: layout.end },
-            version: Version(layout.version),
-            snapshot,
-            sizes: Sizes { transaction_bytes, log_stage_bytes },
-        };
-        Some(Self { id, goal, plan_checksum, stage: layout.stage.try_into().ok()? })
     }
 }

@@ -1,0 +1,231 @@
+//! What an operator's command does: it asks the cluster for a restore, and waits for it, or gives one up.
+
+use std::{future::pending, num::NonZeroU32, time::Duration};
+
+use ledgerline_client::{Database, Options, RestoreNotice, Scan, Transaction};
+use ledgerline_protocol::{Key, KeyRange, Version};
+use ledgerline_runtime::{Signal, probe, race};
+
+use super::{
+    driver::drive,
+    lock::lift_unused_locks,
+    part::{RETRY_AFTER, run_part},
+    plan::{Goal, Moment, Sizes},
+    state::{Phase, Restore, Status, settle},
+};
+use crate::{Catalog, Error, Place, Result};
+
+const POLL_EVERY: Duration = Duration::from_millis(100);
+const UNFINISHED_MAX: usize = 32;
+/// The cluster remembers this many restores that have ended.
+const ENDED_KEPT: usize = 32;
+
+#[derive(Clone)]
+pub struct Request {
+    /// Where the nodes find the backup.
+    pub place: Place,
+    /// The keys to restore. Not empty, and within the user keys.
+    pub range: KeyRange,
+    /// See [`Goal::into_prefix`]. Not empty, and a user key.
+    pub into_prefix: Option<Key>,
+    pub moment: Moment,
+    /// Whether to clear the keys if they have data, and so to replace a restore within them that was
+    /// cut short.
+    pub may_overwrite: bool,
+    /// The most nodes that work on it.
+    pub workers: Option<NonZeroU32>,
+    pub sizes: Sizes,
+}
+
+#[derive(Clone, Debug)]
+pub enum Progress {
+    /// A new restore has been accepted for this version, which has this time since 1970.
+    Chosen {
+        version: Version,
+        time: Option<Duration>,
+    },
+    Running(Box<Status>),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Restored {
+    pub version: Version,
+    /// The size of the files that were restored, before compression.
+    pub bytes: u64,
+    pub was_resumed: bool,
+}
+
+/// Has the cluster restore what is requested, and waits for that. If the same request is unfinished,
+/// it joins that one. Dropping the future does not stop the restore.
+pub async fn restore(
+    database: &Database,
+    catalog: &Catalog,
+    request: &Request,
+    mut on_progress: impl FnMut(Progress),
+) -> Result<Restored> {
+    assert!(!request.range.is_empty() && KeyRange::USER.covers(&request.range), "a bad range");
+    let is_sound = |prefix: &Key| !prefix.is_empty() && KeyRange::USER.contains(prefix);
+    assert!(request.into_prefix.iter().all(is_sound), "a bad prefix");
+    let database = &database.with_options(Options::system());
+    let resumed = settle(database, |tx| resume(tx, catalog, request)).await?;
+    let id = match resumed {
+        Some(id) => id,
+        None => submit(database, catalog, request, &mut on_progress).await?,
+    };
+    let outcome = wait_for(database, catalog, id, on_progress).await;
+    lift_unused_locks(database).await?;
+    outcome.map(|it| Restored {
+        version: it.goal.version,
+        bytes: it.bytes,
+        was_resumed: resumed.is_some(),
+    })
+}
+
+/// The id of the unfinished restore that is the requested one, which runs from now on.
+async fn resume(tx: Transaction, catalog: &Catalog, request: &Request) -> Result<Option<u64>> {
+    let all = Restore::read_all(&tx).await?;
+    let is_requested = |Restore { goal, moment, .. }: &Restore| {
+        (goal.backup, &goal.range, &goal.into_prefix)
+            == (catalog.id, &request.range, &request.into_prefix)
+            && [*moment, Moment::Version(goal.version)].contains(&request.moment)
+    };
+    // One that has failed may fail again, so it is replaced where that is allowed.
+    let may_go_on = |it: &Restore| {
+        it.is_running() || (it.is_unfinished() && it.id != 0 && !request.may_overwrite)
+    };
+    let Some(found) = all.iter().rfind(|it| is_requested(it) && may_go_on(it)) else {
+        return Ok(None);
+    };
+    if !found.is_running() {
+        check_unclaimed(&all, found)?;
+    }
+    Restore { place: request.place.clone(), failure: None, ..found.clone() }.write(&tx);
+    Ok(Some(found.id))
+}
+
+/// Fails if `restore` would end another that runs, or leave part of another's keys half written.
+fn check_unclaimed(all: &[Restore], restore: &Restore) -> Result<()> {
+    let target = restore.goal.target();
+    for other in all.iter().filter(|other| other.id != restore.id && other.is_unfinished()) {
+        let (range, version) = (other.goal.target(), other.goal.version);
+        let is_replaced = restore.may_overwrite && target.covers(&range) && !other.is_running();
+        if range.intersects(&target) && !is_replaced {
+            return Err(Error::OtherRestore { range, version });
+        }
+    }
+    Ok(())
+}
+
+async fn submit(
+    database: &Database,
+    catalog: &Catalog,
+    request: &Request,
+    on_progress: impl FnOnce(Progress),
+) -> Result<u64> {
+    let Request { place, range, into_prefix, moment, may_overwrite, workers, sizes } =
+        request.clone();
+    let version = match moment {
+        Moment::Newest => catalog.newest()?,
+        Moment::Version(version) => version,
+        Moment::Time(time) => catalog.version_for(time, &range).await?,
+    };
+    let snapshot = catalog.manifest.snapshot_for(version);
+    let snapshot =
+        snapshot.ok_or_else(|| catalog.not_restorable(format!("version {version}")))?.number;
+    let time = catalog.clock(version).await?.time_at(version);
+    let goal = Goal { backup: catalog.id, range, into_prefix, version, snapshot, sizes };
+    let (id, phase_began) =
+        (database.runtime().random().max(1), database.run(|tx| tx.read_version()).await?);
+    let restore =
+        &Restore { moment, may_overwrite, workers, phase_began, ..Restore::new(id, place, goal) };
+    let record = async |tx: Transaction| {
+        let (all, target) = (Restore::read_all(&tx).await?, restore.goal.target());
+        if all.iter().any(|found| found.id == restore.id) {
+            return Ok(());
+        }
+        check_unclaimed(&all, restore)?;
+        let (unfinished, ended): (Vec<_>, Vec<_>) = all.iter().partition(|it| it.is_unfinished());
+        if unfinished.len() >= UNFINISHED_MAX {
+            return Err(Error::TooManyRestores(UNFINISHED_MAX));
+        }
+        // Checked again under the lock, but verifying may take hours.
+        let first_row = || tx.snapshot().get_range(Scan::from(&target).limit(1));
+        if !may_overwrite && !first_row().await?.rows.is_empty() {
+            return Err(Error::NotEmpty(target));
+        }
+        ended.iter().rev().skip(ENDED_KEPT).for_each(|old| old.remove(&tx));
+        restore.write(&tx);
+        Ok(())
+    };
+    settle(database, record).await?;
+    on_progress(Progress::Chosen { version, time });
+    Ok(restore.id)
+}
+
+/// Waits until the restore has ended. While the nodes cannot open the backup, this process does their work.
+async fn wait_for(
+    database: &Database,
+    catalog: &Catalog,
+    id: u64,
+    mut on_progress: impl FnMut(Progress),
+) -> Result<Restore> {
+    let is_needed = Signal::new(false);
+    let watch = async {
+        loop {
+            let read = async |tx: Transaction| {
+                Status::read(&tx, Restore::read(&tx, id).await?.ok_or(Error::RestoreGone)?).await
+            };
+            let status = database.try_run(read).await?;
+            if !status.restore.is_running() {
+                return status.restore.error().map_or(Ok(status.restore), Err);
+            }
+            is_needed.set(status.restore.trouble.as_ref().is_some_and(|it| it.needs_command));
+            on_progress(Progress::Running(status.into()));
+            database.runtime().sleep(POLL_EVERY).await;
+        }
+    };
+    let help = async {
+        loop {
+            is_needed.wait_until(|is_needed| *is_needed).await;
+            probe("restore: the command does the work");
+            let work = async {
+                let run = async |index| run_part(database, catalog, id, index, async || {}).await;
+                loop {
+                    match drive(database, catalog, id, 1, &run).await {
+                        Ok(()) => pending().await,
+                        Err(Error::Store(_)) => database.runtime().sleep(RETRY_AFTER).await,
+                        Err(error) => return Err(error),
+                    }
+                }
+            };
+            let is_relieved = async {
+                is_needed.wait_until(|is_needed| !is_needed).await;
+                Ok::<_, Error>(())
+            };
+            race(work, is_relieved).await?;
+        }
+    };
+    race(watch, help).await
+}
+
+/// Gives up the unfinished restore that writes within `range`, and unlocks its keys as they are.
+/// Returns it, if there was one.
+pub async fn abandon(database: &Database, range: &KeyRange) -> Result<Option<Restore>> {
+    let database = &database.with_options(Options::system());
+    let abandon = async |tx: Transaction| {
+        let mut found = Restore::read_all(&tx).await?;
+        found.retain(|it| it.is_unfinished() && it.goal.target().intersects(range));
+        // One that is about to replace others is the newest, and goes first.
+        let Some(restore) = found.pop() else { return Ok(None) };
+        if !found.iter().all(|other| restore.goal.target().covers(&other.goal.target())) {
+            return Err(Error::SeveralRestores);
+        }
+        if restore.phase == Phase::Writing {
+            RestoreNotice::abandoned(restore.goal.target()).write(&tx);
+        }
+        restore.remove(&tx);
+        Ok(Some(restore))
+    };
+    let abandoned = database.try_run(abandon).await?;
+    lift_unused_locks(database).await.map(|()| abandoned)
+}

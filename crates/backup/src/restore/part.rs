@@ -1,0 +1,249 @@
+//! A worker's share of a restore: verifying or loading one part, stage by stage.
+//!
+//! Every transaction reads the [`Part`], and commits only while that is at the stage that it belongs
+//! to. Within a stage, rows of range files may be set any number of times. But the log has atomic
+//! operations, so each of its transactions also raises its lane's count, and so takes effect once.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use ledgerline_client::{Database, Options, Priority, Transaction};
+use ledgerline_protocol::{
+    KeyRange, MutationKind, Mutations, limits::KEY_BYTES_MAX, messages::changes::Committed,
+};
+use ledgerline_runtime::probe;
+
+use super::{
+    lanes::Lane,
+    plan::{Goal, Plan, Stage},
+    state::{Part, Restore, Trouble, settle},
+};
+use crate::{
+    Catalog, Error, Repository, Result, catalog::unless_damaged, manifest::LogFile, spawned,
+};
+
+/// With the sizes of files, stages and transactions, these bound a worker's memory to about 64 MB.
+const RANGE_FILES_AT_ONCE: usize = 4;
+const LOG_FILES_AT_ONCE: usize = 32;
+const LOG_STAGES_AT_ONCE: usize = 2;
+const TRANSACTIONS_AT_ONCE: usize = 32;
+pub(super) const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// Works on a part until it is complete in the restore's present phase, or somebody else has changed
+/// it. Waits out any failure of the store. `on_stage` is called as each stage is completed.
+pub async fn run_part(
+    database: &Database,
+    catalog: &Catalog,
+    id: u64,
+    index: u64,
+    on_stage: impl AsyncFn(),
+) -> Result<()> {
+    let system = &database.with_options(Options::system());
+    let read = async |tx| futures::try_join!(Restore::read(&tx, id), Part::read(&tx, id, index));
+    let (Some(restore), Some(part)) = system.try_run(read).await? else { return Ok(()) };
+    let work = async {
+        let plan = Plan::new(catalog, &restore.goal, part.range.clone()).await?;
+        if part.bytes > 0 && plan.checksum() != part.plan_checksum {
+            return Err(Error::CannotRestore(
+                "the backup lists other files than when it began".into(),
+            ));
+        }
+        // Applications may be using the keys outside the range, and have priority over the restore.
+        let priority = if restore.goal.target() == KeyRange::USER {
+            Priority::Normal
+        } else {
+            Priority::Batch
+        };
+        let database =
+            system.with_options(Options { priority, read_your_writes: false, ..Options::system() });
+        let (repository, goal) = (catalog.repository.clone(), restore.goal.clone());
+        Arc::new(Loader { database, repository, goal, plan, id, index }).run(part, on_stage).await
+    };
+    match work.await {
+        Ok(()) => Ok(()),
+        Err(Error::PartChanged) => {
+            probe("restore: a worker found its part changed");
+            Ok(())
+        }
+        Err(error) => restore.stop_if_hopeless(system, error).await,
+    }
+}
+
+struct Loader {
+    database: Database,
+    repository: Repository,
+    /// That of the whole restore. The plan's is narrowed to the part.
+    goal: Goal,
+    plan: Plan,
+    id: u64,
+    index: u64,
+}
+
+impl Loader {
+    async fn run(self: Arc<Self>, mut part: Part, on_stage: impl AsyncFn()) -> Result<()> {
+        let database = &self.database;
+        let (bytes, plan_checksum) = (self.plan.bytes(), self.plan.checksum());
+        loop {
+            let stages = stream::iter(part.stage as usize..self.plan.stages.len());
+            let is_writing = part.is_writing;
+            let sort =
+                |stage| spawned(database.runtime(), self.clone().log_lanes(stage, is_writing));
+            let mut stages = stages.map(sort).buffered(LOG_STAGES_AT_ONCE);
+            let attempt = async {
+                while let Some(lanes) = stages.try_next().await? {
+                    let stage = &self.plan.stages[part.stage as usize];
+                    match stage {
+                        _ if !is_writing => self.verify(stage).await?,
+                        Stage::Ranges(bases) => self.load_ranges(&part, bases).await?,
+                        Stage::Log(_) => self.replay(&part, lanes).await?,
+                    }
+                    let done_bytes = part.done_bytes + self.plan.bytes_of(stage);
+                    let next = Part {
+                        stage: part.stage + 1,
+                        done_bytes,
+                        bytes,
+                        plan_checksum,
+                        ..part.clone()
+                    };
+                    self.advance(&part, &next).await?;
+                    part = next;
+                    on_stage().await;
+                }
+                Ok(())
+            };
+            let why = match attempt.await {
+                Err(error @ Error::Store(_)) => error.to_string(),
+                outcome => return outcome,
+            };
+            probe("restore: waits for the store");
+            let complain = Restore::update(database, self.id, async |_, restore| {
+                restore.trouble.get_or_insert(Trouble { why: why.clone(), needs_command: false });
+                Ok(())
+            });
+            complain.await?.ok_or(Error::PartChanged)?;
+            database.runtime().sleep(RETRY_AFTER).await;
+        }
+    }
+
+    async fn check(&self, tx: &Transaction, part: &Part) -> Result<()> {
+        let found = Part::read(tx, self.id, self.index).await?;
+        if found.as_ref() == Some(part) { Ok(()) } else { Err(Error::PartChanged) }
+    }
+
+    async fn advance(&self, part: &Part, next: &Part) -> Result<()> {
+        let advance = Restore::update(&self.database, self.id, async |tx, restore| {
+            restore.trouble.take_if(|trouble| !trouble.needs_command);
+            self.check(tx, part).await.map(|()| next.write(tx, self.id, self.index))
+        });
+        advance.await?.map(drop).ok_or(Error::PartChanged)
+    }
+
+    async fn verify(self: &Arc<Self>, stage: &Stage) -> Result<()> {
+        let checks = stream::iter(self.plan.files(stage)).map(async |file| {
+            let (this, blocks) = (self.clone(), self.repository.read_data(file).await?);
+            self.repository.compute(move |_| this.check_key_lengths(&blocks)).await
+        });
+        let at_once = if matches!(stage, Stage::Log(_)) {
+            LOG_FILES_AT_ONCE
+        } else {
+            2 * RANGE_FILES_AT_ONCE
+        };
+        unless_damaged(checks.buffer_unordered(at_once)).await
+    }
+
+    fn check_key_lengths(&self, blocks: &[Committed]) -> Result<()> {
+        let Goal { range, version, into_prefix: Some(prefix), .. } = &self.goal else {
+            return Ok(());
+        };
+        let all =
+            blocks.iter().filter(|it| it.version <= *version).flat_map(|it| it.mutations.iter());
+        let wanted = all.filter(|it| it.kind != MutationKind::ClearRange && range.contains(it.key));
+        match wanted.map(|it| it.key.len() - range.begin.len() + prefix.len()).max() {
+            Some(bytes) if bytes > KEY_BYTES_MAX => Err(Error::CannotRestore(format!(
+                "under the new prefix a key would have {bytes} bytes, and the limit is {KEY_BYTES_MAX}"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    async fn load_ranges(self: &Arc<Self>, part: &Part, bases: &[usize]) -> Result<()> {
+        let load = async |&base: &usize| {
+            let (this, blocks) =
+                (self.clone(), self.repository.read_data(&self.plan.bases[base].file).await?);
+            let cut = move |_: &Repository| {
+                Lane::of_range_file(&this.plan.bases[base], &blocks, &this.goal)
+            };
+            let commits =
+                stream::iter(self.repository.compute(cut).await.transactions).map(|rows| {
+                    spawned(self.database.runtime(), self.clone().commit_rows(part.clone(), rows))
+                });
+            commits
+                .buffer_unordered(TRANSACTIONS_AT_ONCE / RANGE_FILES_AT_ONCE)
+                .try_collect::<()>()
+                .await
+        };
+        stream::iter(bases).map(load).buffer_unordered(RANGE_FILES_AT_ONCE).try_collect().await
+    }
+
+    async fn commit_rows(self: Arc<Self>, part: Part, rows: Mutations) -> Result<()> {
+        let (this, part, rows) = (&*self, &part, &rows);
+        let commit =
+            |tx| async move { this.check(&tx, part).await.map(|()| this.write(&tx, rows)) };
+        settle(&self.database, commit).await
+    }
+
+    /// The lanes that replay a stage, if it is of the log and is to be written.
+    async fn log_lanes(self: Arc<Self>, stage: usize, is_writing: bool) -> Result<Vec<Lane>> {
+        let (Stage::Log(files), true) = (&self.plan.stages[stage], is_writing) else {
+            return Ok(Vec::new());
+        };
+        let reads = files.iter().map(|LogFile { range, file, .. }| {
+            self.repository.read_data(file).map_ok(|commits| (range.clone(), commits))
+        });
+        let reads = Vec::from_iter(reads);
+        let commits: Vec<_> = stream::iter(reads).buffered(LOG_FILES_AT_ONCE).try_collect().await?;
+        let this = self.clone();
+        Ok(self
+            .repository
+            .compute(move |_| Lane::of_log(&commits, &this.plan.bases, &this.plan.goal))
+            .await)
+    }
+
+    async fn replay(self: &Arc<Self>, part: &Part, lanes: Vec<Lane>) -> Result<()> {
+        let commits = stream::iter((0..).zip(lanes)).map(|(number, lane)| {
+            spawned(self.database.runtime(), self.clone().commit_lane(part.clone(), number, lane))
+        });
+        commits.buffer_unordered(TRANSACTIONS_AT_ONCE).try_collect().await
+    }
+
+    /// Commits what is left of a lane.
+    async fn commit_lane(self: Arc<Self>, part: Part, number: u64, lane: Lane) -> Result<()> {
+        let (this, part, transactions) = (&*self, &part, &lane.transactions);
+        let key = &Part::count_key(self.id, self.index, number);
+        let commit_next = |tx: Transaction| async move {
+            let ((), count) = futures::try_join!(this.check(&tx, part), tx.get(key).err_into())?;
+            let count = count.and_then(|count| Some(u64::from_be_bytes(*count.first_chunk()?)));
+            let count = count.unwrap_or(0);
+            let Some(mutations) = transactions.get(count as usize) else { return Ok(count) };
+            this.write(&tx, mutations);
+            tx.set(key, (count + 1).to_be_bytes());
+            Ok(count + 1)
+        };
+        while settle(&self.database, commit_next).await? < transactions.len() as u64 {}
+        Ok(())
+    }
+
+    /// Nobody can read the locked keys, so the writes need no conflict ranges.
+    fn write(&self, tx: &Transaction, mutations: &Mutations) {
+        let blind = tx.without_write_conflicts();
+        for mutation in mutations.iter() {
+            let key = self.goal.target_key(mutation.key);
+            match mutation.kind {
+                MutationKind::ClearRange => {
+                    blind.clear_range(key, self.goal.target_key(mutation.operand))
+                }
+                kind => blind.atomic(kind, key, mutation.operand),
+            }
+        }
+    }
+}
