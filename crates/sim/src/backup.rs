@@ -1,18 +1,18 @@
 //! A backup that runs through the storm, with troubles of its own, and is then restored into a new
 //! cluster in another storm. What comes out must be exactly the model's snapshot at that version.
 
-use std::{cell::RefCell, future::pending, ops::RangeInclusive, rc::Rc, sync::Arc, time::Duration};
+use std::{cell::RefCell, future::pending, ops::RangeInclusive, rc::Rc, time::Duration};
 
 use futures::{TryStreamExt, future::join};
 use ledgerline_backup::{
     Catalog, Error, Place, Repository,
     job::{self, Schedule},
     manifest::Object,
-    restore::{Moment, Progress, Request, Sizes, restore},
+    restore::{Moment, Phase, Progress, Request, Sizes, restore},
 };
 use ledgerline_client::Database;
 use ledgerline_protocol::{KeyRange, Version};
-use ledgerline_runtime::{MemoryFile, Signal, probe, race};
+use ledgerline_runtime::{Signal, probe, race};
 
 use crate::{
     audit,
@@ -28,8 +28,18 @@ pub fn place() -> Place {
     Place { url: "sim://bucket".into(), key_file: None }
 }
 
-pub fn scratch() -> Arc<MemoryFile> {
-    Arc::default()
+/// A restore of all keys, which must be empty.
+pub fn request(moment: Moment, sizes: Sizes) -> Request {
+    let (into_prefix, may_overwrite, workers) = Default::default();
+    Request {
+        place: place(),
+        range: KeyRange::USER,
+        into_prefix,
+        moment,
+        may_overwrite,
+        workers,
+        sizes,
+    }
 }
 
 pub struct BackupDrill {
@@ -179,15 +189,28 @@ impl BackupDrill {
 
         let version = self.pick_version(catalog).expect("it is up to date");
         let all = Request {
-            range: KeyRange::USER,
-            moment: Moment::Version(version),
-            may_overwrite: false,
-            sizes,
-            scratch: scratch(),
+            place: self.place.borrow().clone(),
+            ..request(Moment::Version(version), sizes)
         };
+        // Otherwise the new nodes find no backup, and the command must do their work.
+        if rng.chance(0.8) {
+            let objects = old.bucket.tamper(|objects| objects.clone());
+            cluster.bucket.tamper(|copy| *copy = objects);
+        }
         let injector = FaultInjector::new(&cluster, &story.operator, &story.start_clients());
-        let stormy =
-            join(injector.run_faults(), self.restore_with_crashes(database, catalog, &all));
+        let store_outages = async {
+            use BucketTrouble::*;
+            for _ in 0..rng.below(4) {
+                cluster.sleep(rng.millis(100.0, 3000.0)).await;
+                cluster.bucket.set_trouble(Some(rng.pick(&[Refusing, Hanging, Flaky])));
+                cluster.sleep(rng.millis(100.0, 5000.0)).await;
+                cluster.bucket.set_trouble(None);
+            }
+        };
+        let stormy = join(
+            join(injector.run_faults(), store_outages),
+            self.restore_with_crashes(database, catalog, &all),
+        );
         let allowed = cluster.scenario.fault_mix.duration + 2 * TIME_LIMIT;
         story.within(allowed, "restore a backup", stormy).await?.1.map_err(failed)?;
         let read_all = async || {
@@ -209,13 +232,7 @@ impl BackupDrill {
         let mut bounds = rng.sample(keys.chain([KeyRange::USER.begin, KeyRange::USER.end]), 2);
         bounds.sort();
         let range = KeyRange::new(bounds[0].clone(), bounds[1].clone());
-        let some = Request {
-            range: range.clone(),
-            moment: Moment::Newest,
-            may_overwrite: false,
-            sizes,
-            scratch: scratch(),
-        };
+        let some = Request { range: range.clone(), moment: Moment::Newest, ..all };
         let is_occupied = restored.iter().any(|(key, _)| range.contains(key));
         let attempts = async {
             if is_occupied {
@@ -234,7 +251,7 @@ impl BackupDrill {
         difference.map_or(Ok(()), |it| Err(format!("restore: after one of {range}, {it}")))
     }
 
-    /// Kills the restore again and again, and sometimes runs two at once.
+    /// Kills the restore's command again and again, and sometimes runs two at once.
     async fn restore_with_crashes(
         &self,
         database: &Database,
@@ -242,11 +259,11 @@ impl BackupDrill {
         request: &Request,
     ) -> Result<(), Error> {
         let has_written = Signal::new(false);
-        // A resumed restore first reads what is there. Most kills must still meet one that writes.
+        // A restore first verifies its files. Most kills must still meet one that writes.
         let is_writing = Signal::new(false);
         let attempt = async || {
             let on_progress = |progress| {
-                if matches!(progress, Progress::Writing { .. }) {
+                if matches!(progress, Progress::Running(it) if it.restore.phase == Phase::Writing) {
                     has_written.set(true);
                     is_writing.set(true);
                 }
@@ -268,10 +285,10 @@ impl BackupDrill {
             let kill = async {
                 is_writing.wait_until(|is_writing| *is_writing && kills > 0).await;
                 race(self.cluster.sleep(self.rng.millis(0.1, 300.0)), rival).await;
-                Err(Error::RestoreTakenOver)
+                Err(Error::RestoreGone)
             };
             match race(attempt(), kill).await {
-                Err(Error::RestoreTakenOver) => kills = kills.saturating_sub(1),
+                Err(Error::RestoreGone) => kills = kills.saturating_sub(1),
                 // An attempt that was killed has finished the work.
                 Err(Error::NotEmpty(_)) if has_written.get() => return Ok(()),
                 outcome => return outcome,

@@ -24,7 +24,7 @@ use ledgerline_runtime::{probe, race};
 
 use crate::{
     audit,
-    backup::{place, scratch},
+    backup::{place, request},
     cluster::{Cluster, Machine},
     model::{self, History, Row},
     operator::Operator,
@@ -236,9 +236,8 @@ impl Drill {
         let sizes = Sizes { transaction_bytes: 100_000, log_stage_bytes: 1 << 20 };
         for (from, to) in catalog.windows().into_iter().map(|window| window.into_inner()) {
             for version in [from, to.minus(rng.below(5_000_000) as u64).max(from), to] {
-                let (range, moment) = (KeyRange::USER, Moment::Version(version));
                 let request =
-                    Request { range, moment, may_overwrite: true, sizes, scratch: scratch() };
+                    Request { may_overwrite: true, ..request(Moment::Version(version), sizes) };
                 restore(database, &catalog, &request, drop).await.map_err(failed)?;
                 restored = audit::read_all(database, KeyRange::USER).await?;
                 if !is_one_chain(&restored) {

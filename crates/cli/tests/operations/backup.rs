@@ -9,7 +9,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use ledgerline_backup::restore::{unfinished, with_lease};
+use ledgerline_backup::restore::{Phase, statuses};
 use ledgerline_cli::local::{LocalCluster, Plan};
 use ledgerline_client::{Database, KeyRange, Version};
 use ledgerline_protocol::{Trust, status::Role};
@@ -71,6 +71,18 @@ impl Fixture {
             }
         })
         .await
+    }
+
+    /// Starts a restore, and returns its command in the half second between its clear and its first row.
+    async fn restore_until_it_writes(&self, arguments: &[&str]) -> tokio::process::Child {
+        let restore =
+            command(arguments).arg("-C").arg(self.cluster.cluster_file()).spawn().unwrap();
+        let restores = async || statuses(self.cluster.database()).await.unwrap();
+        eventually(async {
+            while restores().await.iter().all(|it| it.restore.phase != Phase::Writing) {}
+        })
+        .await;
+        restore
     }
 
     /// Waits until the present can be restored, and returns its version.
@@ -200,17 +212,13 @@ async fn damage_is_named_before_anything_is_written_and_a_killed_restore_goes_on
     }
     assert_eq!(snapshot(target.cluster.database()).await.1, []);
 
-    let mut restore = command(&["restore", "--from", from, "--cluster"]);
-    let mut restore = restore.arg(target.cluster.cluster_file()).spawn().unwrap();
-    let first_row = || ledgerline_client::Scan::from(KeyRange::USER).limit(1);
-    let database = target.cluster.database();
-    while database.run(|tx| tx.get_range(first_row())).await.unwrap().rows.is_empty() {}
-    _ = restore.start_kill();
-    if !restore.wait().await.unwrap().success() {
-        let again = target.run(&["restore", "--from", from]).await;
-        assert!(again.stdout.contains("Resumed") || again.stderr.contains("has data"), "{again:?}");
-    }
-    assert!(snapshot(database).await.1 == rows);
+    let mut restore = target.restore_until_it_writes(&["restore", "--from", from]).await;
+    restore.kill().await.unwrap();
+    // The keys are locked, so this read waits for the end.
+    assert!(snapshot(target.cluster.database()).await.1 == rows);
+    let status = target.run(&["restore", "status", "--json"]).await.output();
+    let status: Value = serde_json::from_str(&status).unwrap();
+    assert_eq!(status["restores"].as_array().unwrap().last().unwrap()["phase"], "finished");
 }
 
 #[tokio::test]
@@ -222,21 +230,18 @@ async fn a_restore_that_was_cut_short_shows_and_outlasts_other_restores_and_expi
     let rows = snapshot(database).await.1;
     fixture.run(&["backup", "start", "--to", from]).await.output();
     fixture.run(&["backup", "stop"]).await.output();
-    let restore = |prefix| ["restore", "--from", from, "--overwrite", "--prefix", prefix];
+    let restore = |prefix| ["restore", "--from", from, "--prefix", prefix, "--overwrite"];
     let cut_short = async || {
-        while unfinished(database).await.unwrap().is_none() {
-            let mut ada = command(&restore("ada/"));
-            let mut ada = ada.arg("-C").arg(fixture.cluster.cluster_file()).spawn().unwrap();
-            while ada.try_wait().unwrap().is_none() {
-                if unfinished(database).await.unwrap().is_some() {
-                    _ = ada.kill().await;
-                }
-            }
-        }
+        let mut ada = fixture.restore_until_it_writes(&restore("ada/")).await;
+        let (files, away) = (destination.path().join("ranges"), destination.0.path().join("away"));
+        fs::rename(&files, &away).unwrap();
+        assert!(!eventually(ada.wait()).await.unwrap().success());
+        fs::rename(away, files).unwrap();
     };
 
-    eventually(cut_short()).await;
-    fixture.run(&restore("bob/")).await.fails_with(&["ada/", "unfinished", "--abandon"]);
+    cut_short().await;
+    fixture.run(&restore("ada/1")).await.fails_with(&["ada/", "unfinished", "--abandon"]);
+    fixture.run(&restore("bob/")).await.output();
     let import = ["import", "--from", "/dev/null", "--client-lib", "none", "--overwrite"];
     fixture.run(&import).await.fails_with(&["ada/", "unfinished"]);
     let status = fixture.run(&["backup", "status"]).await.output();
@@ -247,21 +252,17 @@ async fn a_restore_that_was_cut_short_shows_and_outlasts_other_restores_and_expi
     fixture.run(&["backup", "stop"]).await.output();
     let said = fixture.run(&["backup", "expire", "--yes", "--keep", "0s"]).await.output();
     assert!(said.contains("stays, for a restore"), "{said}");
-    assert!(fixture.run(&restore("ada/")).await.output().contains("Resumed"));
+    assert!(fixture.run(&restore("ada/")[..5]).await.output().contains("Resumed"));
     assert!(snapshot(database).await.1 == rows);
 
-    eventually(cut_short()).await;
+    cut_short().await;
     assert!(fixture.run(&["restore", "--abandon"]).await.output().contains("half written"));
     let ada = &KeyRange::prefix(b"ada/");
     let continuity = database.run(async |tx| tx.continuity(ada, Version(0)).await).await;
     assert_ne!(continuity.unwrap(), ledgerline_client::Continuity::Restoring);
-    fixture.run(&restore("bob/")).await.output();
-    let beside_another = async {
-        fixture.run(&restore("bob/")).await.fails_with(&["another restore is running"]);
-        fixture.run(&["restore", "--abandon"]).await.fails_with(&["another restore is running"]);
-        Ok(())
-    };
-    with_lease(database, beside_another).await.unwrap();
+    fixture.run(&[&restore("bob/")[..], &["--into-prefix", "ada/"]].concat()).await.output();
+    let expected = [("ada/1", "note"), ("bob/1", "note")];
+    assert_eq!(snapshot(database).await.1, expected.map(|(key, value)| (key.into(), value.into())));
 }
 
 #[tokio::test]

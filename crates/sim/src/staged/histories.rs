@@ -9,7 +9,7 @@ use futures::{
 use ledgerline_backup::{
     Catalog, Repository,
     job::{self, Progress},
-    restore::{Moment, Request, Sizes, restore},
+    restore::{Moment, Sizes, restore},
 };
 use ledgerline_client::{
     ChangeFeedError, Database, Position, Transaction,
@@ -35,7 +35,7 @@ use super::{
     supersession::enrol,
 };
 use crate::{
-    backup::{BackupDrill, scratch},
+    backup::{BackupDrill, request},
     cluster::{Cluster, Machine},
     dropped_history,
     model::History,
@@ -186,8 +186,7 @@ fn a_restored_cluster_refuses_a_feed_from_what_its_backup_lacked() {
         let target = Cluster::new(Scenario::calm(3), cluster.executor.clone(), cluster.rng.fork());
         let second = Story::found(target, History::default()).await.unwrap();
         let sizes = Sizes { transaction_bytes: 100_000, log_stage_bytes: 1 << 20 };
-        let (range, moment, new) = (KeyRange::USER, Moment::Newest, &second.operator.database);
-        let request = Request { range, moment, may_overwrite: false, sizes, scratch: scratch() };
+        let (request, new) = (request(Moment::Newest, sizes), &second.operator.database);
         restore(new, &catalog.unwrap(), &request, drop).await.unwrap();
         cluster.sleep(10 * SECOND).await;
         let first = new.changes(KeyRange::USER, saved).next().await;

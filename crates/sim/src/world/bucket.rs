@@ -33,6 +33,8 @@ pub struct Bucket {
     trouble: Signal<Option<BucketTrouble>>,
     /// While it is strict: when each name was last written.
     written_at: Signal<Option<BTreeMap<String, Duration>>>,
+    /// How many more reads of range files and log files it answers, if that is limited.
+    file_reads_left: Signal<Option<usize>>,
 }
 
 impl Bucket {
@@ -43,7 +45,14 @@ impl Bucket {
             objects: Signal::default(),
             trouble: Signal::default(),
             written_at: Signal::default(),
+            file_reads_left: Signal::default(),
         }
+    }
+
+    /// Further reads of range files and log files wait until the limit is raised.
+    #[cfg(test)]
+    pub fn limit_file_reads(&self, count: Option<usize>) {
+        self.file_reads_left.set(count);
     }
 
     /// A strict bucket refuses to delete, and to write a name twice within a second.
@@ -125,8 +134,16 @@ impl ObjectStore for Bucket {
     }
 
     fn get(&self, name: &str) -> BoxFuture<'static, io::Result<Option<Bytes>>> {
-        let name = name.to_owned();
-        self.request(move |objects| objects.get(&name).cloned())
+        let (this, name) = (self.clone(), name.to_owned());
+        let is_file = name.starts_with("ranges/") || name.starts_with("logs/");
+        if !is_file || self.file_reads_left.get().is_none() {
+            return self.request(move |objects| objects.get(&name).cloned());
+        }
+        Box::pin(async move {
+            this.file_reads_left.wait_until(|left| *left != Some(0)).await;
+            this.file_reads_left.update(|left| *left = left.map(|count| count - 1));
+            this.request(move |objects| objects.get(&name).cloned()).await
+        })
     }
 
     fn list(&self, folder: &str) -> BoxStream<'static, io::Result<(String, u64)>> {

@@ -2,21 +2,26 @@
 
 use std::{rc::Rc, sync::Arc, time::Duration};
 
-use futures::future::{join, join_all};
+use futures::{
+    FutureExt, TryFutureExt,
+    future::{join, join_all},
+};
 use ledgerline_backup::{
     Catalog, Error, Repository,
     job::{self, Schedule},
     manifest::Manifest,
-    restore::{Moment, Progress, Request, Restored, Sizes, restore},
+    restore::{
+        Moment, Phase, Progress, Request, Restored, Sizes, abandon, restore, run_part, statuses,
+    },
 };
-use ledgerline_client::{Database, Transaction};
+use ledgerline_client::{Database, Error::Locked, Pending, Scan, Transaction};
 use ledgerline_protocol::{KeyRange, Version, stored};
 use ledgerline_runtime::{Signal, race};
 
-use super::{SECOND, stage};
+use super::{SECOND, application, stage};
 use crate::{
     audit,
-    backup::{place, scratch},
+    backup::{self, place},
     cluster::Cluster,
     model::Row,
     scenario::Scenario,
@@ -36,7 +41,7 @@ fn keys() -> KeyRange {
 
 fn request(moment: Moment, may_overwrite: bool) -> Request {
     let sizes = Sizes { transaction_bytes: 200, log_stage_bytes: 1000 };
-    Request { range: keys(), moment, may_overwrite, sizes, scratch: scratch() }
+    Request { range: keys(), may_overwrite, ..backup::request(moment, sizes) }
 }
 
 impl Site {
@@ -103,27 +108,53 @@ impl Site {
     }
 
     pub async fn restore(&self, moment: Moment, may_overwrite: bool) -> Result<Restored, Error> {
-        restore(&self.database, &self.catalog().await, &request(moment, may_overwrite), drop).await
+        self.carry_out(&request(moment, may_overwrite)).await
     }
 
-    async fn abandon_restore(&self, moment: Moment, part: f64) {
-        self.abandon(&request(moment, true), part).await;
+    /// Once the request is accepted, the store serves all restores again.
+    async fn carry_out(&self, request: &Request) -> Result<Restored, Error> {
+        let release = |_| self.cluster.bucket.limit_file_reads(None);
+        restore(&self.database, &self.catalog().await, request, release).await
     }
 
-    /// Begins a restore, and kills it once it has written this part of its files.
-    async fn abandon(&self, request: &Request, part: f64) {
-        let (catalog, is_due) = (self.catalog().await, Signal::new(false));
+    async fn stall_restore(&self, moment: Moment, files: usize) {
+        self.stall(&request(moment, true), files).await;
+    }
+
+    /// Begins a restore, kills its command, and lets it load only so many files.
+    async fn stall(&self, request: &Request, files: usize) {
+        let (catalog, is_writing) = (self.catalog().await, Signal::new(false));
         let on_progress = |progress| {
-            if let Progress::Writing { done, total } = progress {
-                is_due.set(done as f64 >= part * total as f64);
-            }
+            is_writing.set(
+                matches!(progress, Progress::Running(it) if it.restore.phase == Phase::Writing),
+            )
         };
         let restore = async { Some(restore(&self.database, &catalog, request, on_progress).await) };
         let kill = async {
-            is_due.wait_until(|is_due| *is_due).await;
+            is_writing.wait_until(|is_writing| *is_writing).await;
             None
         };
-        assert!(race(restore, kill).await.is_none(), "it ended before it could be killed");
+        let outcome = race(restore, kill).await;
+        assert!(outcome.is_none(), "it ended before it could be killed: {outcome:?}");
+        self.cluster.bucket.limit_file_reads(Some(files));
+        self.cluster.sleep(3 * SECOND / 2).await;
+        assert!(self.is_restoring().await);
+    }
+
+    async fn is_restoring(&self) -> bool {
+        statuses(&self.database).await.unwrap().iter().any(|it| it.restore.is_running())
+    }
+
+    async fn until_restores_end(&self) {
+        self.cluster.bucket.limit_file_reads(None);
+        while self.is_restoring().await {
+            self.cluster.sleep(SECOND / 10).await;
+        }
+    }
+
+    fn cut_all_power(&self) {
+        self.cluster.machines().iter().for_each(|machine| self.cluster.cut_power(machine));
+        self.cluster.machines().iter().for_each(|machine| self.cluster.restore_power(machine));
     }
 }
 
@@ -134,55 +165,94 @@ fn scenario() -> Scenario {
 }
 
 #[test]
-fn an_interrupted_restore_goes_on_only_if_nobody_has_changed_its_keys() {
+fn a_restore_goes_on_without_its_command_and_nobody_uses_its_keys_meanwhile() {
     stage(scenario(), async |cluster, story| {
         let site = Site::new(cluster, story);
         site.back_up_some_work().await;
         job::stop(&site.database).await.unwrap();
-        let rows = site.rows().await;
-        let changes: [fn(&Transaction); 4] = [
-            |tx| tx.clear_range("k", "l"),
+        site.write(|tx| ["j", "l"].iter().for_each(|key| tx.set(key, "beside"))).await;
+        let (rows, database) = (site.rows().await, application(cluster));
+        let changes: [fn(&Transaction); 5] = [
+            |tx| tx.clear_range("a", "z"),
             |tx| tx.set("k-stray", ""),
             |tx| tx.clear("k199"),
             |tx| tx.add("k198", 1),
+            |tx| tx.set_versionstamped_key(b"k0123456789\x01\0\0\0", ""),
         ];
-        for (part, may_overwrite) in [(0.0, false), (0.5, true), (0.8, false)] {
-            site.abandon_restore(Moment::Newest, part).await;
-            assert!(site.restore(Moment::Newest, may_overwrite).await.unwrap().was_resumed);
-            assert_eq!(site.rows().await, rows);
-            for change in changes {
-                site.abandon_restore(Moment::Newest, part).await;
-                cluster.sleep(SECOND / 10).await;
-                site.write(change).await;
-                let changed = site.rows().await;
-                let outcome = site.restore(Moment::Newest, false).await;
-                assert!(matches!(outcome, Err(Error::KeysChanged(_))), "{outcome:?}");
-                assert_eq!(site.rows().await, changed);
-                assert!(!site.restore(Moment::Newest, true).await.unwrap().was_resumed);
-                assert_eq!(site.rows().await, rows);
+        let assert_locked = async |act: &dyn Fn(Transaction) -> Pending<()>| {
+            let stop_at_lock = |tx| {
+                act(tx).map(|it| if it == Err(Locked) { Ok(true) } else { it.map(|()| false) })
+            };
+            assert!(database.run(|_| stop_at_lock(database.begin())).await.unwrap());
+        };
+        for files in [0, 1, 4] {
+            site.stall_restore(Moment::Newest, files).await;
+            for _ in 0..2 {
+                for change in changes {
+                    assert_locked(&|tx| {
+                        change(&tx);
+                        tx.commit().map_ok(drop).boxed()
+                    })
+                    .await;
+                }
+                assert_locked(&|tx| tx.get("k100").map_ok(drop).boxed()).await;
+                assert_locked(&|tx| tx.get_range(KeyRange::USER).map_ok(drop).boxed()).await;
+                let beside = database.run(async |tx| {
+                    tx.set("l", "again");
+                    tx.get_range(Scan::from(KeyRange::USER).limit(1)).await
+                });
+                assert_eq!(beside.await.unwrap().rows[0].0, "j");
+                site.cut_all_power();
             }
+            let meanwhile = database.run(|tx| tx.read_version()).await.unwrap();
+            site.until_restores_end().await;
+            assert_eq!(site.rows().await, rows);
+            let late = database.begin();
+            late.set_read_version(meanwhile);
+            assert!(late.get("k100").await.is_err(), "read a version that was half restored");
         }
     });
 }
 
 #[test]
-fn a_second_command_takes_a_restore_over_and_does_not_mistake_the_first_for_a_stranger() {
+fn a_restore_that_may_not_overwrite_spares_a_write_that_came_while_it_verified() {
+    stage(scenario(), async |cluster, story| {
+        let site = Site::new(cluster, story);
+        site.back_up_some_work().await;
+        job::stop(&site.database).await.unwrap();
+        site.write(|tx| tx.clear_range("k", "l")).await;
+        cluster.bucket.limit_file_reads(Some(0));
+        let write = async {
+            cluster.sleep(SECOND).await;
+            site.write(|tx| tx.set("k", "new")).await;
+            cluster.bucket.limit_file_reads(None);
+        };
+        let (catalog, request) = (site.catalog().await, request(Moment::Newest, false));
+        let (outcome, ()) = join(restore(&site.database, &catalog, &request, drop), write).await;
+        assert!(matches!(outcome, Err(Error::NotEmpty(_))), "{outcome:?}");
+        assert_eq!(site.rows().await, [("k".into(), "new".into())]);
+    });
+}
+
+#[test]
+fn a_restore_is_exact_although_two_commands_and_three_workers_share_its_part() {
     stage(scenario(), async |cluster, story| {
         let site = Site::new(cluster, story);
         site.back_up_some_work().await;
         job::stop(&site.database).await.unwrap();
         let (rows, catalog) = (site.rows().await, site.catalog().await);
-        let (overwrite, again) = (request(Moment::Newest, true), request(Moment::Newest, false));
-        let is_writing = Signal::new(false);
-        let on_progress = |progress| is_writing.set(matches!(progress, Progress::Writing { .. }));
-        let second = async {
-            is_writing.wait_until(|is_writing| *is_writing).await;
-            restore(&site.database, &catalog, &again, drop).await
-        };
-        let (first, second) =
-            join(restore(&site.database, &catalog, &overwrite, on_progress), second).await;
-        assert!(matches!(first, Err(Error::RestoreTakenOver)), "{first:?}");
-        assert!(second.unwrap().was_resumed);
+        site.stall(&Request { workers: 1.try_into().ok(), ..request(Moment::Newest, true) }, 0)
+            .await;
+        let id = statuses(&site.database).await.unwrap()[0].restore.id;
+        let rivals = [(); 2].map(async |()| {
+            while site.is_restoring().await {
+                run_part(&site.database, &catalog, id, 0, async || {}).await.unwrap();
+            }
+        });
+        let commands =
+            [true, false].map(|may_overwrite| site.restore(Moment::Newest, may_overwrite));
+        let (outcomes, _) = join(join_all(commands), join_all(rivals)).await;
+        assert!(outcomes.into_iter().all(|outcome| outcome.unwrap().was_resumed));
         assert_eq!(site.rows().await, rows);
     });
 }
@@ -193,18 +263,62 @@ fn an_unfinished_restore_gives_way_only_to_one_that_overwrites_all_its_keys() {
         let site = Site::new(cluster, story);
         site.back_up_some_work().await;
         job::stop(&site.database).await.unwrap();
-        let (rows, catalog) = (site.rows().await, site.catalog().await);
-        let overwrite = async |range| {
-            let request = Request { range, ..request(Moment::Newest, true) };
-            restore(&site.database, &catalog, &request, drop).await
-        };
-        site.abandon_restore(Moment::Newest, 0.5).await;
-        for prefix in ["other", "k1"] {
-            let outcome = overwrite(KeyRange::prefix(prefix.as_bytes())).await;
+        let rows = site.rows().await;
+        let overwrite =
+            async |range| site.carry_out(&Request { range, ..request(Moment::Newest, true) }).await;
+        let assert_refused = async |range| {
+            let outcome = overwrite(range).await;
             assert!(matches!(outcome, Err(Error::OtherRestore { .. })), "{outcome:?}");
-        }
+        };
+        site.stall_restore(Moment::Newest, 2).await;
+        assert_refused(KeyRange::prefix(b"k1")).await;
+        assert_refused(KeyRange::USER).await;
+
+        // Its files vanish, which cuts it short.
+        let objects = cluster.bucket.tamper(|objects| objects.clone());
+        cluster.bucket.tamper(|objects| objects.retain(|name, _| !name.starts_with("logs/")));
+        site.until_restores_end().await;
+        cluster.bucket.tamper(|damaged| *damaged = objects);
+        assert_eq!(site.database.begin().get("k").await, Err(Locked));
+        assert_refused(KeyRange::prefix(b"k1")).await;
+        overwrite(KeyRange::prefix(b"other")).await.unwrap();
+        assert_eq!(site.database.begin().get("k").await, Err(Locked));
         assert!(!overwrite(KeyRange::USER).await.unwrap().was_resumed);
         assert_eq!(site.rows().await, rows);
+    });
+}
+
+#[test]
+fn restores_into_other_prefixes_run_side_by_side_and_one_can_be_abandoned() {
+    stage(scenario(), async |cluster, story| {
+        let site = Site::new(cluster, story);
+        site.back_up_some_work().await;
+        job::stop(&site.database).await.unwrap();
+        let (rows, database) = (site.rows().await, &site.database);
+        let into = |prefix: &str| Request {
+            into_prefix: Some(prefix.to_owned().into()),
+            ..request(Moment::Newest, false)
+        };
+        let under = async |prefix: &str| {
+            audit::read_all(database, KeyRange::prefix(prefix.as_bytes())).await.unwrap()
+        };
+        site.stall(&into("given up/"), 1).await;
+        assert!(abandon(database, &KeyRange::USER).await.unwrap().is_some());
+        let half_written = under("given up/").await;
+        let copies = ["a", "longer/"].map(async |prefix| {
+            site.carry_out(&into(prefix)).await.unwrap();
+            let moved = |(key, value): &Row| {
+                ([prefix.as_bytes(), &key[1..]].concat().into(), value.clone())
+            };
+            assert_eq!(under(prefix).await, Vec::<Row>::from_iter(rows.iter().map(moved)));
+        });
+        join_all(copies).await;
+        let too_long = "x".repeat(9998);
+        let outcome = site.carry_out(&into(&too_long)).await;
+        assert!(
+            matches!(outcome, Err(Error::CannotRestore(_))) && under(&too_long).await.is_empty()
+        );
+        assert_eq!((site.rows().await, under("given up/").await), (rows, half_written));
     });
 }
 
@@ -221,7 +335,7 @@ fn only_the_same_request_resumes_a_restore_and_a_time_does_while_the_backup_runs
         let time = site.catalog().await.clock(version).await.unwrap().time_at(version).unwrap();
 
         for _ in 0..8 {
-            site.abandon_restore(Moment::Time(time), 0.5).await;
+            site.stall_restore(Moment::Time(time), 3).await;
             site.backed_up().await;
             for other in [Moment::Newest, Moment::Time(time - SECOND / 100)] {
                 let outcome = site.restore(other, false).await;
@@ -378,9 +492,12 @@ fn a_restore_that_has_replayed_many_stages_of_log_goes_on() {
         // The log is then as long as dozens of stages, which in earnest is gigabytes.
         let mut request = request(Moment::Newest, true);
         request.sizes.log_stage_bytes = 100;
-        site.abandon(&request, 0.8).await;
-        let restored = restore(&site.database, &site.catalog().await, &request, drop).await;
+        let rows = site.rows().await;
+        site.stall(&request, 5).await;
+        site.cut_all_power();
+        let restored = site.carry_out(&request).await;
         assert!(restored.unwrap().was_resumed, "it began again");
+        assert_eq!(site.rows().await, rows);
     });
 }
 
@@ -466,7 +583,7 @@ fn a_restore_is_resumed_although_a_full_page_cannot_be_read_in_time() {
         }
         job::stop(&site.database).await.unwrap();
         let sizes = Sizes { transaction_bytes: 100_000, log_stage_bytes: 1 };
-        site.abandon(&Request { sizes, ..request(Moment::Newest, true) }, 0.9).await;
+        site.stall(&Request { sizes, ..request(Moment::Newest, true) }, 3).await;
         cluster.sleep(5 * SECOND).await;
 
         let servers = Vec::from_iter(cluster.machines().iter().map(|it| it.id));
