@@ -113,6 +113,9 @@ async fn begin_writing(database: &Database, catalog: &Catalog, restore: &Restore
 async fn finish(database: &Database, id: u64) -> Result<()> {
     let finish = Restore::update(database, id, async |tx, restore| {
         (restore.phase, restore.trouble) = (Phase::Finished, None);
+        // Its rows were written without conflict ranges.
+        let target = restore.goal.target();
+        tx.add_write_conflict_range(target.begin, target.end);
         tx.set_versionstamped_value(METADATA_VERSION_KEY, [0; Versionstamp::BYTES + 4]);
         write_notice(tx, restore).await
     });

@@ -226,7 +226,7 @@ fn describe_state(status @ Status { restore, done, elapsed }: &Status) -> String
     match &restore.trouble {
         Some(Trouble { why, needs_command: true }) => {
             format!(
-                "{text}. It goes on only while its command runs, since the nodes cannot open the backup: {why}"
+                "{text}. Until the nodes can open the backup, only its command works on it: {why}"
             )
         }
         Some(Trouble { why, .. }) => format!("{text}. It is IN TROUBLE, and keeps trying: {why}"),

@@ -261,7 +261,8 @@ fn an_identity_of_version_6_keeps_its_parent_and_the_rest_of_its_cluster_state()
     let branches = vec![Branch { parent, revision: 15, kind, point, overruled: Vec::new() }];
     let founding =
         Founding { branches, forced_generation: Some(16), ..Founding::bare(FoundingId(13)) };
-    let expected = ClusterState { founding, ..ClusterState::clone(&cluster_state(30)) };
+    let mut expected = ClusterState { founding, ..ClusterState::clone(&cluster_state(30)) };
+    expected.configuration.locks.0.clear();
     assert_eq!(identity.cluster_state.as_deref(), Some(&expected));
 }
 
