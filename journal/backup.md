@@ -1,8 +1,7 @@
 # Backup and restore
 
-**As it stands:** one worker, beside the distributor, copies the commit stream and fuzzy snapshots to an object store, and lists them in a
-manifest that it rewrites every second under an epoch of its own. A restore is a client: it verifies every file, and then writes range files and
-the sorted log through ordinary transactions that count themselves. One that is resumed [first reads back what it wrote](bugs/restore-resumes-stale.md).
+**As it stands:** a backup is the commit stream and fuzzy snapshots in an object store, listed in a manifest that each leader writes under an epoch of its own.
+A restore verifies every file, and then writes range files and the sorted log through ordinary transactions. The single worker and the restore in one command, below, have been [replaced](backup-at-scale.md).
 
 ## The problem
 

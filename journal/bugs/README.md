@@ -200,6 +200,9 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [restore-time-resume](restore-time-resume.md) | An interrupted `restore --time` did not resume while the backup ran | fixed |
 | [restore-time-too-early](restore-time-too-early.md) | `restore --time` was early by the length of an outage | fixed |
 | [s3-blip-ends-restore](s3-blip-ends-restore.md) | A second of trouble in S3 ended a restore | fixed |
+| [manifest-every-second](manifest-every-second.md) | A backup rewrote one object every second, and sent no checksums for Object Lock | fixed |
+| [worker-needs-delete](worker-needs-delete.md) | Without the right to delete, a backup restarted every second | fixed |
+| [profiles-and-regions](profiles-and-regions.md) | `~/.aws` was not read, and a bucket's region was assumed | fixed |
 | [s3-token-in-status](s3-token-in-status.md) | Clients could read the nodes' S3 session token in an error's text | fixed |
 | [searches-read-large-commits](searches-read-large-commits.md) | Beside large commits, a commit in doubt took so long to resolve that its outcome was forgotten | fixed |
 | [second-quarantine-not-served](second-quarantine-not-served.md) | Read errors that passed put shards out of service for good, if those had come to nodes that were rebuilding | fixed |

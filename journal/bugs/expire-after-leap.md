@@ -15,7 +15,7 @@ The cluster does know its leaps of over 15 s, for the age of holds. So `expire` 
 
 **Leaps are now stored.** The worker marks a reading (`follows_leap`) unless it has seen that no leap came before it, and a stretch that ends in a mark is not counted.
 It marks its process's first reading, one whose version has outrun the monotonic clock by 0.1 s, and one after a leap that the cluster has recorded, which covers a monotonic clock that jumps too.
-A marked reading is listed twice in its page, so the layout is the same. An artificial break was the other option, but it would have made `restore --time` refuse the seconds around every change of worker.
+The mark is part of version 2 of the page format. An artificial break was the other option, but it would have made `restore --time` refuse the seconds around every change of worker.
 Test: `a_leap_is_not_counted_as_time_although_the_clocks_jump_as_far`, which the mutant `backup-forgets-leaps` fails.
 
 **Tests.** The last case of `an_expiry_keeps_its_days_whichever_clock_is_wrong`, which failed before, and `no_mixture_of_mishaps_spoils_a_time_at_which_the_clock_was_right`, which found it after 7,000 cases and has passed 300,000 since.

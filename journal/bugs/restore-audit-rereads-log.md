@@ -1,12 +1,12 @@
 # restore-audit-rereads-log
 
-**As it stands:** fixed. The audit of a resumed restore reads the log once, and sorts it in a scratch file.
+**As it stands:** gone with the audit, since [a restore's keys are locked](../backup-at-scale.md).
 
 **How it showed.** With `--overwrite`, a restore that was interrupted after some gigabytes of log began again. Without, it first read that log once for each 256 MB of changes: by computation, 50 GB some 200 times. The result was never wrong.
 
 **Cause.** The fix of [restore-resumes-stale](restore-resumes-stale.md). Its audit needs the last word on each key, the log is in the order of time, and the audit had only its memory in which to sort.
 
-**Fix.** [`sorted_log.rs`](../../crates/backup/src/restore/sorted_log.rs) is a merge sort, whose runs are the stages of the log. The audit replays the merged runs on the range files, key by key.
+**Fix.** `sorted_log` was a merge sort, whose runs are the stages of the log. The audit replays the merged runs on the range files, key by key.
 That replaces the overlay, its special case for hot keys, and the estimate by which `--overwrite` began again.
 
 | not chosen | why |

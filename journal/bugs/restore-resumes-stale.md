@@ -1,6 +1,6 @@
 # restore-resumes-stale
 
-**As it stands:** fixed. Before a restore goes on, it works out from the backup what its keys must hold, and reads them all (`restore/audit.rs`). If any differs, it fails and writes nothing, or with `--overwrite` begins again.
+**As it stands:** fixed. [A restore's keys are locked](../backup-at-scale.md), so nobody can change them. That replaced the audit described here.
 
 **How it showed.** A restore was killed, the operator cleared the keys, and later ran `restore --overwrite`. It said "Resumed, and restored all keys", with 14,561 rows of 15,001, a stray key, and the old version.
 

@@ -1,5 +1,5 @@
 //! Backups: what one is made of, and how to verify, expire and restore it. The server has the
-//! worker that writes one.
+//! leader and the workers that write one.
 //!
 //! No transaction lasts long enough to read everything, so a *snapshot* is many *range files*, each
 //! with some keys as of its own version. Beside the snapshots, *log files* have every committed

@@ -29,6 +29,9 @@ impl Read {
                     return Some(Self::Part(Scan { range, ..scan }, responder, ReadError::Locked));
                 }
             },
+            Self::Part(ref scan, ..) if locks::cut_scan(host, scan).is_some() => {
+                self.refuse(ReadError::Locked)
+            }
             other => return Some(other),
         }
         None
