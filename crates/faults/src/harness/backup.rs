@@ -30,10 +30,10 @@ struct Window {
     to: Version,
 }
 
-/// Snapshots are slow and frequent, so that most faults fall within one.
+/// Snapshots are slow and frequent, and several nodes copy, so that most faults strike a worker in one.
 pub fn start(rig: &mut Rig) -> Result<()> {
     let url = rig.cluster.backup_url();
-    let schedule = ["--snapshot-every", "20s", "--snapshot-rate", "4MB"];
+    let schedule = ["--snapshot-every", "20s", "--snapshot-rate", "4MB", "--workers", "3"];
     rig.command(&[&["backup", "start", "--to", &url][..], &schedule].concat()).map(drop)
 }
 
