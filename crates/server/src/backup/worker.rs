@@ -37,7 +37,7 @@ const RESTORES_AT_ONCE: usize = 2;
 
 pub struct Worker {
     /// The backup of the last task, unless that failed. Opening one takes several requests.
-    opened: RefCell<Option<(Place, BackupId, Repository)>>,
+    opened: RefCell<Option<(Place, Repository)>>,
     /// Tasks that copy rows take turns, which bounds their memory.
     copying_rows: Mutex<()>,
     restoring: Semaphore,
@@ -94,12 +94,15 @@ impl Work<'_> {
 
     async fn open(&self, place: Place, id: BackupId) -> Result<Repository> {
         let opened = &self.backup.worker.opened;
-        if let Some((.., known)) = opened.borrow().as_ref().filter(|it| it.0 == place && it.1 == id)
+        let known = opened.borrow().clone().filter(|(known, _)| *known == place);
+        // A folder may have been mounted anew since.
+        if let Some((_, repository)) = known
+            && repository.check_id(id).await.is_ok()
         {
-            return Ok(known.clone());
+            return Ok(repository);
         }
         let repository = self.backup.open(&place, id).await?;
-        opened.replace(Some((place, id, repository.clone())));
+        opened.replace(Some((place, repository.clone())));
         Ok(repository)
     }
 
