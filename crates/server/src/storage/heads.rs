@@ -51,14 +51,6 @@ impl Heads {
         self.len
     }
 
-    pub fn number(&self, index: usize) -> u32 {
-        self.heads[index] as u32
-    }
-
-    pub fn set_number(&mut self, index: usize, number: u32) {
-        self.heads[index] = self.heads[index] >> u32::BITS << u32::BITS | u128::from(number);
-    }
-
     /// For a `key` whose first `shared` bytes are the prefix.
     pub fn insert(&mut self, index: usize, key: &[u8], shared: usize, number: u32) {
         if index < self.len {

@@ -238,7 +238,7 @@ impl Store {
 
     /// A segment that reaches this is frozen early.
     pub fn segment_bytes_max(&self) -> usize {
-        self.budget_bytes / 4
+        Segment::BYTES_MAX.min(self.budget_bytes / 4)
     }
 
     /// Whether the stream must wait, for the engine or for a copy's source.

@@ -13,13 +13,16 @@
 //! walk. So a scan that wasted its time leaves a **gap**: a range known to have been empty
 //! from some version until now. Gaps are only hints, and can be forgotten at any time.
 
+mod bloom;
 mod covered;
+mod node;
 mod ranges;
 mod scan;
 mod segment;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod writes;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -28,6 +31,7 @@ use std::sync::Arc;
 use ledgerline_engine::Direction;
 use ledgerline_protocol::Version;
 
+use self::bloom::KeyHash;
 pub use self::covered::Covered;
 use self::ranges::HidingRanges;
 pub use self::scan::{Progress, Scan};
@@ -42,6 +46,7 @@ pub const LATEST: Version = Version(u64::MAX);
 const GAP_WASTE_MIN: usize = if cfg!(test) { 2 } else { 48 };
 const GAP_LEARNING_WORK_MAX: usize = if cfg!(test) { 8 } else { 16 << 10 };
 const GAPS_MAX: usize = 256;
+const CACHE_LINE_BYTES: usize = 64;
 
 #[derive(Default)]
 pub struct Window {
@@ -69,7 +74,8 @@ impl Window {
 
     /// The key's value or absence at `version`, or `None` if that is for the engine to say.
     pub fn get(&self, key: &[u8], version: Version) -> Option<Option<&[u8]>> {
-        self.segments().find_map(|segment| segment.get(key, version))
+        let hash = KeyHash::of(key);
+        self.segments().find_map(|segment| segment.get_hashed(key, hash, version))
     }
 
     /// The bound from which a non-empty `range` has no writes here, if it has any.
@@ -108,7 +114,8 @@ impl Window {
 
     /// Closes the top segment and starts another.
     pub fn freeze(&mut self) -> Arc<Segment> {
-        let segment = Arc::new(std::mem::take(&mut self.top));
+        let next = self.top.successor();
+        let segment = Arc::new(std::mem::replace(&mut self.top, next));
         self.frozen.push_back(segment.clone());
         segment
     }

@@ -1,24 +1,21 @@
-//! A segment's keys: a B+ tree from keys to numbers, from which nothing is ever removed.
+//! A segment's keys: a B+ tree from each key to its latest write, from which nothing is ever removed.
 //!
-//! Every read and write searches two or three of these, which made the standard map the largest
-//! cost in the cluster. Here a node is searched by its [`heads`], and holds its keys in one piece.
+//! In a leaf, a key's number is that write. Above, it is the child whose keys begin with it. Whole
+//! keys are stored only with the [`Writes`].
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use ledgerline_engine::Direction;
 
-use crate::storage::key::Key;
-use crate::storage::{
-    heads::{self, Heads},
-    work::Work,
-};
+use super::node::{FANOUT, NO_NODE, Node, NodeId, SearchKey};
+use super::writes::{WriteId, Writes};
+use crate::storage::work::Work;
 
-const FANOUT: usize = if cfg!(test) { 4 } else { Heads::CAPACITY };
 const KEYS_SWEPT_IN_A_UNIT: usize = 4;
 const BLOCK_NODES: usize = if cfg!(test) { 2 } else { 64 };
-
-type NodeId = u32;
+/// How many keys ahead of itself a scan prefetches writes.
+const PREFETCH_DISTANCE: usize = 8;
 
 pub struct Tree {
     /// In blocks: growing one long vector would stall the event loop, and a box for each would cost
@@ -32,32 +29,10 @@ pub struct Tree {
     finger: AtomicU32,
 }
 
-/// In a leaf, each key has its number. Above, it has the child whose keys begin with it.
-#[derive(Default)]
-#[repr(C)]
-struct Node {
-    prefix: Key,
-    heads: Heads,
-    /// A sweep has had all the keys in or below it since their last update.
-    is_swept: bool,
-    /// For a leaf, its neighbours. Above, `before` is the child below the first key.
-    before: Option<NodeId>,
-    after: Option<NodeId>,
-    /// The keys, in the order of their arrival.
-    bytes: Vec<u8>,
-    places: [Place; FANOUT],
-}
-
-/// Of a key in its node's bytes.
-#[derive(Clone, Copy, Default)]
-struct Place {
-    start: u32,
-    end: u32,
-}
-
-/// The keys of a range with their numbers, in one direction.
+/// The keys of a range with their latest writes, in one direction.
 pub struct Keys<'a> {
     tree: &'a Tree,
+    writes: &'a Writes,
     direction: Direction,
     leaf: &'a Node,
     /// The keys of the range in that leaf that have yet to come.
@@ -68,13 +43,8 @@ pub struct Keys<'a> {
 
 impl Default for Tree {
     fn default() -> Self {
-        Self {
-            nodes: vec![vec![Node::default()]],
-            root: 0,
-            height: 0,
-            bytes: 0,
-            finger: AtomicU32::new(0),
-        }
+        let nodes = vec![vec![Node::EMPTY]];
+        Self { nodes, root: 0, height: 0, bytes: 0, finger: AtomicU32::new(0) }
     }
 }
 
@@ -84,25 +54,35 @@ impl Tree {
         self.bytes
     }
 
-    pub fn get(&self, key: &[u8]) -> Option<u32> {
-        let leaf = self.node(self.leaf_for(key));
-        leaf.search(key).ok().map(|index| leaf.heads.number(index))
+    pub fn get(&self, key: &[u8], writes: &Writes) -> Option<WriteId> {
+        let key = &SearchKey::new(key);
+        let leaf = self.node(self.leaf_for(key, writes));
+        leaf.search(key, |id| writes.key(id)).ok().map(|index| leaf.number(index))
     }
 
-    /// Gives `key` the number that `next` makes of its present one.
-    pub fn update(&mut self, key: &[u8], next: impl FnOnce(Option<u32>) -> u32) {
-        let id = self.leaf_for(key);
+    /// Gives `key` the write that `next` makes after its latest one.
+    pub fn update(
+        &mut self,
+        key: &[u8],
+        writes: &mut Writes,
+        next: impl FnOnce(&mut Writes, Option<WriteId>) -> WriteId,
+    ) {
+        let key = &SearchKey::new(key);
+        let id = self.leaf_for(key, writes);
         // Above a node that is not marked as swept, none is.
         if self.node(id).is_swept {
             for level in 0..=self.height {
-                let above = self.descend(key, level);
+                let above = self.descend(key, level, writes);
                 self.node_mut(above).is_swept = false;
             }
         }
         let leaf = self.node_mut(id);
-        match leaf.search(key) {
-            Ok(index) => leaf.heads.set_number(index, next(Some(leaf.heads.number(index)))),
-            Err(index) => self.insert(id, 0, index, key, next(None)),
+        match leaf.search(key, |id| writes.key(id)) {
+            Ok(index) => leaf.set_number(index, next(writes, Some(leaf.number(index)))),
+            Err(index) => {
+                let write = next(writes, None);
+                self.insert((id, 0), index, key, write, writes)
+            }
         }
     }
 
@@ -113,36 +93,39 @@ impl Tree {
     pub fn sweep(
         &mut self,
         range: Range<&[u8]>,
+        writes: &mut Writes,
         work: &mut Work,
-        mut next: impl FnMut(u32) -> u32,
+        mut next: impl FnMut(&mut Writes, WriteId) -> WriteId,
     ) -> bool {
-        self.sweep_below(self.root, self.height, range, work, &mut next)
+        let range = SearchKey::new(range.start)..SearchKey::new(range.end);
+        self.sweep_below((self.root, self.height), &range, writes, work, &mut next)
     }
 
     fn sweep_below(
         &mut self,
-        id: NodeId,
-        level: usize,
-        range: Range<&[u8]>,
+        (id, level): (NodeId, usize),
+        range @ Range { start, end }: &Range<SearchKey>,
+        writes: &mut Writes,
         work: &mut Work,
-        next: &mut impl FnMut(u32) -> u32,
+        next: &mut impl FnMut(&mut Writes, WriteId) -> WriteId,
     ) -> bool {
-        let node = self.node_mut(id);
-        if node.is_swept {
+        if self.node(id).is_swept {
             return true;
         }
         if level == 0 {
-            let (first, last) = (node.rank(range.start), node.rank(range.end));
-            (first..last).for_each(|at| node.heads.set_number(at, next(node.heads.number(at))));
-            node.is_swept = last - first == node.len();
+            let leaf = self.node_mut(id);
+            let (first, last) = (rank(leaf, start, writes), rank(leaf, end, writes));
+            (first..last).for_each(|at| leaf.set_number(at, next(writes, leaf.number(at))));
+            leaf.is_swept = last - first == leaf.len();
             work.spend(1 + (last - first) / KEYS_SWEPT_IN_A_UNIT);
-            return !(node.is_swept && work.is_spent());
+            return !(leaf.is_swept && work.is_spent());
         }
-        let children = node.child_index(range.start)..=node.child_index(range.end);
+        let node = self.node(id);
+        let children = self.child_index(node, start, writes)..=self.child_index(node, end, writes);
         let mut is_swept = children == (0..=node.len());
         for index in children {
-            let child = self.node(id).child(index);
-            if !self.sweep_below(child, level - 1, range.clone(), work, next) {
+            let child = child(self.node(id), index);
+            if !self.sweep_below((child, level - 1), range, writes, work, next) {
                 return false;
             }
             is_swept &= self.node(child).is_swept;
@@ -151,17 +134,22 @@ impl Tree {
         true
     }
 
-    pub fn keys<'a>(&'a self, range: Range<&'a [u8]>, direction: Direction) -> Keys<'a> {
+    pub fn keys<'a>(
+        &'a self,
+        range: Range<&'a [u8]>,
+        direction: Direction,
+        writes: &'a Writes,
+    ) -> Keys<'a> {
+        let (start, end) = (&SearchKey::new(range.start), &SearchKey::new(range.end));
         let (from, bound) = match direction {
-            Direction::Forward => (range.start, range.end),
-            Direction::Reverse => (range.end, range.start),
+            Direction::Forward => (start, range.end),
+            Direction::Reverse => (end, range.start),
         };
-        let leaf = self.node(self.leaf_for(from));
-        let indexes = match direction {
-            Direction::Forward => leaf.rank(from)..leaf.rank(bound),
-            Direction::Reverse => leaf.rank(bound)..leaf.rank(from),
-        };
-        Keys { tree: self, direction, leaf, indexes, bound }
+        let leaf = self.node(self.leaf_for(from, writes));
+        let indexes = rank(leaf, start, writes)..rank(leaf, end, writes);
+        let keys = Keys { tree: self, writes, direction, leaf, indexes, bound };
+        keys.prefetch(0..PREFETCH_DISTANCE);
+        keys
     }
 
     /// Frees the tree in short steps.
@@ -181,166 +169,161 @@ impl Tree {
         if self.nodes.last().is_some_and(|block| block.len() == BLOCK_NODES) {
             self.nodes.push(Vec::with_capacity(BLOCK_NODES));
         }
-        self.bytes += size_of::<Node>() + node.bytes.capacity();
+        self.bytes += size_of::<Node>();
         let last = self.nodes.len() - 1;
         self.nodes[last].push(node);
         (last * BLOCK_NODES + self.nodes[last].len() - 1) as NodeId
     }
 
-    fn leaf_for(&self, key: &[u8]) -> NodeId {
+    /// Gives the whole key that has a number in a node of `level`.
+    fn key_of<'a>(&'a self, level: usize, writes: &'a Writes) -> impl Fn(u32) -> &'a [u8] {
+        move |number| writes.key(if level == 0 { number } else { self.node(number).separator })
+    }
+
+    /// Which child `key` belongs under, counting `before` as the first.
+    fn child_index(&self, node: &Node, key: &SearchKey, writes: &Writes) -> usize {
+        node.search(key, self.key_of(1, writes)).map_or_else(|index| index, |index| index + 1)
+    }
+
+    fn leaf_for(&self, key: &SearchKey, writes: &Writes) -> NodeId {
         if self.height == 0 {
             return self.root;
         }
-        let finger = self.node(self.finger.load(Relaxed));
-        let index = finger.child_index(key);
+        let mut parent = self.node(self.finger.load(Relaxed));
+        let mut index = self.child_index(parent, key, writes);
         // Beyond its first or last key, another node may begin.
-        if self.height == 1 || (1..finger.len()).contains(&index) {
-            return finger.child(index);
+        if self.height > 1 && !(1..parent.len()).contains(&index) {
+            let id = self.descend(key, 1, writes);
+            self.finger.store(id, Relaxed);
+            parent = self.node(id);
+            index = self.child_index(parent, key, writes);
         }
-        let parent = self.descend(key, 1);
-        self.finger.store(parent, Relaxed);
-        self.node(parent).child(self.node(parent).child_index(key))
+        let leaf = child(parent, index);
+        self.node(leaf).prefetch();
+        leaf
     }
 
     /// The node that `key` belongs in, at `level` above the leaves.
-    fn descend(&self, key: &[u8], level: usize) -> NodeId {
+    fn descend(&self, key: &SearchKey, level: usize, writes: &Writes) -> NodeId {
         (level..self.height).fold(self.root, |id, _| {
-            let node = self.node(id);
-            node.child(node.child_index(key))
+            let below = child(self.node(id), self.child_index(self.node(id), key, writes));
+            self.node(below).prefetch();
+            below
         })
     }
 
-    fn insert(&mut self, id: NodeId, level: usize, index: usize, key: &[u8], number: u32) {
+    fn insert(
+        &mut self,
+        (id, level): (NodeId, usize),
+        index: usize,
+        key: &SearchKey,
+        number: u32,
+        writes: &Writes,
+    ) {
+        if let Some(wider) = self.node(id).widened_for(index, key, self.key_of(level, writes)) {
+            *self.node_mut(id) = wider;
+        }
         let node = self.node_mut(id);
-        let before = node.bytes.capacity();
         node.insert(index, key, number);
-        let (grown, is_full) = (node.bytes.capacity() - before, node.len() == FANOUT);
-        self.bytes += grown;
-        if is_full {
-            self.split(id, level);
+        if node.len() == FANOUT {
+            self.split(id, level, writes);
         }
     }
 
-    fn split(&mut self, id: NodeId, level: usize) {
-        let full = self.node(id);
-        let (middle, separator) = (FANOUT / 2, Key::from_slice(full.key(FANOUT / 2)));
-        let (after, freed) = (full.after, full.bytes.capacity());
-        let mut left = Node { before: full.before, ..full.part(0..middle) };
-        let right_id = self.add_node(match level {
-            0 => Node { before: Some(id), after, ..full.part(middle..FANOUT) },
-            _ => Node { before: Some(full.heads.number(middle)), ..full.part(middle + 1..FANOUT) },
-        });
-        left.after = (level == 0).then_some(right_id);
-        self.bytes = self.bytes + left.bytes.capacity() - freed;
-        *self.node_mut(id) = left;
-        if let Some(next) = after {
-            self.node_mut(next).before = Some(right_id);
+    #[inline(never)]
+    fn split(&mut self, id: NodeId, level: usize, writes: &Writes) {
+        let (mut right, middle) = (self.node(id).clone(), FANOUT / 2);
+        if level == 0 {
+            (right.before, right.separator) = (id, right.number(middle));
+            right.keep(middle..FANOUT);
+        } else {
+            right.before = right.number(middle);
+            right.separator = self.node(right.before).separator;
+            right.keep(middle + 1..FANOUT);
+        }
+        let (separator, after) = (&SearchKey::new(writes.key(right.separator)), right.after);
+        let right_id = self.add_node(right);
+        self.node_mut(id).keep(0..middle);
+        if level == 0 {
+            self.node_mut(id).after = right_id;
+        }
+        if after != NO_NODE {
+            self.node_mut(after).before = right_id;
+        }
+        for half in [id, right_id] {
+            if let Some(narrower) = self.node(half).narrowed(self.key_of(level, writes)) {
+                *self.node_mut(half) = narrower;
+            }
         }
 
         if level == self.height {
-            self.root = self.add_node(Node { before: Some(id), ..Node::default() });
+            self.root = self.add_node(Node::EMPTY);
+            self.node_mut(self.root).before = id;
             self.height += 1;
             if level == 0 {
                 self.finger.store(self.root, Relaxed);
             }
         }
-        let parent = self.descend(&separator, level + 1);
-        self.insert(parent, level + 1, self.node(parent).rank(&separator), &separator, right_id);
+        let parent = self.descend(separator, level + 1, writes);
+        let index = self.child_index(self.node(parent), separator, writes);
+        self.insert((parent, level + 1), index, separator, right_id, writes);
     }
 }
 
-impl Node {
-    fn len(&self) -> usize {
-        self.heads.len()
-    }
+fn child(node: &Node, index: usize) -> NodeId {
+    index.checked_sub(1).map_or(node.before, |slot| node.number(slot))
+}
 
-    fn key(&self, index: usize) -> &[u8] {
-        &self.bytes[self.places[index].start as usize..self.places[index].end as usize]
-    }
+/// How many of the leaf's keys are below `key`.
+fn rank(leaf: &Node, key: &SearchKey, writes: &Writes) -> usize {
+    leaf.search(key, |id| writes.key(id)).unwrap_or_else(|index| index)
+}
 
-    fn search(&self, key: &[u8]) -> Result<usize, usize> {
-        self.heads.search(&self.prefix, |at| self.key(at), key)
-    }
-
-    /// Which child `key` belongs under, counting `before` as the first.
-    fn child_index(&self, key: &[u8]) -> usize {
-        self.search(key).map_or_else(|index| index, |index| index + 1)
-    }
-
-    fn child(&self, index: usize) -> NodeId {
-        match index.checked_sub(1) {
-            Some(slot) => self.heads.number(slot),
-            None => self.before.expect("it is above the leaves"),
+impl Keys<'_> {
+    /// Prefetches the writes of the leaf's keys that are these distances ahead.
+    #[inline]
+    fn prefetch(&self, distances: Range<usize>) {
+        for distance in distances.start..distances.end.min(self.indexes.len()) {
+            self.writes.prefetch(self.leaf.number(match self.direction {
+                Direction::Forward => self.indexes.start + distance,
+                Direction::Reverse => self.indexes.end - 1 - distance,
+            }));
         }
     }
 
-    /// How many of its keys are below `key`.
-    fn rank(&self, key: &[u8]) -> usize {
-        self.search(key).unwrap_or_else(|index| index)
-    }
-
-    fn insert(&mut self, index: usize, key: &[u8], number: u32) {
-        if self.len() == 0 {
-            self.prefix = Key::from_slice(key);
-        } else if index == 0 || index == self.len() {
-            self.share(heads::shared(&self.prefix, key));
+    /// Moves on to the next leaf, unless the range ends in this one.
+    fn leave_leaf(&mut self) {
+        let next = match self.direction {
+            Direction::Forward if self.indexes.end == self.leaf.len() => self.leaf.after,
+            Direction::Reverse if self.indexes.start == 0 => self.leaf.before,
+            _ => NO_NODE,
+        };
+        if next != NO_NODE {
+            self.leaf = self.tree.node(next);
+            self.leaf.prefetch();
+            let bound = rank(self.leaf, &SearchKey::new(self.bound), self.writes);
+            self.indexes = match self.direction {
+                Direction::Forward => 0..bound,
+                Direction::Reverse => bound..self.leaf.len(),
+            };
+            self.prefetch(0..PREFETCH_DISTANCE);
         }
-        let len = self.len();
-        self.places.copy_within(index..len, index + 1);
-        self.set(index, key, number);
-    }
-
-    /// The place at `index` must be free.
-    fn set(&mut self, index: usize, key: &[u8], number: u32) {
-        let start = self.bytes.len() as u32;
-        self.bytes.extend_from_slice(key);
-        self.heads.insert(index, key, self.prefix.len(), number);
-        self.places[index] = Place { start, end: self.bytes.len() as u32 };
-    }
-
-    /// Shortens the prefix, if it is longer than `shared`.
-    fn share(&mut self, shared: usize) {
-        if shared < self.prefix.len() {
-            self.prefix.truncate(shared);
-            let mut heads = Heads::default();
-            (0..self.len())
-                .for_each(|at| heads.insert(at, self.key(at), shared, self.heads.number(at)));
-            self.heads = heads;
-        }
-    }
-
-    /// A node with some of this one's keys, and room for as many again.
-    fn part(&self, indexes: Range<usize>) -> Self {
-        let shared = heads::shared(self.key(indexes.start), self.key(indexes.end - 1));
-        let bytes: usize = indexes.clone().map(|index| self.key(index).len()).sum();
-        let prefix = Key::from_slice(&self.key(indexes.start)[..shared]);
-        let mut part = Self { prefix, bytes: Vec::with_capacity(bytes * 9 / 4), ..Self::default() };
-        indexes.for_each(|index| part.set(part.len(), self.key(index), self.heads.number(index)));
-        part
     }
 }
 
 impl<'a> Iterator for Keys<'a> {
-    type Item = (&'a [u8], u32);
+    type Item = (&'a [u8], WriteId);
 
     fn next(&mut self) -> Option<Self::Item> {
-        let index = match self.direction {
-            Direction::Forward => {
-                if self.indexes.is_empty() && self.indexes.end == self.leaf.len() {
-                    self.leaf = self.tree.node(self.leaf.after?);
-                    self.indexes = 0..self.leaf.rank(self.bound);
-                }
-                self.indexes.next()
-            }
-            Direction::Reverse => {
-                if self.indexes.is_empty() && self.indexes.start == 0 {
-                    self.leaf = self.tree.node(self.leaf.before?);
-                    self.indexes = self.leaf.rank(self.bound)..self.leaf.len();
-                }
-                self.indexes.next_back()
-            }
-        }?;
-        Some((self.leaf.key(index), self.leaf.heads.number(index)))
+        if self.indexes.is_empty() {
+            self.leave_leaf();
+        }
+        self.prefetch(PREFETCH_DISTANCE..PREFETCH_DISTANCE + 1);
+        let latest = self.leaf.number(match self.direction {
+            Direction::Forward => self.indexes.next(),
+            Direction::Reverse => self.indexes.next_back(),
+        }?);
+        Some((self.writes.key(latest), latest))
     }
 }
 
@@ -348,31 +331,50 @@ impl<'a> Iterator for Keys<'a> {
 mod tests {
     use std::collections::BTreeMap;
 
+    use ledgerline_protocol::Version;
     use proptest::collection::vec;
     use proptest::prelude::*;
 
     use super::*;
 
+    /// Runs of equal bytes, so that keys share prefixes on both sides of a node's and a slot's limits.
     fn key() -> impl Strategy<Value = Vec<u8>> {
-        vec(prop::sample::select(vec![0, 0, 0, 0, 1, 255]), 0..20)
+        let byte = prop::sample::select(vec![0, 0, 0, 0, 0, 1, 255]);
+        let run = (byte, prop::sample::select(vec![1, 1, 1, 2, 8, 21, 26, 27, 47, 75]));
+        let join = |runs: Vec<(u8, usize)>| runs.into_iter().flat_map(|(byte, n)| vec![byte; n]);
+        vec(run, 0..6).prop_map(move |runs| join(runs).collect())
     }
 
     proptest! {
         #[test]
         fn agrees_with_the_standard_map(steps in vec((key(), key(), key()), 0..200)) {
-            let (mut tree, mut model) = (Tree::default(), BTreeMap::new());
-            for (key, a, b) in steps {
-                tree.update(&key, |old| old.map_or(0, |old| (old + 100) & !1));
-                model.entry(key).and_modify(|old| *old = (*old + 100) & !1).or_insert(0);
-                prop_assert_eq!(tree.get(&a), model.get(&a).copied());
+            let (mut tree, mut writes) = (Tree::default(), Writes::default());
+            let mut model = BTreeMap::new();
+            for (version, (key, a, b)) in (1..).map(Version).zip(steps) {
+                let value = version.0.to_le_bytes();
+                let set = |writes: &mut Writes, old| writes.push(old, &key, Some(&value), version);
+                tree.update(&key, &mut writes, set);
+                model.insert(key.clone(), Some(value.to_vec()));
+                for key in [&key, &a] {
+                    let found = tree.get(key, &writes).map(|id| writes.value(id));
+                    prop_assert_eq!(found, model.get(key).map(Option::as_deref));
+                }
 
                 let range = a.clone().min(b.clone())..a.max(b);
-                while !tree.sweep(&range.start..&range.end, &mut Work::up_to(1), |old| old | 1) {}
-                model.range_mut(range.clone()).for_each(|(_, old)| *old |= 1);
-                let expected = model.range(range.clone()).map(|(key, n)| (&key[..], *n));
-                let keys = |direction| tree.keys(&range.start..&range.end, direction);
-                prop_assert!(keys(Direction::Forward).eq(expected.clone()));
-                prop_assert!(keys(Direction::Reverse).eq(expected.rev()));
+                let bounds = || &range.start[..]..&range.end[..];
+                let delete = |writes: &mut Writes, old| writes.delete(old, version);
+                while !tree.sweep(bounds(), &mut writes, &mut Work::up_to(1), delete) {}
+                model.range_mut(range.clone()).for_each(|(_, old)| *old = None);
+                for bounds in [bounds(), &[]..&[255; 400]] {
+                    let expected = model.iter().map(|(key, value)| (&key[..], value.as_deref()));
+                    let expected = expected.filter(|(key, _)| bounds.contains(key));
+                    let rows = |direction| {
+                        let keys = tree.keys(bounds.clone(), direction, &writes);
+                        keys.map(|(key, id)| (key, writes.value(id)))
+                    };
+                    prop_assert!(rows(Direction::Forward).eq(expected.clone()));
+                    prop_assert!(rows(Direction::Reverse).eq(expected.rev()));
+                }
             }
         }
     }
