@@ -1,11 +1,32 @@
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use bytes::Bytes;
 use ledgerline_protocol::KeyRange;
 
 /// Disjoint key ranges in order, each with a value. Neighbours with equal values are joined.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct RangeMap<V>(Vec<(KeyRange, V)>);
+pub struct RangeMap<V>(Vec<(KeyRange, V)>, Finger);
 
 pub type RangeSet = RangeMap<()>;
+
+/// The index of the range that was found last, since a transaction's keys tend to lie together. It is
+/// no part of a map's value.
+#[derive(Debug, Default)]
+struct Finger(AtomicUsize);
+
+impl Clone for Finger {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
+}
+
+impl PartialEq for Finger {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Eq for Finger {}
 
 impl<V: Copy + Eq> RangeMap<V> {
     pub fn is_empty(&self) -> bool {
@@ -21,9 +42,16 @@ impl<V: Copy + Eq> RangeMap<V> {
     }
 
     pub fn get(&self, key: &[u8]) -> Option<V> {
-        let index = self.0.partition_point(|(range, _)| *range.end <= *key);
         // Comparing with an empty slice, which points nowhere, can take the processor a slow path.
         let holds = |range: &KeyRange| range.begin.is_empty() || *range.begin <= *key;
+        if let Some((range, value)) = self.0.get(self.1.0.load(Relaxed))
+            && *key < *range.end
+            && holds(range)
+        {
+            return Some(*value);
+        }
+        let index = self.0.partition_point(|(range, _)| *range.end <= *key);
+        self.1.0.store(index, Relaxed);
         self.0.get(index).filter(|(range, _)| holds(range)).map(|(_, value)| *value)
     }
 
@@ -105,7 +133,7 @@ impl<V: Copy + Eq> RangeMap<V> {
             }
             keep(done, &range.end);
         }
-        RangeMap(rest)
+        RangeMap(rest, Finger::default())
     }
 
     /// The keys of this map that are in one of `others`.
@@ -115,7 +143,7 @@ impl<V: Copy + Eq> RangeMap<V> {
 
     /// The entries that share a key with `range`, uncut.
     pub fn around(&self, range: &KeyRange) -> Self {
-        Self(self.overlapping(&range.begin, &range.end).to_vec())
+        Self(self.overlapping(&range.begin, &range.end).to_vec(), Finger::default())
     }
 
     /// Replaces the values up to `floor` by the default, so that their ranges can join.

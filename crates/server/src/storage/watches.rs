@@ -58,7 +58,8 @@ impl Watches {
     pub fn on_write(&self, key: &[u8]) {
         let Groups { present, absent, touched } = &mut *self.groups.borrow_mut();
         for armed in [present, absent] {
-            if !armed.is_empty()
+            // Often only system keys are watched, which lie above all others.
+            if armed.first_key_value().is_some_and(|(first, _)| first.first() <= key.first())
                 && let Some(group) = armed.remove(key)
             {
                 touched.push_back(group);

@@ -91,8 +91,10 @@ impl Store {
             work.spend_on(key.len());
             if self.is_too_heavy(bases) {
                 return Ok(Vec::new());
-            } else if !self.lacks_base(mutation, version, bases) {
-                let bytes = self.large_base_in_window(mutation, version, bases);
+            } else if !self.needs_base(mutation, version, bases) {
+                continue;
+            } else if let Some(base) = self.window.get(key, LATEST) {
+                let bytes = large_base_bytes(base, mutation);
                 bases.bytes += bytes.filter(|_| bases.in_window.insert(key)).unwrap_or(0);
                 continue;
             } else if bases.values.contains_key(key) {
@@ -144,8 +146,7 @@ impl Store {
         bases: &Bases,
     ) -> Option<usize> {
         self.needs_base(mutation, version, bases).then_some(())?;
-        Some(self.window.get(mutation.key, LATEST)??.len())
-            .filter(|it| *it > mutation.operand.len())
+        large_base_bytes(self.window.get(mutation.key, LATEST)?, mutation)
     }
 
     fn needs_base(
@@ -167,4 +168,8 @@ impl Store {
             && bases.bytes > self.budget_bytes / BASES_BUDGET_DIVISOR
             && bases.len() > 1
     }
+}
+
+fn large_base_bytes(base: Option<&[u8]>, mutation: Mutation) -> Option<usize> {
+    Some(base?.len()).filter(|bytes| *bytes > mutation.operand.len())
 }

@@ -2,11 +2,13 @@
 
 use std::hash::BuildHasher;
 
+use prefetch_index::prefetch_index;
 use rustc_hash::FxBuildHasher;
 
 const KEYS_IN_A_WORD: usize = 5;
 /// Zeroing more at once would stall the event loop.
 const WORDS_MAX: usize = 1 << 17;
+const PENDING_KEYS: usize = 4;
 
 /// Each key sets three bits of one word. Too many keys, or colliding ones, only cost searches.
 #[derive(Default)]
@@ -15,9 +17,11 @@ pub struct Bloom {
     words: Vec<u64>,
     words_planned: usize,
     keys: usize,
+    /// The last few keys, whose words are being prefetched.
+    pending: [KeyHash; PENDING_KEYS],
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub struct KeyHash(u64);
 
 impl KeyHash {
@@ -46,11 +50,18 @@ impl Bloom {
         size_of_val(&self.words[..])
     }
 
+    #[inline]
+    pub fn prefetch(&self, hash: KeyHash) {
+        prefetch_index(&self.words, hash.word(self.words_planned));
+    }
+
     pub fn insert(&mut self, hash: KeyHash) {
         self.keys += 1;
         if self.keys == 1 {
             self.words = vec![0; self.words_planned];
         }
+        self.prefetch(hash);
+        let hash = std::mem::replace(&mut self.pending[self.keys % PENDING_KEYS], hash);
         if let Some(word) = self.words.get_mut(hash.word(self.words_planned)) {
             *word |= hash.bits();
         }
@@ -59,6 +70,7 @@ impl Bloom {
     #[inline]
     pub fn may_contain(&self, hash: KeyHash) -> bool {
         self.words.get(hash.word(self.words_planned)).is_none_or(|word| hash.bits() & !word == 0)
+            || self.pending.contains(&hash)
     }
 }
 

@@ -47,6 +47,8 @@ const GAP_WASTE_MIN: usize = if cfg!(test) { 2 } else { 48 };
 const GAP_LEARNING_WORK_MAX: usize = if cfg!(test) { 8 } else { 16 << 10 };
 const GAPS_MAX: usize = 256;
 const CACHE_LINE_BYTES: usize = 64;
+/// A window seldom has more segments.
+const FILTERS_PREFETCHED: usize = 4;
 
 #[derive(Default)]
 pub struct Window {
@@ -75,6 +77,7 @@ impl Window {
     /// The key's value or absence at `version`, or `None` if that is for the engine to say.
     pub fn get(&self, key: &[u8], version: Version) -> Option<Option<&[u8]>> {
         let hash = KeyHash::of(key);
+        self.segments().take(FILTERS_PREFETCHED).for_each(|segment| segment.bloom.prefetch(hash));
         self.segments().find_map(|segment| segment.get_hashed(key, hash, version))
     }
 

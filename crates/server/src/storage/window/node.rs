@@ -94,10 +94,13 @@ impl Slot {
         usize::from((self.0[3] >> u32::BITS) as u8) > SLOT_KEY_BYTES
     }
 
-    /// By subtraction, which needs no branch.
+    /// It takes no branch.
     #[inline]
     fn is_below(&self, other: &Self) -> bool {
-        (0..4).rev().fold(false, |borrow, at| self.0[at].borrowing_sub(other.0[at], borrow).1)
+        let half =
+            |slot: &Self, at: usize| u128::from(slot.0[at]) << 64 | u128::from(slot.0[at + 1]);
+        let (high, other_high) = (half(self, 0), half(other, 0));
+        select_unpredictable(half(self, 2) < half(other, 2), high <= other_high, high < other_high)
     }
 
     #[inline]

@@ -26,7 +26,7 @@ pub struct Segment {
     /// Each key's latest write.
     keys: Tree,
     writes: Writes,
-    bloom: Bloom,
+    pub(super) bloom: Bloom,
     tombstones: HidingRanges,
     /// Where tombstones lie side by side, as far as that was costly to find out.
     cleared: Covered,
