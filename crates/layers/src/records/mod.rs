@@ -171,9 +171,10 @@ impl<R: Record> RecordStore<R> {
         limit: usize,
     ) -> Result<Vec<Change>> {
         let log = range_of(&self.space.subspace(&CHANGES));
-        let changes = self.changes(transaction, Some(cursor), limit);
-        match try_join(changes, transaction.continuity(&log, synced_at)).await? {
-            (changes, Continuity::Unbroken) => Ok(changes),
+        let changes = self.changes(transaction, Some(cursor), limit).await?;
+        // That has fetched any new notices of restores, so this takes no request.
+        match transaction.continuity(&log, synced_at).await? {
+            Continuity::Unbroken => Ok(changes),
             _ => Err(Error::SyncAfresh),
         }
     }

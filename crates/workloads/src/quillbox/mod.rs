@@ -12,14 +12,14 @@ use std::{
     time::Duration,
 };
 
-use futures::future::{try_join, try_join_all};
+use futures::future::{Either, try_join, try_join_all};
 use ledgerline_layers::{
     Error, Result, Store, Transaction, ensure,
     records::{Cursor, RecordId, RecordStore, Slot},
     tuple::Subspace,
 };
 use ledgerline_protocol::Version;
-use model::Write;
+use model::{Synced, Write};
 use note::Note;
 use parking_lot::Mutex;
 use people::{Action, People};
@@ -173,7 +173,7 @@ impl Workload for Quillbox {
             false => self.open(tx, folder).fill().await,
         };
         let loaded = store.retry(load).await?;
-        self.models[folder].lock().synced = loaded;
+        self.models[folder].lock().synced = Synced { through: loaded, read_version: loaded };
         Ok(())
     }
 
@@ -197,12 +197,11 @@ impl Workload for Quillbox {
                 self.save(call, people, folder, &[note], Effect::Delete).await
             }
             Action::Sync { folder } => {
-                let after = self.models[folder].lock().synced;
-                call.run(SYNC, async |tx| self.open(tx, folder).sync(after, SYNC_ROWS).await).await
+                let last = Some(self.models[folder].lock().synced);
+                call.run(SYNC, async |tx| self.open(tx, folder).sync(last, SYNC_ROWS).await).await
             }
             Action::Reconnect { folder } => {
-                let after = Version::default();
-                call.run(SYNC, async |tx| self.open(tx, folder).sync(after, RECONNECT_ROWS).await)
+                call.run(SYNC, async |tx| self.open(tx, folder).sync(None, RECONNECT_ROWS).await)
                     .await
             }
             Action::List { folder, pick } => {
@@ -266,8 +265,16 @@ impl<T: Transaction> Visit<'_, T> {
         self.commit(slots, effect).await
     }
 
-    async fn sync(&self, after: Version, limit: usize) -> Result<()> {
-        let page = self.records.changes(self.transaction, Some(Cursor::through(after)), limit);
+    /// A device that reconnects has no `last` sync.
+    async fn sync(&self, last: Option<Synced>, limit: usize) -> Result<()> {
+        let after = last.unwrap_or_default().through;
+        let (records, tx, cursor) = (&self.records, self.transaction, Cursor::through(after));
+        let page = match last {
+            Some(last) => {
+                Either::Left(records.changes_since(tx, (cursor, last.read_version), limit))
+            }
+            None => Either::Right(records.changes(tx, Some(cursor), limit)),
+        };
         let (at, page) = self.with_header(page).await?;
         let full = page.len() == limit;
         self.model.lock().check_log(at, after, &page, full)?;
@@ -285,8 +292,9 @@ impl<T: Transaction> Visit<'_, T> {
             None => _ = self.job.empty_syncs.fetch_add(1, Relaxed),
             Some(_) if full => {}
             Some(last) => {
-                let mut model = self.model.lock();
-                model.synced = model.synced.max(last.at.stamp.version);
+                let synced = &mut self.model.lock().synced;
+                synced.through = synced.through.max(last.at.stamp.version);
+                synced.read_version = synced.read_version.max(at);
             }
         }
         Ok(())

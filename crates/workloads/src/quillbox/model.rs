@@ -46,8 +46,15 @@ pub struct Folder {
     horizon: Version,
     open: Vec<Write>,
     acknowledged_writes: u64,
-    /// How far the folder's devices have synced.
-    pub synced: Version,
+    pub synced: Synced,
+}
+
+/// What a folder's devices keep of the last sync that brought changes.
+#[derive(Clone, Copy, Default)]
+pub struct Synced {
+    /// They have all changes up to this version.
+    pub through: Version,
+    pub read_version: Version,
 }
 
 impl Folder {
@@ -58,7 +65,7 @@ impl Folder {
             horizon: Version::default(),
             open: Vec::new(),
             acknowledged_writes: 0,
-            synced: Version::default(),
+            synced: Synced::default(),
         }
     }
 
