@@ -1,6 +1,6 @@
 # Reading a key twice, and writing it twice
 
-**As it stands:** an attempt copies the first 4 MiB that it fetches into one buffer, and answers repeated reads from there.
+**As it stands:** an attempt keeps the first 4 MiB that it fetches, and answers repeated reads from there. It copies them into one buffer, except [the large values of gets](client-handover.md), which it shares.
 Its writes stay an unmerged log, which is compacted only if it is over the size limit.
 
 ## The problem
