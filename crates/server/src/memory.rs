@@ -11,7 +11,7 @@ const ALLOCATOR_PERCENT: u64 = 12;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Share {
-    /// Storage's pages of rows. When full, it evicts.
+    /// The engine's resident index and its cache of values. When full, it evicts.
     Cache,
     /// Storage's recent versions, and copied rows on their way to the engine. When half full, it
     /// keeps fewer seconds, and when full, the commit stream waits.

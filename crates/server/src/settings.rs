@@ -67,6 +67,11 @@ impl Settings {
         share.of(self.memory_bytes)
     }
 
+    /// What the engine of the live store may spend on caching rows, beyond its own share.
+    pub fn cache_bytes(&self) -> usize {
+        self.cache_bytes_max.min(self.memory(Share::Cache) as u64) as usize
+    }
+
     /// The part of a log's share that may go to payloads which are in no batch yet.
     pub(crate) fn staged_bytes_max(&self) -> usize {
         self.memory(Share::LogCache) / 2

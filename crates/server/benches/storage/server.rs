@@ -5,13 +5,12 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::executor::block_on;
-use futures::future::LocalBoxFuture;
 use ledgerline_engine::{Cached, Engine, Limit, Pending, RocksEngine, Rows};
 use ledgerline_protocol::limits::{VERSIONS_PER_SECOND, WINDOW_VERSIONS};
 use ledgerline_protocol::messages::log::Entry;
 use ledgerline_protocol::{BatchId, KeyRange, MutationsBuilder, Version};
 use ledgerline_server::storage::parts::{
-    Bases, Cache, Manifest, Progress, Scan, SizeSample, Store, Unwritten,
+    Bases, Manifest, Progress, Scan, SizeSample, Store, Unwritten,
 };
 
 use crate::job::Read;
@@ -22,8 +21,7 @@ const STEPS_IN_A_TURN: usize = 4;
 
 pub struct Server {
     store: Store,
-    engine: Cache,
-    filling: LocalBoxFuture<'static, ()>,
+    engine: Rc<RocksEngine>,
     writing: Option<(Unwritten, Pending<()>)>,
     freeing: Option<Box<dyn Iterator<Item = ()>>>,
     synced: Version,
@@ -37,14 +35,13 @@ pub fn wait<T>(pending: Pending<T>) -> T {
 
 impl Server {
     pub fn new(engine: Rc<RocksEngine>, cache_bytes: usize, window_bytes: usize) -> Self {
-        let engine = Cache::new(engine, cache_bytes);
-        let filling = engine.clone().keep_filling().boxed_local();
+        engine.set_cache_bytes(cache_bytes);
         wait(engine.open());
         let held = [KeyRange::ALL].into_iter().collect();
         let manifest = Manifest { position: BatchId::ORIGIN, held, ..Manifest::default() };
         let store = Store::new(manifest, SizeSample::new(), WINDOW_VERSIONS, window_bytes);
         let (writing, freeing, synced) = Default::default();
-        Self { store, engine, filling, writing, freeing, synced, cold_reads: 0, sent_bytes: 0 }
+        Self { store, engine, writing, freeing, synced, cold_reads: 0, sent_bytes: 0 }
     }
 
     /// The keys and values that it holds.
@@ -65,7 +62,7 @@ impl Server {
         let mut bases = Bases::default();
         loop {
             let cold =
-                self.store.gather(&entries, &self.engine, &mut bases).expect("the engine works");
+                self.store.gather(&entries, &*self.engine, &mut bases).expect("the engine works");
             if cold.is_empty() {
                 break;
             }
@@ -79,7 +76,6 @@ impl Server {
 
     /// A real server would have seconds for each write, so this one waits after one of its own.
     fn persist(&mut self) {
-        (&mut self.filling).now_or_never();
         self.freeing.take_if(|steps| steps.next().is_none());
         let is_late = self.store.is_full()
             || self.store.applied().number.0.is_multiple_of(BATCHES_PER_SECOND);
@@ -121,11 +117,12 @@ impl Server {
             Read::Scan(range, direction, rows) => {
                 let (limit, mut rows) = (Limit { rows, bytes: 1 << 20 }, Rows::default());
                 let mut scan = Scan::new(&range.start..&range.end, direction, version, limit);
-                let mut progress = scan.run(&mut self.store.window, &self.engine, &mut rows);
+                let mut progress = scan.run(&mut self.store.window, &*self.engine, &mut rows);
                 while progress == Ok(Progress::Cold) {
                     self.cold_reads += 1;
                     let found = wait(self.engine.scan(scan.rest(), direction, limit));
-                    progress = scan.resume(&mut self.store.window, &self.engine, &found, &mut rows);
+                    progress =
+                        scan.resume(&mut self.store.window, &*self.engine, &found, &mut rows);
                 }
             }
         }

@@ -3,7 +3,7 @@
 //! ```text
 //!  logs ───▶ cursor ─────▶ follow ─▶ ┌ store ───────┐ ─▶ reads, watches
 //!                                    │ held ranges  │
-//!  shard map ─▶ assignment ─▶ copy ─▶│ window       │ ─▶ persist ─▶ cache ─▶ engine
+//!  shard map ─▶ assignment ─▶ copy ─▶│ window       │ ─▶ persist ─▶ engine
 //!                                    └──────────────┘
 //! ```
 //!
@@ -14,12 +14,10 @@
 
 mod applier;
 mod assignment;
-mod cache;
 mod copy;
 mod follow;
 mod gate;
 mod header;
-mod heads;
 mod holdings;
 mod hot_prefixes;
 mod key;
@@ -61,7 +59,6 @@ use ledgerline_rpc::{Incoming, Responder};
 use ledgerline_runtime::{Disk, Signal, Tasks, probe, provoke, race};
 
 use self::assignment::Assignment;
-use self::cache::Cache;
 use self::copy::CopyLimiter;
 pub use self::header::{StoreHeader, Stranger};
 use self::persist::DISK_RETRY_AFTER;
@@ -84,7 +81,7 @@ pub struct Storage {
     database: Database,
     stores: Rc<Stores>,
     /// That of the live store.
-    engine: Rc<Cache>,
+    engine: Rc<dyn Engine>,
     assignment: Signal<Option<Assignment>>,
     copy_limiter: CopyLimiter,
     state: RefCell<State>,
@@ -111,10 +108,8 @@ impl Storage {
     ) -> Rc<Self> {
         let database = database.with_options(Options::system());
         let assignment = Signal::default();
-        let share = host.settings.memory(Share::Cache) as u64;
-        let cache = Cache::new(custody.live(), share.min(host.settings.cache_bytes_max) as usize);
-        tasks.spawn(cache.clone().keep_filling());
-        let engine = Rc::new(cache);
+        let engine = custody.live();
+        engine.set_cache_bytes(host.settings.cache_bytes());
         let stores = Rc::new(Stores::new(host.clone(), custody, engine.clone(), is_upgrading));
         tasks.spawn(stores.clone().finish_upgrade());
         let set_aside = Rc::new(SetAside::new(stores.clone()));
@@ -123,7 +118,6 @@ impl Storage {
             database.clone(),
             stores.clone(),
             set_aside.clone(),
-            engine.clone(),
             disk,
             assignment.clone(),
         );
@@ -170,7 +164,7 @@ impl Storage {
     }
 
     pub fn report(&self) -> StorageReport {
-        let report = self.server().ok().map(|server| server.report(&self.engine));
+        let report = self.server().ok().map(|server| server.report());
         let (set_aside, unknown_folders) = (self.set_aside.names(), self.stores.strangers());
         StorageReport { set_aside, unknown_folders, ..self.quarantine.add_to(report) }
     }
@@ -430,7 +424,6 @@ impl Storage {
         let rows = self.engine.scan(size_sample::STORED, Direction::Forward, everything).await?;
         let mut sizes = SizeSample::new();
         rows.iter().for_each(|(key, value)| sizes.load(key, value));
-        self.engine.expect_bytes(sizes.total());
         Ok(sizes)
     }
 }
@@ -438,7 +431,6 @@ impl Storage {
 /// The parts that need no cluster, for the benchmark, the fuzzer and the model check.
 #[doc(hidden)]
 pub mod parts {
-    pub use super::cache::Cache;
     pub mod gate {
         pub use super::super::gate::{ANSWER_AGE_MAX, Case, Evidence, RangeSet, Verdict, judge};
     }

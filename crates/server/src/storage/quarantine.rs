@@ -35,7 +35,6 @@ use ledgerline_protocol::{BatchId, BatchNumber, KeyRange, Relation, Version};
 use ledgerline_runtime::{Disk, Signal, Tasks, probe, race};
 
 use super::assignment::Assignment;
-use super::cache::Cache;
 use super::gate::inquiry::{self, Inquiry};
 use super::gate::{self, Case, Permit, Verdict};
 use super::persist::{DISK_RETRY_AFTER, load_manifest, open};
@@ -63,8 +62,6 @@ pub struct Quarantine {
     database: Database,
     stores: Rc<Stores>,
     set_aside: Rc<SetAside>,
-    /// The engine of the new store.
-    engine: Rc<Cache>,
     /// The node's disk, which is only asked how full it is.
     disk: Arc<dyn Disk>,
     assignment: Signal<Option<Assignment>>,
@@ -91,7 +88,6 @@ impl Quarantine {
         database: Database,
         stores: Rc<Stores>,
         set_aside: Rc<SetAside>,
-        engine: Rc<Cache>,
         disk: Arc<dyn Disk>,
         assignment: Signal<Option<Assignment>>,
     ) -> Self {
@@ -101,7 +97,6 @@ impl Quarantine {
             database,
             stores,
             set_aside,
-            engine,
             disk,
             assignment,
             is_copying_halted,
@@ -154,7 +149,7 @@ impl Quarantine {
 
     /// Completes the report of the new store, if there is one.
     pub fn add_to(&self, new: Option<StorageReport>) -> StorageReport {
-        let old = Vec::from_iter(self.servers().iter().map(|server| server.report(&self.engine)));
+        let old = Vec::from_iter(self.servers().iter().map(|server| server.report()));
         let holds_map = new.iter().chain(&old).any(|report| report.holds_map);
         let report = new.or(old.into_iter().max_by_key(|report| report.applied));
         StorageReport { holds_map, is_rebuilding: !self.is_empty(), ..report.unwrap_or_default() }

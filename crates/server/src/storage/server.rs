@@ -20,7 +20,6 @@ use ledgerline_protocol::{BatchId, KeyRange};
 use ledgerline_runtime::{Signal, Tasks};
 
 use super::assignment::{Assignment, Shards};
-use super::cache::Cache;
 use super::copy::Copier;
 use super::follow::Follower;
 use super::measure::measure;
@@ -32,6 +31,9 @@ use super::store::{Manifest, Store};
 use super::stores::OwnStore;
 use super::unreadable;
 use crate::host::Host;
+
+/// Data counts as beyond memory once it is this many times the engine's cache.
+const BEYOND_MEMORY_FACTOR: u64 = 4;
 
 pub struct Server {
     pub shared: Rc<Shared>,
@@ -110,7 +112,7 @@ impl Server {
         measure(&store.borrow(), &mut traffic.borrow_mut(), request)
     }
 
-    pub fn report(&self, cache: &Cache) -> StorageReport {
+    pub fn report(&self) -> StorageReport {
         let store = self.shared.store.borrow();
         let (reads_per_second, written_bytes_per_second) =
             self.shared.traffic.borrow_mut().totals();
@@ -124,7 +126,8 @@ impl Server {
             holds_shards: self.shards.has_any(),
             is_rebuilding: self.shared.is_quarantined,
             bytes: store.sizes.total(),
-            is_beyond_memory: cache.is_outgrown_by(store.sizes.total()),
+            is_beyond_memory: store.sizes.total() / BEYOND_MEMORY_FACTOR
+                > self.shared.host.settings.cache_bytes() as u64,
             window_fullness: store.fullness(),
             // Small rows need their room twice, once the engine comes to compact them.
             unwritten_bytes: 2 * store.window.bytes() as u64 + self.shared.engine.promised_bytes(),
