@@ -10,7 +10,7 @@ const BYTES_FOR_EACH_READER: usize = 3 * MIB;
 
 #[derive(Clone, Copy)]
 pub(super) struct Budget {
-    /// A quarter is for the block cache, an eighth for leaves and values, two fifths for a memtable, and the
+    /// A third is for the block cache, a sixteenth for leaves and values, two fifths for a memtable, and the
     /// rest for range tombstones, the batch that is being written, a step of the collector, and the
     /// readers' buffers.
     pub memory_bytes: usize,
@@ -20,12 +20,12 @@ pub(super) struct Budget {
 
 impl Budget {
     pub fn block_cache_bytes(self) -> usize {
-        (self.memory_bytes / 4).max(MIB)
+        (self.memory_bytes / 3).max(MIB)
     }
 
     /// For the resident index and the cache of values, before what the owner adds.
     pub fn cache_bytes(self) -> usize {
-        self.memory_bytes / 8
+        self.memory_bytes / 16
     }
 
     /// The size of a memtable. The owner makes its writes durable every few seconds, so a second

@@ -1,20 +1,22 @@
 //! Reads that may wait for RocksDB, and the leaves that they load on the way.
 //!
-//! A load costs as much as several gets. So once memory is full, there is at most one for every
-//! [`SEARCHES_FOR_EACH_LOAD`] searches. With few misses, each then loads its leaf. With an index far beyond
-//! memory, most read RocksDB directly, and a busy key is still soon drawn.
+//! A load costs as much as several gets. So once memory is full, loads are paid for from a token bucket that
+//! searches fill, and hits faster than misses. With few misses, each then loads its leaf. With an index far
+//! beyond memory, most read RocksDB directly, and a busy key is still soon drawn.
 
 use std::ops::{ControlFlow, Range};
 
 use rust_rocksdb::{DB, ReadOptions};
 
 use super::map::{Found, Gap, continues_in};
-use super::{Cursor, Resident, Visit, beyond, front, scan_leaf};
+use super::{Cursor, Resident, State, Visit, beyond, front, scan_leaf};
 use crate::leaf::{Draft, Leaf};
 use crate::rocks::index::{self, Entry};
 use crate::{Direction, Limit, Result, Rows};
 
-const SEARCHES_FOR_EACH_LOAD: usize = 64;
+/// A miss earns 1.
+pub const CREDIT_FOR_A_HIT: usize = 6;
+const CREDIT_FOR_A_LOAD: usize = 256;
 const LOADS_IN_A_BURST: usize = 32;
 /// How far a load reads on each side of its key: when it will evict other leaves, and when it will not.
 const NARROW: Limit = Limit { rows: 96, bytes: 4 << 10 };
@@ -35,6 +37,17 @@ struct Permit {
     limit: Limit,
 }
 
+impl State {
+    /// `None` if there may be no load now.
+    fn load_limit(&self, purpose: Purpose) -> Option<Limit> {
+        if self.map.bytes() + 2 * WIDE.bytes < self.capacity_bytes / 16 * 15 {
+            return Some(WIDE);
+        }
+        let is_paid_for = purpose == Purpose::Read && self.credit >= CREDIT_FOR_A_LOAD;
+        (is_paid_for && self.capacity_bytes > 0).then_some(NARROW)
+    }
+}
+
 impl Resident {
     /// Shows `take` each key's entry, with its place among `keys`.
     pub fn get(&self, db: &DB, keys: &[Vec<u8>], mut take: impl FnMut(usize, Entry)) -> Result<()> {
@@ -44,10 +57,15 @@ impl Resident {
             Ok(())
         };
         for (place, key) in keys.iter().enumerate() {
-            let end = [key, &[0][..]].concat();
-            match self.fetch(db, key..&end, Direction::Forward, Purpose::Read, &mut cursor)? {
-                Ok(leaf) => take(place, leaf.get(key))?,
-                Err(_) => missed.push(place),
+            let mut leaf = self.0.lock().map.find(key, Direction::Forward, &mut cursor.hint);
+            if leaf.is_none() && self.0.lock().load_limit(Purpose::Read).is_some() {
+                let end = [key, &[0][..]].concat();
+                leaf =
+                    self.fetch(db, key..&end, Direction::Forward, Purpose::Read, &mut cursor)?.ok();
+            }
+            match leaf {
+                Some(leaf) => take(place, leaf.get(key))?,
+                None => missed.push(place),
             }
         }
         // Neighbouring keys share the search for their blocks, which costs a lone key more.
@@ -82,11 +100,16 @@ impl Resident {
             match &found {
                 Ok(leaf) => flow = scan_leaf(leaf, rest, direction, &mut cursor, &mut visit)?,
                 Err(gap) => {
-                    let within = overlap(rest, gap.range());
+                    // A seek for each gap could cost a reader more than the leaves between them save.
+                    let is_last = purpose == Purpose::Read;
+                    let within = if is_last { rest } else { overlap(rest, gap.range()) };
                     index::scan(db, options(purpose), within, direction, |key, stored| {
                         flow = visit(key, Entry::decode(stored)?);
                         Ok(flow)
                     })?;
+                    if is_last {
+                        return Ok(());
+                    }
                 }
             }
             if flow.is_break() {
@@ -106,10 +129,7 @@ impl Resident {
         cursor: &mut Cursor,
     ) -> Result<Found> {
         let at = front(&wanted, direction);
-        let found = match purpose {
-            Purpose::Read => self.0.lock().map.find_for_read(at, direction, &mut cursor.hint),
-            Purpose::Sweep => self.0.lock().map.find(at, direction, &mut cursor.hint),
-        };
+        let found = self.0.lock().map.find_or_gap(at, direction, &mut cursor.hint);
         let Err(gap) = &found else { return Ok(found) };
         let Some(permit) = self.permit(purpose) else { return Ok(found) };
         let leaves = read_leaves(db, gap.range(), wanted, direction, permit.limit)?;
@@ -120,14 +140,12 @@ impl Resident {
 
     fn permit(&self, purpose: Purpose) -> Option<Permit> {
         let mut state = self.0.lock();
-        if state.map.bytes() + 2 * WIDE.bytes < state.capacity_bytes / 16 * 15 {
-            return Some(Permit { writes: state.writes, limit: WIDE });
-        } else if purpose == Purpose::Sweep || state.capacity_bytes == 0 {
-            return None;
-        }
-        let searches = state.searches.min(LOADS_IN_A_BURST * SEARCHES_FOR_EACH_LOAD);
-        state.searches = searches.checked_sub(SEARCHES_FOR_EACH_LOAD)?;
-        Some(Permit { writes: state.writes, limit: NARROW })
+        let limit = state.load_limit(purpose)?;
+        state.credit = state
+            .credit
+            .min(LOADS_IN_A_BURST * CREDIT_FOR_A_LOAD)
+            .saturating_sub(CREDIT_FOR_A_LOAD);
+        Some(Permit { writes: state.writes, limit })
     }
 
     fn keep(&self, leaves: Vec<Leaf>, permit: &Permit) {

@@ -57,27 +57,30 @@ impl Map {
     }
 
     /// The leaf in which a scan goes on from `at`.
-    pub fn find(&self, at: &[u8], direction: Direction, hint: &mut Hint) -> Found {
-        let leaf_in = |slot: Hint| self.slots.get(slot)?.leaf.as_ref();
-        let fits = |slot| leaf_in(slot).is_some_and(|it| continues_in(it.range(), at, direction));
-        if !fits(*hint) {
-            let (to, from) = match direction {
-                Direction::Forward => (Included(at), Excluded(at)),
-                Direction::Reverse => (Excluded(at), Included(at)),
-            };
-            let before = self.tree.range::<[u8], _>((Unbounded, to)).next_back().map(|it| *it.1);
-            let Some(slot) = before.filter(|slot| fits(*slot)) else {
-                let after = self.tree.range::<[u8], _>((from, Unbounded)).next().map(|it| *it.1);
-                return Err(Gap([before, after].map(|slot| leaf_in(slot?).cloned())));
-            };
-            *hint = slot;
-        }
-        Ok(self.leaf(*hint).clone())
+    pub fn find(&self, at: &[u8], direction: Direction, hint: &mut Hint) -> Option<Leaf> {
+        let fitting = |slot: Hint| {
+            let leaf = self.slots.get(slot)?.leaf.as_ref()?;
+            continues_in(leaf.range(), at, direction).then(|| leaf.clone())
+        };
+        fitting(*hint).or_else(|| {
+            let to = if direction == Direction::Forward { Included(at) } else { Excluded(at) };
+            *hint = *self.tree.range::<[u8], _>((Unbounded, to)).next_back()?.1;
+            fitting(*hint)
+        })
     }
 
-    /// Like [`Self::find`], and spares the leaf at the clock's next pass.
-    pub fn find_for_read(&mut self, at: &[u8], direction: Direction, hint: &mut Hint) -> Found {
-        self.find(at, direction, hint).inspect(|_| self.slots[*hint].was_used = true)
+    /// Like [`Self::find`], or else the gap.
+    pub fn find_or_gap(&self, at: &[u8], direction: Direction, hint: &mut Hint) -> Found {
+        self.find(at, direction, hint).ok_or_else(|| {
+            let after =
+                self.tree.range::<[u8], _>((Included(at), Unbounded)).next().map(|it| *it.1);
+            Gap([self.last_before(at), after].map(|slot| Some(self.leaf(slot?).clone())))
+        })
+    }
+
+    /// Spares a leaf at the clock's next pass.
+    pub fn mark_used(&mut self, slot: Hint) {
+        self.slots[slot].was_used = true;
     }
 
     /// Whether no leaf has any of `range`.

@@ -17,7 +17,7 @@ use std::ops::{ControlFlow, Range};
 
 use parking_lot::Mutex;
 
-use self::map::{Found, Gap, Hint, Map};
+use self::map::{Gap, Hint, Map};
 use super::index::{Edit, Entry};
 use crate::leaf::{Draft, Leaf, Scratch};
 use crate::values::Pointer;
@@ -33,8 +33,8 @@ struct State {
     map: Map,
     capacity_bytes: usize,
     writes: u64,
-    /// Searches that have not yet paid for a load: see [`load`].
-    searches: usize,
+    /// What searches have earned towards a [`load`].
+    credit: usize,
 }
 
 /// What a thread keeps from one read to the next, to spare it searches and allocation.
@@ -73,15 +73,15 @@ impl Resident {
         take: impl FnOnce(Option<Entry>) -> Cached<T>,
     ) -> Result<Cached<T>> {
         match self.find(key, Direction::Forward, cursor) {
-            Ok(leaf) => Ok(take(leaf.get(key).map(Entry::decode).transpose()?)),
-            Err(_) => Ok(Cached::Cold),
+            Some(leaf) => Ok(take(leaf.get(key).map(Entry::decode).transpose()?)),
+            None => Ok(Cached::Cold),
         }
     }
 
     /// Whether `key` is known to have no row.
     pub fn lacks(&self, key: &[u8], cursor: &mut Cursor) -> bool {
         let found = self.0.lock().map.find(key, Direction::Forward, &mut cursor.hint);
-        found.is_ok_and(|leaf| leaf.get(key).is_none())
+        found.is_some_and(|leaf| leaf.get(key).is_none())
     }
 
     /// Turns cold at the first gap.
@@ -98,7 +98,7 @@ impl Resident {
             if rest.is_empty() {
                 return Ok(Cached::Hit(()));
             }
-            let Ok(leaf) = self.find(front(&rest, direction), direction, cursor) else {
+            let Some(leaf) = self.find(front(&rest, direction), direction, cursor) else {
                 return Ok(Cached::Cold);
             };
             if scan_leaf(&leaf, rest, direction, cursor, &mut visit)?.is_break() {
@@ -125,7 +125,7 @@ impl Resident {
             let Some(at) = next_clear.into_iter().chain(edits.first().map(|it| it.0)).min() else {
                 return;
             };
-            let found = self.0.lock().map.find(at, Direction::Forward, &mut hint);
+            let found = self.0.lock().map.find_or_gap(at, Direction::Forward, &mut hint);
             let end = found.as_ref().map_or_else(Gap::range, Leaf::range).end;
             let (own, later) = edits.split_at(edits.iter().take_while(|it| it.0 < end).count());
             if let Ok(leaf) = &found {
@@ -183,11 +183,13 @@ impl Resident {
         }
     }
 
+    /// A reader's search.
     #[inline]
-    fn find(&self, at: &[u8], direction: Direction, cursor: &mut Cursor) -> Found {
+    fn find(&self, at: &[u8], direction: Direction, cursor: &mut Cursor) -> Option<Leaf> {
         let mut state = self.0.lock();
-        state.searches += 1;
-        state.map.find_for_read(at, direction, &mut cursor.hint)
+        let leaf = state.map.find(at, direction, &mut cursor.hint);
+        state.credit += if leaf.is_some() { load::CREDIT_FOR_A_HIT } else { 1 };
+        leaf.inspect(|_| state.map.mark_used(cursor.hint))
     }
 }
 
