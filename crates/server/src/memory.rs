@@ -1,8 +1,10 @@
 //! The memory budget: how `--memory` is divided.
 //!
-//! Any node may come to host every role, so the [`Share`]s add up to what the roles have, and
-//! none is lent to another. Each owner bounds its own use. What a node does not use is left to the
-//! kernel, which caches the engine's index in it. `docs/memory.md` explains it for operators.
+//! Any node may come to host every role, so the [`Share`]s add up to what the roles have, and each
+//! owner bounds its own use. The engine's cache borrows the [shares of absent roles](idle_shares), since
+//! it can give them back. `docs/memory.md` explains it for operators.
+
+use ledgerline_protocol::{Address, ClusterState, Process};
 
 /// Kept back for the program, its threads and connections, and a few of the largest transactions.
 const RESERVED_BYTES: u64 = 80 << 20;
@@ -62,9 +64,57 @@ pub fn roles_bytes(budget_bytes: u64) -> u64 {
     rest.max(budget_bytes / 4)
 }
 
+/// The shares of the roles that the node at `address` does not host.
+pub(crate) fn idle_shares(cluster_state: &ClusterState, address: &Address) -> Vec<Share> {
+    let Some(generation) = &cluster_state.generation else { return Vec::new() };
+    let is_own = |process: &Process| process.address == *address;
+    let log_sets = cluster_state.retired.iter().chain([&generation.logs]);
+    let roles = [
+        (Share::LogCache, log_sets.flat_map(|logs| &logs.teams).flatten().any(is_own)),
+        (Share::Resolver, generation.resolvers.iter().any(|resolver| is_own(&resolver.process))),
+        (Share::CommitQueue, generation.proxies.iter().any(is_own)),
+    ];
+    roles.into_iter().filter_map(|(share, is_hosted)| (!is_hosted).then_some(share)).collect()
+}
+
 #[cfg(test)]
 mod tests {
+    use ledgerline_protocol::*;
+
     use super::Share::*;
+    use super::idle_shares;
+
+    #[test]
+    fn a_share_is_lent_only_while_its_role_is_elsewhere() {
+        let process = |name| Process {
+            address: Address::new(name),
+            machine: Machine::new(name),
+            boot: BootId(1),
+        };
+        let logs = |name| LogSet {
+            generation: GenerationId { ordinal: 1, attempt: 0 },
+            predecessor: None,
+            first: BatchNumber(1),
+            opening: BatchId::ORIGIN,
+            teams: vec![vec![process(name)]],
+        };
+        let generation = Some(Generation {
+            sequencer: process("a:1"),
+            proxies: vec![process("a:1")],
+            resolvers: vec![ResolverPartition { begin: Key::new(), process: process("a:1") }],
+            logs: logs("b:1"),
+        });
+        let state = ClusterState {
+            generation,
+            retired: vec![logs("c:1")],
+            ..ClusterState::first(Coordinators::new(1, []))
+        };
+        let idle = |name| idle_shares(&state, &Address::new(name));
+        assert!(matches!(idle("a:1")[..], [LogCache]));
+        assert!(matches!(idle("b:1")[..], [Resolver, CommitQueue]));
+        assert!(matches!(idle("c:1")[..], [Resolver, CommitQueue]));
+        assert!(matches!(idle("d:1")[..], [LogCache, Resolver, CommitQueue]));
+    }
 
     #[test]
     fn the_shares_add_up() {

@@ -68,8 +68,9 @@ impl Settings {
     }
 
     /// What the engine of the live store may spend on caching rows, beyond its own share.
-    pub fn cache_bytes(&self) -> usize {
-        self.cache_bytes_max.min(self.memory(Share::Cache) as u64) as usize
+    pub fn cache_bytes(&self, borrowed: impl IntoIterator<Item = Share>) -> usize {
+        let shares = borrowed.into_iter().chain([Share::Cache]);
+        self.cache_bytes_max.min(shares.map(|share| self.memory(share) as u64).sum()) as usize
     }
 
     /// The part of a log's share that may go to payloads which are in no batch yet.

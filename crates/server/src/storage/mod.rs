@@ -14,6 +14,7 @@
 
 mod applier;
 mod assignment;
+mod cache_size;
 mod copy;
 mod follow;
 mod gate;
@@ -109,7 +110,7 @@ impl Storage {
         let database = database.with_options(Options::system());
         let assignment = Signal::default();
         let engine = custody.live();
-        engine.set_cache_bytes(host.settings.cache_bytes());
+        tasks.spawn(cache_size::follow_roles(host.clone(), engine.clone()));
         let stores = Rc::new(Stores::new(host.clone(), custody, engine.clone(), is_upgrading));
         tasks.spawn(stores.clone().finish_upgrade());
         let set_aside = Rc::new(SetAside::new(stores.clone()));

@@ -127,7 +127,7 @@ impl Server {
             is_rebuilding: self.shared.is_quarantined,
             bytes: store.sizes.total(),
             is_beyond_memory: store.sizes.total() / BEYOND_MEMORY_FACTOR
-                > self.shared.host.settings.cache_bytes() as u64,
+                > self.shared.host.settings.cache_bytes([]) as u64,
             window_fullness: store.fullness(),
             // Small rows need their room twice, once the engine comes to compact them.
             unwritten_bytes: 2 * store.window.bytes() as u64 + self.shared.engine.promised_bytes(),
