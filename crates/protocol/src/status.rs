@@ -257,6 +257,10 @@ pub struct StorageReport {
     pub is_beyond_memory: bool,
     /// How full the memory for versions not yet in the engine is, from 0 to 1.
     pub window_fullness: f32,
+    /// The backlog for which proxies would slow commits to the rate at which the engine takes them.
+    pub write_backlog: Duration,
+    /// The garbage that the engine should have collected by now.
+    pub debt_bytes: u64,
     /// The disk space that what it has applied is yet to take.
     pub unwritten_bytes: u64,
     /// The age of the read version of the freshest recent read, when the server got to it. Unless

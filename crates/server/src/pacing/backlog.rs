@@ -31,9 +31,6 @@ const LAG_DIVISOR: u32 = 3;
 /// The sequencer's replica is waited for between these lags. Overload alone does not put it further
 /// behind: it has been away, and the cluster cannot wait for that.
 const LAGS_BESIDE_SEQUENCER: Range<Duration> = Duration::from_millis(100)..Duration::from_secs(2);
-/// Between these shares of the memory for versions that are not in the engine yet, the backlog is
-/// taken to rise from nothing to a second.
-const FULLNESS_SHARES: (f32, f32) = (0.7, 0.98);
 /// If more than one machine in so many is behind, that counts even though they make no team: the
 /// logs keep all that those lack.
 const MACHINES_PER_STRAGGLER: usize = 10;
@@ -242,15 +239,10 @@ fn storage_bottleneck<'a>(
 ) -> Option<Bottleneck<'a>> {
     let storage = node.report.storage.as_ref().filter(|storage| storage.holds_shards)?;
     let lag = lag(node, storage, watermark).saturating_sub(LAG_NEGLIGIBLE);
-    let (low, high) = FULLNESS_SHARES;
-    let fullness = ((storage.window_fullness - low) / (high - low)).clamp(0.0, 1.0);
     let refusals = BACKLOG_WHEN_REFUSING_READS * u32::from(storage.is_refusing_reads);
     let backlogs = [
         (lag / LAG_DIVISOR, "storage is behind the logs, as"),
-        (
-            Duration::try_from_secs_f32(fullness).unwrap_or_default(),
-            "storage's disks are not keeping up with writes, as",
-        ),
+        (storage.write_backlog, "storage's disks are not keeping up with writes, as"),
         (refusals, "storage's disks are not keeping up with reads, as"),
     ];
     // Old reads at a server with time to spare are only those of long transactions.

@@ -1,6 +1,6 @@
 //! Pacing: how much work the cluster lets in, and whose. `docs/pacing.md` has the whole picture.
 //!
-//! The controller works out the cluster's [`backlog`] from the nodes' reports. Each proxy holds back
+//! The controller works out the cluster's [`backlog`] from the nodes' reports, storage's [`drain_rate`] among them. Each proxy holds back
 //! read versions with a [`rate_limiter`], which steers by that and by the proxy's own
 //! [`queueing_delay`]. A [`heavy_hitter`] waits behind other clients, and [`feed_debts`] slows one whose
 //! change feeds cost too much.
@@ -10,6 +10,7 @@
 
 pub mod backlog;
 pub mod bulk_gate;
+pub mod drain_rate;
 pub mod feed_debts;
 pub mod heavy_hitter;
 pub mod queueing_delay;

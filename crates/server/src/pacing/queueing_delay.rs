@@ -66,7 +66,7 @@ impl QueueingDelay {
 }
 
 /// How much of a moving average is renewed in `elapsed`.
-fn weight(elapsed: Duration, time_constant: Duration) -> f64 {
+pub(super) fn weight(elapsed: Duration, time_constant: Duration) -> f64 {
     elapsed.div_duration_f64(elapsed + time_constant)
 }
 

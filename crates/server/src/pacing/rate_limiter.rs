@@ -35,6 +35,8 @@ const SMOOTHING: f64 = 0.1;
 const SMOOTHING_WHILE_OPEN: f64 = 0.3;
 /// The factor by which the estimate of capacity grows in each step while there is room.
 const INCREASE_FACTOR: f64 = 1.1;
+/// That growth would overshoot, before news of it came, any limit that is less than this many times the rate.
+const SHARE_HELD_MAX: f64 = 1.2;
 /// The factor by which the limit on batch work falls in each step while the cluster has no room.
 const BATCH_DECREASE_FACTOR: f64 = 0.75;
 const BATCH_RATE_FIRST: f64 = 1000.0;
@@ -240,6 +242,13 @@ impl<T> RateLimiter<T> {
 /// The share of the capacity at which a backlog comes to what is `wanted` in about `time`.
 fn rate_factor(backlog: Duration, wanted: Duration, time: Duration) -> f64 {
     RATE_FACTOR_MIN.max(1.0 - (backlog.as_secs_f64() - wanted.as_secs_f64()) / time.as_secs_f64())
+}
+
+/// The backlog for which normal work is limited to `share` of its recent rate.
+pub(super) fn backlog_for(share: f64) -> Duration {
+    let seconds = BACKLOG_WANTED.as_secs_f64() + (1.0 - share) * DRAIN_TIME.as_secs_f64();
+    let least = if share < SHARE_HELD_MAX { BACKLOG_WANTED / 2 } else { Duration::ZERO };
+    Duration::try_from_secs_f64(seconds).unwrap_or_default().max(least)
 }
 
 #[cfg(test)]

@@ -18,6 +18,7 @@ pub use super::stores::DISK_RETRY_AFTER;
 use super::survey::{STORE, understood};
 use super::window::Segment;
 use crate::halt::Halt;
+use crate::pacing::drain_rate::DrainMeter;
 
 const COLLECTING_TIME: Duration = Duration::from_secs(3);
 const ROWS_COUNTED_IN_A_STEP: usize = 1024;
@@ -47,11 +48,19 @@ pub struct Persister {
     /// What would survive a power cut.
     durable: RefCell<Manifest>,
     disk_error: RefCell<Option<EngineError>>,
+    meter: RefCell<DrainMeter>,
 }
 
 impl Persister {
     pub fn new(shared: Rc<Shared>, durable: Manifest) -> Self {
-        Self { shared, durable: RefCell::new(durable), disk_error: RefCell::default() }
+        let (disk_error, meter) = Default::default();
+        Self { shared, durable: RefCell::new(durable), disk_error, meter }
+    }
+
+    /// See [`DrainMeter::backlog`].
+    pub fn backlog(&self) -> Duration {
+        let (store, now) = (self.shared.store.borrow(), self.shared.host.runtime.now());
+        self.meter.borrow_mut().backlog(store.window.bytes(), store.budget_bytes(), now)
     }
 
     pub fn durable(&self) -> Manifest {
@@ -80,10 +89,13 @@ impl Persister {
 
     /// `on_disk` is the metadata that the engine was opened with.
     pub async fn run(&self, mut on_disk: Option<Vec<u8>>) -> Ending {
-        let mut written = self.durable.borrow().clone();
+        let (mut written, runtime) = (self.durable(), &self.shared.host.runtime);
         loop {
             self.shared.wait_for(|store| store.wants_write().then_some(())).await;
             let unwritten = self.shared.store.borrow_mut().begin_write().expect("it is due");
+            if let Source::Stream { .. } = unwritten.source {
+                self.meter.borrow_mut().on_write_begun(unwritten.segment.bytes(), runtime.now());
+            }
             written.advance(&unwritten.source);
             let mut must_sync = self.shared.store.borrow().needs_sync(&unwritten.source)
                 && !self.can_share_next_sync(&unwritten);
@@ -160,6 +172,8 @@ impl Persister {
                 self.durable.replace(written.clone());
             }
             segments.iter().for_each(|it| self.shared.store.borrow_mut().finish_write(it));
+            let large_bytes = self.shared.store.borrow().segment_bytes_max() / 2;
+            self.meter.borrow_mut().on_write_ended(large_bytes, runtime.now());
             self.shared.changed.set(());
             for Unwritten { segment, .. } in segments {
                 free(segment).await;

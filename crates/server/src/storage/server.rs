@@ -129,6 +129,8 @@ impl Server {
             is_beyond_memory: store.sizes.total() / BEYOND_MEMORY_FACTOR
                 > self.shared.host.settings.cache_bytes([]) as u64,
             window_fullness: store.fullness(),
+            write_backlog: self.persister.backlog(),
+            debt_bytes: self.shared.engine.debt_bytes(),
             // Small rows need their room twice, once the engine comes to compact them.
             unwritten_bytes: 2 * store.window.bytes() as u64 + self.shared.engine.promised_bytes(),
             reads_per_second,

@@ -63,6 +63,7 @@ fn node(status: &Status, node: &NodeStatus) -> Value {
             "applied_version": storage.applied.version,
             "durable_version": storage.durable.version,
             "window_fullness": storage.window_fullness,
+            "debt_bytes": storage.debt_bytes,
             "reads_per_second": storage.reads_per_second,
             "written_bytes_per_second": storage.written_bytes_per_second,
         })

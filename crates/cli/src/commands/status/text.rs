@@ -71,6 +71,7 @@ impl Report<'_> {
 
     fn facts(&self) -> Vec<(&'static str, String)> {
         let mut facts = vec![("Load", self.load()), ("Limited by", self.limit())];
+        facts.extend(self.debt().map(|debt| ("Debt", debt)));
         facts.extend(super::zones::describe(self.0).map(|zones| ("Zones", zones)));
         facts.extend(self.hot_ranges().into_iter().map(|(range, rate)| {
             ("Hot", format!("{}: {rate} conflicts/s", describe_range(range)))
@@ -111,6 +112,17 @@ impl Report<'_> {
             storage.clone().map(|one| one.reads_per_second).sum::<u64>(),
             ByteSize(storage.map(|one| one.written_bytes_per_second).sum()),
         )
+    }
+
+    fn debt(&self) -> Option<String> {
+        let debt = |node: &NodeStatus| node.report.storage.as_ref().map_or(0, |it| it.debt_bytes);
+        let most = self.up().max_by_key(|node| debt(node)).filter(|node| debt(node) > 0)?;
+        Some(format!(
+            "{} of garbage is due to be collected, {} of it on {}",
+            ByteSize(self.up().map(debt).fold(0, u64::saturating_add)),
+            ByteSize(debt(most)),
+            most.info.process.address,
+        ))
     }
 
     fn saturated(&self) -> Option<&NodeStatus> {

@@ -96,6 +96,8 @@ impl Page<'_> {
         self.flag("disk_failing", "Whether the disk refuses writes.", report.disk_error.is_some())?;
         let Some(storage) = &report.storage else { return Ok(()) };
         self.gauge("storage_bytes", "Keys and values held.", storage.bytes)?;
+        let help = "Garbage that the engine should have collected by now.";
+        self.gauge("storage_debt_bytes", help, storage.debt_bytes)?;
         let help = "How full the memory for versions not yet in the engine is.";
         self.gauge("storage_window_ratio", help, storage.window_fullness)
     }
