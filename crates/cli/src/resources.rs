@@ -25,16 +25,17 @@ const OPEN_FILES_MIN: u64 = 1024;
 /// With fewer, the limit bounds the connections of clients before a node of 2 GiB does.
 const OPEN_FILES_ADVISED: u64 = 20_000;
 
-pub async fn lock_folder(path: &Path) -> Result<Folder> {
+/// `flag` is the option that has named `path`.
+pub async fn lock_folder(path: &Path, flag: &str) -> Result<Folder> {
     let name = path.display();
     let folder = outwait(ErrorKind::ResourceBusy, || Folder::open(path)).await;
     folder.inspect(|_| crate::privacy::close_folder(path, &DATA_PREFIXES)).map_err(|error| {
         match error.kind() {
             ErrorKind::ResourceBusy => {
-                anyhow!("another node is using {name}: stop it, or choose another --data-dir")
+                anyhow!("another node is using {name}: stop it, or choose another {flag}")
             }
             _ => anyhow!(
-                "cannot write to {name}: {error}; make it writable, or choose another --data-dir"
+                "cannot write to {name}: {error}; make it writable, or choose another {flag}"
             ),
         }
     })

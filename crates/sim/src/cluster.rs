@@ -232,6 +232,7 @@ impl Cluster {
             runtime: process.runtime_speaking(&self.network, id, Trust::Node, node.protocols.get()),
             listener: self.network.listen(id, node.address.clone()),
             disk,
+            log_disk: None,
             stores: node.drive.borrow().stores(),
             object_stores: Arc::new(self.bucket.clone()),
         };

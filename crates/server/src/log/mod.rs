@@ -560,6 +560,11 @@ impl Log {
     }
 }
 
+/// Whether a file of this name belongs with the log, in whatever format.
+pub(crate) fn is_own_file(name: &str) -> bool {
+    segment_name::SegmentName::parse(name).is_some() || name.starts_with(unnamed::PREFIX)
+}
+
 fn id_of(stripe: Stripe) -> (GenerationId, usize) {
     (stripe.generation, stripe.team())
 }

@@ -10,7 +10,7 @@ use std::{cell::RefCell, collections::BTreeMap, io};
 use ledgerline_protocol::GenerationId;
 use ledgerline_runtime::Disk;
 
-const PREFIX: &str = "copying-";
+pub const PREFIX: &str = "copying-";
 
 /// A generation, and the team unless the log has no other stripe of it.
 type Name = (GenerationId, Option<usize>);

@@ -36,17 +36,19 @@ impl DiskTester {
         DiskTest::Took(usual.max(last.max(so_far) / LONE_DELAY_DIVISOR))
     }
 
-    pub async fn run(&self, runtime: &Runtime, disk: &dyn Disk) -> Infallible {
-        let mut file = None;
+    pub async fn run(&self, runtime: &Runtime, disks: &[Arc<dyn Disk>]) -> Infallible {
+        let mut files = vec![None; disks.len()];
         loop {
             let began = runtime.now();
             self.testing_since.set(Some(began));
-            file = write(disk, file).await.ok();
+            for (disk, file) in disks.iter().zip(&mut files) {
+                *file = write(&**disk, file.take()).await.ok();
+            }
             self.testing_since.set(None);
-            self.has_failed.set(file.is_none());
+            self.has_failed.set(files.iter().any(Option::is_none));
             self.times.update(|[last, before, _]| [runtime.now() - began, last, before]);
             let was_slow = self.times.get()[..2].iter().any(|time| *time > INTERVAL_IN_DOUBT);
-            let is_in_doubt = was_slow || file.is_none();
+            let is_in_doubt = was_slow || self.has_failed.get();
             runtime.sleep(if is_in_doubt { INTERVAL_IN_DOUBT } else { INTERVAL }).await;
         }
     }

@@ -273,6 +273,9 @@ async fn has_log_or_register(disk: &dyn Disk, names: &[String]) -> io::Result<bo
     if let Some((name, segment)) = names.iter().find_map(|it| Some((it, SegmentName::parse(it)?))) {
         return segment.map(|_| true).map_err(|reason| Unreadable::new(name, reason).into());
     }
+    if super::log_folder::is_used(names) {
+        return Ok(true);
+    }
     Ok(names.iter().any(|name| name.starts_with("register."))
         && TwinFile::<Register>::open(disk, "register").await?.1.is_some())
 }

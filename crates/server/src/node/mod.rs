@@ -10,6 +10,7 @@ mod disk_test;
 mod founding;
 mod identity;
 mod load;
+mod log_folder;
 mod membership;
 mod observation;
 mod old_release;
@@ -45,7 +46,7 @@ pub(crate) use self::identity::Identity;
 use self::{load::Load, pipeline::Pipelines, state::Node};
 pub use self::{
     observation::{NodeHandle, Observation},
-    setup::{Exit, Hardware, NodeError, NodeOptions},
+    setup::{Exit, Hardware, LogFolderError, NodeError, NodeOptions},
 };
 use crate::{
     Settings,
@@ -78,10 +79,15 @@ pub async fn run(
     handle: NodeHandle,
 ) -> Result<Exit, NodeError> {
     let NodeOptions { cluster, address, machine, zone, class, settings } = options;
-    let Hardware { runtime, listener, disk, stores, object_stores } = hardware;
+    let Hardware { runtime, listener, disk, log_disk, stores, object_stores } = hardware;
+    let pairing = log_folder::check(&*disk, log_disk.as_deref()).await?;
     let release = Release::speaking(runtime.protocols());
     let (file, identity, is_adoption_saved) =
         Identity::load(&runtime, &*disk, &*stores, &cluster, &address, &release).await?;
+    if let Some((pairing, log_disk)) = pairing.zip(log_disk.as_deref()) {
+        pairing.save(&runtime, &*disk, log_disk).await.map_err(LogFolderError::Disk)?;
+    }
+    let disks = Vec::from_iter(log_disk.iter().chain([&disk]).cloned());
     let (rpc, mut loopback) = Rpc::with_loopback(runtime.clone(), cluster.id, address.clone());
     identity.founding.inspect(|&founding| rpc.cluster_identity().join(founding));
     let has_lost_identity = file.is_empty();
@@ -109,7 +115,7 @@ pub async fn run(
             coordinator,
             controller: Signal::default(),
             pipeline: Pipelines::new(host.clone(), tasks.clone()),
-            log: Log::start(host.clone(), tasks.clone(), disk.clone()),
+            log: Log::start(host.clone(), tasks.clone(), log_disk.unwrap_or_else(|| disk.clone())),
             backup: Backup::new(host.clone(), &database, object_stores).into(),
             change_feeds: ChangeFeeds::new(host.clone(), tasks.clone(), &database),
             load: Load::new(&runtime).into(),
@@ -128,6 +134,7 @@ pub async fn run(
             host,
             cluster,
             disk,
+            disks,
             storage,
         });
         tasks.spawn(node.clone().accept(listener));
@@ -227,7 +234,7 @@ impl Node {
     }
 
     async fn test_disk(self: Rc<Self>) {
-        match self.disk_tester.run(&self.host.runtime, &*self.disk).await {}
+        match self.disk_tester.run(&self.host.runtime, &self.disks).await {}
     }
 
     async fn accept(self: Rc<Self>, mut listener: Box<dyn Listener>) {

@@ -26,7 +26,7 @@ impl Node {
             cores: self.host.runtime.cores(),
             stalls: self.host.stalls.get(),
             links: self.host.links.borrow().clone(),
-            disk_free_bytes: self.disk.free_bytes(),
+            disk_free_bytes: self.disks.iter().map(|it| it.free_bytes()).min().unwrap_or(0),
             unnamed_host: self.host.settings.unnamed_host,
             volume: self.disk.volume(),
             disk_error: log.error().or(self.storage.disk_error()).or(coordinator.error()),

@@ -25,6 +25,8 @@ pub struct Hardware {
     pub runtime: Runtime,
     pub listener: Box<dyn Listener>,
     pub disk: Arc<dyn Disk>,
+    /// The log's folder, if that is not `disk`.
+    pub log_disk: Option<Arc<dyn Disk>>,
     pub stores: Rc<dyn Custody>,
     pub object_stores: Arc<dyn ObjectStores>,
 }
@@ -80,6 +82,39 @@ pub enum NodeError {
     OldReleaseRuns { address: Address },
     #[error(transparent)]
     Incompatible(#[from] Incompatible),
+    #[error(transparent)]
+    LogFolder(#[from] LogFolderError),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum LogFolderError {
+    #[error("cannot use --log-dir")]
+    Disk(#[source] io::Error),
+    #[error("this is a log folder: pass it as --log-dir, and the node's data folder as --data-dir")]
+    GivenAsDataFolder,
+    #[error("--log-dir is a node's data folder: give the log a folder of its own")]
+    IsDataFolder,
+    #[error(
+        "this node's log is in another folder: pass the same --log-dir as before. To do without, move \
+         all its `log-*` and `copying-*` files into the data folder, and then delete `{mark}` there"
+    )]
+    NotGiven { mark: String },
+    #[error(
+        "--log-dir does not have this node's log: mount its disk, or correct the path. If that log is \
+         lost for good, delete `{mark}` in the data folder, and the node starts with an empty one"
+    )]
+    Missing { mark: String },
+    #[error(
+        "--log-dir belongs to another data folder, the one that has `{mark}`, and is left as it is: \
+         correct --log-dir or --data-dir, or mount their disks. If that data folder is lost for good, \
+         choose an empty --log-dir"
+    )]
+    Foreign { mark: String },
+    #[error(
+        "the data folder still has log files: move all its `log-*` and `copying-*` files into \
+         --log-dir, and run `sync`"
+    )]
+    NotMoved,
 }
 
 impl From<Reason> for NodeError {

@@ -24,6 +24,8 @@ pub(super) struct Node {
     pub(super) tasks: Tasks,
     pub(super) cluster: ClusterFile,
     pub(super) disk: Arc<dyn Disk>,
+    /// `disk`, and the log's if it has its own. The node is as full and as slow as the worse of them.
+    pub(super) disks: Vec<Arc<dyn Disk>>,
     pub(super) leaving: Signal<bool>,
     /// The cluster state that is on disk.
     pub(super) remembered: Signal<Option<Arc<ClusterState>>>,

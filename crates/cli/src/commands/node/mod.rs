@@ -54,6 +54,9 @@ pub struct Node {
     /// The folder for this node's data. It is made if it is missing
     #[arg(long, env = "LEDGERLINE_DATA_DIR", value_name = "DIR")]
     data_dir: PathBuf,
+    /// A folder on another disk for this node's commit log, so that commits do not wait behind storage [default: --data-dir]
+    #[arg(long, env = "LEDGERLINE_LOG_DIR", value_name = "DIR")]
+    log_dir: Option<PathBuf>,
     /// Where other nodes and clients reach this node
     #[arg(long, env = "LEDGERLINE_ADDRESS", value_name = "HOST:PORT", value_parser = parse_address)]
     address: Address,
@@ -161,7 +164,8 @@ impl Node {
         tls.iter().try_for_each(check_certificate)?;
         let mut settings = self.settings()?;
         let listen = self.listen_address(tls.is_some()).await?;
-        let disk = resources::lock_folder(&self.data_dir).await?;
+        let disk = resources::lock_folder(&self.data_dir, "--data-dir").await?;
+        let log_disk = self.lock_log_folder().await?;
         let runtime = real::node_runtime(tls.clone())?;
         let is_folder_new = disk.list().await?.iter().all(|name| name == resources::TLS_MARK_FILE);
         let machine =
@@ -188,6 +192,7 @@ impl Node {
             runtime,
             listener: Box::new(listener),
             disk,
+            log_disk,
             stores: Rc::new(engine.into_custody()),
             object_stores: Arc::new(RealStores::HASTY),
         };
@@ -219,6 +224,15 @@ impl Node {
                 exit(1)
             }
         }
+    }
+
+    async fn lock_log_folder(&self) -> Result<Option<Arc<dyn Disk>>> {
+        let Some(log_dir) = &self.log_dir else { return Ok(None) };
+        ensure!(
+            log_dir.canonicalize().ok() != Some(self.data_dir.canonicalize()?),
+            "--log-dir must differ from --data-dir: leave it out to keep the log with the data"
+        );
+        Ok(Some(Arc::new(resources::lock_folder(log_dir, "--log-dir").await?)))
     }
 
     fn settings(&self) -> Result<Settings> {
