@@ -12,11 +12,14 @@ use std::cmp::Ordering;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
+use prefetch_index::prefetch_index;
+
 use crate::Direction;
 
 /// A leaf is split when its rows, apart from the first key, take more than this. A search is linear, and
 /// a write copies the whole leaf. But each leaf costs about 150 bytes beside its rows.
 pub const LEAF_BYTES_MAX: usize = 3 << 10;
+const CACHE_LINE_BYTES: usize = 64;
 
 #[derive(Clone)]
 pub struct Leaf(Arc<[u8]>);
@@ -53,6 +56,14 @@ impl Leaf {
     #[inline]
     pub fn range(&self) -> Range<&[u8]> {
         self.parts().0
+    }
+
+    /// Starts to load what a search will most likely read, which would otherwise wait for each line in turn.
+    #[inline]
+    pub fn prefetch(&self) {
+        (0..self.0.len().min(LEAF_BYTES_MAX / 2))
+            .step_by(CACHE_LINE_BYTES)
+            .for_each(|offset| prefetch_index(&self.0, offset));
     }
 
     pub fn bytes(&self) -> usize {
@@ -291,7 +302,7 @@ fn seek(rows: &[u8], mut offset: usize, mut shared_before: usize, key: &[u8]) ->
 }
 
 #[inline(always)]
-fn shared_bytes(a: &[u8], b: &[u8]) -> usize {
+pub fn shared_bytes(a: &[u8], b: &[u8]) -> usize {
     let words = a.as_chunks::<8>().0.iter().zip(b.as_chunks::<8>().0);
     let whole = 8 * words.take_while(|(a, b)| a == b).count();
     whole + a[whole..].iter().zip(&b[whole..]).take_while(|(a, b)| a == b).count()

@@ -1,24 +1,21 @@
 //! The leaves that are in memory, by their ranges, with CLOCK eviction.
 
-use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::ops::{ControlFlow, Range};
 
-use smallvec::SmallVec;
-
+use super::key_map::KeyMap;
 use crate::leaf::{Draft, LEAF_BYTES_MAX, Leaf, Scratch};
 use crate::{Direction, KEY_END};
 
 /// What the tree, the slots and the allocator's header spend on a leaf.
-const OVERHEAD_BYTES: usize = 96;
+const OVERHEAD_BYTES: usize = 112;
 
 /// Names a slot. A caller keeps the last that it used, since the next search often ends there too.
 pub type Hint = usize;
 
 #[derive(Default)]
 pub struct Map {
-    /// By the beginning of the range. Most keys are inline, so a search follows few pointers.
-    tree: BTreeMap<SmallVec<[u8; 24]>, Hint>,
+    /// By the beginning of the range.
+    tree: KeyMap,
     slots: Vec<Slot>,
     free_slots: Vec<Hint>,
     clock_hand: Hint,
@@ -63,8 +60,11 @@ impl Map {
             continues_in(leaf.range(), at, direction).then(|| leaf.clone())
         };
         fitting(*hint).or_else(|| {
-            let to = if direction == Direction::Forward { Included(at) } else { Excluded(at) };
-            *hint = *self.tree.range::<[u8], _>((Unbounded, to)).next_back()?.1;
+            *hint = match direction {
+                Direction::Forward => self.tree.up_to(at)? as Hint,
+                Direction::Reverse => self.last_before(at)?,
+            };
+            self.leaf(*hint).prefetch();
             fitting(*hint)
         })
     }
@@ -72,9 +72,10 @@ impl Map {
     /// Like [`Self::find`], or else the gap.
     pub fn find_or_gap(&self, at: &[u8], direction: Direction, hint: &mut Hint) -> Found {
         self.find(at, direction, hint).ok_or_else(|| {
-            let after =
-                self.tree.range::<[u8], _>((Included(at), Unbounded)).next().map(|it| *it.1);
-            Gap([self.last_before(at), after].map(|slot| Some(self.leaf(slot?).clone())))
+            let before = self.last_before(at);
+            let first = || Some(self.tree.up_to(&[]).or_else(|| self.tree.after(&[]))? as Hint);
+            let after = before.map_or_else(first, |slot| self.after(slot));
+            Gap([before, after].map(|slot| Some(self.leaf(slot?).clone())))
         })
     }
 
@@ -113,7 +114,7 @@ impl Map {
             self.slots.len() - 1
         });
         self.bytes += cost(&leaf);
-        self.tree.insert(leaf.range().start.into(), slot);
+        self.tree.insert(leaf.range().start, slot as u32);
         self.slots[slot] = Slot { leaf: Some(leaf), was_used: true };
         self.merge_if_small(slot);
     }
@@ -135,7 +136,11 @@ impl Map {
     }
 
     fn last_before(&self, key: &[u8]) -> Option<Hint> {
-        self.tree.range::<[u8], _>((Unbounded, Excluded(key))).next_back().map(|it| *it.1)
+        self.tree.before(key).map(|slot| slot as Hint)
+    }
+
+    fn after(&self, slot: Hint) -> Option<Hint> {
+        self.tree.after(self.leaf(slot).range().start).map(|slot| slot as Hint)
     }
 
     fn remove(&mut self, slot: Hint) -> Leaf {
@@ -150,8 +155,7 @@ impl Map {
     fn merge_if_small(&mut self, slot: Hint) {
         if self.leaf(slot).row_bytes() < LEAF_BYTES_MAX / 4 {
             let range = self.leaf(slot).range();
-            let (before, after) =
-                (self.last_before(range.start), self.tree.get(range.end).copied());
+            let (before, after) = (self.last_before(range.start), self.after(slot));
             if !before.is_some_and(|before| self.merge(before, slot)) {
                 after.inspect(|after| _ = self.merge(slot, *after));
             }

@@ -10,6 +10,8 @@
 //!
 //! Leaves are immutable, and the lock is held only to find or to swap one.
 
+mod heads;
+mod key_map;
 mod load;
 mod map;
 
