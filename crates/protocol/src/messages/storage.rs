@@ -1,6 +1,8 @@
 //! To storage servers: reads, and questions about what they hold.
 
-use bytes::Bytes;
+use std::cell::RefCell;
+
+use bytes::{Bytes, BytesMut};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -22,6 +24,7 @@ pub enum ReadError {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Get {
     pub version: Version,
+    #[serde(deserialize_with = "short_lived_key")]
     pub key: Key,
 }
 
@@ -29,6 +32,7 @@ pub struct Get {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Scan {
     pub version: Version,
+    #[serde(deserialize_with = "ShortLivedRange::deserialize")]
     pub range: KeyRange,
     pub reverse: bool,
     pub rows_max: u32,
@@ -36,6 +40,33 @@ pub struct Scan {
     pub bytes_max: u32,
     /// Part of a pass over much data, whose rows are not to be cached.
     pub is_bulk: bool,
+}
+
+/// Decodes a read's key into a small buffer that is used again once its keys have been dropped. So a read that
+/// is answered at once allocates nothing, and one that waits keeps little alive.
+fn short_lived_key<'de, D: Deserializer<'de>>(from: D) -> Result<Key, D::Error> {
+    const BUFFER_BYTES: usize = 256;
+    thread_local!(static BUFFER: RefCell<BytesMut> = RefCell::default());
+    let key = <&[u8]>::deserialize(from)?;
+    if key.len() > BUFFER_BYTES / 2 {
+        return Ok(Key::copy_from_slice(key));
+    }
+    BUFFER.with_borrow_mut(|buffer| {
+        if !buffer.try_reclaim(BUFFER_BYTES) && buffer.capacity() < key.len() {
+            *buffer = BytesMut::with_capacity(BUFFER_BYTES);
+        }
+        buffer.extend_from_slice(key);
+        Ok(buffer.split().freeze())
+    })
+}
+
+#[derive(Deserialize)]
+#[serde(remote = "KeyRange", rename = "KeyRange")]
+struct ShortLivedRange {
+    #[serde(deserialize_with = "short_lived_key")]
+    begin: Key,
+    #[serde(deserialize_with = "short_lived_key")]
+    end: Key,
 }
 
 /// Travels as the lengths of its keys and values, then all their bytes in one run, then `more`.
