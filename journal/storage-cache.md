@@ -1,8 +1,7 @@
 # Pages in front of the engine
 
-**As it stands:** sorted pages stand in front of the engine, behind its own interface. They also know what is absent (`storage/cache`).
-At first each had all the engine's rows of its range, as below. Now [a page may know only some](storage-cost.md#rows-share-pages-9c74678).
-They get their share of memory from `server/src/memory.rs`. With data beyond memory they hold [only what was read](beyond-memory.md).
+**As it stands:** the pages are gone, since [the engine keeps its own index in memory](storage-loop.md). They were sorted, stood in front of the engine behind its own interface, and also knew what was absent.
+At first each had all the engine's rows of its range, as below. Later [a page could know only some](storage-cost.md#rows-share-pages-9c74678), and with data beyond memory held [only what was read](beyond-memory.md).
 
 ## The problem
 

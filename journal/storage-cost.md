@@ -1,7 +1,7 @@
 # What a storage server's event loop spends
 
-**As it stands:** the cache packs rows from all over a range into shared pages, edits them in place, and evicts row by row, large rows first (`storage/cache`).
-The window's trees are searched from the last leaf's parent, by heads that are wide enough to settle most searches (`storage/heads.rs`). Replicas take turns as home within each shard.
+**As it stands:** the window's trees are searched from the last leaf's parent, and replicas take turns as home within each shard.
+The cache whose rows shared pages, and the trees' wide heads, [have since been replaced](storage-loop.md).
 
 That took an eighth off the event loops with data beyond memory, over a quarter off the readers' threads, and up to a sixth off the loops in memory. **It is far less than our targets need**, and the rest is spread thin.
 

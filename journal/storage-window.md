@@ -1,7 +1,7 @@
 # The version window
 
 **As it stands:** the window is a stack of segments, each a tree of our own. One that has aged out goes whole to the engine's thread, and is dropped. Atomic operations become plain writes as they are applied,
-and a window that is short of memory shrinks. A scan that passes many dead keys leaves a *gap*, which later scans skip (`storage/window`). [Its trees have since become cheaper](storage-cost.md).
+and a window that is short of memory shrinks. A scan that passes many dead keys leaves a *gap*, which later scans skip (`storage/window`). Its trees have since become [cheaper](storage-cost.md), [twice](storage-loop.md).
 
 ## The problem
 
