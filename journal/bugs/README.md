@@ -252,6 +252,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [upgraded-twice](upgraded-twice.md) | An upgraded node that lost its identity adopted a foreign store without a header, and erased it | fixed |
 | [vital-zones-empty](vital-zones-empty.md) | Without a controller, `vital_zones` said that any zone could be lost | fixed |
 | [wait-gives-up](wait-gives-up.md) | `status --wait` could fail, or print DEGRADED, after its wait had succeeded | fixed |
+| [waiting-reads-hold-answers](waiting-reads-hold-answers.md) | Thousands of cold reads of large values took a node far past its memory | fixed |
 | [watch-herd](watch-herd.md) | Many watches of one large value became polling | fixed |
 | [watch-limit-after-cancel](watch-limit-after-cancel.md) | A cancelled watch still counted against the limit | fixed |
 | [watches-starve-gets](watches-starve-gets.md) | 300,000 watches held up their own client's reads for seconds | fixed |

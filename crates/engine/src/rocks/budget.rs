@@ -73,6 +73,11 @@ impl Budget {
         8 * self.memory_bytes as u64
     }
 
+    /// For the answers of reads that the event loop has begun, until the disk has filled them in.
+    pub fn answer_bytes(self) -> usize {
+        (self.memory_bytes / 16).clamp(2 * MIB, 16 * MIB)
+    }
+
     pub fn reader_threads(self) -> usize {
         (self.memory_bytes / BYTES_FOR_EACH_READER).clamp(READER_THREADS_MIN, READER_THREADS_MAX)
     }

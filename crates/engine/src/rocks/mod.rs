@@ -45,6 +45,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use rust_rocksdb::ErrorKind;
+use tokio::sync::Semaphore;
 
 use self::budget::Budget;
 pub use self::footprint::Footprint;
@@ -67,6 +68,8 @@ pub struct RocksEngine {
     /// One thread, so that opening waits for a write that its caller has given up on.
     writer: Arc<Pool>,
     value_reader: Reader,
+    /// See [`Budget::answer_bytes`]. A read that finds no room drops its answer, and waits in order.
+    answer_room: Arc<Semaphore>,
     cursor: RefCell<Cursor>,
 }
 
@@ -94,6 +97,7 @@ impl RocksEngine {
             urgent_readers: Arc::new(Pool::new("engine-urgent", budget.reader_threads())),
             writer: Arc::new(Pool::new("engine-write", 1)),
             value_reader: Reader::default(),
+            answer_room: Semaphore::new(budget.answer_bytes()).into(),
             cursor: RefCell::default(),
         }
     }
@@ -108,6 +112,7 @@ impl RocksEngine {
             urgent_readers: live.urgent_readers.clone(),
             writer: live.writer.clone(),
             value_reader: live.value_reader.clone(),
+            answer_room: live.answer_room.clone(),
             cursor: RefCell::default(),
         };
         Folders::new(
@@ -146,12 +151,24 @@ impl RocksEngine {
         located: Result<Option<Located<T>>>,
         whole_read: impl FnOnce(&Store) -> Result<T> + Send + 'static,
     ) -> Pending<T> {
-        let Ok(Some(Located { mut answer, reads, .. })) = located else {
+        let Ok(Some(Located { mut answer, reads, bytes, .. })) = located else {
             return self.run(&self.readers, whole_read);
         };
+        if reads.is_empty() {
+            return Box::pin(async { Ok(answer) });
+        }
         let (reader, threads, own) =
             (self.value_reader.clone(), self.readers.clone(), self.own.clone());
+        let bytes = bytes.min(own.budget.answer_bytes()) as u32;
+        let Ok(room) = self.answer_room.clone().try_acquire_many_owned(bytes) else {
+            let room = self.answer_room.clone().acquire_many_owned(bytes);
+            return Box::pin(async move {
+                let _room = room.await;
+                threads.run(move || own.run(whole_read)).await
+            });
+        };
         Box::pin(async move {
+            let _room = room;
             match reader.run(reads, |slot, value| answer.fill(slot, value)).await {
                 Ok(()) => Ok(answer),
                 Err(_) => threads.run(move || own.run(whole_read)).await,

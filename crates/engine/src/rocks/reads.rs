@@ -38,6 +38,8 @@ impl Answer for Rows {
 pub(super) struct Located<T> {
     pub answer: T,
     pub reads: Reads,
+    /// The size that the answer will have.
+    pub bytes: usize,
     /// A file that the index pointed to, and that is gone.
     missed: Option<FileNumber>,
 }
@@ -59,6 +61,7 @@ impl Located<Values> {
     }
 
     fn set(&mut self, disk: &Disk, slot: usize, key: &[u8], entry: Entry) {
+        self.bytes += key.len() + entry.value_bytes();
         match entry {
             Entry::Inline(value) => self.answer.fill(slot, value),
             Entry::Pointer(pointer) => self.want(disk, slot, key, pointer),
@@ -69,6 +72,7 @@ impl Located<Values> {
 impl Located<Rows> {
     #[inline]
     fn push(&mut self, disk: &Disk, key: &[u8], entry: Entry, limit: Limit) -> ControlFlow<()> {
+        self.bytes += key.len() + entry.value_bytes();
         match entry {
             Entry::Inline(value) => self.answer.push(key, value, limit),
             Entry::Pointer(pointer) => {
@@ -189,7 +193,7 @@ impl Disk {
 fn look_up<T: Answer>(search: impl Fn() -> Result<Located<T>>) -> Result<T> {
     let mut missed_before = None;
     loop {
-        let Located { mut answer, reads, missed } = search()?;
+        let Located { mut answer, reads, missed, .. } = search()?;
         let Some(file) = missed else {
             return reads.run(|slot, value| answer.fill(slot, value)).map(|()| answer);
         };

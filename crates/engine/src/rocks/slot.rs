@@ -14,7 +14,7 @@ use crate::{EngineError, Result};
 pub(super) struct Slot {
     pub path: PathBuf,
     condition: Condition,
-    budget: Budget,
+    pub budget: Budget,
     tidy: fn(),
     /// See [`crate::Engine::set_cache_bytes`].
     pub cache_bytes: AtomicUsize,

@@ -62,7 +62,7 @@ impl SortedReads {
     }
 
     pub fn next_wave(&self) -> Option<Wave> {
-        let mut wave = (!self.0.is_empty()).then(Wave::reused)?;
+        let mut wave = (!self.0.is_empty()).then(Wave::default)?;
         _ = self.0.iter().rev().all(|read| wave.add(&read.file, read.pointer));
         Some(wave)
     }

@@ -20,7 +20,7 @@ pub(super) const BUFFER_BYTES_MIN: usize = 16 << 10;
 const SPARE_BYTES_MAX: usize = 1 << 20;
 
 thread_local! {
-    static SPARES: RefCell<Vec<Wave>> = const { RefCell::new(Vec::new()) };
+    static SPARES: RefCell<Vec<Buffer>> = const { RefCell::new(Vec::new()) };
 }
 
 #[derive(Default)]
@@ -43,18 +43,12 @@ pub(super) struct Extent {
 }
 
 impl Wave {
-    /// An empty wave, with the memory of an earlier one if this thread has any.
-    pub fn reused() -> Self {
-        SPARES.with_borrow_mut(Vec::pop).unwrap_or_default()
-    }
-
-    pub fn keep_for_reuse(mut self) {
-        self.extents.clear();
-        self.records.clear();
+    /// The oldest spare buffers make room for its own.
+    pub fn keep_for_reuse(self) {
         SPARES.with_borrow_mut(|spares| {
-            let kept: usize = spares.iter().map(|wave| wave.buffer.len()).sum();
-            if kept + self.buffer.len() <= SPARE_BYTES_MAX {
-                spares.push(self);
+            spares.push(self.buffer);
+            while spares.iter().map(|buffer| buffer.len()).sum::<usize>() > SPARE_BYTES_MAX {
+                spares.remove(0);
             }
         });
     }
@@ -86,12 +80,15 @@ impl Wave {
         self.extents.last().map_or(0, |last| last.place.end)
     }
 
-    /// Gives it a buffer that all its extents fit in.
+    /// Gives it a buffer that all its extents fit in. A wave has none while it waits, and never a larger wave's.
     pub fn allocate(&mut self) {
         let alignments = self.extents.iter().map(|it| it.file.read_alignment as usize);
         let (bytes, alignment) = (self.bytes(), alignments.fold(BLOCK_BYTES, usize::max));
-        if self.buffer.len() < bytes || !self.buffer.as_ptr().addr().is_multiple_of(alignment) {
-            self.buffer = Buffer::new(bytes.next_power_of_two().max(BUFFER_BYTES_MIN), alignment);
+        let bytes = bytes.next_power_of_two().max(BUFFER_BYTES_MIN);
+        let fits = |it: &Buffer| it.len() == bytes && it.as_ptr().addr().is_multiple_of(alignment);
+        if !fits(&self.buffer) {
+            let spare = SPARES.with_borrow_mut(|it| Some(it.remove(it.iter().rposition(fits)?)));
+            self.buffer = spare.unwrap_or_else(|| Buffer::new(bytes, alignment));
         }
     }
 

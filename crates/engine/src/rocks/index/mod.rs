@@ -59,6 +59,13 @@ impl<'a> Entry<'a> {
         }
     }
 
+    pub fn value_bytes(self) -> usize {
+        match self {
+            Self::Inline(value) => value.len(),
+            Self::Pointer(pointer) => pointer.bytes,
+        }
+    }
+
     pub fn encode(self, out: &mut Vec<u8>) -> &[u8] {
         out.clear();
         match self {
