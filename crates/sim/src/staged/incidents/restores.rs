@@ -14,8 +14,10 @@ use ledgerline_backup::{
         Moment, Phase, Progress, Request, Restored, Sizes, abandon, restore, run_part, statuses,
     },
 };
-use ledgerline_client::{Database, Error::Locked, Pending, Scan, Transaction};
-use ledgerline_protocol::{KeyRange, Version, stored};
+use ledgerline_client::{
+    Database, Error::Locked, Options, Pending, Scan, Transaction, admin::configure,
+};
+use ledgerline_protocol::{KeyRange, Version, messages::control::Configure, stored};
 use ledgerline_runtime::{Signal, race};
 
 use super::{SECOND, application, stage};
@@ -47,6 +49,13 @@ fn request(moment: Moment, may_overwrite: bool) -> Request {
 impl Site {
     pub fn new(cluster: &Rc<Cluster>, story: &Story) -> Self {
         Self { cluster: cluster.clone(), database: story.operator.database.clone() }
+    }
+
+    async fn with_stopped_backup(cluster: &Rc<Cluster>, story: &Story) -> Self {
+        let site = Self::new(cluster, story);
+        site.back_up_some_work().await;
+        job::stop(&site.database).await.unwrap();
+        site
     }
 
     /// The time of day.
@@ -167,9 +176,7 @@ fn scenario() -> Scenario {
 #[test]
 fn a_restore_goes_on_without_its_command_and_nobody_uses_its_keys_meanwhile() {
     stage(scenario(), async |cluster, story| {
-        let site = Site::new(cluster, story);
-        site.back_up_some_work().await;
-        job::stop(&site.database).await.unwrap();
+        let site = Site::with_stopped_backup(cluster, story).await;
         site.write(|tx| ["j", "l"].iter().for_each(|key| tx.set(key, "beside"))).await;
         let (rows, database) = (site.rows().await, application(cluster));
         let changes: [fn(&Transaction); 5] = [
@@ -217,9 +224,7 @@ fn a_restore_goes_on_without_its_command_and_nobody_uses_its_keys_meanwhile() {
 #[test]
 fn a_restore_that_may_not_overwrite_spares_a_write_that_came_while_it_verified() {
     stage(scenario(), async |cluster, story| {
-        let site = Site::new(cluster, story);
-        site.back_up_some_work().await;
-        job::stop(&site.database).await.unwrap();
+        let site = Site::with_stopped_backup(cluster, story).await;
         site.write(|tx| tx.clear_range("k", "l")).await;
         cluster.bucket.limit_file_reads(Some(0));
         let write = async {
@@ -237,9 +242,7 @@ fn a_restore_that_may_not_overwrite_spares_a_write_that_came_while_it_verified()
 #[test]
 fn a_restore_is_exact_although_two_commands_and_three_workers_share_its_part() {
     stage(scenario(), async |cluster, story| {
-        let site = Site::new(cluster, story);
-        site.back_up_some_work().await;
-        job::stop(&site.database).await.unwrap();
+        let site = Site::with_stopped_backup(cluster, story).await;
         let (rows, catalog) = (site.rows().await, site.catalog().await);
         site.stall(&Request { workers: 1.try_into().ok(), ..request(Moment::Newest, true) }, 0)
             .await;
@@ -260,9 +263,7 @@ fn a_restore_is_exact_although_two_commands_and_three_workers_share_its_part() {
 #[test]
 fn an_unfinished_restore_gives_way_only_to_one_that_overwrites_all_its_keys() {
     stage(scenario(), async |cluster, story| {
-        let site = Site::new(cluster, story);
-        site.back_up_some_work().await;
-        job::stop(&site.database).await.unwrap();
+        let site = Site::with_stopped_backup(cluster, story).await;
         let rows = site.rows().await;
         let overwrite =
             async |range| site.carry_out(&Request { range, ..request(Moment::Newest, true) }).await;
@@ -291,9 +292,7 @@ fn an_unfinished_restore_gives_way_only_to_one_that_overwrites_all_its_keys() {
 #[test]
 fn restores_into_other_prefixes_run_side_by_side_and_one_can_be_abandoned() {
     stage(scenario(), async |cluster, story| {
-        let site = Site::new(cluster, story);
-        site.back_up_some_work().await;
-        job::stop(&site.database).await.unwrap();
+        let site = Site::with_stopped_backup(cluster, story).await;
         let (rows, database) = (site.rows().await, &site.database);
         let into = |prefix: &str| Request {
             into_prefix: Some(prefix.to_owned().into()),
@@ -319,6 +318,38 @@ fn restores_into_other_prefixes_run_side_by_side_and_one_can_be_abandoned() {
             matches!(outcome, Err(Error::CannotRestore(_))) && under(&too_long).await.is_empty()
         );
         assert_eq!((site.rows().await, under("given up/").await), (rows, half_written));
+    });
+}
+
+/// A forced recovery can bring back an unfinished restore whose lock had been lifted.
+#[test]
+fn a_restore_that_has_lost_its_lock_fails() {
+    stage(scenario(), async |cluster, story| {
+        let site = Site::with_stopped_backup(cluster, story).await;
+        site.stall_restore(Moment::Newest, 2).await;
+        let restore = async || statuses(&site.database).await.unwrap().remove(0).restore;
+        let unlock = Configure::Unlock { id: restore().await.id, at: Version(0) };
+        configure(site.database.rpc(), &cluster.file(), unlock).await.unwrap();
+        site.until_restores_end().await;
+        assert!(restore().await.error().is_some_and(|it| it.to_string().contains("unlocked")));
+    });
+}
+
+#[test]
+fn a_restore_that_an_earlier_release_left_unfinished_stays_until_it_is_replaced() {
+    stage(scenario(), async |cluster, story| {
+        let site = Site::with_stopped_backup(cluster, story).await;
+        site.write(|tx| {
+            tx.configure(|options| *options = Options::system());
+            tx.set(b"\xff/restore/job", b"\x01\x01\x02\x01k\x01l\x03\x04\x05\x06\x07\x08");
+        })
+        .await;
+        let outcome = site.restore(Moment::Newest, false).await;
+        assert!(matches!(outcome, Err(Error::OtherRestore { .. })), "{outcome:?}");
+        site.restore(Moment::Newest, true).await.unwrap();
+        assert!(
+            !statuses(&site.database).await.unwrap().iter().any(|it| it.restore.is_unfinished())
+        );
     });
 }
 
@@ -486,9 +517,7 @@ fn a_time_in_an_outage_is_refused_only_if_its_keys_changed_around_it() {
 #[test]
 fn a_restore_that_has_replayed_many_stages_of_log_goes_on() {
     stage(scenario(), async |cluster, story| {
-        let site = Site::new(cluster, story);
-        site.back_up_some_work().await;
-        job::stop(&site.database).await.unwrap();
+        let site = Site::with_stopped_backup(cluster, story).await;
         // The log is then as long as dozens of stages, which in earnest is gigabytes.
         let mut request = request(Moment::Newest, true);
         request.sizes.log_stage_bytes = 100;
