@@ -8,7 +8,7 @@ use ledgerline_backup::{
     Catalog, Error, Place, Repository,
     job::{self, Schedule},
     manifest::Object,
-    restore::{Moment, Phase, Progress, Request, Sizes, restore},
+    restore::{Moment, Phase, Progress, Request, Sizes, restore, run_part, statuses},
 };
 use ledgerline_client::Database;
 use ledgerline_protocol::{KeyRange, Version};
@@ -251,7 +251,7 @@ impl BackupDrill {
         difference.map_or(Ok(()), |it| Err(format!("restore: after one of {range}, {it}")))
     }
 
-    /// Kills the restore's command again and again, and sometimes runs two at once.
+    /// Kills the restore's command again and again, and sometimes runs two commands, or two workers of a part.
     async fn restore_with_crashes(
         &self,
         database: &Database,
@@ -273,7 +273,7 @@ impl BackupDrill {
             }
             Ok(())
         };
-        let mut kills = self.rng.below(6);
+        let (mut kills, has_second_worker) = (self.rng.below(6), self.rng.chance(0.5));
         loop {
             is_writing.set(has_written.get() && self.rng.chance(0.25));
             let rival = async {
@@ -287,7 +287,19 @@ impl BackupDrill {
                 race(self.cluster.sleep(self.rng.millis(0.1, 300.0)), rival).await;
                 Err(Error::RestoreGone)
             };
-            match race(attempt(), kill).await {
+            let second_worker = async {
+                if !has_second_worker {
+                    pending::<()>().await;
+                }
+                loop {
+                    for status in statuses(database).await.unwrap_or_default() {
+                        let part = self.rng.below(3) as u64;
+                        _ = run_part(database, catalog, status.restore.id, part, async || {}).await;
+                    }
+                    self.cluster.sleep(self.rng.millis(10.0, 1000.0)).await;
+                }
+            };
+            match race(race(attempt(), second_worker), kill).await {
                 Err(Error::RestoreGone) => kills = kills.saturating_sub(1),
                 // An attempt that was killed has finished the work.
                 Err(Error::NotEmpty(_)) if has_written.get() => return Ok(()),
