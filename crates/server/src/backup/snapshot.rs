@@ -67,6 +67,8 @@ impl Session<'_> {
         let rate = schedule.snapshot_bytes_per_second.map_or(default_rate(data_bytes), u64::from);
         let workers =
             schedule.workers.map_or(rate.div_ceil(WORKER_BYTES_PER_SECOND), |it| it.get().into());
+        // Each piece costs some round trips, so little data is read sooner as one.
+        let workers = workers.min(data_bytes / self.backup.file_bytes() as u64).max(1);
         let (workers, waiting) = (workers.min(self.workers.available() as u64), RefCell::default());
         Snapshot { session: self, data_bytes, workers, bytes_per_second: rate, waiting }
     }
