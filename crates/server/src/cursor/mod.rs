@@ -27,5 +27,5 @@ pub use self::{
     leaps::{LEAP_MIN, Leaps},
     position::Cursor,
     reader::{Hedges, NoEntry, Reader},
-    seek::{is_other_batch, last_readable, trim_samples, was_trimmed, watermark},
+    seek::{Unhurried, is_other_batch, last_readable, trim_samples, was_trimmed, watermark},
 };

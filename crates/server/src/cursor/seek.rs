@@ -194,7 +194,7 @@ pub async fn last_readable(
 }
 
 #[derive(Default)]
-struct Unhurried(Hedges);
+pub struct Unhurried(Hedges);
 
 impl Reader for Unhurried {
     fn wanted_since(&self) -> Option<Instant> {

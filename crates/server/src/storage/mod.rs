@@ -22,6 +22,7 @@ mod header;
 mod holdings;
 mod hot_prefixes;
 mod key;
+mod look_ahead;
 mod lookup;
 mod manifest;
 mod measure;
@@ -350,6 +351,7 @@ impl Storage {
                     probe("storage: kept a damaged store, since many are in quarantine");
                     self.host.runtime.sleep(DISK_RETRY_AFTER).await;
                 }
+                Ending::ClearedAhead => probe("storage: cleared a range ahead of its full window"),
                 Ending::RolledBack => probe("storage: lost unsynced writes"),
                 Ending::Engine(_) => self.host.runtime.sleep(DISK_RETRY_AFTER).await,
             }

@@ -7,10 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_engine::{Batch, Engine, EngineError};
-use ledgerline_protocol::BatchId;
 use ledgerline_protocol::stored::{self, FormatError};
-use ledgerline_runtime::{probe, provoke, yield_now};
+use ledgerline_protocol::{BatchId, Version};
+use ledgerline_runtime::{probe, provoke, race, yield_now};
 
+use super::look_ahead::{self, Emptied};
 use super::range_map::RangeSet;
 use super::shared::{Ending, Shared};
 use super::store::{Manifest, Source, Unwritten, early_clears, merged};
@@ -32,6 +33,10 @@ pub fn decode_manifest(metadata: &[u8]) -> Result<Option<Manifest>, FormatError>
     stored::intact(metadata).map(stored::decode).transpose()
 }
 
+fn known_manifest(metadata: &[u8]) -> Manifest {
+    decode_manifest(metadata).ok().flatten().expect("it has been loaded or written")
+}
+
 /// [`Engine::open`], which stops the node if another release wrote the store.
 pub async fn open(halt: &Halt, engine: &dyn Engine) -> Result<Option<Vec<u8>>, EngineError> {
     halt.unless_understood(STORE, understood(engine.open().await)).await
@@ -49,12 +54,14 @@ pub struct Persister {
     durable: RefCell<Manifest>,
     disk_error: RefCell<Option<EngineError>>,
     meter: RefCell<DrainMeter>,
+    /// What [`look_ahead`] has found, for the write that is stuck.
+    emptied: RefCell<Emptied>,
 }
 
 impl Persister {
     pub fn new(shared: Rc<Shared>, durable: Manifest) -> Self {
-        let (disk_error, meter) = Default::default();
-        Self { shared, durable: RefCell::new(durable), disk_error, meter }
+        let (disk_error, meter, emptied) = Default::default();
+        Self { shared, durable: RefCell::new(durable), disk_error, meter, emptied }
     }
 
     /// See [`DrainMeter::backlog`].
@@ -88,7 +95,40 @@ impl Persister {
     }
 
     /// `on_disk` is the metadata that the engine was opened with.
-    pub async fn run(&self, mut on_disk: Option<Vec<u8>>) -> Ending {
+    pub async fn run(&self, on_disk: Option<Vec<u8>>) -> Ending {
+        race(self.write_segments(on_disk), self.look_ahead_while_stuck()).await
+    }
+
+    async fn look_ahead_while_stuck<T>(&self) -> T {
+        let Shared { host, store, is_quarantined, .. } = &*self.shared;
+        let is_stuck =
+            || *self.disk_error.borrow() == Some(EngineError::DiskFull) && store.borrow().is_full();
+        loop {
+            // A quarantined store collects no garbage, and one of another founding may be of another history.
+            let may_look = || !is_quarantined && is_stuck() && self.shared.is_of_own_founding();
+            self.shared.wait_for(|_| may_look().then_some(())).await;
+            let is_freed = async {
+                self.shared.wait_for(|_| (!is_stuck()).then_some(())).await;
+                None
+            };
+            let found = race(is_freed, Box::pin(look_ahead::find(&self.shared))).await;
+            self.emptied.replace(found.unwrap_or_default());
+            self.shared.wait_for(|_| self.emptied.borrow().is_empty().then_some(())).await;
+            host.runtime.sleep(DISK_RETRY_AFTER).await;
+        }
+    }
+
+    /// Writes what [`look_ahead`] has found. Once that may be on disk, the server must start again.
+    async fn clear_ahead(&self, on_disk: &[u8]) -> Option<Ending> {
+        let emptied = Some(self.emptied.borrow().clone()).filter(|it| !it.is_empty())?;
+        let (batch, manifest) = look_ahead::write(&emptied, known_manifest(on_disk))?;
+        // The engine is about to lose rows that reads at the window's versions need.
+        self.shared.is_suspect.set(true);
+        _ = self.write(Arc::new(batch), encode_manifest(&manifest), true).await;
+        Some(Ending::ClearedAhead)
+    }
+
+    async fn write_segments(&self, mut on_disk: Option<Vec<u8>>) -> Ending {
         let (mut written, runtime) = (self.durable(), &self.shared.host.runtime);
         loop {
             self.shared.wait_for(|store| store.wants_write().then_some(())).await;
@@ -130,14 +170,15 @@ impl Persister {
                 let (batch, manifest) = match on_disk.as_deref().filter(|_| !is_whole) {
                     None => (merged(&segments), written.clone()),
                     Some(metadata) => {
-                        let found = decode_manifest(metadata).ok().flatten();
-                        let found = found.expect("it has been loaded or written");
+                        let found = known_manifest(metadata);
                         early_clears::write(merged(&segments), &to_clear, (found, &written))
                     }
                 };
                 let metadata = encode_manifest(&manifest);
                 let attempt = async {
-                    if !cleared.is_empty() {
+                    let is_ahead = |(_, at): &(_, Version)| *at > written.position.version;
+                    if !cleared.is_empty() || is_full && written.held.entries().iter().any(is_ahead)
+                    {
                         self.let_engine_collect().await?;
                     }
                     self.write(batch, metadata.clone(), must_sync || !is_whole).await
@@ -161,9 +202,16 @@ impl Persister {
                     Ok(_) => return Ending::RolledBack,
                     Err(error) => return error.into(),
                 }
+                self.shared.changed.set(());
+                if let Some(on_disk) = &on_disk
+                    && let Some(ending) = self.clear_ahead(on_disk).await
+                {
+                    return ending;
+                }
             };
             on_disk = Some(metadata);
             self.disk_error.take();
+            self.emptied.take();
             if must_sync {
                 assert!(
                     written.position >= self.durable_position(),

@@ -34,6 +34,8 @@ pub enum Ending {
     Foreign,
     #[error("its engine lost writes that were not durable yet")]
     RolledBack,
+    #[error("it has made room on its disk, by a clear that it had yet to come to")]
+    ClearedAhead,
     #[error("it has no shards left")]
     Emptied(Permit),
     #[error("it has rows that an operator has written off")]
