@@ -5,7 +5,7 @@ use std::rc::Rc;
 use futures::future::try_join_all;
 use ledgerline_client::{Options, Transaction};
 use ledgerline_engine::Fault;
-use ledgerline_protocol::MutationKind;
+use ledgerline_protocol::{KeyRange, MutationKind};
 use ledgerline_runtime::race;
 
 use super::{SECOND, application, stage};
@@ -253,9 +253,8 @@ fn a_clear_of_older_rows_makes_room_for_those_that_replace_a_range() {
     });
 }
 
-/// Known issue: clear-behind-unwritten-rows. A server whose window is full applies nothing more.
+/// A server whose window is full applies nothing more.
 #[test]
-#[should_panic(expected = "storage has not come to the clear")]
 fn a_clear_frees_storage_whose_window_is_full() {
     let mut scenario = Scenario::calm(3);
     scenario.settings.memory_bytes = 4 << 20;
@@ -271,5 +270,34 @@ fn a_clear_frees_storage_whose_window_is_full() {
             .operator
             .with_status(|status| status.nodes.iter().all(|it| it.report.disk_error.is_none()));
         assert_eq!(is_well, Some(true), "storage has not come to the clear");
+    });
+}
+
+/// The clear's own batch writes in its range, and so does a later one.
+#[test]
+fn a_clear_ahead_of_a_full_window_loses_nothing_and_repeats_nothing() {
+    let mut scenario = Scenario::calm(3);
+    scenario.settings.memory_bytes = 4 << 20;
+    stage(scenario, async |cluster, _| {
+        let add = |tx: &Transaction| {
+            for key in ["counter", "row/counter"] {
+                tx.atomic(MutationKind::Add, key, [1]);
+            }
+        };
+        write(cluster, |tx| _ = (add(tx), tx.set("row/old", vec![7; 50_000]))).await;
+        cluster.sleep(12 * SECOND).await;
+        cluster.nodes()[0].drive.borrow().corrupt_engine(Fault::RoomInAll(80_000));
+        for row in 0..40 {
+            write(cluster, |tx| _ = (add(tx), tx.set(format!("row/{row}"), vec![7; 50_000]))).await;
+        }
+        write(cluster, |tx| _ = (add(tx), tx.clear_range("row/", "row0"), add(tx))).await;
+        write(cluster, |tx| _ = (add(tx), tx.set("row/new", vec![9; 50_000]))).await;
+        cluster.sleep(40 * SECOND).await;
+        let image = cluster.nodes()[0].drive.borrow().image();
+        let rows = image.rows(&KeyRange::new("counter", "row0")).await;
+        let rows = Vec::from_iter(rows.iter().map(|(key, value)| (&key[..], value[0])));
+        let own = |(key, _): &(&[u8], u8)| key.starts_with(b"row/") || *key == b"counter";
+        let expected: [(&[u8], u8); 3] = [(b"counter", 44), (b"row/counter", 2), (b"row/new", 9)];
+        assert_eq!(Vec::from_iter(rows.into_iter().filter(own)), expected);
     });
 }
