@@ -70,6 +70,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [declare-lost-takes-living](declare-lost-takes-living.md) | `declare-lost` took machines that answered for another founding | fixed |
 | [degraded-under-a-hold](degraded-under-a-hold.md) | Under a hold, one crash of a log left status DEGRADED until the hold moved | fixed |
 | [destination-erases-last-copy](destination-erases-last-copy.md) | A destination with the last copy of a shard was replaced for being away, and erased it | fixed |
+| [digest-from-cache](digest-from-cache.md) | `check` missed damage on the disk under rows that were in memory | fixed |
 | [discard-on-word-of-memory](discard-on-word-of-memory.md) | Rebuilding nodes discarded their old stores on the word of replicas that had the rows only in memory | fixed |
 | [drain-in-one-transaction](drain-in-one-transaction.md) | Taking and clearing a range's first row, again and again, was quadratic | fixed |
 | [dropped-history-returns](dropped-history-returns.md) | Machines that were only off during `force-recover` booted, and new clients read and wrote the dropped history | fixed |

@@ -161,6 +161,16 @@ pub trait Engine {
 
     fn scan(&self, range: Range<&[u8]>, direction: Direction, limit: Limit) -> Pending<Rows>;
 
+    /// Like [`Self::scan`], but past the caches of rows, so that it meets any damage on the disk.
+    fn scan_stored(
+        &self,
+        range: Range<&[u8]>,
+        direction: Direction,
+        limit: Limit,
+    ) -> Pending<Rows> {
+        self.scan(range, direction, limit)
+    }
+
     /// Applies `batch` and replaces the metadata, atomically. After this or `make_durable` has
     /// failed, the owner must open the engine again before it writes any more.
     fn write(&self, batch: Arc<dyn Batch>, metadata: Vec<u8>) -> Pending<()>;

@@ -75,7 +75,8 @@ async fn check_a_read(engine: &RocksEngine, models: &[Model]) {
     let push = &mut |key: &[u8], value: &[u8]| rows.push(key, value, limit);
     if engine.scan_cached(&start..&end, direction, push).unwrap() == Cached::Cold {
         rows.iter().for_each(|(key, value)| check_row(models, key, Some(value)));
-        rows = engine.scan(&start..&end, direction, limit).await.unwrap();
+        let scan = if random() { Engine::scan } else { Engine::scan_stored };
+        rows = scan(engine, &start..&end, direction, limit).await.unwrap();
     }
     match (rows.last_key().filter(|_| rows.is_limited()), direction) {
         (Some(last), Forward) => end = [last, &[0]].concat(),

@@ -132,3 +132,19 @@ async fn every_store_in_quarantine_serves_what_is_intact_unless_it_is_outdated()
         assert!(folders.iter().all(|folder| !folder.join(name).exists()));
     }
 }
+
+#[tokio::test]
+async fn check_finds_damage_under_a_value_that_is_in_memory() {
+    let (fixture, values) = (Fixture::start(|_| {}).await, values());
+    write_and_await_trimming(&fixture, &values).await;
+    let store = fixture.cluster.plan().data_dir(0).join("storage/live");
+    let identity = || fs::read(store.join("IDENTITY")).ok();
+    let old = identity();
+    flip_a_bit_of(&values[100], &store);
+    eventually(async {
+        while identity() == old {
+            fixture.run(&["check"]).await;
+        }
+    })
+    .await;
+}

@@ -230,6 +230,16 @@ impl Engine for RocksEngine {
         self.finish_read(located, move |store| store.disk().scan(&begin..&end, direction, limit))
     }
 
+    fn scan_stored(
+        &self,
+        range: Range<&[u8]>,
+        direction: Direction,
+        limit: Limit,
+    ) -> Pending<Rows> {
+        let (begin, end) = (range.start.to_vec(), range.end.to_vec());
+        self.run(&self.readers, move |it| it.disk().scan_stored(&begin..&end, direction, limit))
+    }
+
     fn write(&self, batch: Arc<dyn Batch>, metadata: Vec<u8>) -> Pending<()> {
         self.run(&self.writer, move |store| store.write(&*batch, &metadata))
     }

@@ -5,7 +5,9 @@
 
 use std::ops::{ControlFlow, Range};
 
-use super::index::Entry;
+use rust_rocksdb::ReadOptions;
+
+use super::index::{self, Entry};
 use super::resident::{Cursor, Purpose};
 use super::store::Disk;
 use crate::values::{FileNumber, Pointer, Reads};
@@ -42,11 +44,14 @@ pub(super) struct Located<T> {
     pub bytes: usize,
     /// A file that the index pointed to, and that is gone.
     missed: Option<FileNumber>,
+    skips_cache: bool,
 }
 
 impl<T: Answer> Located<T> {
     fn want(&mut self, disk: &Disk, slot: usize, key: &[u8], pointer: Pointer) {
-        if disk.values.cache().get(pointer, |value| self.answer.fill(slot, value)).is_none() {
+        if self.skips_cache
+            || disk.values.cache().get(pointer, |value| self.answer.fill(slot, value)).is_none()
+        {
             match disk.values.get(pointer.file) {
                 Some(file) => self.reads.add(slot, key, pointer, file),
                 None => self.missed = Some(pointer.file),
@@ -185,6 +190,24 @@ impl Disk {
                 Ok(located)
             })
         })
+    }
+
+    pub fn scan_stored(
+        &self,
+        range: Range<&[u8]>,
+        direction: Direction,
+        limit: Limit,
+    ) -> Result<Rows> {
+        let search = || {
+            let mut located = Located::<Rows> { skips_cache: true, ..Located::default() };
+            let mut options = ReadOptions::default();
+            options.fill_cache(false);
+            index::scan(&self.db, options, range.clone(), direction, |key, stored| {
+                Ok(located.push(self, key, Entry::decode(stored)?, limit))
+            })?;
+            Ok(located)
+        };
+        self.read(|| look_up(search))
     }
 }
 

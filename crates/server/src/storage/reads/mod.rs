@@ -418,8 +418,12 @@ impl Reads {
         read: &Read,
     ) -> Result<Progress, ReadError> {
         let retired = self.shared.store.borrow().window.retired();
-        let fetched =
-            self.shared.engine.scan(scan.rest(), scan.direction(), rows.rest_of(scan.limit()));
+        let (engine, limit) = (&self.shared.engine, rows.rest_of(scan.limit()));
+        let fetched = match read {
+            // A digest vouches for the disk, so no copy in memory may answer it.
+            Read::Digest(..) => engine.scan_stored(scan.rest(), scan.direction(), limit),
+            _ => engine.scan(scan.rest(), scan.direction(), limit),
+        };
         let fetched =
             self.shared.host.timed(&self.shared.host.metrics.stages.read_cold, fetched).await;
         let fetched = fetched.map_err(|error| self.shared.on_read_error(error))?;
