@@ -42,6 +42,25 @@ A lifted lock stays for a minute, to refuse the versions at which the keys were 
 
 **Storage does not fill itself from the files.** That would save four of a restore's seven writes of each byte. It was not built.
 
+## Measured
+
+`scripts/measure-backup --size 700MB` at eb8efcfb: 12 nodes on 16 cores, with data and backup in memory. It is one run, of a few seconds each, on a machine that was busy with other work. Quillbox's audit passed on each restore.
+
+| workers | 1 | 2 | 4 | 8 |
+|---|---|---|---|---|
+| catching up with the log, MB/s | 381 | 494 | 657 | 525 |
+| a snapshot, MB/s | 241 | 345 | 443 | 740 |
+| a restore, from start to end, MB/s | 119 | 111 | 122 | 119 |
+
+**The target of 1.7 times for each doubling is missed, and so is a restore at 350 MB/s.** The restore is also below the 165 to 225 MB/s that [the first design](backup.md#measured) measured, with more data and 16 nodes. The two were not run side by side, so a slowdown is not ruled out.
+One worker is enough to saturate this cluster: `status` named the pipeline's one node and the spreading of shards as its limits, and storage's loops were nearly full too. What limits the log and the snapshot was not found.
+The backup's cost and lag at the main job's top rate, and a restore to a real disk, were not measured.
+
+A second restore of 1 GB, over shards that were already spread, took 4.1 s where the first took 10.4. [A patch](patches/restore-spreads-shards-first.patch) therefore writes a sample of the rows first, and waits.
+With it those two took 13.0 and 14.0 s, as the machine's other load changed. No gain was shown, so it is left out.
+
+A made-up catalogue of 40 TB, with 12 million files, is listed, expired and planned in under 100 MB (`crates/backup/tests/large_backup.rs`).
+
 ## What went wrong
 
 - The first snapshot waited until the distributor had reported the data's size. In a new cluster it then began seconds after `start` had returned. It now begins at once, and is planned again when the cluster outgrows its pace.
