@@ -3,7 +3,7 @@
 **As it stands:** a read asks the window and then the engine, whose index and recent values are in memory. Storage's own cache of pages is gone, and the engine has its memory.
 The window is still a stack of segments. Each has a Bloom filter, a tree whose nodes are single blocks of fixed-width slots, and slabs in which a write lies with its key and value (`storage/window`).
 
-That took the loops from 205 to 154 µs a save with data beyond memory, together with the engine's new index. **The target of 100 was missed.** The kernel and the runtime take about half of what is left, and most of the rest is cache misses.
+That took the loops from 205 to 154 µs a save with data beyond memory, together with the engine's new index. **The target of 100 was missed.** The kernel, the runtime and RPC take over two fifths of what is left, and most of the rest is cache misses.
 
 ## How we measured
 
