@@ -106,7 +106,9 @@ impl Writes {
         value: Option<&[u8]>,
         version: Version,
     ) -> WriteId {
-        let is_stored = latest.is_none() || key.len() <= REPEATED_KEY_BYTES_MAX;
+        // Repeating a key spares a scan a cache miss, unless the key is so busy that it is cached.
+        let is_busy = |id| locate(id).0 + 1 == self.slabs.len();
+        let is_stored = latest.is_none_or(|id| key.len() <= REPEATED_KEY_BYTES_MAX && !is_busy(id));
         self.write(latest, is_stored.then_some(key), value, version)
     }
 
