@@ -44,11 +44,27 @@ Other shapes, in transactions for each server CPU-second, on five nodes at a fix
 | `mix --style saves` | 856 | 1,019 |
 | `queue` | 632 | 657 |
 
-Values of 100 kB, long keys, large range clears and reverse scans were not timed. An overwrite now stores its key again, if that has at most 64 bytes, so a counter's write takes 72 bytes of the window where it took 40.
+One segment alone, the old and the new in turn in one process, in ns for each row, the best of seven. Every get is a hit, so the filter only costs here.
+
+| old, new | put | get | scan | reverse scan | range clear |
+|---|---|---|---|---|---|
+| keys like the job's | 307, 184 | 185, 171 | 73, 29 | 75, 34 | 48, 92 |
+| 8-byte keys at random | 380, 234 | 362, 191 | 126, 33 | 111, 25 | 78, 54 |
+| 8-byte keys in order | 267, 175 | 89, 84 | 28, 23 | 34, 18 | 22, 25 |
+| values of 100 kB | 2,630, 2,650 | 87, 86 | 15, 16 | 19, 14 | 25, 24 |
+| 1 kB keys that differ early | 779, 583 | 495, 424 | 78, 63 | 28, 21 | 20, 29 |
+| 1 kB keys that differ late | 796, 929 | 387, 789 | 90, 61 | 34, 24 | 20, 31 |
+| paths of three 60-byte parts | 835, 1,240 | 665, 1,410 | 82, 39 | 58, 32 | 23, 39 |
+| 1,000 keys, overwritten | 115, 143 | 103, 137 | | | |
+
+**So some things in the window are slower**: a get of a long key that shares long parts with others takes twice as long, a cleared row up to 45 ns more, and a key in a tree that is all cached about 30 ns more.
+Long keys take a third less memory. The first table predates the search in two rounds, below.
 
 ## What failed
 
-- **We expected the new tree to cost a third of the old one.** It costs four fifths. Prefetching a node's 17 lines stalls for about as long as the miss that it saves, and a search without branches is 200 instructions.
+- **We expected the new tree to cost a third of the old one.** It costs four fifths. Prefetching a node's 17 lines stalls for about as long as the miss that it saves.
+- **A binary search of whole slots, without branches,** compiled to 200 instructions that waited for each other. Two rounds of independent comparisons of their high halves take 10 to 25% less for short keys.
+- **Nothing that we tried cured long keys**: a compact copy of the separators, prefetching all tied keys, or hashing only a key's ends. We believe that they wait for keys which are now scattered among the writes.
 - **Nodes of 16 slots**, to halve those lines, took the window from 27 to 35 in memory, and from 22 to 26 beyond it. The tree is deeper, and the finger on the last parent fails twice as often.
 - **The first filter cost 3 µs in inserts alone**, since each missed the cache. A key's word is now prefetched, and set four keys later. Lookups still cost 2.5.
 

@@ -6,7 +6,6 @@
 //! that are longer still, and agree that far, have to be looked up.
 
 use std::cmp::Ordering;
-use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use prefetch_index::prefetch_index;
@@ -14,8 +13,10 @@ use prefetch_index::prefetch_index;
 use super::CACHE_LINE_BYTES;
 use super::writes::WriteId;
 
-/// A node that reaches this many keys is split. It is a power of two.
+/// A node that reaches this many keys is split.
 pub const FANOUT: usize = if cfg!(test) { 4 } else { 32 };
+/// A search first finds the right run of this many slots.
+const RUN: usize = if cfg!(test) { 2 } else { 4 };
 const SLOT_KEY_BYTES: usize = 27;
 const INLINE_PREFIX_BYTES: usize = 48;
 const PADDED_BYTES: usize = INLINE_PREFIX_BYTES + size_of::<Slot>();
@@ -94,13 +95,12 @@ impl Slot {
         usize::from((self.0[3] >> u32::BITS) as u8) > SLOT_KEY_BYTES
     }
 
-    /// It takes no branch.
-    #[inline]
-    fn is_below(&self, other: &Self) -> bool {
-        let half =
-            |slot: &Self, at: usize| u128::from(slot.0[at]) << 64 | u128::from(slot.0[at + 1]);
-        let (high, other_high) = (half(self, 0), half(other, 0));
-        select_unpredictable(half(self, 2) < half(other, 2), high <= other_high, high < other_high)
+    fn high(&self) -> u128 {
+        u128::from(self.0[0]) << u64::BITS | u128::from(self.0[1])
+    }
+
+    fn low(&self) -> u128 {
+        u128::from(self.0[2]) << u64::BITS | u128::from(self.0[3])
     }
 
     #[inline]
@@ -157,11 +157,8 @@ impl Node {
                 Ordering::Equal => {}
             }
         }
-        let (wanted, mut low, mut step) = (key.slot(prefix_bytes), 0, FANOUT / 2);
-        while step > 0 {
-            let is_below = self.slots[(low + step - 1) % FANOUT].is_below(&wanted);
-            (low, step) = (select_unpredictable(is_below, low + step, low), step / 2);
-        }
+        let wanted = key.slot(prefix_bytes);
+        let low = self.rank(&wanted);
         if !self.slots[low].ties_with(&wanted) {
             return Err(low);
         } else if !wanted.is_truncated() {
@@ -212,6 +209,17 @@ impl Node {
         self.len = indexes.len() as u8;
         self.slots.copy_within(indexes.clone(), 0);
         self.slots[indexes.len()..].fill(Slot::UNUSED);
+    }
+
+    /// How many slots are below `wanted`. The high halves mostly settle that, in two rounds of
+    /// comparisons that do not wait for each other.
+    #[inline]
+    fn rank(&self, wanted: &Slot) -> usize {
+        let is_below = |index: usize| usize::from(self.slots[index].high() < wanted.high());
+        let first = RUN * (1..FANOUT / RUN).map(|run| is_below(run * RUN - 1)).sum::<usize>();
+        let low = first + (0..RUN - 1).map(|index| is_below(first + index)).sum::<usize>();
+        let is_below = |slot: &&Slot| (slot.high() == wanted.high()) & (slot.low() < wanted.low());
+        low + self.slots[low..].iter().take_while(is_below).count()
     }
 
     #[inline]
