@@ -16,6 +16,7 @@ pub mod files;
 #[cfg(feature = "rocksdb")]
 mod leaf;
 mod model;
+mod native;
 mod pool;
 #[cfg(feature = "rocksdb")]
 mod rocks;
@@ -31,6 +32,8 @@ use futures::future::LocalBoxFuture;
 pub use custody::folders::{Folders, create_leftovers};
 pub use custody::{Custody, Header, Listing, Place};
 pub use model::{Fault, Immediate, ModelDisk, Operation, Timing};
+#[cfg(feature = "rocksdb")]
+pub use native::NativeEngine;
 #[cfg(feature = "rocksdb")]
 pub use rocks::{Footprint, RocksEngine};
 pub use rows::{Rows, SimpleBatch};

@@ -10,7 +10,7 @@ mod trial;
 
 use std::path::Path;
 
-use ledgerline_engine::{Engine, RocksEngine};
+use ledgerline_engine::{Engine, NativeEngine, RocksEngine};
 
 use crate::trial::Trial;
 
@@ -22,8 +22,10 @@ const MEMORY_BYTES: usize = 32 << 20;
 
 type Make = fn(&Path) -> Box<dyn Engine>;
 
-const ENGINES: &[(&str, Make)] =
-    &[("rocksdb", |folder| Box::new(RocksEngine::new(folder, MEMORY_BYTES)))];
+const ENGINES: &[(&str, Make)] = &[
+    ("rocksdb", |folder| Box::new(RocksEngine::new(folder, MEMORY_BYTES))),
+    ("native", |folder| Box::new(NativeEngine::new(folder, MEMORY_BYTES, 0))),
+];
 
 fn main() {
     let wanted = Vec::from_iter(std::env::args().skip(1).filter(|it| !it.starts_with('-')));

@@ -30,7 +30,7 @@ const FILES_WAITING_MAX: usize = 256;
 const DELETION_TIMEOUT: Duration = Duration::from_secs(2);
 const DELETION_POLL: Duration = Duration::from_millis(10);
 
-pub(super) struct Deleter {
+pub(crate) struct Deleter {
     jobs: SyncSender<Option<Job>>,
     is_closing: Arc<AtomicBool>,
     thread: Option<JoinHandle<()>>,
@@ -45,7 +45,7 @@ struct Job {
 }
 
 /// Hands over each table that a compaction has used up.
-pub(super) struct UsedTables(SyncSender<Option<Job>>);
+pub(crate) struct UsedTables(SyncSender<Option<Job>>);
 
 impl Deleter {
     pub fn start() -> io::Result<Self> {

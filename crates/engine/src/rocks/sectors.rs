@@ -33,7 +33,7 @@ const SYMPTOMS: [&str; 5] = [
 const READ_BYTES: usize = 256 << 10;
 
 /// Runs `read` on the files of `store`, and says [`EngineError::Corrupt`] if it meets a bad sector.
-pub(super) fn read<T>(store: &Path, mut read: impl FnMut() -> Result<T>) -> Result<T> {
+pub(crate) fn read<T>(store: &Path, mut read: impl FnMut() -> Result<T>) -> Result<T> {
     let mut pauses = PAUSES.into_iter();
     loop {
         let message = match read() {

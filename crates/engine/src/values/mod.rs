@@ -41,7 +41,7 @@ const CHECKSUM_BYTES: usize = 4;
 
 pub type FileNumber = u64;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Pointer {
     pub file: FileNumber,
     pub offset: u64,

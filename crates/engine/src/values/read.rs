@@ -11,12 +11,13 @@ use super::{Pointer, ValueFile, hash_key};
 use crate::{EngineError, Result};
 
 /// Values that are wanted.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Reads(Vec<Read>);
 
 /// Those that are still to be delivered, with the next one last.
 pub(super) struct SortedReads(Vec<Read>);
 
+#[derive(Clone)]
 pub(super) struct Read {
     pub slot: usize,
     key_hash: u64,
@@ -36,6 +37,18 @@ impl Reads {
 
     /// Delivers each value with its slot, in any order. It blocks, and leaves the cache alone.
     pub fn run(self, mut deliver: impl FnMut(usize, &[u8])) -> Result<()> {
+        self.each(|read, value| deliver(read.slot, value))
+    }
+
+    /// Like [`Self::run`], and it puts the values in their cache.
+    pub fn run_and_cache(self, mut deliver: impl FnMut(usize, &[u8])) -> Result<()> {
+        self.each(|read, value| {
+            read.file.cache.insert(read.pointer, value);
+            deliver(read.slot, value);
+        })
+    }
+
+    fn each(self, mut deliver: impl FnMut(&Read, &[u8])) -> Result<()> {
         let mut reads = self.sorted();
         while let Some(mut wave) = reads.next_wave() {
             #[cfg(feature = "folders")]
@@ -43,7 +56,7 @@ impl Reads {
                 wave = super::ring::read_blocking(wave)?;
             }
             wave.read_rest()?;
-            reads.deliver(wave, |read, value| deliver(read.slot, value))?;
+            reads.deliver(wave, &mut deliver)?;
         }
         Ok(())
     }

@@ -10,6 +10,7 @@
 #![cfg(target_os = "linux")]
 #![allow(clippy::disallowed_methods, reason = "these run on the real clock")]
 
+mod conversion;
 mod custody;
 mod damage;
 mod disk;
@@ -29,7 +30,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::Path;
 use std::rc::Rc;
 
-use ledgerline_engine::{Custody, Engine, RocksEngine};
+use ledgerline_engine::{Custody, Engine, NativeEngine, RocksEngine};
 
 /// Both are less than the data, so that an engine must write out and read back. They take turns.
 const MEMORY_BYTES: [usize; 2] = [2 << 20, 128 << 10];
@@ -65,6 +66,21 @@ const ROCKS: Subject = Subject {
     ],
 };
 
+const NATIVE: Subject = Subject {
+    open: |folder, bytes| {
+        Box::new(NativeEngine::new(folder, bytes, bytes as u64 / 2).into_custody())
+    },
+    files_with_rows: &[".values", ".journal", "CHECKPOINT"],
+    cuts_expected: &[
+        "sync .values",
+        "remove .values",
+        "sync .journal",
+        "remove .journal",
+        "sync SYNCED",
+        "rename to CHECKPOINT",
+    ],
+};
+
 macro_rules! conformance {
     ($engine:ident, $subject:ident $(, $own_check:ident)*) => {
         mod $engine {
@@ -86,6 +102,7 @@ macro_rules! conformance {
 }
 
 conformance!(rocks, ROCKS, leftovers);
+conformance!(native, NATIVE, conversion);
 
 fn has_fuse() -> bool {
     let mount = mount::Mount::new(tree::Tree::new(512));

@@ -28,7 +28,7 @@ pub fn check(subject: &Subject, sector_bytes: usize, seed: u64) {
 }
 
 /// The second cut is only for recoveries that make a kind of call which none has made so far.
-fn cut_twice(subject: &Subject, owner: &mut Owner, tree: Tree) {
+pub fn cut_twice(subject: &Subject, owner: &mut Owner, tree: Tree) {
     let usual = open(subject, owner, tree);
     let mut known = BTreeSet::from_iter(usual.iter().map(|moment| moment.kind.clone()));
     cut_at_each_sync(subject, owner, &usual, &mut |owner, recovery| {

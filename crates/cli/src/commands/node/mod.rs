@@ -21,7 +21,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use clap::{Args, ValueEnum, builder::NonEmptyStringValueParser};
 use futures::{StreamExt, stream::FuturesUnordered};
-use ledgerline_engine::RocksEngine;
+use ledgerline_engine::{NativeEngine, RocksEngine};
 use ledgerline_protocol::{
     Address, ClusterFile, Machine, Trust, Zone, messages::control::Identify, status::NodeClass,
 };
@@ -96,8 +96,17 @@ pub struct Node {
     /// Inject faults when `ledgerline drill` asks, for benchmarks
     #[arg(long, hide = true)]
     drills: bool,
+    /// The storage engine. A data folder that `native` has converted stays with it
+    #[arg(long, hide = true, env = "LEDGERLINE_ENGINE", default_value = "rocksdb")]
+    engine: EngineKind,
     #[command(flatten)]
     tuning: Tuning,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum EngineKind {
+    Rocksdb,
+    Native,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -178,12 +187,12 @@ impl Node {
         tokio::spawn(heap::follow_load(runtime.clone(), self.memory.as_u64()));
         let listener = resources::bind(listen, || TcpListener::bind(listen, tls.clone())).await?;
         let engine_bytes = settings.memory(Share::Engine);
-        let engine = RocksEngine::for_node(
-            self.data_dir.join("storage"),
-            engine_bytes,
-            settings.disk_reserve_bytes,
-            heap::tidy_thread,
-        );
+        let (folder, reserve) = (self.data_dir.join("storage"), settings.disk_reserve_bytes);
+        let stores = if self.engine == EngineKind::Native || NativeEngine::has_stores_in(&folder) {
+            NativeEngine::new(folder, engine_bytes, reserve).into_custody()
+        } else {
+            RocksEngine::for_node(folder, engine_bytes, reserve, heap::tidy_thread).into_custody()
+        };
         let (handle, mut disk) = (NodeHandle::default(), Arc::new(disk) as Arc<dyn Disk>);
         if self.drills {
             disk = drill::start(self.data_dir.clone(), disk, handle.clone());
@@ -193,7 +202,7 @@ impl Node {
             listener: Box::new(listener),
             disk,
             log_disk,
-            stores: Rc::new(engine.into_custody()),
+            stores: Rc::new(stores),
             object_stores: Arc::new(RealStores::HASTY),
         };
         tokio::spawn(warn_once_started(handle.clone(), tls.is_some()));

@@ -1,0 +1,48 @@
+//! How the engine divides its memory, and the sizes that follow from that.
+
+const MIB: usize = 1 << 20;
+
+#[derive(Clone, Copy)]
+pub struct Budget {
+    pub memory_bytes: usize,
+    /// With less than this free on the disk, commits are refused.
+    pub disk_reserve_bytes: u64,
+}
+
+impl Budget {
+    /// For the layers and the cache together. The rest is for buffers, merges and the collector's steps.
+    pub fn kept_bytes(self) -> usize {
+        self.memory_bytes - (self.memory_bytes / 12).min(64 * MIB)
+    }
+
+    /// The most for the layers. An index that is far from fitting leaves more to the cache, which has its hot leaves.
+    pub fn layer_bytes_max(self, index_bytes: usize) -> usize {
+        let sixteenths = if index_bytes > 2 * self.memory_bytes { 10 } else { 15 };
+        self.kept_bytes() / 16 * sixteenths
+    }
+
+    /// A partition is split once it has twice this.
+    pub fn partition_bytes(self) -> usize {
+        (self.memory_bytes / 256).clamp(MIB / 4, MIB).min(self.memory_bytes / 16)
+    }
+
+    /// The most that a flush or the collector writes between two syncs.
+    pub fn step_bytes(self) -> usize {
+        (self.memory_bytes / 32).min(4 * MIB)
+    }
+
+    /// Replaying the journal must fit in memory and take seconds, and a small store should have small files.
+    pub fn journal_bytes_max(self, live_bytes: u64) -> u64 {
+        (live_bytes / 4).clamp(self.file_bytes(0), self.kept_bytes().min(256 * MIB) as u64)
+    }
+
+    /// The length at which a value file is closed.
+    pub fn file_bytes(self, live_bytes: u64) -> u64 {
+        (live_bytes / 128).clamp((self.memory_bytes / 4).min(16 * MIB) as u64, 256 * MIB as u64)
+    }
+
+    /// The most bytes of values that are read through the kernel's cache: about the whole node's memory.
+    pub fn buffered_value_bytes_max(self) -> u64 {
+        2 * self.memory_bytes as u64
+    }
+}

@@ -1,0 +1,86 @@
+//! The file `CHECKPOINT`: the root of a store, which names its partitions, their runs, and the value files.
+//!
+//! It has the layout's version in one byte, a [`Checkpoint`] in postcard's encoding, and the XXH3 of both. It is
+//! replaced whole, by a rename. All that it names is immutable or only appended to, so a copy of it with hard links
+//! to those files is a snapshot.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+use super::journal::{Sequence, recreate};
+use super::run::Run;
+use super::usage::FileUsage;
+use crate::files::{Access, Folder};
+use crate::values::FileNumber;
+use crate::{EngineError, Result};
+
+pub const NAME: &str = "CHECKPOINT";
+const DRAFT_NAME: &str = "CHECKPOINT.new";
+/// Layouts 1 and 2 were RocksDB's.
+const LAYOUT: u8 = 3;
+
+#[derive(Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// The last record of the journal when it was written.
+    pub sequence: Sequence,
+    pub metadata: Option<Vec<u8>>,
+    pub next_file: FileNumber,
+    /// Their live bytes count only what the runs point to. Replay adds the rest.
+    pub files: BTreeMap<FileNumber, FileUsage>,
+    pub partitions: Vec<StoredPartition>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct StoredPartition {
+    pub end: Vec<u8>,
+    /// The first record of the journal that its runs may lack.
+    pub replay_from: Sequence,
+    pub runs: Vec<Run>,
+}
+
+impl Checkpoint {
+    pub fn blank() -> Self {
+        let all = StoredPartition { end: crate::KEY_END.into(), replay_from: 1, runs: Vec::new() };
+        Self {
+            sequence: 0,
+            metadata: None,
+            next_file: 1,
+            files: BTreeMap::new(),
+            partitions: vec![all],
+        }
+    }
+
+    pub fn read(folder: &dyn Folder) -> Result<Option<Self>> {
+        let file = match folder.open(NAME, Access::Read) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            file => file?,
+        };
+        let mut bytes = vec![0; file.len()? as usize];
+        file.read_exact_at(&mut bytes, 0)?;
+        let intact = bytes
+            .split_last_chunk()
+            .filter(|(it, sum)| XxHash3_64::oneshot(it).to_le_bytes() == **sum);
+        match intact {
+            Some(([LAYOUT, content @ ..], _)) => {
+                postcard::from_bytes(content).map(Some).map_err(|error| {
+                    EngineError::Corrupt(format!("the checkpoint does not decode: {error}"))
+                })
+            }
+            Some((&[found, ..], _)) => Err(EngineError::UnknownLayout { found, known: LAYOUT }),
+            _ => Err(EngineError::Corrupt("the checkpoint fails its checksum".into())),
+        }
+    }
+
+    pub fn write(&self, folder: &dyn Folder) -> io::Result<()> {
+        let mut bytes = postcard::to_extend(self, vec![LAYOUT]).expect("a Vec takes any write");
+        bytes.extend(XxHash3_64::oneshot(&bytes).to_le_bytes());
+        let draft = recreate(folder, DRAFT_NAME)?;
+        draft.write_all_at(&bytes, 0)?;
+        draft.sync()?;
+        folder.rename(DRAFT_NAME, NAME)?;
+        folder.sync()
+    }
+}

@@ -1,0 +1,59 @@
+//! Converting a store whose index is RocksDB's. The value files stay as they are.
+//!
+//! The new index is written to new value files, which RocksDB's engine takes for the leftovers of a crash. So until
+//! the first checkpoint the old store is whole, and from then on the new one is.
+
+use std::io;
+use std::path::Path;
+
+use super::checkpoint::{self, Checkpoint};
+use super::leaf::{self, Decoded, Entry};
+use super::store::Setting;
+use super::usage::FileUsage;
+use super::writer::Writer;
+use crate::files::Folder;
+use crate::rocks::export::{self, Export};
+use crate::{KEY_END, Result};
+
+pub fn is_due(folder: &dyn Folder) -> io::Result<bool> {
+    let names = folder.list()?;
+    Ok(names.iter().any(|name| export::is_index_file(name))
+        && !names.iter().any(|name| name == checkpoint::NAME))
+}
+
+pub fn convert(path: &Path, setting: Setting) -> Result<()> {
+    let step_bytes = setting.budget.step_bytes();
+    let old = Export::open(path, setting.budget.memory_bytes / 8)?;
+    let mut writer =
+        Writer::at(Checkpoint { metadata: old.metadata()?, ..Checkpoint::blank() }, setting)?;
+    let lengths = writer.index.records.files.list()?.into_iter();
+    writer.files.extend(
+        lengths.map(|(number, bytes)| (number, FileUsage { bytes, ..FileUsage::default() })),
+    );
+    let (mut rows, mut previous, mut decoded) = (Vec::new(), Vec::new(), Decoded::default());
+    let mut add = |rows: &[u8]| {
+        writer.apply(0, &[], &Vec::from_iter(decoded.rows(rows, &[]..KEY_END)), |_| true);
+        while writer.flush_before(1)? || writer.shrink_layers()? {}
+        Result::Ok(())
+    };
+    old.visit(|key, value| {
+        leaf::push(&mut rows, &previous, (key, value.map_or_else(Entry::Pointer, Entry::Inline)));
+        key.clone_into(&mut previous);
+        if rows.len() >= step_bytes {
+            add(&std::mem::take(&mut rows))?;
+            previous.clear();
+        }
+        Ok(())
+    })?;
+    add(&rows)?;
+    writer.checkpoint()
+}
+
+/// Only for a store that has a durable checkpoint.
+pub fn remove_old_index(folder: &dyn Folder) -> io::Result<()> {
+    folder
+        .list()?
+        .iter()
+        .filter(|name| export::is_index_file(name))
+        .try_for_each(|name| folder.remove(name))
+}

@@ -1,0 +1,257 @@
+//! The journal: each change of the index, numbered from 1, until all partitions that it touched have been flushed.
+//!
+//! A segment is named `FIRST.journal`, after its first record. Numbers are little-endian.
+//!
+//! | bytes | field of a record |
+//! |---|---|
+//! | 8 | XXH3 of all that follows, up to the padding |
+//! | 8, 8, 8 | its number, the length of the payload, and its own length with padding |
+//! | … | the payload, and zeros up to a whole sector |
+//!
+//! A bad record may be a torn tail or damage. The file `SYNCED` tells which: it has the number of a record that is
+//! durable, and the XXH3 of that. It is only a lower bound, so its own loss does no harm. A segment is synced before
+//! the next begins, and is never appended to after a restart.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use twox_hash::XxHash3_64;
+
+use super::records::Diagnose;
+use crate::files::{Access, BLOCK_BYTES, File, Folder};
+use crate::{EngineError, Result};
+
+pub const SUFFIX: &str = ".journal";
+pub const MARK: &str = "SYNCED";
+const HEADER_BYTES: usize = 32;
+
+pub type Sequence = u64;
+
+pub struct Journal {
+    folder: Arc<dyn Folder>,
+    /// The length of each segment, by its first record.
+    segments: BTreeMap<Sequence, u64>,
+    /// The last segment, if it takes more records.
+    open: Option<Arc<dyn File>>,
+    last: Sequence,
+    synced: Sequence,
+    marked: Sequence,
+    /// Where in the last segment the records begin that were replayed, but may not be durable.
+    doubtful_offset: Option<u64>,
+}
+
+impl Journal {
+    pub fn new(folder: Arc<dyn Folder>) -> Self {
+        let segments = BTreeMap::new();
+        Self { folder, segments, open: None, last: 0, synced: 0, marked: 0, doubtful_offset: None }
+    }
+
+    pub fn last(&self) -> Sequence {
+        self.last
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.segments.values().sum()
+    }
+
+    /// The first record that stays if old segments are dropped until `bytes_max` are left.
+    pub fn first_within(&self, bytes_max: u64) -> Sequence {
+        let mut total = 0;
+        let kept = self.segments.iter().rev().take_while(|(_, bytes)| {
+            total += **bytes;
+            total <= bytes_max
+        });
+        kept.last().map_or(self.last + 1, |(first, _)| *first)
+    }
+
+    /// The segments that have no record from `needed` on, and their lengths.
+    pub fn segments_before(&self, needed: Sequence) -> impl Iterator<Item = (Sequence, u64)> {
+        let ends = self.segments.keys().copied().skip(1).chain([self.last + 1]);
+        let old = self.segments.iter().zip(ends).take_while(move |(_, end)| *end <= needed);
+        old.map(|((first, bytes), _)| (*first, *bytes))
+    }
+
+    /// Applies the records from `first` on, which must reach `durable` at least. It changes no file.
+    pub fn replay(
+        &mut self,
+        first: Sequence,
+        durable: Sequence,
+        diagnose: &Diagnose,
+        mut apply: impl FnMut(Sequence, &[u8]),
+    ) -> Result<()> {
+        for name in self.folder.list()? {
+            if let Some(Ok(first)) = name.strip_suffix(SUFFIX).map(str::parse) {
+                self.segments.insert(first, self.folder.open(&name, Access::Read)?.len()?);
+            }
+        }
+        (self.last, self.marked) = (first - 1, self.read_mark().unwrap_or(0));
+        let durable = durable.max(self.marked);
+        let oldest = self.segments.range(..=first).next_back().map_or(first, |it| *it.0);
+        let mut record = Vec::new();
+        for (&start, &bytes) in self.segments.range(oldest..) {
+            if start > self.last + 1 {
+                return Err(self.loss_of(start - 1));
+            }
+            let (file, mut offset) = (self.folder.open(&segment_name(start), Access::Read)?, 0);
+            let end = self.segments.range(start + 1..).next().map_or(Sequence::MAX, |it| *it.0);
+            self.doubtful_offset = None;
+            for sequence in start..end {
+                let mut length = None;
+                diagnose(&mut || {
+                    length = read_record(&*file, offset..bytes, sequence, &mut record)?;
+                    Ok(())
+                })?;
+                let Some(length) = length else { break };
+                if sequence > durable {
+                    self.doubtful_offset.get_or_insert(offset);
+                }
+                if sequence > self.last {
+                    apply(sequence, &record[HEADER_BYTES..]);
+                    self.last = sequence;
+                }
+                offset += length;
+            }
+        }
+        if self.last < durable { Err(self.loss_of(durable)) } else { Ok(()) }
+    }
+
+    /// Makes what was replayed durable. After a failed sync the kernel may show bytes that it will never write, so
+    /// they are written again.
+    pub fn settle(&mut self) -> io::Result<()> {
+        if let Some((start, (&first, &end))) =
+            self.doubtful_offset.zip(self.segments.last_key_value())
+        {
+            let (file, mut buffer) =
+                (self.folder.open(&segment_name(first), Access::Write)?, vec![0; 1 << 18]);
+            for offset in (start..end).step_by(buffer.len()) {
+                buffer.truncate((end - offset) as usize);
+                file.read_exact_at(&mut buffer, offset)?;
+                file.write_all_at(&buffer, offset)?;
+            }
+            file.sync()?;
+        }
+        self.make_durable()
+    }
+
+    /// Begins a new segment if the last has `segment_bytes`.
+    pub fn append(
+        &mut self,
+        segment_bytes: u64,
+        encode: impl FnOnce(&mut Vec<u8>),
+    ) -> io::Result<()> {
+        let sequence = self.last + 1;
+        if self.open.is_none() || self.segments.values().next_back() >= Some(&segment_bytes) {
+            self.sync()?;
+            // A crash has left it without a whole record.
+            if self.segments.contains_key(&sequence) {
+                self.folder.remove(&segment_name(sequence))?;
+            }
+            self.open = Some(self.folder.create(&segment_name(sequence))?);
+            self.segments.insert(sequence, 0);
+            self.folder.sync()?;
+        }
+        let (file, offset) =
+            self.open.as_ref().zip(self.segments.values_mut().next_back()).expect("it is open");
+        let mut record = vec![0; HEADER_BYTES];
+        encode(&mut record);
+        let padded = record.len().next_multiple_of(file.alignment().max(BLOCK_BYTES));
+        let fields = [sequence, (record.len() - HEADER_BYTES) as u64, padded as u64];
+        record[8..HEADER_BYTES].copy_from_slice(fields.map(u64::to_le_bytes).as_flattened());
+        let checksum = XxHash3_64::oneshot(&record[8..]);
+        record[..8].copy_from_slice(&checksum.to_le_bytes());
+        record.resize(padded, 0);
+        file.write_all_at(&record, *offset)?;
+        *offset += padded as u64;
+        self.last = sequence;
+        Ok(())
+    }
+
+    pub fn sync(&mut self) -> io::Result<()> {
+        if let Some(file) = self.open.as_ref().filter(|_| self.synced < self.last) {
+            file.sync()?;
+        }
+        self.synced = self.last;
+        Ok(())
+    }
+
+    pub fn make_durable(&mut self) -> io::Result<()> {
+        self.sync()?;
+        if self.marked == self.last {
+            return Ok(());
+        }
+        // A mark that could not be read may be in a bad sector.
+        let file = match self.marked {
+            0 => recreate(&*self.folder, MARK)?,
+            _ => self.folder.open(MARK, Access::Write)?,
+        };
+        let fields = [self.last, XxHash3_64::oneshot(&self.last.to_le_bytes())];
+        file.write_all_at(fields.map(u64::to_le_bytes).as_flattened(), 0)?;
+        file.sync()?;
+        if self.marked == 0 {
+            self.folder.sync()?;
+        }
+        self.marked = self.last;
+        Ok(())
+    }
+
+    pub fn drop_before(&mut self, needed: Sequence) -> io::Result<()> {
+        for (first, _) in Vec::from_iter(self.segments_before(needed)) {
+            self.folder.remove(&segment_name(first))?;
+            self.segments.remove(&first);
+            self.open.take_if(|_| self.segments.is_empty());
+        }
+        Ok(())
+    }
+
+    fn read_mark(&self) -> Option<Sequence> {
+        let mut fields = [[0; 8]; 2];
+        self.folder
+            .open(MARK, Access::Read)
+            .ok()?
+            .read_exact_at(fields.as_flattened_mut(), 0)
+            .ok()?;
+        let [sequence, checksum] = fields.map(u64::from_le_bytes);
+        (checksum == XxHash3_64::oneshot(&fields[0])).then_some(sequence)
+    }
+
+    fn loss_of(&self, durable: Sequence) -> EngineError {
+        let last = self.last;
+        EngineError::Corrupt(format!(
+            "the journal ends at record {last}, but record {durable} was durable"
+        ))
+    }
+}
+
+/// Makes an empty file, in place of any that has the name.
+pub fn recreate(folder: &dyn Folder, name: &str) -> io::Result<Arc<dyn File>> {
+    match folder.remove(name) {
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+        _ => folder.create(name),
+    }
+}
+
+fn segment_name(first: Sequence) -> String {
+    format!("{first:012}{SUFFIX}")
+}
+
+/// Reads the record at the start of `place`. Returns its length with padding, if it is intact.
+fn read_record(
+    file: &dyn File,
+    place: std::ops::Range<u64>,
+    expected: Sequence,
+    record: &mut Vec<u8>,
+) -> io::Result<Option<u64>> {
+    let Some(room) = place.end.checked_sub(place.start + HEADER_BYTES as u64) else {
+        return Ok(None);
+    };
+    let mut header = [[0; 8]; 4];
+    file.read_exact_at(header.as_flattened_mut(), place.start)?;
+    let [checksum, sequence, payload_bytes, padded_bytes] = header.map(u64::from_le_bytes);
+    if sequence != expected || payload_bytes > room {
+        return Ok(None);
+    }
+    record.resize(HEADER_BYTES + payload_bytes as usize, 0);
+    file.read_exact_at(record, place.start)?;
+    Ok((checksum == XxHash3_64::oneshot(&record[8..])).then_some(padded_bytes))
+}

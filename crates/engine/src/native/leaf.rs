@@ -1,0 +1,302 @@
+//! A leaf: rows in key order, with prefix-compressed keys. Memory, runs and the journal share this encoding.
+//!
+//! ```text
+//! row   bytes shared with the key before, bytes of the suffix, tag (LEB128 each), the suffix, the body
+//! tag   0: deleted.  2n + 1: the body is a value of n bytes.  2n: the body is a pointer of n bytes
+//! ```
+//!
+//! The shared length is always the longest possible, which lets a search skip rows without building their keys.
+//! Leaves are decoded only after their checksum has passed, so a malformed one is a bug, and panics.
+
+use std::ops::Range;
+
+use crate::values::Pointer;
+
+/// What the index has for a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Entry<'a> {
+    Deleted,
+    Inline(&'a [u8]),
+    Pointer(Pointer),
+}
+
+pub type Row<'a> = (&'a [u8], Entry<'a>);
+
+impl Entry<'_> {
+    pub fn pointer(self) -> Option<Pointer> {
+        if let Self::Pointer(pointer) = self { Some(pointer) } else { None }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Encoded<'a> {
+    shared: usize,
+    suffix: &'a [u8],
+    is_inline: bool,
+    body: &'a [u8],
+}
+
+impl<'a> Encoded<'a> {
+    #[inline(always)]
+    fn take(bytes: &mut &'a [u8]) -> Option<Self> {
+        if bytes.is_empty() {
+            return None;
+        }
+        let (shared, suffix_bytes, tag) =
+            (take_length(bytes), take_length(bytes), take_length(bytes));
+        let (suffix, rest) = bytes.split_at(suffix_bytes);
+        let (body, rest) = rest.split_at(tag / 2);
+        *bytes = rest;
+        Some(Self { shared, suffix, is_inline: tag % 2 == 1, body })
+    }
+
+    #[inline(always)]
+    fn entry(self) -> Entry<'a> {
+        if self.is_inline {
+            Entry::Inline(self.body)
+        } else if self.body.is_empty() {
+            Entry::Deleted
+        } else {
+            Entry::Pointer(postcard::from_bytes(self.body).expect("a malformed pointer"))
+        }
+    }
+}
+
+#[inline(always)]
+fn take_length(bytes: &mut &[u8]) -> usize {
+    let length;
+    (length, *bytes) = match **bytes {
+        [short @ ..0x80, ref rest @ ..] => (short.into(), rest),
+        _ => postcard::take_from_bytes(bytes).expect("a malformed length"),
+    };
+    length
+}
+
+#[inline]
+pub fn shared_bytes(a: &[u8], b: &[u8]) -> usize {
+    let words = a.as_chunks::<8>().0.iter().zip(b.as_chunks::<8>().0);
+    let whole = 8 * words.take_while(|(a, b)| a == b).count();
+    whole + a[whole..].iter().zip(&b[whole..]).take_while(|(a, b)| a == b).count()
+}
+
+/// Appends a row to a leaf whose last key is `previous`.
+pub fn push(leaf: &mut Vec<u8>, previous: &[u8], (key, entry): Row) {
+    let (shared, mut buffer) = (shared_bytes(previous, key), [0; 30]);
+    let (body, is_inline) = match entry {
+        Entry::Deleted => (&[][..], false),
+        Entry::Inline(value) => (value, true),
+        Entry::Pointer(it) => (&*postcard::to_slice(&it, &mut buffer).expect("it fits"), false),
+    };
+    let lengths = [shared, key.len() - shared, 2 * body.len() + usize::from(is_inline)];
+    if lengths.iter().all(|length| *length < 0x80) {
+        leaf.extend_from_slice(&lengths.map(|length| length as u8));
+    } else {
+        postcard::to_io(&lengths, &mut *leaf).expect("a Vec takes any write");
+    }
+    leaf.extend_from_slice(&key[shared..]);
+    leaf.extend_from_slice(body);
+}
+
+pub fn first_key(mut leaf: &[u8]) -> &[u8] {
+    Encoded::take(&mut leaf).expect("no leaf is empty").suffix
+}
+
+/// Where a search has stopped.
+struct Found<'a> {
+    /// The first row at or after the target.
+    row: Option<Encoded<'a>>,
+    skipped: &'a [u8],
+    last_skipped: Option<Encoded<'a>>,
+    /// How much the key before `row` shares with the target.
+    matched: usize,
+}
+
+/// Takes rows up to the first that is not below `target`. The key before `rest` shares `matched` bytes with that.
+#[inline(always)]
+fn search<'a>(rest: &mut &'a [u8], mut matched: usize, target: &[u8]) -> Found<'a> {
+    let (all, mut last_skipped) = (*rest, None);
+    loop {
+        let skipped = &all[..all.len() - rest.len()];
+        let row = Encoded::take(rest);
+        match row {
+            Some(row) if row.shared > matched => {}
+            Some(it) if it.shared == matched => {
+                let more = shared_bytes(it.suffix, &target[matched..]);
+                if it.suffix.get(more) >= target.get(matched + more) {
+                    return Found { row, skipped, last_skipped, matched };
+                }
+                matched += more;
+            }
+            _ => return Found { row, skipped, last_skipped, matched },
+        }
+        last_skipped = row;
+    }
+}
+
+pub fn get<'a>(mut leaf: &'a [u8], key: &[u8]) -> Option<Entry<'a>> {
+    search(&mut leaf, 0, key).row.filter(|row| row.suffix == &key[row.shared..]).map(Encoded::entry)
+}
+
+/// The entry of the last row at or before `key`.
+pub fn floor<'a>(mut leaf: &'a [u8], key: &[u8]) -> Option<Entry<'a>> {
+    let Found { row, last_skipped, .. } = search(&mut leaf, 0, key);
+    row.filter(|row| row.suffix == &key[row.shared..]).or(last_skipped).map(Encoded::entry)
+}
+
+/// The entries alone, which spares building the keys.
+pub fn entries(mut leaf: &[u8]) -> impl Iterator<Item = Entry<'_>> {
+    std::iter::from_fn(move || Encoded::take(&mut leaf).map(Encoded::entry))
+}
+
+/// Walks a leaf forward, and builds each key in a buffer that it borrows.
+pub struct Cursor<'a, 'k> {
+    key: &'k mut Vec<u8>,
+    row: Option<Encoded<'a>>,
+    rest: &'a [u8],
+}
+
+impl<'a, 'k> Cursor<'a, 'k> {
+    /// A cursor at the first row that is not below `start`.
+    #[inline]
+    pub fn new(mut leaf: &'a [u8], start: &[u8], key: &'k mut Vec<u8>) -> Self {
+        let row = search(&mut leaf, 0, start).row;
+        let mut cursor = Self { key, row, rest: leaf };
+        cursor.build_key(start);
+        cursor
+    }
+
+    #[inline(always)]
+    pub fn row(&self) -> Option<(&[u8], Entry<'a>)> {
+        self.row.map(|row| (&self.key[..], row.entry()))
+    }
+
+    #[inline(always)]
+    pub fn advance(&mut self) {
+        self.row = Encoded::take(&mut self.rest);
+        if let Some(row) = self.row {
+            self.key.truncate(row.shared);
+            self.key.extend_from_slice(row.suffix);
+        }
+    }
+
+    fn build_key(&mut self, target: &[u8]) {
+        if let Some(row) = self.row {
+            self.key.clear();
+            self.key.extend_from_slice(&target[..row.shared]);
+            self.key.extend_from_slice(row.suffix);
+        }
+    }
+}
+
+/// Whether a deleted row stays, to hide the rows of older layers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Tombstones {
+    Keep,
+    Drop,
+}
+
+/// Edits leaves, with buffers that it reuses.
+#[derive(Default)]
+pub struct Editor {
+    key: Vec<u8>,
+    edited: Vec<u8>,
+}
+
+impl Editor {
+    /// Returns `leaf` with `rows` in it, however long that is. The rows between changes are copied undecoded.
+    pub fn merge(
+        &mut self,
+        leaf: &[u8],
+        rows: &[Row],
+        tombstones: Tombstones,
+        on_dropped: &mut impl FnMut(Entry),
+    ) -> &[u8] {
+        let (mut old, out) = (Cursor::new(leaf, &[], &mut self.key), &mut self.edited);
+        out.clear();
+        // As much of the last key in `out` as any later key can share.
+        let mut previous: &[u8] = &[];
+        for &(key, entry) in rows {
+            if let Some(row) = old.row().filter(|row| row.0 < key) {
+                push(out, previous, row);
+                let found = search(&mut old.rest, shared_bytes(old.key, key), key);
+                out.extend_from_slice(found.skipped);
+                (old.row, previous) = (found.row, &key[..found.matched]);
+                old.build_key(key);
+            }
+            if let Some((_, replaced)) = old.row().filter(|row| row.0 == key) {
+                on_dropped(replaced);
+                old.advance();
+            }
+            if entry != Entry::Deleted || tombstones == Tombstones::Keep {
+                push(out, previous, (key, entry));
+                previous = key;
+            }
+        }
+        if let Some(row) = old.row() {
+            push(out, previous, row);
+            out.extend_from_slice(old.rest);
+        }
+        out
+    }
+}
+
+/// Rows with their keys built, for walking backward or merging.
+#[derive(Default)]
+pub struct Decoded {
+    key: Vec<u8>,
+    keys: Vec<u8>,
+    /// The place of each key in `keys`, and of its body in the leaf, and whether that is a value.
+    rows: Vec<(Range<usize>, Range<usize>, bool)>,
+}
+
+impl Decoded {
+    pub fn key_buffer(&mut self) -> &mut Vec<u8> {
+        &mut self.key
+    }
+
+    pub fn rows<'a>(
+        &'a mut self,
+        leaf: &'a [u8],
+        range: Range<&[u8]>,
+    ) -> impl DoubleEndedIterator<Item = Row<'a>> + use<'a> {
+        self.keys.clear();
+        self.rows.clear();
+        let mut cursor = Cursor::new(leaf, range.start, &mut self.key);
+        while let Some(row) = cursor.row.filter(|_| &cursor.key[..] < range.end) {
+            let (start, end) = (self.keys.len(), leaf.len() - cursor.rest.len());
+            self.keys.extend_from_slice(cursor.key);
+            self.rows.push((start..self.keys.len(), end - row.body.len()..end, row.is_inline));
+            cursor.advance();
+        }
+        self.rows.iter().cloned().map(|(key, body, is_inline)| {
+            let row = Encoded { shared: 0, suffix: &self.keys[key], is_inline, body: &leaf[body] };
+            (row.suffix, row.entry())
+        })
+    }
+}
+
+/// Cuts a leaf into even parts, of about `bytes_max` at most beside their first keys.
+pub fn split(leaf: &[u8], bytes_max: usize, mut on_part: impl FnMut(&[u8])) {
+    if leaf.is_empty() {
+        return;
+    }
+    let bytes = leaf.len() - first_key(leaf).len();
+    if bytes <= bytes_max {
+        return on_part(leaf);
+    }
+    let part_bytes = bytes / bytes.div_ceil(bytes_max - bytes_max / 8);
+    let (mut key, mut part) = (Vec::new(), Vec::new());
+    let mut cursor = Cursor::new(leaf, &[], &mut key);
+    while let Some(row) = cursor.row() {
+        part.clear();
+        push(&mut part, &[], row);
+        // A long first key is stored whole, so it must be worth its room.
+        let (rest, wanted) = (cursor.rest, part_bytes.max(2 * row.0.len()));
+        while !cursor.rest.is_empty() && rest.len() - cursor.rest.len() < wanted {
+            cursor.advance();
+        }
+        part.extend_from_slice(&rest[..rest.len() - cursor.rest.len()]);
+        on_part(&part);
+        cursor.advance();
+    }
+}

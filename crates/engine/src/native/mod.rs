@@ -1,0 +1,43 @@
+//! The engine of our own: an index in memory that can be paged out, with large values in files.
+//!
+//! A log-structured tree pays for merging and for searching several levels even when all of it would fit in
+//! memory. A B-tree that does not fit pays a read and a write for each row. Here each [`partition`] of the keys is
+//! one or the other, as memory allows: a flat list of leaves, or a small log-structured tree.
+//!
+//! ```text
+//!  threads ─▶ store ─▶ index ─▶ partition ─▶ layer (memory), run (disk) ─▶ leaf
+//!               ├────▶ writer ─▶ journal, checkpoint, usage
+//!               │        └ upkeep: which partitions to flush, load or page out ─▶ flush
+//!               └────▶ collector: empties files that are mostly garbage
+//! ```
+//!
+//! Only `threads` has threads or a clock, so the simulator runs all the rest. These rules make a crash safe:
+//!
+//! 1. Values are synced before the [`journal`] points to them.
+//! 2. Runs and the journal are synced before a [`checkpoint`] names them.
+//! 3. A file is removed only after a durable checkpoint has stopped needing it.
+//! 4. A sector with durable rows is never written again.
+
+mod budget;
+mod checkpoint;
+mod collector;
+#[cfg(feature = "rocksdb")]
+mod conversion;
+mod flush;
+mod index;
+mod journal;
+mod layer;
+mod leaf;
+mod partition;
+mod records;
+mod recovery;
+mod run;
+mod store;
+#[cfg(feature = "rocksdb")]
+mod threads;
+mod upkeep;
+mod usage;
+mod writer;
+
+#[cfg(feature = "rocksdb")]
+pub use threads::NativeEngine;

@@ -1,0 +1,239 @@
+//! A partition: a range of keys, with one layer in memory over a few runs on disk.
+//!
+//! If it is *resident*, the layer has all its rows, and reads ignore the runs. If it is *paged out*, the layer has
+//! only the changes since the last flush, so that a write reads nothing.
+
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use super::layer::{KeyRange, Layer, borrowed, covers, overlap};
+use super::leaf::{self, Decoded, Entry, Tombstones};
+use super::records::{Attempt, Reach, Records};
+use super::run::{Directory, Run};
+use crate::Direction;
+
+/// A scan of a paged-out partition merges a window of leaves at a time. The window grows fourfold, up to this.
+const WINDOW_LEAVES_MAX: usize = 256;
+
+#[derive(Clone)]
+pub struct Partition {
+    pub range: KeyRange,
+    pub layer: Layer,
+    pub is_resident: bool,
+    /// Oldest first. The oldest has no tombstones and no clears.
+    pub runs: Vec<Run>,
+    /// Recent reads, which decide what is resident.
+    pub heat: Arc<AtomicU64>,
+}
+
+impl Partition {
+    pub fn new(range: KeyRange, runs: Vec<Run>) -> Self {
+        let layer = Layer::new(borrowed(&range));
+        Self { range, layer, is_resident: runs.is_empty(), runs, heat: Arc::default() }
+    }
+
+    pub fn range(&self) -> Range<&[u8]> {
+        borrowed(&self.range)
+    }
+
+    pub fn run_bytes(&self) -> u64 {
+        self.runs.iter().map(|run| run.bytes).sum()
+    }
+
+    /// Shows `take` the entry of `key`, once. `take` must not use the cache.
+    #[inline]
+    pub fn get<T>(
+        &self,
+        key: &[u8],
+        records: &Records,
+        reach: Reach,
+        mut take: impl FnMut(Entry) -> T,
+    ) -> Attempt<T> {
+        match self.layer.get(key) {
+            Some(entry) => return Ok(take(entry)),
+            None if self.is_resident || covers(self.layer.clears(), key) => {
+                return Ok(take(Entry::Deleted));
+            }
+            None => {}
+        }
+        for run in self.runs.iter().rev() {
+            let (leaf, is_cleared) = records.with_page(run.directory, reach, |record| {
+                let directory = Directory::new(record);
+                (directory.leaf_of(key), directory.clears_key(key))
+            })?;
+            if let Some(leaf) = leaf
+                && let Some(taken) =
+                    records.with_page(leaf, reach, |it| leaf::get(it, key).map(&mut take))?
+            {
+                return Ok(taken);
+            }
+            if is_cleared {
+                break;
+            }
+        }
+        Ok(take(Entry::Deleted))
+    }
+
+    /// Visits its rows of `range`, none of which is a tombstone. Those visited before a miss were right.
+    #[inline]
+    pub fn scan(
+        &self,
+        range: Range<&[u8]>,
+        direction: Direction,
+        records: &Records,
+        reach: Reach,
+        visit: &mut impl FnMut(&[u8], Entry) -> ControlFlow<()>,
+    ) -> Attempt<ControlFlow<()>> {
+        let range = overlap(range, self.range());
+        if self.is_resident {
+            return Ok(self.layer.scan(range, direction, visit));
+        }
+        let directories = self.directories(0, records, reach)?;
+        let (mut rest, mut leaves) = (range.start.to_vec()..range.end.to_vec(), 1);
+        while !rest.is_empty() {
+            let window = self.window(&directories, rest.clone(), direction, leaves);
+            let keys = borrowed(&window);
+            let merged =
+                self.merge_range(&directories, keys.clone(), records, reach, &mut |_| {})?;
+            if merged.scan(keys, direction, visit).is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+            match direction {
+                Direction::Forward => rest.start = window.end,
+                Direction::Reverse => rest.end = window.start,
+            }
+            leaves = WINDOW_LEAVES_MAX.min(4 * leaves);
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    /// Counts a read. Racing readers may lose a count, which is cheaper than an atomic addition.
+    #[inline]
+    pub fn warm(&self) {
+        self.heat.store(self.heat.load(Relaxed) + 1, Relaxed);
+    }
+
+    /// Merges the layer of a paged-out partition with all runs but the `kept` oldest.
+    pub fn merge(
+        &self,
+        kept: usize,
+        records: &Records,
+        on_dropped: &mut impl FnMut(Entry),
+    ) -> Attempt<Layer> {
+        assert!(!self.is_resident, "a resident layer has no tombstones to hide its runs with");
+        if kept == self.runs.len() {
+            return Ok(self.layer.clone());
+        }
+        let directories = self.directories(kept, records, Reach::Bulk)?;
+        self.merge_range(&directories, self.range(), records, Reach::Bulk, on_dropped)
+    }
+
+    /// Estimates how many rows of the oldest run the layer's clears hide, by the fences that they cover.
+    pub fn cleared_rows(&self, records: &Records) -> Attempt<u64> {
+        let Some(oldest) = self.runs.first().filter(|_| !self.layer.clears().is_empty()) else {
+            return Ok(0);
+        };
+        records.with_page(oldest.directory, Reach::Disk, |record| {
+            let (mut all, mut covered) = (0, 0);
+            Directory::new(record).visit_fences(&[], |fence, _| {
+                all += 1;
+                covered += u64::from(covers(self.layer.clears(), fence.max(&self.range.start)));
+                true
+            });
+            oldest.rows * covered / all
+        })
+    }
+
+    fn directories(
+        &self,
+        first: usize,
+        records: &Records,
+        reach: Reach,
+    ) -> Attempt<Vec<Arc<[u8]>>> {
+        records.pages(&Vec::from_iter(self.runs[first..].iter().map(|run| run.directory)), reach)
+    }
+
+    /// The first part of `range`, in which neither the oldest run nor the layer has much over so many `leaves`.
+    fn window(
+        &self,
+        directories: &[Arc<[u8]>],
+        mut range: KeyRange,
+        direction: Direction,
+        leaves: usize,
+    ) -> KeyRange {
+        let (oldest, mut bound) = (Directory::new(&directories[0]), None);
+        let mut to_skip = Some(leaves - 1);
+        if direction == Direction::Reverse {
+            let mut inside = 0usize;
+            oldest.visit_fences(&range.start, |fence, _| {
+                inside += usize::from(*fence > *range.start && *fence < *range.end);
+                *fence < *range.end
+            });
+            to_skip = inside.checked_sub(leaves);
+        }
+        oldest.visit_fences(&range.start, |fence, _| {
+            if *fence > *range.start && *fence < *range.end {
+                bound = (to_skip == Some(0)).then(|| fence.to_vec());
+                to_skip = to_skip.and_then(|count| count.checked_sub(1));
+            }
+            to_skip.is_some() && *fence < *range.end
+        });
+        let mut own = self.layer.leaves_in(borrowed(&range)).map(leaf::first_key);
+        match direction {
+            Direction::Forward => {
+                range.end = bound
+                    .into_iter()
+                    .chain(own.nth(leaves).map(Vec::from))
+                    .fold(range.end, Ord::min);
+            }
+            Direction::Reverse => {
+                range.start = bound
+                    .into_iter()
+                    .chain(own.nth_back(leaves).map(Vec::from))
+                    .fold(range.start, Ord::max);
+            }
+        }
+        range
+    }
+
+    /// Applies the newest runs, whose `directories` are given, and then the layer. The result is right only in `range`.
+    fn merge_range(
+        &self,
+        directories: &[Arc<[u8]>],
+        range: Range<&[u8]>,
+        records: &Records,
+        reach: Reach,
+        on_dropped: &mut impl FnMut(Entry),
+    ) -> Attempt<Layer> {
+        let is_whole = directories.len() == self.runs.len();
+        let tombstones = if is_whole { Tombstones::Drop } else { Tombstones::Keep };
+        let (mut merged, mut decoded) = (Layer::new(self.range()), Decoded::default());
+        let mut apply =
+            |merged: &mut Layer, clears: &[KeyRange], leaves: &mut dyn Iterator<Item = &[u8]>| {
+                let clears = clears.iter().map(|clear| overlap(borrowed(clear), range.clone()));
+                for clear in clears.filter(|clear| !clear.is_empty()) {
+                    merged.install(&mut merged.clearing(clear.clone(), &[], on_dropped));
+                    if !is_whole {
+                        merged.add_clear(clear);
+                    }
+                }
+                for leaf in leaves {
+                    let rows = Vec::from_iter(decoded.rows(leaf, range.clone()));
+                    merged.install(&mut merged.merging(&rows, tombstones, on_dropped));
+                }
+            };
+        for (age, record) in directories.iter().enumerate() {
+            let directory = Directory::new(record);
+            let leaves = records.pages(&directory.leaves_in(range.clone()), reach)?;
+            if age == 0 {
+                apply(&mut merged, &directory.clears(), &mut std::iter::empty());
+                leaves.into_iter().for_each(|leaf| merged.push(leaf));
+            } else {
+                apply(&mut merged, &directory.clears(), &mut leaves.iter().map(|leaf| &leaf[..]));
+            }
+        }
+        apply(&mut merged, self.layer.clears(), &mut self.layer.leaves_in(range.clone()));
+        Ok(merged)
+    }
+}

@@ -1,0 +1,295 @@
+//! The [`Engine`] over a [`Store`] on a real disk: which thread does what.
+//!
+//! The event loop searches what is in memory, and reads large values through io_uring. Reads of paged-out leaves go
+//! to a pool. Writes have one thread, and so have the index's upkeep and the collector.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use parking_lot::RwLock;
+
+use super::budget::Budget;
+use super::conversion;
+use super::index::{Get, Query, Scan};
+use super::records::{Diagnose, Reach};
+use super::store::{Condition, Setting, Store};
+use crate::custody::folders::{create_store, path_of};
+use crate::files::RealFolder;
+use crate::pool::Pool;
+use crate::rocks::{deleter::Deleter, sectors};
+use crate::values::Reader;
+use crate::{
+    Batch, Cached, Custody, Direction, Engine, EngineError, Folders, Limit, Pending, Place, Result,
+    RocksEngine, Rows, Visitor,
+};
+
+const READER_THREADS_MAX: usize = 8;
+/// How soon the background threads notice what no write tells them of: hot partitions, and room on the disk.
+const IDLE_POLL: Duration = Duration::from_millis(250);
+
+#[derive(Clone)]
+pub struct NativeEngine {
+    slot: Arc<Slot>,
+    values: Reader,
+    readers: Rc<Pool>,
+    urgent_readers: Rc<Pool>,
+    /// One thread, so that opening waits for a write that its caller has given up on.
+    writer: Rc<Pool>,
+}
+
+/// The folder of one store, which may be open.
+struct Slot {
+    path: PathBuf,
+    condition: Condition,
+    own_budget: Budget,
+    /// See [`Engine::set_cache_bytes`].
+    lent_bytes: AtomicUsize,
+    /// Locked for writing only to open and close.
+    open: RwLock<Option<Running>>,
+}
+
+struct Running {
+    store: Arc<Store>,
+    must_stop: Arc<AtomicBool>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl NativeEngine {
+    /// A closed engine that keeps the live store of `folder`, and uses about `memory_bytes`. With less than
+    /// `disk_reserve_bytes` free, the node's cluster refuses commits.
+    pub fn new(folder: impl Into<PathBuf>, memory_bytes: usize, disk_reserve_bytes: u64) -> Self {
+        let budget = Budget { memory_bytes, disk_reserve_bytes };
+        Self {
+            slot: Slot::new(path_of(&folder.into(), Place::Live), Condition::Sound, budget),
+            values: Reader::default(),
+            readers: Pool::new("engine-read", READER_THREADS_MAX).into(),
+            urgent_readers: Pool::new("engine-urgent", READER_THREADS_MAX).into(),
+            writer: Pool::new("engine-write", 1).into(),
+        }
+    }
+
+    /// Whether this engine has written any of the stores in `folder`, which no other can then open.
+    pub fn has_stores_in(folder: &std::path::Path) -> bool {
+        let mut stores = std::fs::read_dir(folder).into_iter().flatten().flatten();
+        stores.any(|store| {
+            [super::checkpoint::NAME, super::journal::MARK]
+                .iter()
+                .any(|it| store.path().join(it).exists())
+        })
+    }
+
+    /// The custody of all stores in this engine's folder. The damaged ones together get a quarter as much memory,
+    /// and are never converted.
+    pub fn into_custody(self) -> Folders {
+        let root =
+            PathBuf::from(self.slot.path.parent().expect("a store is in a folder of stores"));
+        let (own_root, live) = (root.clone(), Rc::new(self.clone()));
+        let damaged = move |path: PathBuf, sharers: usize| -> Rc<dyn Engine> {
+            let budget = self.slot.own_budget;
+            let place = path.file_name().and_then(|name| Place::parse(name.to_str()?));
+            if conversion::is_due(&*RealFolder::new(&path)).unwrap_or(false) {
+                let stores = RocksEngine::new(&own_root, budget.memory_bytes).into_custody();
+                return stores.damaged(place.expect("a store is named by its place"), sharers);
+            }
+            let budget = Budget { memory_bytes: budget.memory_bytes / 4 / sharers, ..budget };
+            Rc::new(Self { slot: Slot::new(path, Condition::Damaged, budget), ..self.clone() })
+        };
+        Folders::new(root, live, Box::new(damaged))
+    }
+
+    fn read<Q: Query>(&self, pool: &Rc<Pool>, query: Q) -> Pending<Q::Answer> {
+        let (slot, pool, values) = (self.slot.clone(), pool.clone(), self.values.clone());
+        let searched = slot.inline(|store| query.search(&store.index, Reach::Cache));
+        Box::pin(async move {
+            if let Ok(Ok((mut answer, reads))) = searched {
+                match values.run(reads, |place, value| Q::fill(&mut answer, place, value)).await {
+                    // A thread finds out whether it is a bad sector.
+                    Err(EngineError::Io(_)) => {}
+                    outcome => return outcome.map(|()| answer),
+                }
+            }
+            pool.run(move || slot.blocking(|running| running.store.index.answer(&query))).await
+        })
+    }
+
+    fn change<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&Slot) -> Result<T> + Send + 'static,
+    ) -> Pending<T> {
+        let slot = self.slot.clone();
+        self.writer.run(move || job(&slot))
+    }
+}
+
+impl Engine for NativeEngine {
+    fn open(&self) -> Pending<Option<Vec<u8>>> {
+        self.change(Slot::open)
+    }
+
+    fn close(&self) -> Pending<()> {
+        self.change(|slot| {
+            *slot.open.write() = None;
+            Ok(())
+        })
+    }
+
+    fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>> {
+        self.slot.inline(|store| store.index.get_cached(key, value))
+    }
+
+    fn get(&self, keys: Vec<Vec<u8>>) -> Pending<Vec<Option<Vec<u8>>>> {
+        self.read(&self.readers, Get(keys))
+    }
+
+    fn get_urgently(&self, keys: Vec<Vec<u8>>) -> Pending<Vec<Option<Vec<u8>>>> {
+        self.read(&self.urgent_readers, Get(keys))
+    }
+
+    fn scan_cached(
+        &self,
+        range: Range<&[u8]>,
+        direction: Direction,
+        visit: Visitor,
+    ) -> Result<Cached<()>> {
+        self.slot.inline(|store| store.index.scan_cached(range, direction, visit))
+    }
+
+    fn copy_cached(
+        &self,
+        range: Range<&[u8]>,
+        rows: &mut Rows,
+        limit: Limit,
+    ) -> Result<Cached<()>> {
+        let push = |key: &[u8], value: &[u8]| rows.push(key, value, limit);
+        self.slot.inline(|store| store.index.scan_cached(range, Direction::Forward, push))
+    }
+
+    fn scan(&self, range: Range<&[u8]>, direction: Direction, limit: Limit) -> Pending<Rows> {
+        self.read(&self.readers, Scan(range.start.into()..range.end.into(), direction, limit))
+    }
+
+    fn write(&self, batch: Arc<dyn Batch>, metadata: Vec<u8>) -> Pending<()> {
+        self.change(move |slot| {
+            slot.blocking(|running| {
+                running.store.set_budget(slot.budget());
+                running.store.write(&*batch, &metadata).inspect(|()| running.wake())
+            })
+        })
+    }
+
+    fn make_durable(&self) -> Pending<()> {
+        self.change(|slot| slot.blocking(|running| running.store.make_durable()))
+    }
+
+    fn set_cache_bytes(&self, bytes: usize) {
+        self.slot.lent_bytes.store(bytes, Relaxed);
+    }
+
+    fn debt_bytes(&self) -> u64 {
+        self.slot.inline(Store::debt_bytes).unwrap_or(0)
+    }
+}
+
+impl Slot {
+    fn new(path: PathBuf, condition: Condition, budget: Budget) -> Arc<Self> {
+        Arc::new(Self {
+            path,
+            condition,
+            own_budget: budget,
+            lent_bytes: 0.into(),
+            open: RwLock::default(),
+        })
+    }
+
+    fn open(&self) -> Result<Option<Vec<u8>>> {
+        let (mut open, folder) = (self.open.write(), RealFolder::new(&self.path));
+        *open = None;
+        if self.condition == Condition::Sound {
+            create_store(&self.path)?;
+            if conversion::is_due(&*folder)? {
+                sectors::read(&self.path, || match conversion::is_due(&*folder)? {
+                    true => conversion::convert(&self.path, self.setting()?),
+                    false => Ok(()),
+                })?;
+            }
+        }
+        let (store, metadata) = Store::open(self.setting()?)?;
+        if self.condition == Condition::Sound {
+            conversion::remove_old_index(&*folder)?;
+        }
+        *open = Some(Running::start(store)?);
+        Ok(metadata)
+    }
+
+    fn budget(&self) -> Budget {
+        Budget {
+            memory_bytes: self.own_budget.memory_bytes + self.lent_bytes.load(Relaxed),
+            ..self.own_budget
+        }
+    }
+
+    fn setting(&self) -> Result<Setting> {
+        let (path, deleter) = (self.path.clone(), Deleter::start()?);
+        let diagnose: Diagnose = match self.condition {
+            Condition::Sound => Arc::new(move |read| sectors::read(&path, read)),
+            Condition::Damaged => Arc::new(|read| read()),
+        };
+        Ok(Setting {
+            folder: RealFolder::new(&self.path),
+            budget: self.budget(),
+            condition: self.condition,
+            diagnose,
+            free: Box::new(move |removed| deleter.free_value_file(removed)),
+        })
+    }
+
+    #[inline]
+    fn inline<T>(&self, job: impl FnOnce(&Store) -> T) -> Result<T> {
+        let open = self.open.try_read().ok_or(EngineError::Closed)?;
+        Ok(job(&open.as_ref().ok_or(EngineError::Closed)?.store))
+    }
+
+    fn blocking<T>(&self, job: impl FnOnce(&Running) -> Result<T>) -> Result<T> {
+        job(self.open.read().as_ref().ok_or(EngineError::Closed)?)
+    }
+}
+
+impl Running {
+    fn start(store: Store) -> std::io::Result<Self> {
+        let mut running =
+            Self { store: store.into(), must_stop: Arc::default(), threads: Vec::new() };
+        for (name, step) in
+            [("engine-tend", Store::tend as fn(&Store) -> bool), ("engine-collect", Store::collect)]
+        {
+            let (store, must_stop) = (running.store.clone(), running.must_stop.clone());
+            running.threads.push(thread::Builder::new().name(name.into()).spawn(move || {
+                while !must_stop.load(Relaxed) {
+                    if !step(&store) {
+                        thread::park_timeout(IDLE_POLL);
+                    }
+                }
+            })?);
+        }
+        Ok(running)
+    }
+
+    fn wake(&self) {
+        self.threads.iter().for_each(|it| it.thread().unpark());
+    }
+}
+
+/// A closed store has no thread, and holds no file open.
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.must_stop.store(true, Relaxed);
+        self.wake();
+        self.threads
+            .drain(..)
+            .for_each(|it| it.join().expect("a thread of the engine has panicked"));
+    }
+}

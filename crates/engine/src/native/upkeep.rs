@@ -1,0 +1,248 @@
+//! Choosing which partitions to flush, page out or load, so that memory and the journal stay within their bounds.
+//!
+//! [`Writer::tend`] works ahead of need, a step at a time. A write waits only for [`Writer::make_room`].
+
+use std::cmp::Reverse;
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::flush::Merge;
+use super::partition::Partition;
+use super::writer::{JOURNAL_SEGMENTS, Unflushed, Writer};
+use crate::Result;
+
+/// What a partition takes in memory, beside its bounds and its layer.
+const PARTITION_OVERHEAD_BYTES: usize = 400;
+/// Loading so many bytes costs about what one read of a paged-out partition does.
+const BYTES_LOADED_FOR_A_READ: usize = 2048;
+/// All heat is halved once the partitions have this much on average.
+const HEAT_MEAN_MAX: u64 = 2048;
+
+/// In bytes.
+#[derive(Default)]
+struct Memory {
+    used: usize,
+    /// The part of `used` that is changes to paged-out partitions.
+    deltas: usize,
+    /// What loading all the rest would add.
+    paged_out: usize,
+    limit: usize,
+}
+
+impl Writer {
+    pub fn make_room(&mut self) -> Result<()> {
+        while self.shrink_layers()?
+            || self.shorten_journal(self.journal_bytes_max())?
+            || self.split_large()?
+        {}
+        Ok(())
+    }
+
+    /// Does one step of upkeep, and says whether there was any.
+    pub fn tend(&mut self) -> Result<bool> {
+        if !self.is_sound() {
+            return Ok(false);
+        }
+        let free_bytes = self.setting.folder.free_bytes()?;
+        let has_room = free_bytes > 4 * self.budget().step_bytes() as u64;
+        let journal_bytes = self.journal_bytes_max() / JOURNAL_SEGMENTS * (JOURNAL_SEGMENTS - 1);
+        let has_worked = self.remove_dead_files(free_bytes)?
+            || self.drop_cleared_rows(free_bytes)?
+            || (has_room
+                && (self.shrink_layers()?
+                    || self.shorten_journal(journal_bytes)?
+                    || self.split_large()?))
+            || self.load_hottest(has_room)?;
+        self.fit_caches();
+        Ok(has_worked)
+    }
+
+    /// Gives the cache the memory that the layers leave.
+    pub fn fit_caches(&self) {
+        let files = &self.index.records.files;
+        files.cache().set_capacity(self.budget().kept_bytes().saturating_sub(self.memory().used));
+        let is_direct = self.live_bytes() > self.budget().buffered_value_bytes_max();
+        if is_direct != files.is_direct() {
+            files.set_direct(is_direct);
+            self.files.keys().for_each(|number| self.choose_access(*number));
+        }
+    }
+
+    pub fn is_short_of_room(&self, free_bytes: u64) -> bool {
+        free_bytes < 2 * self.budget().disk_reserve_bytes
+    }
+
+    /// Flushes the largest deltas, or pages out the coldest resident partition while those are too small to be
+    /// worth a write.
+    pub fn shrink_layers(&mut self) -> Result<bool> {
+        let Memory { used, deltas, limit, .. } = self.memory();
+        if used <= limit {
+            return Ok(false);
+        }
+        let coldest = self.coldest_first();
+        let must_flush = deltas > limit / 4 * 3 || coldest.is_empty();
+        let largest = self.ranked(|it, _| {
+            let bytes = it.layer.bytes() as u64;
+            (!it.is_resident && bytes > 0 && (must_flush || 4 * bytes > it.run_bytes()))
+                .then_some(Reverse(bytes))
+        });
+        Ok(self.flush_some(&largest)? || self.evict(&coldest)?)
+    }
+
+    pub fn split_large(&mut self) -> Result<bool> {
+        let bytes_max = 2 * self.budget().partition_bytes();
+        let is_large =
+            |it: &Partition| it.layer.bytes() >= bytes_max && it.layer.leaves().len() >= 4;
+        self.flush_some(&self.ranked(|it, _| is_large(it).then_some(())))
+    }
+
+    /// Flushes some of the partitions that were changed before `kept`, oldest first.
+    pub fn flush_before(&mut self, kept: u64) -> Result<bool> {
+        self.flush_some(&self.ranked(|_, unflushed| unflushed.since.filter(|since| *since < kept)))
+    }
+
+    fn shorten_journal(&mut self, bytes_max: u64) -> Result<bool> {
+        if self.journal.bytes() <= bytes_max {
+            return Ok(false);
+        }
+        if !self.flush_before(self.journal.first_within(bytes_max))? {
+            self.checkpoint()?;
+        }
+        Ok(true)
+    }
+
+    fn remove_dead_files(&mut self, free_bytes: u64) -> Result<bool> {
+        let open =
+            Vec::from_iter(self.appenders.values().map(|it| it.number).chain(self.lent_file));
+        let dead = self
+            .files
+            .extract_if(.., |number, file| file.live_bytes == 0 && !open.contains(number));
+        self.dead_files.extend(dead.map(|(number, file)| (number, file.bytes)));
+        // A checkpoint costs about a hundred bytes for each partition, and should free far more.
+        let is_due = !self.dead_files.is_empty()
+            && (self.is_short_of_room(free_bytes)
+                || self.dead_files.values().sum::<u64>() >= 2000 * self.unflushed.len() as u64);
+        if is_due {
+            self.checkpoint()?;
+        }
+        Ok(is_due)
+    }
+
+    /// Rewrites partitions whose runs are mostly garbage, without waiting for more writes to them.
+    fn drop_cleared_rows(&mut self, free_bytes: u64) -> Result<bool> {
+        let is_short = self.is_short_of_room(free_bytes);
+        let slack = if is_short { 0 } else { self.budget().partition_bytes() as u64 / 4 };
+        let places = self.ranked(|it, _| {
+            let (layer_bytes, clears) = (it.layer.bytes() as u64, it.layer.clears());
+            let left_bytes = if it.is_resident {
+                (it.run_bytes() > 2 * layer_bytes + slack).then_some(layer_bytes)?
+            } else if clears.first() == Some(&it.range) {
+                layer_bytes
+            } else {
+                let has_deletes =
+                    !clears.is_empty() || it.runs.iter().any(|run| run.deleted_rows > 0);
+                (is_short && has_deletes).then(|| it.run_bytes() + layer_bytes)?
+            };
+            (2 * left_bytes <= free_bytes).then_some(left_bytes)
+        });
+        // A flushed partition's run can be larger than its layer, by the fences of long keys.
+        let is_stale = |place: &usize| {
+            self.unflushed[*place].since.is_some() || self.partition(*place).runs.len() > 1
+        };
+        let places = Vec::from_iter(places.into_iter().filter(is_stale));
+        if !places.is_empty() {
+            self.flush(
+                &places,
+                Merge::Whole,
+                if is_short { 0 } else { self.budget().step_bytes() },
+            )?;
+        }
+        Ok(!places.is_empty())
+    }
+
+    /// Loads everything if it fits, and otherwise a partition whose reads have cost as much as loading it will.
+    fn load_hottest(&mut self, may_evict: bool) -> Result<bool> {
+        self.cool();
+        let Memory { used, paged_out, limit, .. } = self.memory();
+        let room = (limit - limit / 32).saturating_sub(used);
+        let hottest = self.ranked(|it, _| {
+            let (heat, bytes) = (it.heat.load(Relaxed), loaded_bytes(it));
+            let is_earned = heat > (bytes / BYTES_LOADED_FOR_A_READ) as u64 && bytes < limit / 4;
+            (!it.is_resident && (paged_out <= room || is_earned)).then_some(Reverse(heat))
+        });
+        let Some(&place) = hottest.first() else { return Ok(false) };
+        if loaded_bytes(&self.partition(place)) <= room {
+            return self.load(place).map(|()| true);
+        }
+        let heat = |place: usize| self.partition(place).heat.load(Relaxed);
+        match self.coldest_first().first() {
+            Some(&coldest) if may_evict && 4 * heat(coldest) < heat(place) => {
+                self.evict(&[coldest])
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// Pages out the first of `places`, or flushes it so that the next step can.
+    fn evict(&mut self, places: &[usize]) -> Result<bool> {
+        match places.first() {
+            Some(&place) if self.unflushed[place].since.is_none() => self.page_out(place),
+            Some(&place) => _ = self.flush_some(&[place])?,
+            None => return Ok(false),
+        }
+        Ok(true)
+    }
+
+    fn coldest_first(&self) -> Vec<usize> {
+        self.ranked(|it, unflushed| {
+            (it.is_resident && it.layer.bytes() > 0)
+                .then(|| (it.heat.load(Relaxed), unflushed.since))
+        })
+    }
+
+    fn flush_some(&mut self, places: &[usize]) -> Result<bool> {
+        if !places.is_empty() {
+            self.flush(places, Merge::AsNeeded, self.budget().step_bytes())?;
+        }
+        Ok(!places.is_empty())
+    }
+
+    fn cool(&self) {
+        let partitions = self.index.partitions.read();
+        let heats = || partitions.iter().map(|partition| &partition.heat);
+        if heats().map(|heat| heat.load(Relaxed)).sum::<u64>()
+            > HEAT_MEAN_MAX * partitions.len() as u64
+        {
+            heats().for_each(|heat| heat.store(heat.load(Relaxed) / 2, Relaxed));
+        }
+    }
+
+    /// The places of the partitions that have a rank, lowest first.
+    fn ranked<R: Ord>(&self, rank: impl Fn(&Partition, &Unflushed) -> Option<R>) -> Vec<usize> {
+        let partitions = self.index.partitions.read();
+        let all = partitions.iter().zip(&self.unflushed).enumerate();
+        let mut ranked =
+            Vec::from_iter(all.filter_map(|(place, (it, own))| Some((rank(it, own)?, place))));
+        ranked.sort_unstable();
+        ranked.into_iter().map(|(_, place)| place).collect()
+    }
+
+    fn memory(&self) -> Memory {
+        let (mut memory, mut fixed) = (Memory::default(), 0);
+        for (partition, unflushed) in self.index.partitions.read().iter().zip(&self.unflushed) {
+            fixed += PARTITION_OVERHEAD_BYTES + 2 * partition.range.end.len();
+            memory.used += partition.layer.bytes() + unflushed.tally.memory_bytes();
+            if !partition.is_resident {
+                memory.deltas += partition.layer.bytes();
+                memory.paged_out += loaded_bytes(partition);
+            }
+        }
+        memory.used += fixed;
+        let limit = self.budget().layer_bytes_max(memory.used + memory.paged_out);
+        // A store that is far too large for its memory must still be able to buffer writes.
+        Memory { limit: limit.max(fixed + limit / 4), ..memory }
+    }
+}
+
+fn loaded_bytes(partition: &Partition) -> usize {
+    partition.run_bytes() as usize / 16 * 17
+}

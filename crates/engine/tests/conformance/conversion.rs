@@ -1,0 +1,28 @@
+//! A store of `RocksEngine` opens whole under another engine, wherever the power is cut in its conversion.
+
+use crate::mount::Mount;
+use crate::owner::Owner;
+use crate::tree::{Survival, Tree};
+use crate::{ROCKS, Subject, recovery};
+
+const ROUNDS_BEFORE: usize = 12;
+
+pub fn check(subject: &Subject, sector_bytes: usize, seed: u64) {
+    let (mut owner, mount) = (Owner::new(seed), Mount::new(Tree::new(sector_bytes)).unwrap());
+    let engine = ROCKS.engine(&mount.stores(), 0);
+    owner.open(&*engine).unwrap();
+    for _ in 0..ROUNDS_BEFORE {
+        owner.write_and_read(&*engine).and_then(|()| owner.make_durable(&*engine)).unwrap();
+    }
+    let old = mount.disk().tree.after_power_cut(Survival::NONE, &mut owner.random);
+    recovery::cut_twice(subject, &mut owner, old.clone());
+
+    let mount = Mount::new(old).unwrap();
+    let engine = subject.engine(&mount.stores(), 1);
+    for _ in 0..ROUNDS_BEFORE {
+        owner.open_and_check(&*engine).unwrap();
+        owner.write_and_read(&*engine).and_then(|()| owner.make_durable(&*engine)).unwrap();
+    }
+    let paths = mount.disk().tree.paths();
+    assert!(paths.iter().all(|(path, _)| path.extension() != Some("sst".as_ref())), "{paths:?}");
+}
