@@ -200,11 +200,15 @@ impl Cluster {
         let zone = self.machines.borrow().len().checked_rem(self.scenario.zones);
         let node = |(index, &class)| {
             let (director, timeline) = (self.director.clone(), self.timeline().clone());
+            let drive = Drive::new(director, timeline, hardware.disk, hardware.cold_chance);
+            if hardware.has_native_twins {
+                drive.add_native_twin();
+            }
             Rc::new(Node {
                 address: Address::new(format!("{name}:{}", FIRST_PORT + index)),
                 class,
                 zone: zone.map(|zone| Zone::new(format!("z{zone}"))).into(),
-                drive: Drive::new(director, timeline, hardware.disk, hardware.cold_chance).into(),
+                drive: drive.into(),
                 protocols: Cell::new(ProtocolRange::OWN),
                 machine: (name.clone(), id),
                 running: RefCell::new(None),

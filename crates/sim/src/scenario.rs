@@ -46,6 +46,8 @@ pub struct Hardware {
     pub disk: Latency,
     /// The chance that a read of the storage engine has to wait for the disk.
     pub cold_chance: f64,
+    /// Whether the native engine runs beside each model engine, and is checked against it.
+    pub has_native_twins: bool,
     pub scheduling: Scheduling,
     /// Without them, work takes no time and bandwidth has no limit.
     pub costs: Option<Costs>,
@@ -71,6 +73,7 @@ impl Scenario {
                 socket_buffer_bytes: 1 << 20,
                 disk: Latency::steady(Duration::from_micros(500)),
                 cold_chance: 0.05,
+                has_native_twins: false,
                 costs: None,
                 scheduling: Scheduling {
                     timer_tick: Duration::from_millis(1),
@@ -272,6 +275,7 @@ impl Hardware {
             disk: latency(rng.millis(0.1, 5.0)),
             costs: None,
             cold_chance: rng.pick(&[0.0, 0.05, 0.5]),
+            has_native_twins: rng.peek().is_multiple_of(3),
             scheduling: Scheduling {
                 drift: rng.pick(&[0.0, 0.001, 0.1]),
                 knows_time_of_day: false,

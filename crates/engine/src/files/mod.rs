@@ -3,6 +3,7 @@
 //! The surface is small so that a faulty one in memory is cheap to write. A power cut may lose or tear
 //! whatever [`File::sync`] has not covered, and may undo any change of names that [`Folder::sync`] has not.
 
+mod memory;
 #[cfg(feature = "folders")]
 mod real;
 
@@ -10,6 +11,7 @@ use std::io::{self, ErrorKind};
 use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 
+pub use memory::MemoryFolder;
 #[cfg(feature = "folders")]
 pub use real::RealFolder;
 

@@ -56,6 +56,7 @@ impl Disk {
         if place == Place::Live {
             self.faults.retain(|fault| !fault.is_damage());
             self.faults.extend(store.faults.into_iter().filter(Fault::is_damage));
+            self.twin.0 = None;
             (self.rows, self.metadata, self.header) = (store.rows, store.metadata, store.header);
         } else {
             self.others.insert(place, ModelDisk(Rc::new(RefCell::new(store))));

@@ -11,9 +11,10 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 
+use crate::native::Twin;
 use crate::{
     Batch, Cached, Direction, Engine, EngineError, Header, Limit, Pending, Place, Result, Rows,
-    Visitor,
+    SimpleBatch, Visitor,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,6 +103,18 @@ struct Disk {
     /// The live store has the others.
     others: BTreeMap<Place, ModelDisk>,
     owner_files: Vec<String>,
+    twin_seed: Option<u64>,
+    twin: TwinSlot,
+}
+
+/// A store that has been copied or moved gets a new twin at its next write.
+#[derive(Default)]
+struct TwinSlot(Option<Twin>);
+
+impl Clone for TwinSlot {
+    fn clone(&self) -> Self {
+        Self(None)
+    }
 }
 
 #[derive(Clone)]
@@ -118,6 +131,11 @@ impl ModelDisk {
     /// An engine over this disk, for one run of a process.
     pub fn engine(&self, timing: Rc<dyn Timing>) -> Rc<dyn Engine> {
         Rc::new(ModelEngine { disk: self.clone(), timing })
+    }
+
+    /// Has the native engine repeat the live store's work on a faulty disk. If it answers otherwise, it panics.
+    pub fn add_native_twin(&self, seed: u64) {
+        self.0.borrow_mut().twin_seed = Some(seed);
     }
 
     /// Closes the engine and loses the newest of the writes that are not durable. Any random
@@ -160,12 +178,52 @@ impl ModelDisk {
 }
 
 impl Disk {
-    fn close(&mut self, survivors: usize) {
+    fn roll_back(&mut self, survivors: usize) {
         for undo in std::mem::take(&mut self.unsynced).into_iter().skip(survivors).rev() {
             for (key, value) in undo.rows.into_iter().rev() {
                 self.put(key, value);
             }
             self.metadata = undo.metadata;
+        }
+    }
+
+    /// Checks the write at which the twin comes back from a crash, and then takes it to where this store is.
+    fn roll_back_with(&mut self, twin: &mut Twin, survivors: usize) {
+        let mut its =
+            Self { rows: self.rows.clone(), unsynced: self.unsynced.clone(), ..Self::default() };
+        its.roll_back(twin.crash());
+        twin.check_all(&its.rows);
+        self.roll_back(survivors);
+        let keys = its.rows.keys().chain(self.rows.keys());
+        let changed = keys.filter(|key| its.rows.get(*key) != self.rows.get(*key));
+        let rows = changed.map(|key| (key.clone(), self.rows.get(key).cloned())).collect();
+        twin.write(SimpleBatch { clears: Vec::new(), rows });
+        twin.make_durable();
+    }
+
+    fn write_to_twin(&mut self, batch: &dyn Batch) {
+        let Some(seed) = self.twin_seed else { return };
+        let twin = self.twin.0.get_or_insert_with(|| {
+            let mut twin = Twin::new(seed ^ self.epoch);
+            let rows =
+                self.rows.iter().map(|(key, value)| (key.clone(), Some(value.clone()))).collect();
+            twin.write(SimpleBatch { clears: Vec::new(), rows });
+            twin.make_durable();
+            twin
+        });
+        twin.write(SimpleBatch {
+            clears: batch.clears().map(|clear| clear.start.into()..clear.end.into()).collect(),
+            rows: batch.rows().map(|(key, value)| (key.into(), value.map(Vec::from))).collect(),
+        });
+    }
+
+    fn close(&mut self, survivors: usize) {
+        match self.twin.0.take_if(|_| self.open) {
+            Some(mut twin) => {
+                self.roll_back_with(&mut twin, survivors);
+                self.twin.0 = Some(twin);
+            }
+            None => self.roll_back(survivors),
         }
         self.open = false;
         self.write_error = None;
@@ -179,6 +237,7 @@ impl Disk {
         let faults = self.faults.clone();
         self.faults.retain(|fault| !fault.is_damage());
         let (rows, metadata) = (std::mem::take(&mut self.rows), self.metadata.take());
+        self.twin.0 = None;
         let header = self.header.take();
         Ok(Self { rows, metadata, header, faults, is_quarantined: true, ..Self::default() })
     }
@@ -230,6 +289,7 @@ impl Disk {
 
     fn get(&self, key: &[u8]) -> Result<Option<&Vec<u8>>> {
         self.check_readable(key, key)?;
+        self.twin.0.iter().for_each(|twin| twin.check_get(key, self.rows.get(key)));
         Ok(self.rows.get(key))
     }
 
@@ -242,6 +302,23 @@ impl Disk {
     }
 
     fn scan(&self, begin: &[u8], end: &[u8], direction: Direction, visit: Visitor) -> Result<()> {
+        let Some(twin) = &self.twin.0 else { return self.scan_rows(begin, end, direction, visit) };
+        let (mut rows, mut is_whole) = (Vec::new(), true);
+        self.scan_rows(begin, end, direction, &mut |key, value| {
+            rows.push((key.to_vec(), value.to_vec()));
+            visit(key, value).map_break(|()| is_whole = false)
+        })?;
+        twin.check_scan(begin..end, direction, &rows, is_whole);
+        Ok(())
+    }
+
+    fn scan_rows(
+        &self,
+        begin: &[u8],
+        end: &[u8],
+        direction: Direction,
+        visit: Visitor,
+    ) -> Result<()> {
         let mut rows = self.range(begin, end);
         loop {
             let row = if direction == Direction::Forward { rows.next() } else { rows.next_back() };
@@ -272,6 +349,7 @@ impl Disk {
             self.write_error.get_or_insert(EngineError::DiskFull);
         }
         self.check_writable()?;
+        self.write_to_twin(batch);
         let mut undo = Undo { rows: Vec::new(), metadata: self.metadata.replace(metadata) };
         for clear in batch.clears() {
             let cleared =
@@ -376,6 +454,11 @@ impl Engine for ModelEngine {
     }
 
     fn make_durable(&self) -> Pending<()> {
-        self.run(Operation::Sync, |disk| disk.check_writable().map(|()| disk.unsynced.clear()))
+        self.run(Operation::Sync, |disk| {
+            disk.check_writable()?;
+            disk.unsynced.clear();
+            disk.twin.0.iter_mut().for_each(Twin::make_durable);
+            Ok(())
+        })
     }
 }

@@ -127,11 +127,15 @@ impl Journal {
             for offset in (start..end).step_by(buffer.len()) {
                 buffer.truncate((end - offset) as usize);
                 file.read_exact_at(&mut buffer, offset)?;
-                file.write_all_at(&buffer, offset)?;
+                match file.write_all_at(&buffer, offset) {
+                    // A copy-on-write file system needs room even for this.
+                    Err(error) if error.kind() == ErrorKind::StorageFull => break,
+                    written => written?,
+                }
             }
             file.sync()?;
         }
-        self.make_durable()
+        Ok(())
     }
 
     /// Begins a new segment if the last has `segment_bytes`.

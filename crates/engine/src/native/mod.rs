@@ -17,6 +17,10 @@
 //! 2. Runs and the journal are synced before a [`checkpoint`] names them.
 //! 3. A file is removed only after a durable checkpoint has stopped needing it.
 //! 4. A sector with durable rows is never written again.
+#![cfg_attr(
+    not(feature = "rocksdb"),
+    allow(dead_code, reason = "some calls are only for `threads`")
+)]
 
 mod budget;
 mod checkpoint;
@@ -35,9 +39,11 @@ mod run;
 mod store;
 #[cfg(feature = "rocksdb")]
 mod threads;
+mod twin;
 mod upkeep;
 mod usage;
 mod writer;
 
 #[cfg(feature = "rocksdb")]
 pub use threads::NativeEngine;
+pub use twin::Twin;

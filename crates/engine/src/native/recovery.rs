@@ -55,7 +55,8 @@ impl Writer {
             writer.apply(sequence, &change.clears, &rows, |place| replay_from[place] <= sequence);
         })?;
         (writer.journal, writer.has_checkpoint) = (journal, true);
-        match writer.settle() {
+        writer.settle()?;
+        match writer.journal.make_durable().map_err(EngineError::from) {
             // What is there stays readable.
             Err(full @ EngineError::DiskFull) => writer.failure = Some(full),
             outcome => outcome?,

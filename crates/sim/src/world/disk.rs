@@ -132,6 +132,11 @@ impl Drive {
         Self { folder: Folder(Arc::new(Mutex::new(state))), engine: ModelDisk::new(), cold_chance }
     }
 
+    /// See [`ModelDisk::add_native_twin`].
+    pub fn add_native_twin(&self) {
+        self.engine.add_native_twin(self.folder.0.lock().rng.peek());
+    }
+
     /// The folder and the engine, as `process` is given them.
     pub fn mount(&self, process: &Process) -> (Arc<dyn Disk>, Rc<dyn Engine>) {
         let mount = Mount { folder: self.folder.clone(), process: process.clone() };

@@ -18,6 +18,11 @@ impl SimRng {
         Self::new(self.u64())
     }
 
+    /// A random number that takes nothing from the stream.
+    pub fn peek(&self) -> u64 {
+        Self::new(self.0.lock().get_seed()).u64()
+    }
+
     pub fn u64(&self) -> u64 {
         self.0.lock().u64(..)
     }

@@ -1,0 +1,215 @@
+//! The engine in the simulator: a store that is given all that a model engine is, and must answer alike.
+//!
+//! It has a few kilobytes of memory, and a disk of its own that fails in the middle of writes, flushes, checkpoints
+//! and recoveries. After a failure it opens again and repeats the writes that were lost, as a storage server does.
+
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::ops::Range;
+use std::sync::Arc;
+
+use fastrand::Rng;
+
+use super::budget::Budget;
+use super::index::{Get, Scan};
+use super::store::{Condition, Setting, Store};
+use crate::files::MemoryFolder;
+use crate::{Cached, Direction, EngineError, KEY_END, Limit, Result, Rows, SimpleBatch};
+
+pub struct Twin {
+    folder: Arc<MemoryFolder>,
+    store: Store,
+    random: Rng,
+    /// How many writes are durable. The metadata of each write is its number.
+    durable: usize,
+    unsynced: Vec<SimpleBatch>,
+}
+
+impl Twin {
+    pub fn new(seed: u64) -> Self {
+        let (folder, mut random) = (Arc::default(), Rng::with_seed(seed));
+        let (store, _) = open(&folder, &mut random).expect("the disk works");
+        Self { folder, store, random, durable: 0, unsynced: Vec::new() }
+    }
+
+    pub fn write(&mut self, batch: SimpleBatch) {
+        self.unsynced.push(batch);
+        self.arm(30);
+        self.finish(self.unsynced.len() - 1, |_| Ok(()));
+        for _ in 0..self.random.u8(..4) {
+            _ = if self.random.bool() { self.store.tend() } else { self.store.collect() };
+        }
+    }
+
+    pub fn make_durable(&mut self) {
+        self.finish(self.unsynced.len(), Store::make_durable);
+        self.durable += self.unsynced.drain(..).count();
+    }
+
+    /// Returns how many of the writes that were not durable have survived.
+    pub fn crash(&mut self) -> usize {
+        let survivors = self.recover();
+        self.unsynced.clear();
+        self.durable += survivors;
+        survivors
+    }
+
+    pub fn check_get(&self, key: &[u8], expected: Option<&Vec<u8>>) {
+        let mut value = Vec::new();
+        let found = match self.store.index.get_cached(key, &mut value) {
+            Cached::Hit(exists) => exists.then_some(value),
+            Cached::Cold => {
+                self.store.index.answer(&Get(vec![key.into()])).expect("reads work").remove(0)
+            }
+        };
+        assert!(found.as_ref() == expected, "the native engine has a wrong value for {key:?}");
+    }
+
+    /// Checks that `range` begins with `expected`, and with `is_whole` that it has no more.
+    pub fn check_scan(
+        &self,
+        range: Range<&[u8]>,
+        direction: Direction,
+        expected: &[(Vec<u8>, Vec<u8>)],
+        is_whole: bool,
+    ) {
+        let limit = Limit { rows: expected.len() + usize::from(is_whole), bytes: usize::MAX };
+        let found = self.scan(range.clone(), direction, limit);
+        let expected = expected.iter().map(|(key, value)| (&key[..], &value[..]));
+        assert!(found.iter().eq(expected), "the native engine has wrong rows in {range:?}");
+    }
+
+    pub fn check_all(&self, expected: &BTreeMap<Vec<u8>, Vec<u8>>) {
+        let found = self.scan(
+            &[]..KEY_END,
+            Direction::Forward,
+            Limit { rows: usize::MAX, bytes: usize::MAX },
+        );
+        let expected = expected.iter().map(|(key, value)| (&key[..], &value[..]));
+        assert!(found.iter().eq(expected), "the native engine has recovered wrong rows");
+    }
+
+    fn scan(&self, range: Range<&[u8]>, direction: Direction, limit: Limit) -> Rows {
+        self.store
+            .index
+            .answer(&Scan(range.start.into()..range.end.into(), direction, limit))
+            .expect("reads work")
+    }
+
+    /// Writes the batches that follow the first `written`, and runs `then`, however often the disk fails.
+    fn finish(&mut self, mut written: usize, then: fn(&Store) -> Result<()>) {
+        loop {
+            let mut rest = (self.durable + 1..).zip(&self.unsynced).skip(written);
+            let outcome =
+                rest.try_for_each(|(number, batch)| self.store.write(batch, &number.to_le_bytes()));
+            let Err(error) = outcome.and_then(|()| then(&self.store)) else { return };
+            self.excuse(&error);
+            written = self.recover();
+        }
+    }
+
+    fn recover(&mut self) -> usize {
+        loop {
+            if self.random.u8(..4) > 0 {
+                self.folder.cut_power(&mut self.random);
+            }
+            self.arm(3);
+            match open(&self.folder, &mut self.random) {
+                Ok((store, written)) => {
+                    self.store = store;
+                    return written
+                        .checked_sub(self.durable)
+                        .expect("the native engine has lost a durable write");
+                }
+                Err(error) => self.excuse(&error),
+            }
+        }
+    }
+
+    /// Once in so many `times`, has the disk fail soon.
+    fn arm(&mut self, times: u8) {
+        if self.random.u8(..times) == 0 {
+            let error = if self.random.bool() { ErrorKind::StorageFull } else { ErrorKind::Other };
+            self.folder.fail_after(self.random.u32(..20), error);
+        }
+    }
+
+    fn excuse(&self, error: &EngineError) {
+        let is_injected =
+            self.folder.heal() && matches!(error, EngineError::Io(_) | EngineError::DiskFull);
+        assert!(is_injected, "the native engine has failed by itself: {error}");
+    }
+}
+
+/// Returns the number of the last write too.
+fn open(folder: &Arc<MemoryFolder>, random: &mut Rng) -> Result<(Store, usize)> {
+    let disk_reserve_bytes = if random.u8(..4) == 0 { 1 << 40 } else { 0 };
+    let (store, metadata) = Store::open(Setting {
+        folder: folder.clone(),
+        budget: Budget { memory_bytes: 8 << random.u8(10..18), disk_reserve_bytes },
+        condition: Condition::Sound,
+        diagnose: Arc::new(|read| read()),
+        free: Box::new(drop),
+    })?;
+    Ok((
+        store,
+        metadata.map_or(0, |it| usize::from_le_bytes(it.try_into().expect("it is a number"))),
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::executor::block_on;
+
+    use super::*;
+    use crate::{Immediate, ModelDisk};
+
+    /// The twin panics at any answer that is not the model's.
+    #[test]
+    fn answers_as_the_model_does_through_failures_and_crashes() {
+        for seed in 0..60 {
+            let (disk, random) = (ModelDisk::new(), &mut Rng::with_seed(seed));
+            disk.add_native_twin(seed);
+            let engine = disk.engine(std::rc::Rc::new(Immediate));
+            let (keys, value_bytes_max) =
+                (30 << random.u32(..10), [20, 270, 2000][random.usize(..3)]);
+            let prefix = "p".repeat([0, 20, 300][random.usize(..3)]);
+            let key = |random: &mut Rng| format!("{prefix}{}", random.u32(..keys)).into_bytes();
+            let range = |random: &mut Rng| {
+                let start = key(random);
+                let kept = if random.u8(..10) == 0 {
+                    random.usize(prefix.len()..start.len())
+                } else {
+                    start.len()
+                };
+                start.clone()..[&start[..kept], b"z"].concat()
+            };
+            for round in 0..400 {
+                if round % 50 == 0 {
+                    disk.crash(random.u64(..));
+                    block_on(engine.open()).unwrap();
+                }
+                let clears = Vec::from_iter((random.u8(..4) == 0).then(|| range(random)));
+                let count = random.usize(..100);
+                let row = |_| {
+                    (
+                        key(random),
+                        (random.u8(..5) > 0)
+                            .then(|| vec![random.u8(..); random.usize(..value_bytes_max)]),
+                    )
+                };
+                let batch = SimpleBatch { clears, rows: (0..count).map(row).collect() };
+                block_on(engine.write(Arc::new(batch), Vec::new())).unwrap();
+                if random.u8(..5) == 0 {
+                    block_on(engine.make_durable()).unwrap();
+                }
+                block_on(engine.get((0..10).map(|_| key(random)).collect())).unwrap();
+                for direction in [Direction::Forward, Direction::Reverse] {
+                    let (range, limit) =
+                        (range(random), Limit { rows: 1 << random.u8(..12), bytes: usize::MAX });
+                    block_on(engine.scan(&range.start..&range.end, direction, limit)).unwrap();
+                }
+            }
+        }
+    }
+}
