@@ -31,6 +31,11 @@ impl Budget {
         (self.memory_bytes / 32).min(4 * MIB)
     }
 
+    /// The most that the answers take which wait for values from the disk.
+    pub fn answer_bytes(self) -> usize {
+        (self.memory_bytes / 8).clamp(MIB, 64 * MIB)
+    }
+
     /// Replaying the journal must fit in memory and take seconds, and a small store should have small files.
     pub fn journal_bytes_max(self, live_bytes: u64) -> u64 {
         (live_bytes / 4).clamp(self.file_bytes(0), self.kept_bytes().min(256 * MIB) as u64)

@@ -25,6 +25,7 @@ pub trait Query: Send + Sync + 'static {
     type Answer: Send + 'static;
 
     fn search(&self, index: &Index, reach: Reach) -> Attempt<(Self::Answer, Reads)>;
+    fn bytes(answer: &Self::Answer) -> usize;
     fn fill(answer: &mut Self::Answer, slot: usize, value: &[u8]);
 }
 
@@ -48,6 +49,10 @@ impl Query for Get {
             }
         }
         Ok((values, reads))
+    }
+
+    fn bytes(values: &Self::Answer) -> usize {
+        values.iter().flatten().map(Vec::len).sum()
     }
 
     fn fill(values: &mut Self::Answer, slot: usize, value: &[u8]) {
@@ -75,6 +80,10 @@ impl Query for Scan {
             if outcome.is_ok() { flow } else { ControlFlow::Break(()) }
         })?;
         outcome.map(|()| (rows, reads))
+    }
+
+    fn bytes(rows: &Rows) -> usize {
+        rows.data().len()
     }
 
     fn fill(rows: &mut Rows, slot: usize, value: &[u8]) {

@@ -12,6 +12,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use parking_lot::RwLock;
+use tokio::sync::Semaphore;
 
 use super::budget::Budget;
 use super::conversion;
@@ -36,6 +37,8 @@ const IDLE_POLL: Duration = Duration::from_millis(250);
 pub struct NativeEngine {
     slot: Arc<Slot>,
     values: Reader,
+    /// In bytes. A read that gets none drops what it has found, and waits to search again on a thread.
+    answer_room: Arc<Semaphore>,
     readers: Rc<Pool>,
     urgent_readers: Rc<Pool>,
     /// One thread, so that opening waits for a write that its caller has given up on.
@@ -67,6 +70,7 @@ impl NativeEngine {
         Self {
             slot: Slot::new(path_of(&folder.into(), Place::Live), Condition::Sound, budget),
             values: Reader::default(),
+            answer_room: Semaphore::new(budget.answer_bytes()).into(),
             readers: Pool::new("engine-read", READER_THREADS_MAX).into(),
             urgent_readers: Pool::new("engine-urgent", READER_THREADS_MAX).into(),
             writer: Pool::new("engine-write", 1).into(),
@@ -104,16 +108,31 @@ impl NativeEngine {
 
     fn read<Q: Query>(&self, pool: &Rc<Pool>, query: Q) -> Pending<Q::Answer> {
         let (slot, pool, values) = (self.slot.clone(), pool.clone(), self.values.clone());
+        let is_urgent = Rc::ptr_eq(&pool, &self.urgent_readers);
         let searched = slot.inline(|store| query.search(&store.index, Reach::Cache));
+        let bytes_max = slot.own_budget.answer_bytes();
+        let on_a_thread =
+            move || pool.run(move || slot.blocking(|running| running.store.index.answer(&query)));
+        let Ok(Ok((mut answer, reads))) = searched else { return on_a_thread() };
+        if reads.is_empty() {
+            return Box::pin(async { Ok(answer) });
+        }
+        let bytes =
+            if is_urgent { 0 } else { Q::bytes(&answer).max(reads.bytes()).min(bytes_max) as u32 };
+        let Ok(room) = self.answer_room.clone().try_acquire_many_owned(bytes) else {
+            let room = self.answer_room.clone().acquire_many_owned(bytes);
+            return Box::pin(async move {
+                let _room = room.await;
+                on_a_thread().await
+            });
+        };
         Box::pin(async move {
-            if let Ok(Ok((mut answer, reads))) = searched {
-                match values.run(reads, |place, value| Q::fill(&mut answer, place, value)).await {
-                    // A thread finds out whether it is a bad sector.
-                    Err(EngineError::Io(_)) => {}
-                    outcome => return outcome.map(|()| answer),
-                }
+            let _room = room;
+            match values.run(reads, |place, value| Q::fill(&mut answer, place, value)).await {
+                // A thread finds out whether it is a bad sector.
+                Err(EngineError::Io(_)) => on_a_thread().await,
+                outcome => outcome.map(|()| answer),
             }
-            pool.run(move || slot.blocking(|running| running.store.index.answer(&query))).await
         })
     }
 

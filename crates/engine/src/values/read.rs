@@ -31,6 +31,10 @@ impl Reads {
         self.0.push(Read { slot, key_hash: hash_key(key), pointer, file });
     }
 
+    pub fn bytes(&self) -> usize {
+        self.0.iter().map(|read| read.pointer.bytes).sum()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
