@@ -89,28 +89,6 @@ impl Rows {
         self.limited = self.ends.len() >= limit.rows || self.data.len() >= limit.bytes;
         if self.limited { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     }
-
-    /// Like [`Self::push`] for each of several rows, whose keys and values have these `lengths` and follow
-    /// each other from the start of `packed`.
-    pub fn push_packed(
-        &mut self,
-        packed: &[u8],
-        lengths: impl Iterator<Item = (usize, usize)>,
-        limit: Limit,
-    ) -> ControlFlow<()> {
-        let (start, mut end) = (self.data.len(), self.data.len());
-        for (key_bytes, value_bytes) in lengths {
-            let key_end = end + key_bytes;
-            end = key_end + value_bytes;
-            self.ends.push((key_end, end));
-            self.limited = self.ends.len() >= limit.rows || end >= limit.bytes;
-            if self.limited {
-                break;
-            }
-        }
-        self.data.extend_from_slice(&packed[..end - start]);
-        if self.limited { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-    }
 }
 
 /// A [`Batch`] for owners that have no structure of their own to share.
