@@ -61,6 +61,7 @@ impl Resolution {
                         sender: None,
                         reads: key.clone(),
                         writes: none.into(),
+                        unlisted: Default::default(),
                     };
                     committed = checker.check(version, &[attempt]) == [Verdict::Pass];
                 }
@@ -71,6 +72,7 @@ impl Resolution {
                         sender: None,
                         reads: none,
                         writes: key.clone().into(),
+                        unlisted: Default::default(),
                     };
                     checker.check(version, &[fence]);
                 }

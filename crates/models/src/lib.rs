@@ -17,6 +17,7 @@
 
 #![cfg(test)]
 
+mod early_reads;
 mod erasing;
 mod fence;
 mod generation;

@@ -57,9 +57,13 @@ impl<'a> ConflictRange<'a> {
     }
 
     /// One for a key, and two for a span.
-    pub(crate) fn bounds(self) -> impl Iterator<Item = &'a [u8]> {
+    pub fn bounds(self) -> impl Iterator<Item = &'a [u8]> {
         let end = if let Self::Span { end, .. } = self { Some(end) } else { None };
         [self.begin()].into_iter().chain(end)
+    }
+
+    pub fn packed_bytes(self) -> usize {
+        2 * size_of::<u16>() + self.bounds().map(<[u8]>::len).sum::<usize>()
     }
 
     /// Its bounds must agree in their first `length` bytes.

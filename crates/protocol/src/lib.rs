@@ -6,6 +6,7 @@ mod cluster_file;
 mod cluster_state;
 pub mod codec;
 mod conflict;
+pub mod early_reads;
 mod failure_domain;
 pub mod holds;
 mod ids;

@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Versionstamp, codec::DecodeError};
+use crate::{ConflictRange, Versionstamp, codec::DecodeError};
 
 /// The numbers are FoundationDB's, which its C API passes through. They are also stored, in logs and
 /// backups: see "Adding an atomic operation" in CONTRIBUTING.md.
@@ -76,6 +76,15 @@ const HEADER_BYTES: usize = 7;
 impl<'a> Mutation<'a> {
     pub fn new(kind: MutationKind, key: &'a [u8], operand: &'a [u8]) -> Self {
         Self { kind, key, operand }
+    }
+
+    /// The keys that it writes. Those of a versionstamped key are not known until it has a batch.
+    pub fn written(self) -> Option<ConflictRange<'a>> {
+        match self.kind {
+            MutationKind::ClearRange => ConflictRange::between(self.key, self.operand),
+            MutationKind::SetVersionstampedKey => None,
+            _ => Some(ConflictRange::Key(self.key)),
+        }
     }
 
     pub fn packed_bytes(&self) -> usize {

@@ -25,6 +25,7 @@ pub struct Check {
     pub sender: u64,
     pub reads: ConflictRanges,
     pub writes: ConflictRanges,
+    pub unlisted: ConflictRanges,
     /// The valid templates of the versionstamped keys that it writes.
     pub stamped_keys: Vec<Key>,
     /// It counts as writing every key that begins with one of these and then its versionstamp.
@@ -36,7 +37,7 @@ struct Share {
     headers: Vec<Header>,
     /// For each versionstamp, the place of its transaction and its offset in `ranges`.
     stamps: Vec<(u16, usize)>,
-    /// For each transaction: its reads, the prefix of its writes, and their suffixes. Then, in
+    /// For each transaction: its unlisted writes, its reads, the prefix of its writes, and their suffixes. Then, in
     /// eight bytes each, the senders of those that hold a turn. Older proxies leave those out, and
     /// older resolvers stop before them.
     ranges: Bytes,
@@ -47,8 +48,8 @@ struct Header {
     place: u16,
     read_version: Option<Version>,
     holds_turn: bool,
-    /// Of its three parts of [`Share::ranges`].
-    lengths: [usize; 3],
+    /// Of its four parts of [`Share::ranges`].
+    lengths: [usize; 4],
 }
 
 pub fn encode(checks: &[Check]) -> Bytes {
@@ -69,6 +70,7 @@ pub fn encode(checks: &[Check]) -> Bytes {
         let bytes = bytes + stamped_prefixes.iter().map(span_bytes).sum::<usize>();
         let prefix = PrefixedRanges::prefix_of(bounds, bytes);
 
+        ranges.extend(&check.unlisted);
         ranges.extend(reads);
         ranges.0.extend_from_slice(prefix);
         let suffixes_begin = ranges.len();
@@ -84,7 +86,8 @@ pub fn encode(checks: &[Check]) -> Bytes {
             let last_room = ranges.len() - Versionstamp::BYTES;
             stamps.extend([(place, last_room - end.len()), (place + 1, last_room)]);
         }
-        let lengths = [reads.packed().len(), prefix.len(), ranges.len() - suffixes_begin];
+        let [unlisted, reads] = [&check.unlisted, reads].map(|it| it.packed().len());
+        let lengths = [unlisted, reads, prefix.len(), ranges.len() - suffixes_begin];
         headers.push(Header { place, read_version, holds_turn, lengths });
     }
     for holder in checks.iter().filter(|check| check.holds_turn) {
@@ -113,12 +116,15 @@ pub fn decode(
     let senders = rest.split_off(end.min(rest.len()));
     let mut senders = senders.as_chunks().0.iter().map(|bytes| u64::from_le_bytes(*bytes));
     let mut cut = |length| (length <= rest.len()).then(|| rest.split_to(length)).ok_or(Malformed);
-    for Header { place, read_version, holds_turn, lengths: [reads, prefix, suffixes] } in headers {
+    for Header { place, read_version, holds_turn, lengths } in headers {
+        let [unlisted, reads, prefix, suffixes] = lengths;
+        let unlisted = cut(unlisted)?.try_into()?;
         let reads = cut(reads)?.try_into()?;
         let writes = PrefixedRanges::new(cut(prefix)?, cut(suffixes)?.try_into()?);
         let writes = writes.ok_or(Malformed)?;
         let sender = if holds_turn { senders.next() } else { None };
-        take(index_of(place)?, Footprint { read_version, holds_turn, sender, reads, writes });
+        let footprint = Footprint { read_version, holds_turn, sender, reads, writes, unlisted };
+        take(index_of(place)?, footprint);
     }
     Ok(())
 }
@@ -171,7 +177,7 @@ mod tests {
             };
             assert_eq!(decode(&codec::encode(&share), first, take).is_ok(), length >= end);
         }
-        share.headers[1].lengths = [usize::MAX; 3];
+        share.headers[1].lengths = [usize::MAX; 4];
         assert!(decode(&codec::encode(&share), first, |_, _| ()).is_err());
     }
 }

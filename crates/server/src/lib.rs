@@ -17,7 +17,7 @@ mod formats;
 pub mod fuzzing;
 mod halt;
 mod health;
-mod history;
+pub mod history;
 mod host;
 mod link_speed;
 mod links;
@@ -43,6 +43,7 @@ pub use history::VERSION_EPOCH;
 pub use metrics::COMMIT_STEPS;
 use metrics::{Histogram, Metrics};
 pub use node::{Exit, Hardware, NodeError, NodeHandle, NodeOptions, Observation, run};
+pub use proxy::{Partitions, unlisted_writes};
 pub use settings::Settings;
 
 /// The decisions that are plain functions, which `ledgerline-models` drives through every history.

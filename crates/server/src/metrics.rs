@@ -23,6 +23,8 @@ pub struct Metrics {
     pub commits: Commits,
     pub committed_bytes: Counter,
     pub read_versions: Counter,
+    pub early_reads: Counter,
+    pub early_reads_proven: Counter,
     /// The transactions that were given a read version. Many may share one request for it.
     pub transactions_started: Counter,
     pub transactions_started_batch: Counter,
@@ -76,6 +78,8 @@ impl Metrics {
         let others = [
             ("committed_bytes", &self.committed_bytes),
             ("read_versions", &self.read_versions),
+            ("early_reads", &self.early_reads),
+            ("early_reads_proven", &self.early_reads_proven),
             ("transactions_started", &self.transactions_started),
             ("transactions_started_batch", &self.transactions_started_batch),
             ("reads", &self.reads),

@@ -64,7 +64,12 @@ async fn send_one_of_each(peer: &Peer, now: Version) {
         one_of(&[None, Some(Cut::EveryBytes(number())), Some(Cut::ByTraffic(number() as u32))]);
 
     let _watch = peer.stream(&Watch { version: version(now), key: key(), value: Some(key()) });
-    peer.call(&GetReadVersion { ordinal, priority, transactions: number() as u32 });
+    peer.call(&GetReadVersion {
+        ordinal,
+        priority,
+        transactions: number() as u32,
+        probes: Default::default(),
+    });
     peer.call(&Commit {
         ordinal,
         priority,

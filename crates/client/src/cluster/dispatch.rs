@@ -2,6 +2,9 @@
 //!
 //! Nearly every read is answered by the first replica that is asked, and in time. Such a read takes
 //! one small [`FirstTry`] here, and no timer of its own. Any other goes on to [`Storage::read`].
+//!
+//! The rows of an early read wait here for its read version. They go to the reader only with a proof,
+//! and otherwise the read is sent again, at that version.
 
 use std::{
     pin::Pin,
@@ -14,15 +17,15 @@ use futures::{
     future::{BoxFuture, poll_fn},
     stream::FuturesUnordered,
 };
-use ledgerline_protocol::messages::storage::{Get, Scan};
+use ledgerline_protocol::messages::storage::{Get, ReadError, Scan};
 use ledgerline_rpc::RpcError;
-use ledgerline_runtime::{Instant, race};
+use ledgerline_runtime::{Instant, probe, race};
 
 use super::{
     hedge::{self, Deadline, Flight, Miss, worst_first},
     locations::Team,
     read_queue::{Read, ReadInFlight, Reads},
-    request::Request,
+    request::{Request, Versioned},
     storage::{HEDGE, HEDGE_RENEWALS, Prefer, Storage, Tried},
 };
 
@@ -43,6 +46,8 @@ struct Awaited<'a, R: Request>(Option<FirstTry<'a, R>>);
 struct Lane<'a, R: Request> {
     storage: &'a Storage,
     first_tries: FuturesUnordered<Awaited<'a, R>>,
+    /// Early reads that storage has answered, in order of that.
+    unproven: Vec<(Read<R>, Arc<Team>, R::Found)>,
     retries: FuturesUnordered<BoxFuture<'a, ()>>,
 }
 
@@ -58,6 +63,8 @@ pub(super) async fn send_reads(storage: &Storage) {
         scans.send(&mut queued.scans, now);
         gets.poll_replies(now, cx);
         scans.poll_replies(now, cx);
+        gets.settle_early(now, cx);
+        scans.settle_early(now, cx);
         loop {
             if gets.first_tries.is_empty() && scans.first_tries.is_empty() {
                 timer = None;
@@ -80,9 +87,14 @@ pub(super) async fn send_reads(storage: &Storage) {
     .await
 }
 
-impl<'a, R: Request> Lane<'a, R> {
+impl<'a, R: Versioned> Lane<'a, R> {
     fn new(storage: &'a Storage) -> Self {
-        Self { storage, first_tries: FuturesUnordered::new(), retries: FuturesUnordered::new() }
+        Self {
+            storage,
+            first_tries: FuturesUnordered::new(),
+            unproven: Vec::new(),
+            retries: FuturesUnordered::new(),
+        }
     }
 
     fn send(&mut self, reads: &mut Vec<Read<R>>, now: Instant) {
@@ -113,6 +125,16 @@ impl<'a, R: Request> Lane<'a, R> {
         while let Poll::Ready(Some((first, reply))) = self.first_tries.poll_next_unpin(cx) {
             let FirstTry { read, team, flight, .. } = first;
             let failure = match reply.map(R::unwrap) {
+                Ok(Ok(found)) if read.early.is_some() => {
+                    flight.succeed(now);
+                    self.unproven.push((read, team, found));
+                    continue;
+                }
+                // That is the fault of the base, and not of the replica.
+                Ok(Err(ReadError::TooOld)) if read.early.is_some() => {
+                    self.retry(read, None);
+                    continue;
+                }
                 Ok(Ok(found)) => {
                     flight.succeed(now);
                     _ = read.reply.send(Ok(read.request.finish(found, &team.range)));
@@ -123,6 +145,32 @@ impl<'a, R: Request> Lane<'a, R> {
             };
             let miss = Miss::Failed { index: flight.fail(now), failure };
             self.retry(read, Some((team, miss)));
+        }
+    }
+
+    /// Hands out, or sends again, the early reads whose read versions have come.
+    fn settle_early(&mut self, now: Instant, cx: &mut Context<'_>) {
+        let mut refuted = Vec::new();
+        let has_version = |read: &Read<R>| read.early.iter().all(|it| it.answer.peek().is_some());
+        for (mut read, team, found) in self.unproven.extract_if(.., |it| has_version(&it.0)) {
+            let early = read.early.take().expect("only early reads wait for a proof");
+            match early.answer.peek().expect("it has come") {
+                Ok(_) if early.is_proven() => {
+                    probe("client: used an early read");
+                    _ = read.reply.send(Ok(read.request.finish(found, &team.range)));
+                }
+                Ok(version) => {
+                    probe("client: an early read was not proven");
+                    *read.request.version_mut() = *version;
+                    refuted.push(read);
+                }
+                Err(rejection) => _ = read.reply.send(Err(rejection.error.clone())),
+            }
+        }
+        if !refuted.is_empty() {
+            self.send(&mut refuted, now);
+            // They must be polled once, to be woken by their replies.
+            cx.waker().wake_by_ref();
         }
     }
 
@@ -147,10 +195,23 @@ impl<'a, R: Request> Lane<'a, R> {
         next
     }
 
-    fn retry(&mut self, Read { request, mut reply }: Read<R>, tried: Option<Tried<R>>) {
+    fn retry(
+        &mut self,
+        Read { mut request, mut reply, early }: Read<R>,
+        mut tried: Option<Tried<R>>,
+    ) {
         let storage = self.storage;
         self.retries.push(Box::pin(async move {
-            let reading = storage.read(request, Prefer::Quickest, tried).map(Some);
+            let reading = async {
+                if let Some(early) = early {
+                    let version = early.answer.wait().await.clone();
+                    *request.version_mut() = version.map_err(|rejection| rejection.error)?;
+                    // A late reply to the first try would have the rows at the base.
+                    tried = tried.filter(|_| early.is_proven());
+                }
+                storage.read(request, Prefer::Quickest, tried).await
+            };
+            let reading = reading.map(Some);
             if let Some(output) = race(reading, reply.cancellation().map(|()| None)).await {
                 _ = reply.send(output);
             }

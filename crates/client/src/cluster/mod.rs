@@ -19,6 +19,7 @@
 
 mod commits;
 mod dispatch;
+mod early_reads;
 mod hedge;
 mod links;
 mod locations;

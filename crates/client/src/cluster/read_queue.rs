@@ -4,23 +4,32 @@
 //! wait for its reply, stays in the cache of one core.
 
 use std::{
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     task::{Context, Waker},
 };
 
 use futures::channel::oneshot;
 use ledgerline_protocol::{
-    Version,
+    ConflictRangesBuilder, Version,
+    early_reads::Probes,
     messages::storage::{Get, Scan},
 };
 use parking_lot::Mutex;
 
-use super::request::Request;
+use super::{
+    request::{Request, Versioned},
+    waiting::{Answer, Early},
+};
 use crate::{Error, Result};
 
 pub(super) struct Read<R: Request> {
     pub request: R,
     pub reply: oneshot::Sender<Result<R::Output>>,
+    /// Set while the request is at a base, and not at its transaction's read version.
+    pub early: Option<Early>,
 }
 
 #[derive(Default)]
@@ -30,9 +39,48 @@ pub(super) struct Reads {
 }
 
 impl Reads {
+    pub fn len(&self) -> usize {
+        self.gets.len() + self.scans.len()
+    }
+
+    /// Moves those that `probes` has room for to `queued`, as early reads for `answer` to prove.
+    pub fn send_early(&mut self, answer: &Arc<Answer>, probes: &mut Probing, queued: &mut Self) {
+        probes.take(&mut self.gets, answer, &mut queued.gets);
+        probes.take(&mut self.scans, answer, &mut queued.scans);
+    }
+
     pub fn fail(self, error: &Error) {
         self.gets.into_iter().for_each(|read| _ = read.reply.send(Err(error.clone())));
         self.scans.into_iter().for_each(|read| _ = read.reply.send(Err(error.clone())));
+    }
+}
+
+/// A round's probes in the making.
+pub(super) struct Probing {
+    pub base: Version,
+    pub ranges: ConflictRangesBuilder,
+    pub count: usize,
+}
+
+impl Probing {
+    fn take<R: Versioned>(
+        &mut self,
+        held: &mut Vec<Read<R>>,
+        answer: &Arc<Answer>,
+        queued: &mut Vec<Read<R>>,
+    ) {
+        queued.extend(held.extract_if(.., |read| {
+            let Some(range) = read.request.probe() else { return false };
+            let bytes = self.ranges.len() + range.packed_bytes();
+            if self.count == Probes::RANGES_MAX || bytes > Probes::BYTES_MAX {
+                return false;
+            }
+            self.ranges.push(range);
+            *read.request.version_mut() = self.base;
+            read.early = Some(Early { answer: answer.clone(), base: self.base, place: self.count });
+            self.count += 1;
+            true
+        }));
     }
 }
 
@@ -54,7 +102,8 @@ impl ReadQueue {
         sender.into_iter().for_each(Waker::wake);
     }
 
-    /// For reads that were made before their version was known.
+    /// For reads that were made before their version was known. Even with none, it wakes the task
+    /// that sends reads, whose early ones may be waiting for that version.
     pub fn add_at(&self, version: Version, mut reads: Reads) {
         reads.gets.iter_mut().for_each(|read| read.request.version = version);
         reads.scans.iter_mut().for_each(|read| read.request.version = version);

@@ -16,11 +16,14 @@ use futures::{
 };
 use ledgerline_protocol::{
     Version,
-    messages::proxy::{GetReadVersion, Priority},
+    early_reads::{Probes, Proof},
+    messages::proxy::{GetReadVersion, Granted, Priority},
 };
 use ledgerline_runtime::{Pacer, Runtime, Signal, probe, race};
+use parking_lot::Mutex;
 
 use super::{
+    early_reads::EarlyReads,
     pipeline::Pipeline,
     read_queue::ReadQueue,
     turns::{Turn, TurnWait, await_turn},
@@ -86,13 +89,15 @@ pub(crate) struct ReadVersions {
     waiting: [Signal<Waiting>; 3],
     /// Where the reads of a round go once it has its version.
     read_queue: ReadQueue,
+    early_reads: Mutex<EarlyReads>,
 }
 
 impl ReadVersions {
     pub(super) fn new(pipeline: Pipeline) -> Self {
         let priorities = [Priority::Batch, Priority::Normal, Priority::System];
         let waiting = priorities.map(|priority| Signal::new(Waiting::new(priority)));
-        Self { pipeline, waiting, read_queue: ReadQueue::default() }
+        let early_reads = EarlyReads::new().into();
+        Self { pipeline, waiting, read_queue: ReadQueue::default(), early_reads }
     }
 
     pub fn runtime(&self) -> &Runtime {
@@ -175,10 +180,35 @@ impl ReadVersions {
 
     async fn serve(&self, priority: Priority, round: Round) {
         let transactions = round.transactions;
-        let request = |ordinal| GetReadVersion { ordinal, priority, transactions };
+        let probes = self.read_early(priority, &round).unwrap_or_default();
+        let request =
+            |ordinal| GetReadVersion { ordinal, priority, transactions, probes: probes.clone() };
         let answer = self.pipeline.ask_proxies(HEDGE, priority == Priority::System, request).await;
-        let outcome = answer.map(|(_, version)| version);
-        round.answer(&outcome, &self.read_queue);
+        let Granted { version, proof } = match answer {
+            Ok((_, granted)) => granted,
+            Err(refused) => return round.answer(&Err(refused), Proof::default(), &self.read_queue),
+        };
+        let places = 0..probes.ranges.iter().count();
+        let proven = places.filter(|&place| proof.holds(place, probes.base, version)).count();
+        self.early_reads.lock().on_proven(proven);
+        self.on_committed(version);
+        round.answer(&Ok(version), proof, &self.read_queue);
+    }
+
+    /// Sends the round's reads now, if that is likely to pay. Batch work must wait for admission.
+    fn read_early(&self, priority: Priority, round: &Round) -> Option<Probes> {
+        let count = round.reads_held().min(Probes::RANGES_MAX);
+        if priority != Priority::Normal || count == 0 {
+            return None;
+        }
+        let base = self.early_reads.lock().begin(count, self.runtime().now())?;
+        Some(round.read_early(base, count, &self.read_queue))
+    }
+
+    /// Lets early reads be at `version`, which must be committed.
+    pub fn on_committed(&self, version: Version) {
+        let now = self.runtime().now();
+        self.early_reads.lock().on_committed(version, now);
     }
 }
 

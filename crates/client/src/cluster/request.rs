@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use ledgerline_protocol::{
-    Key, KeyRange, Value, key_after,
+    ConflictRange, Key, KeyRange, Value, Version, key_after,
     messages::{
         Call,
         storage::{Get, Measure, Measurement, ReadError, Rows, Scan},
@@ -28,6 +28,34 @@ pub(super) trait Request: Call + Clone + Send + Sync + 'static {
     fn unwrap(reply: Self::Reply) -> Result<Self::Found, ReadError>;
 
     fn finish(self, found: Self::Found, shard: &KeyRange) -> Self::Output;
+}
+
+/// A request for rows, which waits for a read version.
+pub(super) trait Versioned: Request {
+    fn version_mut(&mut self) -> &mut Version;
+
+    /// Every key on which its answer may depend. `None` if it should not be read early.
+    fn probe(&self) -> Option<ConflictRange<'_>>;
+}
+
+impl Versioned for Get {
+    fn version_mut(&mut self) -> &mut Version {
+        &mut self.version
+    }
+
+    fn probe(&self) -> Option<ConflictRange<'_>> {
+        Some(ConflictRange::Key(&self.key))
+    }
+}
+
+impl Versioned for Scan {
+    fn version_mut(&mut self) -> &mut Version {
+        &mut self.version
+    }
+
+    fn probe(&self) -> Option<ConflictRange<'_>> {
+        ConflictRange::between(&self.range.begin, &self.range.end).filter(|_| !self.is_bulk)
+    }
 }
 
 /// All the rows of the first part of a range.

@@ -93,7 +93,7 @@ impl Storage {
         key: Key,
     ) -> impl Future<Output = Result<(Key, Option<Value>)>> + Unpin + use<> {
         self.submit(version, |reads, version, reply| {
-            reads.gets.push(Read { request: Get { version, key }, reply });
+            reads.gets.push(Read { request: Get { version, key }, reply, early: None });
         })
     }
 
@@ -109,7 +109,7 @@ impl Storage {
         let bytes_max = bytes.min(SCAN_BYTES_MAX) as u32;
         self.submit(version, move |reads, version, reply| {
             let request = Scan { version, range, reverse, rows_max, bytes_max, is_bulk };
-            reads.scans.push(Read { request, reply });
+            reads.scans.push(Read { request, reply, early: None });
         })
     }
 

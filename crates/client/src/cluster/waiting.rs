@@ -10,17 +10,19 @@ use std::{
 
 use futures::future::poll_fn;
 use ledgerline_protocol::{
-    Version,
+    ConflictRangesBuilder, Version,
+    early_reads::{Probes, Proof},
     messages::proxy::{GetReadVersion, Priority},
 };
 use parking_lot::Mutex;
 
-use super::read_queue::{ReadQueue, Reads};
+use super::read_queue::{Probing, ReadQueue, Reads};
 use crate::{Error, error::Rejection};
 
 /// A round's transactions all read at once, and others queue behind them, so rounds of batch
 /// priority are small.
 const BATCH_TRANSACTIONS_MAX: u32 = 8;
+const PROBE_BYTES_USUAL: usize = 96;
 
 pub(super) type Outcome = Result<Version, Rejection>;
 
@@ -29,7 +31,27 @@ pub(super) type Outcome = Result<Version, Rejection>;
 pub(crate) struct Answer {
     /// Set under the lock of `waiters`, and read without.
     outcome: OnceLock<Outcome>,
+    /// For the probes of the group's round. It is set before the outcome.
+    proof: OnceLock<Proof>,
     waiters: Mutex<Waiters>,
+}
+
+/// What an early read needs before its rows may be used.
+pub(super) struct Early {
+    pub answer: Arc<Answer>,
+    pub base: Version,
+    /// Among its round's probes.
+    pub place: usize,
+}
+
+impl Early {
+    /// Whether the read version has come, and the rows at the base are the rows at that version.
+    pub fn is_proven(&self) -> bool {
+        let (Some(Ok(version)), Some(proof)) = (self.answer.peek(), self.answer.proof.get()) else {
+            return false;
+        };
+        proof.holds(self.place, self.base, *version)
+    }
 }
 
 #[derive(Default)]
@@ -126,12 +148,32 @@ impl Drop for Group {
 }
 
 impl Round {
-    pub fn answer(self, outcome: &Outcome, queue: &ReadQueue) {
+    pub fn reads_held(&self) -> usize {
+        self.groups.iter().map(|group| group.answer.waiters.lock().reads.len()).sum()
+    }
+
+    /// Sends the reads that are held, about `count`, at `base`. Call it once at most.
+    pub fn read_early(&self, base: Version, count: usize, queue: &ReadQueue) -> Probes {
+        let ranges = ConflictRangesBuilder::with_capacity(count * PROBE_BYTES_USUAL);
+        let mut probes = Probing { base, ranges, count: 0 };
+        for Group { answer, .. } in &self.groups {
+            let held = &mut answer.waiters.lock().reads;
+            queue.add(|queued| held.send_early(answer, &mut probes, queued));
+        }
+        Probes { base, ranges: probes.ranges.finish() }
+    }
+
+    pub fn answer(self, outcome: &Outcome, proof: Proof, queue: &ReadQueue) {
         for group in self.groups {
+            _ = group.answer.proof.set(proof);
             let reads = group.answer.set(outcome.clone());
             match outcome {
                 Ok(version) => queue.add_at(*version, reads),
-                Err(rejection) => reads.fail(&rejection.error),
+                Err(rejection) => {
+                    reads.fail(&rejection.error);
+                    // Early reads wait in the queue's task.
+                    queue.add(|_| ());
+                }
             }
         }
     }
@@ -200,7 +242,7 @@ mod tests {
             for round in waiting.next_rounds() {
                 assert!(round.transactions as usize <= FULL);
                 version += 1;
-                round.answer(&Ok(Version(version)), &ReadQueue::default());
+                round.answer(&Ok(Version(version)), Proof::default(), &ReadQueue::default());
             }
         }
         let outcomes = answers.into_iter().map(|answer| answer.peek().unwrap().clone());

@@ -186,6 +186,9 @@ impl Sealed {
             other => other.unwrap_or_else(|error| Err(error.into())),
         };
 
+        if let Ok(Some(stamp)) = &outcome {
+            context.cluster().read_versions.on_committed(stamp.version);
+        }
         let result = outcome.clone().map_err(|rejection| rejection.error);
         let (read_version, mut values) = watched.unwrap_or_default();
         for watch in watches.into_iter().rev() {

@@ -28,7 +28,7 @@ use self::{
     attempt::Attempt,
     spans::coalesce,
     state::{CallContext, Shared, State},
-    writes::{admit, admit_range, written_by},
+    writes::{admit, admit_range},
 };
 use crate::{
     Error, KeyRange, MutationKind, Options, Pending, Result, connection::Connection, key_after,
@@ -130,7 +130,7 @@ impl Transaction {
         self.change(|attempt, options| {
             let Some(mutation) = admit(mutation, options)? else { return Ok(()) };
             attempt.writes.push(mutation);
-            if let Some(range) = written_by(mutation).filter(|_| self.adds_write_conflicts) {
+            if let Some(range) = mutation.written().filter(|_| self.adds_write_conflicts) {
                 attempt.writes.push_conflict(range);
             }
             Ok(())

@@ -148,14 +148,14 @@ fn surviving(mutations: &Mutations) -> impl Iterator<Item = Mutation<'_>> {
     let mut latest_first = Vec::from_iter(mutations.iter());
     latest_first.reverse();
     latest_first.retain(|&mutation| {
-        let is_overwritten = match written_by(mutation) {
+        let is_overwritten = match mutation.written() {
             None => false,
             Some(ConflictRange::Key(key)) => {
                 keys_set.contains(key) || ranges_cleared.at(key).is_some()
             }
             Some(range) => ranges_cleared.covers(&range.to_key_range()),
         };
-        match (mutation.kind, written_by(mutation)) {
+        match (mutation.kind, mutation.written()) {
             (ClearRange, Some(range)) => ranges_cleared.insert(range.to_key_range(), ()),
             (Set | Clear | SetVersionstampedValue, _) => _ = keys_set.insert(mutation.key),
             _ => {}
@@ -199,22 +199,13 @@ fn merged<'a>(mutations: impl Iterator<Item = Mutation<'a>>) -> Vec<Merged<'a>> 
     all
 }
 
-/// The keys that a mutation writes. Only the proxy knows them for a versionstamped key.
-pub(super) fn written_by(mutation: Mutation<'_>) -> Option<ConflictRange<'_>> {
-    match mutation.kind {
-        MutationKind::ClearRange => ConflictRange::between(mutation.key, mutation.operand),
-        MutationKind::SetVersionstampedKey => None,
-        _ => Some(ConflictRange::Key(mutation.key)),
-    }
-}
-
 fn touches(mutation: Mutation<'_>, reach: ConflictRange<'_>, stamped: StampedKeys) -> bool {
     if mutation.kind == MutationKind::SetVersionstampedKey {
         let range = stamped_range(mutation.key, stamped.lowest);
         let range = ConflictRange::between(&range.begin, &range.end);
         return stamped.show_as_given || range.is_some_and(|range| range.intersects(reach));
     }
-    written_by(mutation).is_some_and(|written| written.intersects(reach))
+    mutation.written().is_some_and(|written| written.intersects(reach))
 }
 
 /// The mutation as it should be sent, or `None` if it can change nothing.

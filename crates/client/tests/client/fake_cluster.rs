@@ -16,6 +16,7 @@ use futures::{
 };
 use ledgerline_client::Database;
 use ledgerline_protocol::{
+    early_reads::{Probes, Proof},
     messages::{
         Call, Request,
         control::{FollowView, GetFounding},
@@ -291,11 +292,15 @@ impl World {
     }
 
     /// Any node answers, as a proxy or as a relay.
-    fn grant(&mut self, _: GetReadVersion) -> Result<Version, Refusal> {
+    fn grant(&mut self, request: GetReadVersion) -> Result<Granted, Refusal> {
         if self.proxies.iter().all(|&proxy| self.health[proxy] == Health::Dead) {
             return Err(Refusal::Unavailable);
         }
-        Ok(self.version())
+        let (version, Probes { base, ranges }) = (self.version(), request.probes);
+        // Only an idle cluster proves anything.
+        let proven = ranges.iter().enumerate().filter(|_| base == version);
+        let unwritten = proven.map(|(place, _)| 1 << place).sum();
+        Ok(Granted { version, proof: Proof { checked: version, unwritten } })
     }
 
     fn resolve(&mut self, request: ResolveCommits) -> Result<Vec<Resolution>, Refusal> {

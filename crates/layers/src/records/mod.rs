@@ -192,8 +192,11 @@ impl<R: Record> RecordStore<R> {
         let begin = cursor.map_or(log.begin.clone(), |cursor| key_after(&self.change_key(cursor)));
         let range = KeyRange::new(begin.min(log.end.clone()), log.end.clone());
         let since = cursor.map_or(Version(0), |cursor| cursor.stamp.version);
-        // Until the client has it, a change of this transaction might sort anywhere.
-        transaction.read_version().await?;
+        // Until the client has the read version, a change of this transaction might sort anywhere.
+        // Without such a change, the scan need not wait, and can be an early read.
+        if transaction.exclusively(|_, claims| !claims.is_empty()) {
+            transaction.read_version().await?;
+        }
         let rows = transaction.scan(isolation(Scan::of(range).limit(limit)));
         let (rows, continuity) = try_join(rows, transaction.continuity(&log, since)).await?;
         let changes: Vec<_> =

@@ -156,6 +156,7 @@ impl Generations {
             sender: None,
             reads: [ConflictRange::Key(b"key")].into_iter().collect(),
             writes: ConflictRanges::default().into(),
+            unlisted: Default::default(),
         });
         let mut checker = Checker::new(batch_id(start).version, WINDOW_VERSIONS, u64::MAX);
         !checker

@@ -98,7 +98,7 @@ requests! {
     26 Client   Call   changes::HoldChanges => Result<(), changes::HoldError>;
     27 Node     Stream backup::RunTask => backup::TaskReport;
 
-    30 Client   Call   proxy::GetReadVersion => Result<crate::Version, proxy::Refusal>;
+    30 Client   Call   proxy::GetReadVersion => Result<proxy::Granted, proxy::Refusal>;
     31 Client   Call   proxy::Commit => proxy::CommitOutcome;
     32 Client   Call   proxy::ResolveCommits => Result<Vec<proxy::Resolution>, proxy::Refusal>;
 
@@ -110,6 +110,7 @@ requests! {
 
     50 Node     Call   resolver::CheckBatch => Vec<(u16, proxy::Abort)>;
     51 Client   Stream resolver::AwaitTurn => crate::Version;
+    52 Node     Call   resolver::Prove => Vec<crate::early_reads::Proof>;
 
     53 Operator Call   log::ReadDropped => Result<Option<Vec<log::Batch>>, String>;
     54 Operator Call   log::DiscardDropped => ();

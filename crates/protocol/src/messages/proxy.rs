@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CommitId, ConflictRanges, KeyRange, Mutations, Version, Versionstamp};
+use crate::{
+    CommitId, ConflictRanges, KeyRange, Mutations, Version, Versionstamp,
+    early_reads::{Probes, Proof},
+};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Priority {
@@ -35,6 +38,14 @@ pub struct GetReadVersion {
     pub priority: Priority,
     /// How many transactions will share the answer.
     pub transactions: u32,
+    pub probes: Probes,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Granted {
+    pub version: Version,
+    /// For the request's probes, from the resolvers of the version's generation.
+    pub proof: Proof,
 }
 
 impl GetReadVersion {

@@ -1,9 +1,11 @@
-//! To resolvers: batches from the sequencer, and from clients the wait for a turn at a hot range.
+//! To resolvers: batches from the sequencer, probes from proxies, and from clients the wait for a turn at a hot range.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchId, ConflictRanges, GenerationId, KeyRange, PrefixedRanges, Version};
+use crate::{
+    BatchId, ConflictRanges, GenerationId, KeyRange, PrefixedRanges, Version, early_reads::Probes,
+};
 
 /// Every resolver gets every batch, in any order, and checks them in number order. It answers with
 /// the transactions that must abort, by the index in their versionstamps.
@@ -14,6 +16,14 @@ pub struct CheckBatch {
     /// For each payload, the index of its first transaction, and this resolver's
     /// [share](crate::share).
     pub shares: Vec<(u16, Bytes)>,
+}
+
+/// From a proxy, for a round of read versions. The resolver answers at once, for its own keys, with a
+/// proof for each of the first so many that it has time for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Prove {
+    pub generation: GenerationId,
+    pub probes: Vec<Probes>,
 }
 
 /// Those of a transaction's ranges that touch one resolver's keys.
@@ -28,6 +38,8 @@ pub struct Footprint {
     pub sender: Option<u64>,
     pub reads: ConflictRanges,
     pub writes: PrefixedRanges,
+    /// What it may change outside `writes`. That makes no conflict, but refutes early reads.
+    pub unlisted: ConflictRanges,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

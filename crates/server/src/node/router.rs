@@ -17,7 +17,7 @@ use ledgerline_protocol::{
         coordinator::AskCoordinator,
         log::ReadDropped,
         proxy::{Commit, GetReadVersion, ResolveCommits},
-        resolver::{AwaitTurn, CheckBatch},
+        resolver::{AwaitTurn, CheckBatch, Prove},
         sequencer::{AdvanceVersion, BorrowRoom, FollowWatermark, GetWatermark, Order},
     },
 };
@@ -55,6 +55,9 @@ impl Node {
                     |p| &p.resolver,
                     |r| r.on_check(batch, reply),
                 )
+            }),
+            Prove::TAG => incoming.call().map(|(ask, reply): (Prove, _)| {
+                self.pipeline.with_role(ask.generation, |p| &p.resolver, |r| r.on_prove(ask, reply))
             }),
             AwaitTurn::TAG => incoming.stream().map(|(ask, feed): (AwaitTurn, _)| {
                 self.pipeline.with_pipeline(ask.ordinal, |pipeline| {

@@ -36,6 +36,7 @@ use ledgerline_runtime::{Instant, Signal, probe, race, seldom};
 use super::{
     Proxy,
     queue::Queue,
+    read_version::Reader,
     refused,
     transaction::{OVERHEAD_BYTES, Transaction, validate},
 };
@@ -78,7 +79,7 @@ const SMALL_COMMITS_RECENT: Duration = Duration::from_millis(200);
 /// The requests that have not been admitted yet.
 pub(super) struct AdmissionQueues {
     /// For batch and for normal priority.
-    rate_limiters: Signal<[RateLimiter<Responder<GetReadVersion>>; 2]>,
+    rate_limiters: Signal<[RateLimiter<Reader>; 2]>,
     large: Signal<VecDeque<Transaction>>,
     /// Until this time, a small commit is recent, and so large ones must wait.
     small_commits_until: Cell<Instant>,
@@ -120,18 +121,20 @@ impl Proxy {
         let transactions = request.transactions.clamp(1, GetReadVersion::TRANSACTIONS_MAX);
         if self.failed.get() {
             return reply.send(&Err(Refusal::Unavailable));
-        } else if priority == Priority::System {
-            return self.admit_reader(reply);
-        } else if priority == Priority::Normal && self.weight_of(reply.caller()) == Weight::Light {
-            return self.start_transactions(transactions, priority, reply);
+        }
+        let (caller, reader) = (reply.caller(), self.reader(request.probes, reply));
+        if priority == Priority::System {
+            return self.admit_reader(reader);
+        } else if priority == Priority::Normal && self.weight_of(caller) == Weight::Light {
+            return self.start_transactions(transactions, priority, reader);
         }
         match self
             .admission_queues
             .rate_limiters
-            .update(|rate_limiters| rate_limiters[priority as usize].push(transactions, reply))
+            .update(|rate_limiters| rate_limiters[priority as usize].push(transactions, reader))
         {
             Ok(()) => self.admit_waiting_readers(),
-            Err(reply) => {
+            Err(Reader { reply, .. }) => {
                 reply.send(&Err(Refusal::Overloaded { retry_after: rate_limiter::WAIT_MAX / 2 }))
             }
         }
@@ -240,13 +243,8 @@ impl Proxy {
         self.admission_queues.heavy_hitter.borrow_mut().weight_of(caller, self.host.runtime.now())
     }
 
-    fn start_transactions(
-        &self,
-        count: u32,
-        priority: Priority,
-        reader: Responder<GetReadVersion>,
-    ) {
-        self.count_work(reader.caller(), count as usize * OVERHEAD_BYTES, 0);
+    fn start_transactions(&self, count: u32, priority: Priority, reader: Reader) {
+        self.count_work(reader.reply.caller(), count as usize * OVERHEAD_BYTES, 0);
         self.host.metrics.count_started(count as usize, priority == Priority::Batch);
         self.admit_reader(reader);
     }
@@ -330,7 +328,7 @@ impl Proxy {
             .admission_queues
             .rate_limiters
             .update(|v| v.iter_mut().flat_map(RateLimiter::drain).collect());
-        readers.into_iter().for_each(|reader| reader.send(&Err(Refusal::Unavailable)));
+        readers.into_iter().for_each(|reader| reader.reply.send(&Err(Refusal::Unavailable)));
         let AdmissionQueues { bulky, unbounded, large, .. } = &self.admission_queues;
         let paced = [bulky, unbounded].map(|paced| paced.update(|it| Vec::from_iter(it.drain())));
         for transaction in paced.into_iter().flatten().chain(large.update(std::mem::take)) {

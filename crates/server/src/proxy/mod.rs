@@ -12,6 +12,7 @@ mod admission;
 mod chunked_commit;
 mod commit;
 mod pieces;
+mod probes;
 mod queue;
 mod read_version;
 mod resolve;
@@ -30,10 +31,12 @@ use ledgerline_runtime::{Pacer, Signal, Tasks, race};
 use tokio::sync::{Mutex, Semaphore};
 
 use self::{
-    admission::AdmissionQueues, queue::Queue, read_version::Readers, shares::Partitions,
-    transaction::Transaction,
+    admission::AdmissionQueues, queue::Queue, read_version::Readers, transaction::Transaction,
 };
-pub use self::{admission::permitted, resolve::ClientLines, transaction::validate};
+pub use self::{
+    admission::permitted, probes::unlisted_writes, resolve::ClientLines, shares::Partitions,
+    transaction::validate,
+};
 use crate::{
     health::Complainer, host::Host, link_speed::LinkTest, payload_room::PARTS_OF_A_PROXY_MAX,
 };
@@ -54,6 +57,7 @@ pub struct Proxy {
     complainer: Complainer,
     sequencer: Peer,
     partitions: Partitions,
+    resolvers: Vec<Peer>,
     log_teams: Vec<Vec<Peer>>,
     /// For each log, the line of the payloads that go to it in [`pieces`].
     transfer_lines: Vec<Vec<Mutex<()>>>,
@@ -91,6 +95,7 @@ impl Proxy {
             index,
             complainer: Complainer { host: host.clone(), generation: generation.id() },
             sequencer: peer(&generation.sequencer),
+            resolvers: generation.resolvers.iter().map(|it| peer(&it.process)).collect(),
             partitions: Partitions(
                 generation.resolvers.iter().map(|index| index.begin.clone()).collect(),
             ),
@@ -127,7 +132,7 @@ impl Proxy {
         self.failed.set(true);
         self.clear_admission_queues();
         for reader in self.readers.update(|readers| std::mem::take(&mut readers.waiting)) {
-            reader.send(&Err(Refusal::Unavailable));
+            reader.reply.send(&Err(Refusal::Unavailable));
         }
         for transaction in self.queue.update(Queue::take_all) {
             transaction.answer(&self.host, refused(Refusal::Unavailable));

@@ -6,26 +6,40 @@
 //! client asked: a request never joins a round that is under way, and no watermark is ever cached.
 //! Rounds overlap instead.
 
-use std::rc::Rc;
+use std::{rc::Rc, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::try_join, stream::FuturesUnordered};
 use ledgerline_protocol::{
+    early_reads::{Probes, Proof},
     limits::COPIES,
     messages::{
         log::{ConfirmUnsealed, LogError},
-        proxy::{GetReadVersion, Refusal},
+        proxy::{GetReadVersion, Granted, Refusal},
         sequencer::GetWatermark,
     },
 };
 use ledgerline_rpc::{PendingReply, Responder};
+use ledgerline_runtime::Instant;
 
 use super::{Failed, Proxy};
 
 const ROUNDS_IN_FLIGHT_MAX: usize = 256;
+/// Requests that find this many waiting lose their probes, which bounds the memory of those.
+const WAITING_WITH_PROBES_MAX: usize = 512;
+/// A read version waits for its proofs as long again as it took, within these bounds. So a resolver
+/// that is slow or frozen stops no reader.
+const PROOF_WAIT: (Duration, Duration) = (Duration::from_millis(1), Duration::from_millis(4));
+
+/// A request for a read version.
+pub(super) struct Reader {
+    pub reply: Responder<GetReadVersion>,
+    pub probes: Probes,
+    pub arrival: Instant,
+}
 
 #[derive(Default)]
 pub(super) struct Readers {
-    pub waiting: Vec<Responder<GetReadVersion>>,
+    pub waiting: Vec<Reader>,
     rounds_in_flight: usize,
 }
 
@@ -40,13 +54,22 @@ impl Readers {
 const SEQUENCER_TIMEOUTS: f32 = 3.0;
 
 impl Proxy {
-    pub(super) fn admit_reader(&self, reader: Responder<GetReadVersion>) {
+    /// Probes that are not permitted get no proof.
+    pub(super) fn reader(&self, probes: Probes, reply: Responder<GetReadVersion>) -> Reader {
+        let waiting = self.admission_queues.readers() + self.readers.read(|it| it.waiting.len());
+        let is_kept = waiting < WAITING_WITH_PROBES_MAX && probes.are_permitted();
+        let probes = if is_kept { probes } else { Probes::default() };
+        self.host.metrics.early_reads.add(probes.ranges.iter().count());
+        Reader { reply, probes, arrival: self.host.runtime.now() }
+    }
+
+    pub(super) fn admit_reader(&self, reader: Reader) {
         self.readers.update(|readers| readers.waiting.push(reader));
     }
 
     /// Asks now, for all who wait. The future answers them.
     pub(super) fn serve_readers(self: &Rc<Self>) -> impl Future<Output = ()> + use<> {
-        let round = self.readers.update(|readers| {
+        let mut round = self.readers.update(|readers| {
             readers.rounds_in_flight += 1;
             std::mem::take(&mut readers.waiting)
         });
@@ -57,6 +80,7 @@ impl Proxy {
         let confirmations =
             self.log_teams[team].iter().map(|log| log.call(&ConfirmUnsealed { generation }));
         let confirmations = confirmations.collect();
+        let proving = self.prove(&mut round);
         async move {
             let metrics = &this.host.metrics;
             let watermark =
@@ -73,7 +97,16 @@ impl Proxy {
             };
             this.last_confirmation.set(this.host.runtime.now() - began);
             metrics.read_versions.add(round.len());
-            round.into_iter().for_each(|reader| reader.send(&version));
+            let wait = this.last_confirmation.get().clamp(PROOF_WAIT.0, PROOF_WAIT.1);
+            let mut proofs = vec![Proof::default(); round.len()];
+            for (place, proof) in this.host.runtime.timeout(wait, proving).await.unwrap_or_default()
+            {
+                proofs[place] = proof;
+            }
+            for (reader, proof) in round.into_iter().zip(proofs) {
+                metrics.early_reads_proven.add(proof.unwritten.count_ones() as usize);
+                reader.reply.send(&version.clone().map(|version| Granted { version, proof }));
+            }
             this.readers.update(|readers| readers.rounds_in_flight -= 1);
         }
     }

@@ -25,7 +25,7 @@ const COPIED_BOUND_BYTES_MAX: usize = if cfg!(test) { 2 } else { 128 };
 const SHARES_BYTES_MAX: usize = 8 << 20;
 
 /// The first key of each resolver, in order, beginning with the empty key.
-pub(super) struct Partitions(pub Vec<Key>);
+pub struct Partitions(pub Vec<Key>);
 
 impl Partitions {
     /// The most that a payload should hold, besides its last transaction.
@@ -57,17 +57,30 @@ impl Partitions {
                 });
                 let is_written = |write: ConflictRange| self.of_write(write).contains(&partition);
                 let writes = self.keep(partition, &whole.writes, is_written);
+                let unlisted = self.keep(partition, &whole.unlisted, is_written);
                 let own = stamped_keys.iter().filter(|(only, _)| *only == partition);
                 let stamped_keys = Vec::from_iter(own.map(|&(_, template)| template.clone()));
                 let own = straddling.iter().filter(|it| (it.0..=it.1).contains(&partition));
                 let stamped_prefixes = Vec::from_iter(own.map(|(.., prefix)| prefix.clone()));
                 let is_stamped = !(stamped_keys.is_empty() && stamped_prefixes.is_empty());
-                if is_stamped || !(reads.is_empty() && writes.is_empty()) {
-                    share.push(Check { reads, writes, stamped_keys, stamped_prefixes, ..whole });
+                if is_stamped || !(reads.is_empty() && writes.is_empty() && unlisted.is_empty()) {
+                    share.push(Check {
+                        reads,
+                        writes,
+                        unlisted,
+                        stamped_keys,
+                        stamped_prefixes,
+                        ..whole
+                    });
                 }
             }
         }
         shares
+    }
+
+    /// Whether one of `ranges` has a key in the partition.
+    pub fn has_any(&self, partition: usize, ranges: &ConflictRanges) -> bool {
+        ranges.iter().any(|range| self.index_of(range).contains(&partition))
     }
 
     /// The ranges that are `wanted`, without their long bounds beyond the partition.
@@ -94,13 +107,14 @@ impl Partitions {
     /// From the first partition that a transaction needs to the last.
     fn visited_by(
         &self,
-        Check { reads, writes, stamped_keys, .. }: &Check,
+        Check { reads, writes, unlisted, stamped_keys, .. }: &Check,
     ) -> RangeInclusive<usize> {
         if self.0.len() == 1 {
             return 0..=0;
         }
         let reads = reads.iter().filter_map(|read| self.of_read(read));
-        let all = reads.chain(writes.iter().map(|write| self.of_write(write)));
+        let all =
+            reads.chain(writes.iter().chain(unlisted.iter()).map(|write| self.of_write(write)));
         let all = all.chain(stamped_keys.iter().map(|template| self.of_template(template)));
         all.reduce(|a, b| *a.start().min(b.start())..=*a.end().max(b.end())).unwrap_or(0..=0)
     }

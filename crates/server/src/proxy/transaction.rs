@@ -14,6 +14,7 @@ use ledgerline_protocol::{
 use ledgerline_rpc::Responder;
 use ledgerline_runtime::{ClientId, Instant};
 
+use super::probes::unlisted_writes;
 use crate::host::Host;
 
 /// What a transaction costs a queue or a batch beyond its own bytes.
@@ -199,6 +200,7 @@ impl Transaction {
             sender,
             reads: reads.finish(),
             writes: self.writes.clone(),
+            unlisted: unlisted_writes(&self.mutations, &self.writes),
             stamped_keys,
             stamped_prefixes: Vec::new(),
         }

@@ -2,9 +2,10 @@ use std::collections::VecDeque;
 
 use ledgerline_protocol::{
     ConflictRange, KeyRange, PrefixedRanges, Version,
+    early_reads::{Probes, Proof},
     messages::resolver::{Footprint, Verdict},
 };
-use ledgerline_runtime::probe;
+use ledgerline_runtime::{probe, provoke};
 
 use super::{history::History, lists::Lists};
 use crate::Settings;
@@ -17,11 +18,17 @@ const BATCH_COST_MAX: usize = 2 << 20;
 const OWN_COST_MAX: usize = 4 << 10;
 /// Ordered reads are checked together if they take this part of what a list of writes must.
 const ORDERED_READS_DIVISOR: usize = 32;
+/// A probe that needs more comparisons goes unproven. Reading again is cheaper.
+const PROBE_COST_MAX: usize = 512;
+/// What it takes to find a probe's buckets, in comparisons.
+const PROBE_COST_MIN: usize = 16;
 
 /// The resolver's rule, with no I/O: takes batches in order and gives their verdicts.
 pub struct Checker {
     history: History,
     lists: Lists,
+    /// The writes that only probes see.
+    unlisted: History,
     window: Window,
 }
 
@@ -38,7 +45,7 @@ impl Checker {
             bytes: 0,
         };
         let lists = Lists::new(Settings::default().list_bytes_min);
-        Self { history: History::new(opening), lists, window }
+        Self { history: History::new(opening), lists, unlisted: History::new(opening), window }
     }
 
     /// Keeps a transaction's writes as a list, unfiled, if they take this many bytes.
@@ -63,6 +70,8 @@ impl Checker {
         self.history.forget_through(self.window.floor);
         self.history.hasten(evicted_bytes);
         self.lists.forget_through(self.window.floor);
+        self.unlisted.forget_through(self.window.floor);
+        self.unlisted.hasten(evicted_bytes);
         let (mut recorded_bytes, mut cost) = (0, 0);
         let mut verdicts = Vec::with_capacity(transactions.len());
         for transaction in transactions {
@@ -74,11 +83,44 @@ impl Checker {
             };
             if verdict == Verdict::Pass {
                 recorded_bytes += self.record(&transaction.writes, version);
+                transaction.unlisted.iter().for_each(|write| self.unlisted.record(write, version));
             }
             verdicts.push(verdict);
         }
+        recorded_bytes += self.unlisted.take_growth();
         self.window.charge((recorded_bytes + self.history.take_growth()) as u64);
         verdicts
+    }
+
+    /// Which of the ranges are sure to have no write since their base, among the keys of `own`.
+    /// It adds its comparisons to `cost`.
+    pub fn prove(&mut self, probes: &Probes, own: &KeyRange, cost: &mut usize) -> Proof {
+        if probes.base < self.window.floor {
+            probe("resolver: a probe was older than its history");
+            return Proof::default();
+        }
+        let (own, mut unwritten) = (ConflictRange::Span { begin: &own.begin, end: &own.end }, 0);
+        let cost_max = *cost + 2 * OWN_COST_MAX;
+        for (place, range) in probes.ranges.iter().take(Probes::RANGES_MAX).enumerate() {
+            if *cost > cost_max {
+                break;
+            }
+            *cost += 1;
+            let is_unwritten =
+                !range.intersects(own) || self.is_unwritten(range, probes.base, cost);
+            unwritten |= u128::from(is_unwritten) << place;
+        }
+        Proof { checked: self.window.newest, unwritten }
+    }
+
+    fn is_unwritten(&mut self, range: ConflictRange<'_>, base: Version, cost: &mut usize) -> bool {
+        *cost += PROBE_COST_MIN;
+        let allowed = if provoke("resolver: gave up on a probe") { 0 } else { PROBE_COST_MAX };
+        let cost_max = *cost + allowed;
+        let write = self.conflict(&[range], base, cost, cost_max);
+        let write = write.or_else(|| self.unlisted.conflict(&[range], base, cost, cost_max));
+        // A search that has given up finds nothing too.
+        write.is_none() && *cost <= cost_max
     }
 
     #[cfg(test)]

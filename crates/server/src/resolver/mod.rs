@@ -15,6 +15,7 @@ mod history;
 mod lines;
 mod lists;
 mod meter;
+mod probes;
 mod reservations;
 #[cfg(test)]
 mod tests;
@@ -43,6 +44,7 @@ use ledgerline_rpc::{Peer, Responder};
 use ledgerline_runtime::{Signal, Tasks, probe};
 use lines::Lines;
 use meter::Meter;
+use probes::Prover;
 use reservations::Reservations;
 use turns::Horizon;
 
@@ -58,6 +60,7 @@ pub struct Resolver {
     sequencer: Peer,
     state: RefCell<State>,
     horizon: Signal<Horizon>,
+    prover: Prover,
     lines: Lines,
     reservations: Reservations,
     penalties: Penalties,
@@ -102,6 +105,7 @@ impl Resolver {
             sequencer: host.rpc.peer(&generation.sequencer.address),
             state: state.into(),
             horizon: Signal::default(),
+            prover: Prover::new(generation, partition),
             lines: Lines::default(),
             reservations: Reservations::default(),
             penalties: Penalties::new(turns::TURN_BOUNDS.1),

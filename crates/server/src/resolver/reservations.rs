@@ -319,6 +319,7 @@ mod tests {
             sender: Some(HOLDER),
             reads: reads.iter().copied().collect(),
             writes: ConflictRanges::from_iter([write]).into(),
+            unlisted: Default::default(),
         };
         sixths_refused_in(&lines, &transaction)
     }
@@ -332,6 +333,7 @@ mod tests {
             sender,
             reads: all.into_iter().collect(),
             writes: ConflictRanges::from_iter(all).into(),
+            unlisted: Default::default(),
         };
         let lines = Lines::default();
         let join = |key: &[u8], client| {
@@ -356,6 +358,7 @@ mod tests {
                 sender: None,
                 reads: reads.iter().copied().collect(),
                 writes: ConflictRanges::from_iter([Key(b"c")]).into(),
+                unlisted: Default::default(),
             };
             reservations.range_taken(&lines, &transaction, Version(millis * 1000)).is_some()
         };
@@ -378,6 +381,7 @@ mod tests {
                 sender: None,
                 reads: ConflictRanges::default(),
                 writes: ConflictRanges::from_iter([write]).into(),
+                unlisted: Default::default(),
             };
             let is_refused = |&millis: &u64| {
                 let claimant = Claimant { is_slow: true, ..claimant(millis, true) };

@@ -18,9 +18,11 @@ use time::OffsetDateTime;
 pub const MEDIA_TYPE: &str = "text/plain; version=0.0.4";
 
 /// The counters, each with its line of help. The names are those in `NodeMetrics::counters`.
-const COUNTERS: [(&str, &str); 6] = [
+const COUNTERS: [(&str, &str); 8] = [
     ("committed_bytes", "Mutations committed, before copies."),
     ("read_versions", "Requests for a read version served."),
+    ("early_reads", "Reads that clients sent before they had a read version."),
+    ("early_reads_proven", "Early reads whose keys the resolvers found unchanged."),
     ("transactions_started", "Transactions that were given a read version."),
     ("transactions_started_batch", "Those of them that had batch priority."),
     ("reads", "Gets and scans that storage received."),
