@@ -22,6 +22,7 @@ pub(super) struct Attempt {
     pub began: Duration,
     /// `None` if it read nothing.
     pub read_version: Option<Version>,
+    pub has_asked_for_version: bool,
     pub steps: Vec<Step>,
     pub outcome: Outcome,
 }

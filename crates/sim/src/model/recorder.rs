@@ -127,9 +127,17 @@ impl Recorder {
         &self.transaction
     }
 
-    /// Must come before the attempt's first read.
-    pub async fn take_read_version(&self) -> Result<()> {
-        let seen = self.history.version_seen();
+    pub fn without_write_conflicts(&self) -> Self {
+        Self { transaction: self.transaction.without_write_conflicts(), ..self.clone() }
+    }
+
+    /// Must be called before the attempt's first read, and awaited before that or beside it.
+    pub fn take_read_version(&self) -> impl Future<Output = Result<()>> {
+        self.with_attempt(|attempt| attempt.has_asked_for_version = true);
+        self.record_read_version(self.history.version_seen())
+    }
+
+    async fn record_read_version(&self, seen: Version) -> Result<()> {
         let version = self.transaction.read_version().await?;
         let entries = &mut *self.history.0.borrow_mut();
         let attempt = &mut entries.attempts[self.number];
@@ -196,7 +204,7 @@ impl Recorder {
         answer: impl Future<Output = Result<Vec<Row>>>,
     ) -> impl Future<Output = Result<Vec<Row>>> {
         let step = self.with_attempt(|attempt| {
-            assert!(attempt.read_version.is_some(), "a workload read without a read version");
+            assert!(attempt.has_asked_for_version, "a workload read without a read version");
             attempt.steps.push(Step::Read { query: query.clone(), rows: None });
             attempt.steps.len() - 1
         });

@@ -4,6 +4,7 @@ mod archive;
 mod ascending;
 mod bulk;
 mod drain;
+mod early_reads;
 mod flood;
 mod increments;
 mod jobs;
@@ -16,6 +17,7 @@ mod watches;
 
 use std::rc::Rc;
 
+use futures::future::join;
 use ledgerline_client::{Database, Error, ErrorKind, Options, Result};
 use ledgerline_runtime::{Signal, race};
 use ledgerline_workloads::{
@@ -115,7 +117,10 @@ impl Workload {
         let (mut hurried, mut oversized_left) = (0, oversized::REQUESTS_MAX);
         while worker.rest(&mut hurried).await {
             match &self {
-                Self::Operations(mix) => operations::transact(&worker, mix).await,
+                Self::Operations(mix) => {
+                    join(operations::transact(&worker, mix), early_reads::transact(&worker, mix))
+                        .await;
+                }
                 Self::Increments { counters } => {
                     increments::increment(&worker, *counters, Options::default()).await
                 }
