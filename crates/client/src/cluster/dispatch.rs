@@ -206,7 +206,9 @@ impl<'a, R: Versioned> Lane<'a, R> {
                 if let Some(early) = early {
                     let version = early.answer.wait().await.clone();
                     *request.version_mut() = version.map_err(|rejection| rejection.error)?;
-                    // A late reply to the first try would have the rows at the base.
+                    // The first try was at the base. Its refusal says nothing of this version, and
+                    // its late reply is of use only with a proof.
+                    tried = tried.filter(|(_, miss)| matches!(miss, Miss::Overdue(_)));
                     tried = tried.filter(|_| early.is_proven());
                 }
                 storage.read(request, Prefer::Quickest, tried).await
