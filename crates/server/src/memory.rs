@@ -1,7 +1,7 @@
 //! The memory budget: how `--memory` is divided.
 //!
 //! Any node may come to host every role, so the [`Share`]s add up to what the roles have, and each
-//! owner bounds its own use. The engine's cache borrows the [shares of absent roles](idle_shares), since
+//! owner bounds its own use. The engine's cache borrows from the [shares of absent roles](idle_shares), since
 //! it can give them back. `docs/memory.md` explains it for operators.
 
 use ledgerline_protocol::{Address, ClusterState, Process};

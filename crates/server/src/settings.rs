@@ -68,9 +68,10 @@ impl Settings {
     }
 
     /// What the engine of the live store may spend on caching rows, beyond its own share.
-    pub fn cache_bytes(&self, borrowed: impl IntoIterator<Item = Share>) -> usize {
-        let shares = borrowed.into_iter().chain([Share::Cache]);
-        self.cache_bytes_max.min(shares.map(|share| self.memory(share) as u64).sum()) as usize
+    pub fn cache_bytes(&self, idle: impl IntoIterator<Item = Share>) -> usize {
+        // Idle shares are also the slack that a node needs in overload, so it borrows only half.
+        let borrowed_bytes: usize = idle.into_iter().map(|share| self.memory(share) / 2).sum();
+        self.cache_bytes_max.min((self.memory(Share::Cache) + borrowed_bytes) as u64) as usize
     }
 
     /// The part of a log's share that may go to payloads which are in no batch yet.

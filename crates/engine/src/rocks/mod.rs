@@ -51,7 +51,7 @@ use tokio::sync::Semaphore;
 use self::budget::Budget;
 pub use self::footprint::Footprint;
 use self::reads::{Answer, Located};
-use self::resident::Cursor;
+use self::resident::{Cursor, Purpose};
 use self::slot::Slot;
 use self::store::{Disk, Store};
 use crate::custody::folders::path_of;
@@ -198,11 +198,11 @@ impl Engine for RocksEngine {
 
     fn get(&self, keys: Vec<Vec<u8>>) -> Pending<Vec<Option<Vec<u8>>>> {
         let located = self.run_inline(|disk, cursor| disk.locate_keys(&keys, cursor));
-        self.finish_read(located, move |store| store.disk().get(&keys))
+        self.finish_read(located, move |store| store.disk().get(&keys, Purpose::Read))
     }
 
     fn get_urgently(&self, keys: Vec<Vec<u8>>) -> Pending<Vec<Option<Vec<u8>>>> {
-        self.run(&self.urgent_readers, move |store| store.disk().get(&keys))
+        self.run(&self.urgent_readers, move |store| store.disk().get(&keys, Purpose::UrgentRead))
     }
 
     fn scan_cached(

@@ -165,12 +165,13 @@ impl Disk {
 
 /// Reads that block.
 impl Disk {
-    pub fn get(&self, keys: &[Vec<u8>]) -> Result<Values> {
+    pub fn get(&self, keys: &[Vec<u8>], purpose: Purpose) -> Result<Values> {
         self.read(|| {
             look_up(|| {
                 let mut located = Located::for_keys(keys);
-                self.resident
-                    .get(&self.db, keys, |slot, it| located.set(self, slot, &keys[slot], it))?;
+                self.resident.get(&self.db, keys, purpose, |slot, it| {
+                    located.set(self, slot, &keys[slot], it)
+                })?;
                 Ok(located)
             })
         })

@@ -20,9 +20,6 @@ use crate::files::RealFolder;
 use crate::values::ValueFiles;
 use crate::{Batch, EngineError, Result};
 
-/// Values keep this part of the cache's memory, however large the index is.
-const VALUES_DIVISOR: usize = 8;
-
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Condition {
     Sound,
@@ -189,14 +186,18 @@ impl Disk {
         Room::measure(self.folder(), self.budget.disk_reserve_bytes, promised)
     }
 
-    /// Divides the cache's memory, with `added_bytes` from the owner. The index comes first, since a byte of
-    /// it spares more reads than a byte of a value does.
+    /// Divides the cache's memory, with `added_bytes` from the owner. The index and the values
+    /// each have half, and what the other does not use.
     pub fn divide_cache(&self, added_bytes: usize) {
         // In a damaged store, loading a leaf could meet a bad block that the read itself would not.
         if self.condition == Condition::Sound {
             let bytes = self.budget.cache_bytes() + added_bytes;
-            self.resident.set_capacity(bytes - bytes / VALUES_DIVISOR);
-            self.values.cache().set_capacity(bytes.saturating_sub(self.resident.bytes()));
+            let values = self.values.cache();
+            self.resident.set_capacity(bytes - values.bytes().min(bytes / 2));
+            // The event loop adds values between two divisions, so they gain on the leaves in small steps.
+            let leaves = self.resident.bytes();
+            let kept = leaves.min(bytes / 2).max(leaves.saturating_sub(bytes / 16));
+            values.set_capacity(bytes.saturating_sub(kept));
         }
     }
 }

@@ -18,7 +18,7 @@ use crate::{Direction, Limit, Result, Rows};
 pub const CREDIT_FOR_A_HIT: usize = 6;
 const CREDIT_FOR_A_LOAD: usize = 256;
 const LOADS_IN_A_BURST: usize = 32;
-/// How far a load reads on each side of its key: when it will evict other leaves, and when it will not.
+/// How far a load reads on each side of its key: while a reader waits, and for the collector.
 const NARROW: Limit = Limit { rows: 96, bytes: 4 << 10 };
 const WIDE: Limit = Limit { rows: 512, bytes: 32 << 10 };
 /// A load passes no longer run of deleted keys, unless its reader has to.
@@ -27,6 +27,8 @@ const SKIPPED_KEYS_MAX: u64 = 1024;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
     Read,
+    /// The commit stream waits for it, so it loads nothing.
+    UrgentRead,
     /// The collector passes over every key, so what it reads must evict nothing.
     Sweep,
 }
@@ -40,17 +42,25 @@ struct Permit {
 impl State {
     /// `None` if there may be no load now.
     fn load_limit(&self, purpose: Purpose) -> Option<Limit> {
-        if self.map.bytes() + 2 * WIDE.bytes < self.capacity_bytes / 16 * 15 {
-            return Some(WIDE);
+        let has_room = self.map.bytes() + 2 * WIDE.bytes < self.capacity_bytes / 16 * 15;
+        let is_paid_for = self.credit >= CREDIT_FOR_A_LOAD && self.capacity_bytes > 0;
+        match purpose {
+            Purpose::Read => (has_room || is_paid_for).then_some(NARROW),
+            Purpose::UrgentRead => None,
+            Purpose::Sweep => has_room.then_some(WIDE),
         }
-        let is_paid_for = purpose == Purpose::Read && self.credit >= CREDIT_FOR_A_LOAD;
-        (is_paid_for && self.capacity_bytes > 0).then_some(NARROW)
     }
 }
 
 impl Resident {
     /// Shows `take` each key's entry, with its place among `keys`.
-    pub fn get(&self, db: &DB, keys: &[Vec<u8>], mut take: impl FnMut(usize, Entry)) -> Result<()> {
+    pub fn get(
+        &self,
+        db: &DB,
+        keys: &[Vec<u8>],
+        purpose: Purpose,
+        mut take: impl FnMut(usize, Entry),
+    ) -> Result<()> {
         let (mut cursor, mut missed) = (Cursor::default(), Vec::new());
         let mut take = |place, stored: Option<&[u8]>| -> Result<()> {
             stored.map(Entry::decode).transpose()?.inspect(|entry| take(place, *entry));
@@ -58,10 +68,9 @@ impl Resident {
         };
         for (place, key) in keys.iter().enumerate() {
             let mut leaf = self.0.lock().map.find(key, Direction::Forward, &mut cursor.hint);
-            if leaf.is_none() && self.0.lock().load_limit(Purpose::Read).is_some() {
+            if leaf.is_none() && self.0.lock().load_limit(purpose).is_some() {
                 let end = [key, &[0][..]].concat();
-                leaf =
-                    self.fetch(db, key..&end, Direction::Forward, Purpose::Read, &mut cursor)?.ok();
+                leaf = self.fetch(db, key..&end, Direction::Forward, purpose, &mut cursor)?.ok();
             }
             match leaf {
                 Some(leaf) => take(place, leaf.get(key))?,
