@@ -13,7 +13,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{FutureExt, Stream, channel::mpsc};
+use futures::{FutureExt, Stream, channel::mpsc, future::BoxFuture};
 use ledgerline_protocol::{
     Address, ClusterId, FoundingId, ProtocolRange, codec,
     messages::{self, Request},
@@ -67,6 +67,8 @@ struct Dialer {
 struct Loopback {
     address: Address,
     sockets: Mutex<mpsc::Sender<Box<dyn Socket>>>,
+    /// Holds at most one for each [`Rpc`], since a peer has one connection at a time.
+    callers: mpsc::UnboundedSender<BoxFuture<'static, ()>>,
 }
 
 impl Rpc {
@@ -75,15 +77,21 @@ impl Rpc {
     }
 
     /// For a node, whose calls to its own `address` need no kernel. It must serve the sockets that
-    /// come out of the stream.
+    /// come out of the first stream, and run the tasks of the second, which are their calling ends,
+    /// beside its roles. A call between two roles then ends within one turn of the event loop.
     pub fn with_loopback(
         runtime: Runtime,
         cluster: ClusterId,
         address: Address,
-    ) -> (Self, impl Stream<Item = Box<dyn Socket>> + Unpin) {
+    ) -> (
+        Self,
+        impl Stream<Item = Box<dyn Socket>> + Unpin,
+        impl Stream<Item = BoxFuture<'static, ()>>,
+    ) {
+        let (callers, tasks) = mpsc::unbounded();
         let (sender, sockets) = mpsc::channel(LOOPBACK_BACKLOG);
-        let loopback = Some(Loopback { address, sockets: Mutex::new(sender) });
-        (Self::with(runtime, cluster, loopback), sockets)
+        let loopback = Some(Loopback { address, sockets: Mutex::new(sender), callers });
+        (Self::with(runtime, cluster, loopback), sockets, tasks)
     }
 
     fn with(runtime: Runtime, cluster: ClusterId, loopback: Option<Loopback>) -> Self {
@@ -331,7 +339,7 @@ impl Peer {
         connection.name_founding(cluster_identity);
         connection.name_version(cluster_identity, *protocols);
         drop(current);
-        self.0.route.dialer.runtime.spawn(connection.clone().run(self.0.route.clone()));
+        self.0.route.dialer.spawn(self.address(), connection.clone().run(self.0.route.clone()));
         (connection, id)
     }
 }
@@ -359,8 +367,19 @@ impl Arrival {
 }
 
 impl Dialer {
+    fn spawn(&self, address: &Address, connection: impl Future<Output = ()> + Send + 'static) {
+        match self
+            .loopback
+            .as_ref()
+            .filter(|own| own.address == *address && !own.callers.is_closed())
+        {
+            Some(own) => _ = own.callers.unbounded_send(connection.boxed()),
+            None => self.runtime.spawn(connection),
+        }
+    }
+
     async fn dial(&self, address: &Address) -> io::Result<Box<dyn Socket>> {
-        if let Some(Loopback { address: own, sockets }) = &self.loopback
+        if let Some(Loopback { address: own, sockets, .. }) = &self.loopback
             && own == address
         {
             let (ours, theirs) = tokio::io::duplex(LOOPBACK_BYTES);

@@ -31,7 +31,8 @@ impl Callee {
         handle: impl FnMut(Incoming) + 'static,
     ) -> Peer {
         let (this, address) = (self.clone(), Address::new("node:1"));
-        let (rpc, mut sockets) = Rpc::with_loopback(self.runtime.clone(), CLUSTER, address.clone());
+        let (rpc, mut sockets, _) =
+            Rpc::with_loopback(self.runtime.clone(), CLUSTER, address.clone());
         self.tasks.spawn(async move {
             let accepted = Accepted { socket: sockets.next().await.unwrap(), trust, client };
             let identity = ClusterIdentity::new(CLUSTER);

@@ -1,81 +1,132 @@
 //! Tasks that share one thread, and so may share `Rc` and `RefCell`, and that end with their owner.
+//!
+//! A scope runs its tasks in the order in which they were woken, and keeps the thread while they wake
+//! one another. Connections are written only after such a turn. So when a commit passes through
+//! several roles of one node, all that they send to a peer leaves in one write. `FuturesUnordered`
+//! cannot give that: it ends its turn whenever the tasks of an inner scope wake each other.
 
 use std::{
-    cell::{Cell, RefCell},
+    cell::RefCell,
+    collections::VecDeque,
+    convert::Infallible,
     ops::Deref,
-    pin::Pin,
     rc::{Rc, Weak},
-    task::{Context, Poll, Waker, ready},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::AcqRel, Ordering::Acquire},
+    },
+    task::{Context, Poll, Wake, Waker, ready},
     time::Duration,
 };
 
-use futures::{
-    StreamExt,
-    future::{AbortHandle, Abortable, BoxFuture, LocalBoxFuture, poll_fn},
-    stream::FuturesUnordered,
-};
+use futures::future::{AbortHandle, Abortable, BoxFuture, LocalBoxFuture, poll_fn};
+use parking_lot::Mutex;
+use slab::Slab;
 
-use crate::{Instant, Runtime};
+use crate::Runtime;
 
 /// One event can wake any number of tasks, as a closed connection does those of its requests. After
 /// so many have run, the scope lets the event loop see to its sockets and timers.
 const POLLS_IN_A_ROW_MAX: usize = 512;
 /// Or after this long. The steps of a large commit each wake the next, and would make one long turn.
 const TURN_MAX: Duration = Duration::from_millis(4);
+/// Or after so many yields. The first may be no more than a task that has sent itself a message.
+const YIELDS_IN_A_TURN_MAX: usize = 2;
 
 /// Starts tasks in one scope. Once the scope has ended, new tasks are dropped unrun.
 #[derive(Clone)]
 pub struct Tasks {
-    inbox: Weak<RefCell<Inbox>>,
+    executor: Weak<Executor>,
     runtime: Runtime,
 }
 
 #[derive(Default)]
-struct Inbox {
-    new: Vec<LocalBoxFuture<'static, ()>>,
-    waker: Option<Waker>,
+struct Executor {
+    /// A task is out of its slot while it runs, so that it can start others.
+    tasks: RefCell<Slab<Option<Task>>>,
+    queue: Arc<Mutex<RunQueue>>,
 }
 
 struct Task {
     future: LocalBoxFuture<'static, ()>,
-    turn: Rc<Turn>,
+    entry: Arc<QueueEntry>,
+    waker: Waker,
 }
 
-/// What is left of a scope's turn on the thread.
-struct Turn {
-    runtime: Runtime,
-    polls_left: Cell<usize>,
-    end: Cell<Instant>,
+#[derive(Default)]
+struct RunQueue {
+    slots: VecDeque<usize>,
+    /// Set only between turns.
+    scope: Option<Waker>,
 }
 
-impl Turn {
-    fn begin(&self) {
-        self.polls_left.set(POLLS_IN_A_ROW_MAX);
-        self.end.set(self.runtime.now() + TURN_MAX);
-    }
-
-    fn is_far_over(&self) -> bool {
-        self.runtime.now() - self.end.get() > 2 * TURN_MAX
-    }
-
-    /// The first is always allowed, so that every turn gets somewhere.
-    fn allows_poll(&self) -> bool {
-        let left = self.polls_left.get();
-        self.polls_left.set(left.saturating_sub(1));
-        left == POLLS_IN_A_ROW_MAX || left > 0 && self.runtime.now() < self.end.get()
-    }
+struct QueueEntry {
+    slot: usize,
+    is_queued: AtomicBool,
+    queue: Arc<Mutex<RunQueue>>,
 }
 
-impl Future for Task {
-    type Output = ();
+impl Wake for QueueEntry {
+    fn wake(self: Arc<Self>) {
+        self.wake_by_ref();
+    }
 
-    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
-        if !self.turn.allows_poll() {
-            // `FuturesUnordered` returns when its futures yield.
-            cx.waker().wake_by_ref();
-            return Poll::Pending;
+    fn wake_by_ref(self: &Arc<Self>) {
+        if !self.is_queued.swap(true, AcqRel) {
+            let mut queue = self.queue.lock();
+            queue.slots.push_back(self.slot);
+            let scope = queue.scope.take();
+            drop(queue);
+            scope.into_iter().for_each(Waker::wake);
         }
-        self.future.as_mut().poll(cx)
+    }
+}
+
+impl Executor {
+    fn spawn(&self, future: LocalBoxFuture<'static, ()>) {
+        let mut tasks = self.tasks.borrow_mut();
+        let (slot, queue) = (tasks.vacant_key(), self.queue.clone());
+        let entry = Arc::new(QueueEntry { slot, is_queued: false.into(), queue });
+        entry.wake_by_ref();
+        tasks.insert(Some(Task { future, waker: entry.clone().into(), entry }));
+    }
+
+    /// Runs woken tasks, and returns for how long. `scope` is woken once there are more.
+    fn take_turn(&self, runtime: &Runtime, scope: &Waker) -> Duration {
+        let (began, mut length) = (runtime.now(), Duration::ZERO);
+        let (mut polls, mut yields) = (0, 0);
+        loop {
+            let mut queue = self.queue.lock();
+            let Some(&slot) = queue.slots.front() else {
+                queue.scope = Some(scope.clone());
+                return length;
+            };
+            if polls == POLLS_IN_A_ROW_MAX || yields == YIELDS_IN_A_TURN_MAX || length >= TURN_MAX {
+                drop(queue);
+                scope.wake_by_ref();
+                return length;
+            }
+            queue.slots.pop_front();
+            drop(queue);
+            yields += usize::from(self.poll_task(slot));
+            (polls, length) = (polls + 1, runtime.now() - began);
+        }
+    }
+
+    /// Returns whether the task has yielded, by waking itself.
+    fn poll_task(&self, slot: usize) -> bool {
+        // A task that woke itself in its last poll has left its slot in the queue.
+        let task = self.tasks.borrow_mut().get_mut(slot).and_then(Option::take);
+        let Some(mut task) = task else { return false };
+        task.entry.is_queued.swap(false, AcqRel);
+        if task.future.as_mut().poll(&mut Context::from_waker(&task.waker)).is_ready() {
+            task.entry.is_queued.swap(true, AcqRel);
+            self.tasks.borrow_mut().remove(slot);
+            return false;
+        }
+        let has_yielded = task.entry.is_queued.load(Acquire);
+        self.tasks.borrow_mut()[slot] = Some(task);
+        has_yielded
     }
 }
 
@@ -87,12 +138,7 @@ impl Tasks {
     }
 
     pub fn spawn(&self, task: impl Future<Output = ()> + 'static) {
-        let Some(inbox) = self.inbox.upgrade() else { return };
-        let mut inbox = inbox.borrow_mut();
-        inbox.new.push(Box::pin(task));
-        if let Some(waker) = inbox.waker.take() {
-            waker.wake();
-        }
+        self.executor.upgrade().inspect(|executor| executor.spawn(Box::pin(task)));
     }
 
     /// A scope inside this one.
@@ -103,35 +149,21 @@ impl Tasks {
         Scope { tasks, abort }
     }
 
-    fn new(runtime: Runtime) -> (Self, impl Future<Output = std::convert::Infallible>) {
-        let inbox = Rc::new(RefCell::new(Inbox::default()));
-        let tasks = Self { inbox: Rc::downgrade(&inbox), runtime: runtime.clone() };
-        let turn = Rc::new(Turn { runtime, polls_left: Cell::default(), end: Cell::default() });
-        let mut running = FuturesUnordered::new();
+    fn new(runtime: Runtime) -> (Self, impl Future<Output = Infallible>) {
+        let executor = Rc::new(Executor::default());
+        let tasks = Self { executor: Rc::downgrade(&executor), runtime: runtime.clone() };
         let mut rest = None::<BoxFuture<()>>;
         let drive = poll_fn(move |cx| {
             if let Some(sleep) = &mut rest {
                 ready!(sleep.as_mut().poll(cx));
                 rest = None;
             }
-            turn.begin();
-            loop {
-                let task = |future| Task { future, turn: turn.clone() };
-                running.extend(inbox.borrow_mut().new.drain(..).map(task));
-                if let Poll::Ready(Some(())) = running.poll_next_unpin(cx) {
-                    continue;
-                }
-                let mut inbox = inbox.borrow_mut();
-                if inbox.new.is_empty() {
-                    inbox.waker = Some(cx.waker().clone());
-                    // After a mere yield this scope would go first again, perhaps with another long step.
-                    if turn.is_far_over() {
-                        rest = Some(turn.runtime.sleep(Duration::ZERO));
-                        cx.waker().wake_by_ref();
-                    }
-                    return Poll::Pending;
-                }
+            // After a mere yield this scope would go first again, perhaps with another long step.
+            if executor.take_turn(&runtime, cx.waker()) > 3 * TURN_MAX {
+                rest = Some(runtime.sleep(Duration::ZERO));
+                cx.waker().wake_by_ref();
             }
+            Poll::Pending
         });
         (tasks, drive)
     }
@@ -155,5 +187,54 @@ impl Deref for Scope {
 impl Drop for Scope {
     fn drop(&mut self) {
         self.abort.abort();
+    }
+}
+
+#[cfg(all(test, feature = "real"))]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+    use crate::{Signal, real, yield_now};
+
+    /// What the tasks that `start` spawns have counted to after one turn.
+    fn count_after_a_turn<T>(start: impl FnOnce(&Tasks, Signal<usize>) -> T) -> usize {
+        let tokio = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let _inside = tokio.enter();
+        let ((tasks, drive), count) = (Tasks::new(real::runtime(None)), Signal::new(0));
+        let _kept = start(&tasks, count.clone());
+        drive.now_or_never();
+        count.get()
+    }
+
+    #[test]
+    fn a_task_that_keeps_yielding_ends_the_turn() {
+        let count = count_after_a_turn(|tasks, count| {
+            tasks.spawn(async move {
+                loop {
+                    count.update(|count| *count += 1);
+                    yield_now().await;
+                }
+            })
+        });
+        assert!((1..=YIELDS_IN_A_TURN_MAX).contains(&count));
+    }
+
+    #[test]
+    fn tasks_that_keep_waking_each_other_end_the_turn() {
+        let count = count_after_a_turn(|tasks, count| {
+            let scope = tasks.scope();
+            for (parity, tasks) in [tasks, &scope].into_iter().enumerate() {
+                let count = count.clone();
+                tasks.spawn(async move {
+                    loop {
+                        count.wait_until(|count| count % 2 == parity).await;
+                        count.update(|count| *count += 1);
+                    }
+                });
+            }
+            scope
+        });
+        assert!(count <= POLLS_IN_A_ROW_MAX);
     }
 }

@@ -88,7 +88,8 @@ pub async fn run(
         pairing.save(&runtime, &*disk, log_disk).await.map_err(LogFolderError::Disk)?;
     }
     let disks = Vec::from_iter(log_disk.iter().chain([&disk]).cloned());
-    let (rpc, mut loopback) = Rpc::with_loopback(runtime.clone(), cluster.id, address.clone());
+    let (rpc, mut loopback, own_callers) =
+        Rpc::with_loopback(runtime.clone(), cluster.id, address.clone());
     identity.founding.inspect(|&founding| rpc.cluster_identity().join(founding));
     let has_lost_identity = file.is_empty();
     let process = Process { address, machine, boot: BootId::new(identity.node, runtime.random()) };
@@ -99,6 +100,8 @@ pub async fn run(
     identity.stopped_by.iter().for_each(|founding| host.rpc.cluster_identity().hear_of(founding));
 
     Tasks::run(&host.runtime.clone(), async |tasks| {
+        let spawner = tasks.clone();
+        tasks.spawn(own_callers.map(move |caller| spawner.spawn(caller)).collect());
         let coordinator =
             Coordinator::start(host.clone(), tasks.clone(), &*disk, has_lost_identity).await?;
         let database = Database::attach(host.rpc.clone(), host.view.clone());
