@@ -52,6 +52,8 @@ pub trait Environment: Send + Sync + 'static {
     fn offload(&self, task: BoxFuture<'static, ()>) {
         self.spawn(task);
     }
+    /// Whether other threads should read and write the sockets, if the process has any for that.
+    fn use_socket_threads(&self, _are_wanted: bool) {}
     fn random(&self) -> u64;
     fn connect(&self, address: &Address) -> BoxFuture<'static, std::io::Result<Box<dyn Socket>>>;
     /// Waits until the name in `address` has been looked up once, and says whether it was found.
@@ -132,6 +134,11 @@ impl Runtime {
         let (task, output) = work.remote_handle();
         self.0.offload(Box::pin(task));
         output
+    }
+
+    /// See [`Environment::use_socket_threads`]. They relieve the event loop, and cost CPU in all.
+    pub fn use_socket_threads(&self, are_wanted: bool) {
+        self.0.use_socket_threads(are_wanted);
     }
 
     pub fn random(&self) -> u64 {

@@ -1,8 +1,8 @@
 //! The one batching rule: a round begins at once, unless the last began less than an interval ago.
 //!
 //! A round of read versions or of commits costs the same messages however many it serves, so under
-//! load rounds must be spaced out. The interval is fixed, and a round never waits for the one
-//! before it to end. Intervals that grew when rounds were slow made them slower still.
+//! load rounds must be spaced out. A round never waits for the one before it to end. An interval
+//! may follow the use of CPU, but never the time that rounds take, which it would only lengthen.
 
 use std::time::Duration;
 
@@ -21,6 +21,11 @@ pub struct Pacer {
 impl Pacer {
     pub fn new(runtime: &Runtime, interval: Duration) -> Self {
         Self { runtime: runtime.clone(), interval, due: Instant::default() }
+    }
+
+    /// It counts from the next round on.
+    pub fn set_interval(&mut self, interval: Duration) {
+        self.interval = interval;
     }
 
     /// Waits until the next round may begin.

@@ -200,6 +200,8 @@ pub struct Directives {
     pub admission: Admission,
     /// The least that any node of the pipeline has reported. Zero if that is not known.
     pub payload_room_bytes: usize,
+    /// How busy the cluster is, which sets the length of rounds.
+    pub load_percent: u8,
 }
 
 /// How much proxies may let in. System transactions always pass.

@@ -14,7 +14,6 @@ use std::{
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     io,
     net::{IpAddr, SocketAddr},
-    os::fd::AsFd,
     sync::Arc,
     thread::{self, JoinHandle},
     time::Duration,
@@ -25,13 +24,15 @@ use ledgerline_protocol::Trust;
 use rustix::process::{Resource, getrlimit};
 use tokio::{
     net::{TcpSocket, TcpStream},
+    runtime::Handle,
     sync::{Mutex, mpsc},
     task::AbortHandle,
 };
-use tokio_rustls::server::TlsStream;
+use tokio_rustls::TlsStream;
 
 use super::{
-    limited::Limited,
+    socket_threads::{SocketThreads, manage},
+    stream::{Movable, Stream},
     tcp::exchange_openings,
     tls::{Tls, public_key},
 };
@@ -54,12 +55,13 @@ pub struct TcpListener {
     admitted: mpsc::Receiver<(Admitted, IpAddr)>,
     /// The handshake thread, which ends once `admitted` is closed.
     thread: Option<JoinHandle<()>>,
+    socket_threads: Option<Arc<SocketThreads>>,
 }
 
 /// A connection after its handshake, still bound to the handshakes' event loop.
 enum Admitted {
     Plain(TcpStream),
-    Tls(Box<TlsStream<Limited>>, Trust),
+    Tls(Box<TlsStream<Stream>>, Trust),
 }
 
 struct Unidentified {
@@ -100,7 +102,13 @@ impl TcpListener {
                 tracing::error!(%error, "cannot accept connections");
             }
         })?;
-        Ok(Self { address, admitted, thread: Some(thread) })
+        Ok(Self { address, admitted, thread: Some(thread), socket_threads: None })
+    }
+
+    /// Lets `threads` take over the connections that it accepts.
+    pub fn sharing(mut self, threads: Arc<SocketThreads>) -> Self {
+        self.socket_threads = Some(threads);
+        self
     }
 
     pub fn local_address(&self) -> io::Result<SocketAddr> {
@@ -112,21 +120,21 @@ impl Listener for TcpListener {
     fn accept(&mut self) -> BoxFuture<'_, io::Result<Accepted>> {
         Box::pin(async {
             let ended = || io::Error::other("the thread for handshakes has ended");
-            Ok(match self.admitted.recv().await.ok_or_else(ended)? {
-                (Admitted::Plain(stream), host) => {
-                    let socket = Box::new(on_this_event_loop(&stream)?);
-                    Accepted { socket, trust: Trust::Node, client: identify(&[], host) }
+            let (admitted, host) = self.admitted.recv().await.ok_or_else(ended)?;
+            let (mut socket, trust, client): (Box<dyn Movable>, _, _) = match admitted {
+                Admitted::Plain(stream) => {
+                    (Box::new(Stream::new(stream)), Trust::Node, identify(&[], host))
                 }
-                (Admitted::Tls(mut socket, trust), host) => {
-                    let (Limited { stream, .. }, tls) = socket.get_mut();
-                    *stream = on_this_event_loop(stream)?;
-                    let client = match (trust, tls.peer_certificates()) {
+                Admitted::Tls(socket, trust) => {
+                    let client = match (trust, socket.get_ref().1.peer_certificates()) {
                         (Trust::Node, _) | (_, None | Some([])) => ClientId::NODES,
                         (_, Some([certificate, ..])) => identify(&public_key(certificate)?, host),
                     };
-                    Accepted { socket, trust, client }
+                    (socket, trust, client)
                 }
-            })
+            };
+            socket.move_to(&Handle::current());
+            Ok(Accepted { socket: manage(self.socket_threads.as_ref(), socket), trust, client })
         })
     }
 }
@@ -141,10 +149,6 @@ impl Drop for TcpListener {
 
 fn identify(public_key: &[u8], host: IpAddr) -> ClientId {
     ClientId(BuildHasherDefault::<DefaultHasher>::new().hash_one((public_key, host)))
-}
-
-fn on_this_event_loop(stream: &TcpStream) -> io::Result<TcpStream> {
-    TcpStream::from_std(stream.as_fd().try_clone_to_owned()?.into())
 }
 
 async fn admit(

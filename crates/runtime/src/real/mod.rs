@@ -3,15 +3,20 @@
 
 mod alarm;
 mod folder;
-mod limited;
 mod listener;
 mod names;
 mod packets;
+mod socket_threads;
+mod stream;
 mod tcp;
 mod tls;
 mod verifier;
 
-use std::{io, sync::OnceLock, time::Duration};
+use std::{
+    io,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 pub use folder::Folder;
 use futures::future::BoxFuture;
@@ -24,6 +29,7 @@ use rustix::{
     thread::{CpuSet, sched_getaffinity},
     time::{ClockId, clock_gettime},
 };
+pub use socket_threads::SocketThreads;
 pub use tcp::connect;
 pub use tls::{CERTIFICATE_FILE, CERTIFICATE_VARIABLE, Tls, certificate_name, read_secret};
 use tokio::runtime::Handle;
@@ -38,21 +44,17 @@ use crate::{Environment, Instant, Runtime, Socket, Usage};
 ///
 /// Outside a tokio runtime.
 pub fn runtime(tls: Option<Tls>) -> Runtime {
-    Runtime::new(Real::new(tls, Handle::current()))
+    Runtime::new(Real::new(tls, None))
 }
 
-/// As [`runtime`], with a thread for [`Runtime::offload`] that lasts as long as the process.
-pub fn node_runtime(tls: Option<Tls>) -> io::Result<Runtime> {
-    let second = tokio::runtime::Builder::new_current_thread().build()?;
-    let real = Real::new(tls, second.handle().clone());
-    let run = move || second.block_on(std::future::pending::<()>());
-    std::thread::Builder::new().name("offload".into()).spawn(run)?;
-    Ok(Runtime::new(real))
+/// As [`runtime`], with threads that take over sockets and large writes.
+pub fn node_runtime(tls: Option<Tls>, threads: Arc<SocketThreads>) -> Runtime {
+    Runtime::new(Real::new(tls, Some(threads)))
 }
 
 struct Real {
     tokio: Handle,
-    offload: Handle,
+    threads: Option<Arc<SocketThreads>>,
     start: std::time::Instant,
     tls: Option<Tls>,
     alarms: Alarms,
@@ -61,10 +63,10 @@ struct Real {
 }
 
 impl Real {
-    fn new(tls: Option<Tls>, offload: Handle) -> Self {
+    fn new(tls: Option<Tls>, threads: Option<Arc<SocketThreads>>) -> Self {
         Self {
             tokio: Handle::current(),
-            offload,
+            threads,
             start: std::time::Instant::now(),
             tls,
             alarms: Alarms::default(),
@@ -107,7 +109,11 @@ impl Environment for Real {
     }
 
     fn offload(&self, task: BoxFuture<'static, ()>) {
-        self.offload.spawn(task);
+        self.threads.as_ref().map_or(&self.tokio, |it| it.for_large_write()).spawn(task);
+    }
+
+    fn use_socket_threads(&self, are_wanted: bool) {
+        self.threads.iter().for_each(|threads| threads.set_in_use(are_wanted));
     }
 
     fn random(&self) -> u64 {
@@ -116,8 +122,9 @@ impl Environment for Real {
 
     fn connect(&self, address: &Address) -> BoxFuture<'static, io::Result<Box<dyn Socket>>> {
         let (address, tls, dialled) = (address.clone(), self.tls.clone(), self.dialled.clone());
+        let threads = self.threads.clone();
         self.on_tokio(async move {
-            let connected = tcp::dial(&address, tls.as_ref()).await?;
+            let connected = tcp::dial(&address, tls.as_ref(), threads.as_ref()).await?;
             Ok(dialled.list(address, connected))
         })
     }

@@ -6,6 +6,7 @@ use std::{
     io,
     net::SocketAddr,
     os::fd::{AsRawFd, RawFd},
+    sync::Arc,
     time::Duration,
 };
 
@@ -19,6 +20,8 @@ use tokio::{
 
 use super::{
     names::NAMES,
+    socket_threads::{SocketThreads, manage},
+    stream::Stream,
     tls::{Tls, refused},
 };
 use crate::Socket;
@@ -29,7 +32,7 @@ const NEXT_ADDRESS_AFTER: Duration = Duration::from_millis(100);
 
 /// Connects to a node. A failed handshake is [`io::ErrorKind::PermissionDenied`].
 pub async fn connect(address: &Address, tls: Option<&Tls>) -> io::Result<Box<dyn Socket>> {
-    Ok(dial(address, tls).await?.socket)
+    Ok(dial(address, tls, None).await?.socket)
 }
 
 pub(super) struct Connected {
@@ -45,7 +48,11 @@ pub(super) async fn is_listening(address: &Address) -> bool {
     async { connect_to_any(NAMES.look_up(address).addresses().await?).await }.await.is_ok()
 }
 
-pub(super) async fn dial(address: &Address, tls: Option<&Tls>) -> io::Result<Connected> {
+pub(super) async fn dial(
+    address: &Address,
+    tls: Option<&Tls>,
+    threads: Option<&Arc<SocketThreads>>,
+) -> io::Result<Connected> {
     let mut look_up = NAMES.look_up(address);
     let (mut stream, dialled) = connect_to_any(look_up.addresses().await?).await?;
     // Dialling a closed port on this machine can, rarely, connect a socket to itself.
@@ -56,8 +63,9 @@ pub(super) async fn dial(address: &Address, tls: Option<&Tls>) -> io::Result<Con
     let descriptor = stream.as_raw_fd();
     let socket = match tls {
         Some(tls) => tls.connect(stream).await?,
-        None => Box::new(stream),
+        None => Box::new(Stream::new(stream)),
     };
+    let socket = manage(threads, socket);
     Ok(Connected { socket, descriptor, has_moved: Box::pin(look_up.has_left(dialled)) })
 }
 

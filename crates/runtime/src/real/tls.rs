@@ -24,10 +24,12 @@ use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
 };
-use tokio_rustls::{TlsAcceptor, TlsConnector, server::TlsStream};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use super::{limited::Limited, verifier::NoIntermediates};
-use crate::Socket;
+use super::{
+    stream::{Movable, Stream},
+    verifier::NoIntermediates,
+};
 
 /// The environment variable that names a process's certificate file.
 pub const CERTIFICATE_VARIABLE: &str = "LEDGERLINE_CERTIFICATE";
@@ -176,22 +178,21 @@ impl Tls {
         self.current.lock().clone()
     }
 
-    pub(super) async fn connect(&self, stream: TcpStream) -> io::Result<Box<dyn Socket>> {
+    pub(super) async fn connect(&self, stream: TcpStream) -> io::Result<Box<dyn Movable>> {
         self.refresh().await;
-        let connecting = self.current().connector.connect(server_name(Trust::Node), stream);
+        let connecting =
+            self.current().connector.connect(server_name(Trust::Node), Stream::new(stream));
         let mut stream = connecting.await.map_err(explain)?;
         match stream.read_u8().await.map_err(explain)? {
-            WELCOME => Ok(Box::new(stream)),
+            WELCOME => Ok(Box::new(TlsStream::from(stream))),
             _ => Err(refused("it does not speak Ledgerline's protocol")),
         }
     }
 
-    pub(super) async fn accept(
-        &self,
-        stream: TcpStream,
-    ) -> io::Result<(TlsStream<Limited>, Trust)> {
+    pub(super) async fn accept(&self, stream: TcpStream) -> io::Result<(TlsStream<Stream>, Trust)> {
         self.refresh().await;
-        let stream = Limited { stream, bytes_left: Some(HANDSHAKE_BYTES_MAX) };
+        let mut stream = Stream::new(stream);
+        stream.bytes_left = Some(HANDSHAKE_BYTES_MAX);
         let mut stream = self.current().acceptor.accept(stream).await.map_err(explain)?;
         stream.get_mut().0.bytes_left = None;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
@@ -199,7 +200,7 @@ impl Tls {
         let trust = trust.ok_or_else(|| refused("its certificate is of no known kind"))?;
         stream.write_u8(WELCOME).await?;
         stream.flush().await?;
-        Ok((stream, trust))
+        Ok((stream.into(), trust))
     }
 }
 

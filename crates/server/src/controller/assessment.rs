@@ -13,6 +13,7 @@ use ledgerline_protocol::{
 
 use super::{
     roster::{Health, Member, Roster},
+    shape,
     state::Controller,
 };
 use crate::health::{
@@ -68,6 +69,7 @@ impl Controller {
             let room = |it: &Process| Some(roster.get(&it.address)?.report.payload_room_bytes);
             let least = cluster_state.pipeline().map(room).min().flatten();
             self.assessment.borrow_mut().payload_room_bytes = least.unwrap_or(0);
+            self.assessment.borrow_mut().load_percent = shape::load_percent(roster, cluster_state);
             has_news
         });
         if has_news {

@@ -139,6 +139,7 @@ impl Controller {
             trim: self.trim.get(),
             admission: self.throttle.borrow().admission.clone(),
             payload_room_bytes: assessment.payload_room_bytes,
+            load_percent: assessment.load_percent,
         }
     }
 

@@ -16,6 +16,7 @@ use ledgerline_protocol::{
 };
 
 use super::roster::{Member, Roster};
+use crate::pacing::rounds::{self, NodeLoad};
 
 /// A role's nodes are overworked or underworked beyond these shares of their time.
 pub const LOAD_HIGH: f32 = 0.85;
@@ -100,6 +101,16 @@ impl Shape {
         let count = |wanted: usize| wanted.min(fit).max(1);
         Self { proxies: count(self.proxies), resolvers: count(self.resolvers), ..self }
     }
+}
+
+/// See [`rounds::load_percent`].
+pub fn load_percent(roster: &Roster, cluster_state: &ClusterState) -> u8 {
+    let pipeline = BTreeSet::from_iter(cluster_state.pipeline());
+    rounds::load_percent(&Vec::from_iter(roster.up().map(|member| NodeLoad {
+        busy: member.recent_load,
+        is_in_pipeline: pipeline.contains(member.process()),
+        cores: member.report.cores,
+    })))
 }
 
 /// How many of the nodes count, given the cores that they share.

@@ -82,6 +82,7 @@ pub struct Assessment {
     /// As in the directives.
     pub core_wait: Duration,
     pub payload_room_bytes: usize,
+    pub load_percent: u8,
     pub suspects: Vec<Process>,
 }
 
@@ -138,6 +139,7 @@ impl Controller {
                 present_timeout: directives.failure_timeout,
                 core_wait: directives.core_wait,
                 payload_room_bytes: directives.payload_room_bytes,
+                load_percent: directives.load_percent,
                 suspects: Vec::new(),
             }),
             distribution: RefCell::default(),

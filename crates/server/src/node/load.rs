@@ -5,6 +5,38 @@ use std::time::Duration;
 use ledgerline_runtime::{Instant, Runtime};
 
 const LOAD_INTERVAL: Duration = Duration::from_millis(200);
+/// Socket threads take over above the first of these loads, until it is below the second. They take a
+/// fifth of the event loop's work and cost up to a core, so they are only for a loop that is nearly full.
+const SOCKET_THREADS_FROM: f32 = 0.85;
+const SOCKET_THREADS_UNTIL: f32 = 0.6;
+
+/// Has socket threads relieve the event loop whenever it is busy, until this is dropped.
+pub(super) async fn relieve_when_busy(runtime: Runtime) {
+    let (mut load, mut relief) = (Load::new(&runtime), None);
+    loop {
+        runtime.tick(LOAD_INTERVAL).await;
+        match load.busy_share(&runtime) {
+            SOCKET_THREADS_FROM.. if relief.is_none() => relief = Some(Relief::begin(&runtime)),
+            ..SOCKET_THREADS_UNTIL => relief = None,
+            _ => {}
+        }
+    }
+}
+
+struct Relief<'a>(&'a Runtime);
+
+impl<'a> Relief<'a> {
+    fn begin(runtime: &'a Runtime) -> Self {
+        runtime.use_socket_threads(true);
+        Self(runtime)
+    }
+}
+
+impl Drop for Relief<'_> {
+    fn drop(&mut self) {
+        self.0.use_socket_threads(false);
+    }
+}
 
 /// Measures how busy the event loop is, one interval at a time.
 pub(super) struct Load {

@@ -179,6 +179,7 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
         trim: BatchNumber(0),
         admission: Admission::default(),
         payload_room_bytes: 0,
+        load_percent: 0,
     };
     Host {
         runtime: rpc.runtime().clone(),

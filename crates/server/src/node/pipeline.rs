@@ -6,6 +6,7 @@ use std::{rc::Rc, time::Duration};
 use ledgerline_protocol::{Generation, GenerationId};
 use ledgerline_runtime::{Scope, Signal, Tasks, yield_now};
 
+use super::load;
 use crate::{host::Host, proxy::Proxy, resolver::Resolver, sequencer::Sequencer};
 
 /// How long a request waits for this node to hear of the generation that it names.
@@ -63,6 +64,10 @@ impl Pipelines {
         let (host, own) = (&self.host, &self.host.info.process);
         let scope = self.tasks.scope();
         let slot = generation.resolvers.iter().position(|slot| slot.process == *own);
+        // Other roles get more cores from more nodes, without the cost of handing bytes over.
+        if generation.sequencer == *own || generation.proxies.contains(own) {
+            scope.spawn(load::relieve_when_busy(host.runtime.clone()));
+        }
         Pipeline {
             generation: Some(generation.id()),
             sequencer: (generation.sequencer == *own)

@@ -15,3 +15,4 @@ pub mod feed_debts;
 pub mod heavy_hitter;
 pub mod queueing_delay;
 pub mod rate_limiter;
+pub mod rounds;

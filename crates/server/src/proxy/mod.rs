@@ -27,7 +27,7 @@ use ledgerline_protocol::{
     messages::proxy::{Abort, CommitOutcome, Refusal},
 };
 use ledgerline_rpc::Peer;
-use ledgerline_runtime::{Pacer, Signal, Tasks, race};
+use ledgerline_runtime::{Pacer, Signal, Tasks, race, seldom};
 use tokio::sync::{Mutex, Semaphore};
 
 use self::{
@@ -38,13 +38,10 @@ pub use self::{
     transaction::validate,
 };
 use crate::{
-    health::Complainer, host::Host, link_speed::LinkTest, payload_room::PARTS_OF_A_PROXY_MAX,
+    health::Complainer, host::Host, link_speed::LinkTest, pacing::rounds,
+    payload_room::PARTS_OF_A_PROXY_MAX,
 };
 
-/// A proxy's rounds are this far apart, and further for every proxy that there is, since each round
-/// costs the one sequencer some messages.
-const INTERVAL: Duration = Duration::from_micros(750);
-const INTERVAL_FOR_EACH_PROXY: Duration = Duration::from_micros(250);
 const CONGESTED_CONFIRMATION: Duration = Duration::from_millis(10);
 
 pub struct Proxy {
@@ -126,9 +123,9 @@ impl Proxy {
 
     async fn run(self: Rc<Self>) {
         let work =
-            async { match race(self.begin_rounds(), self.drive_admission_queues()).await {} };
+            async { match race(self.begin_rounds(), seldom(self.drive_admission_queues())).await {} };
         let failed = self.failed.wait_until(|failed| *failed);
-        race(race(self.host.superseded(self.id()), failed), work).await;
+        race(seldom(race(self.host.superseded(self.id()), failed)), work).await;
         self.failed.set(true);
         self.clear_admission_queues();
         for reader in self.readers.update(|readers| std::mem::take(&mut readers.waiting)) {
@@ -143,11 +140,12 @@ impl Proxy {
     /// the sequencer and the logs.
     async fn begin_rounds(self: &Rc<Self>) -> Infallible {
         let full_bytes = self.host.settings.batch_bytes.min(self.partitions.payload_bytes_max());
-        let interval = INTERVAL + INTERVAL_FOR_EACH_PROXY * self.generation.proxies.len() as u32;
-        let mut pacer = Pacer::new(&self.host.runtime, interval);
+        let mut pacer = Pacer::new(&self.host.runtime, Duration::ZERO);
         loop {
             let commits = self.queue.wait_until(|queue| queue.can_send(full_bytes));
             race(self.readers.wait_until(Readers::can_begin_round), commits).await;
+            let load_percent = self.host.directives.read(|directives| directives.load_percent);
+            pacer.set_interval(rounds::of_proxy(self.generation.proxies.len(), load_percent));
             pacer.wait_unless(self.queue.wait_until(|queue| queue.must_send(full_bytes))).await;
             self.rounds.update(|rounds| rounds + 1);
             if self.readers.read(Readers::can_begin_round) {

@@ -43,12 +43,9 @@ use crate::{
     health::{Complainer, Laggards},
     history,
     host::Host,
+    pacing::rounds,
 };
 
-/// Rounds are this far apart, and further for every team that there is, since each round costs every
-/// storage server a message from each team.
-const INTERVAL: Duration = Duration::from_micros(500);
-const INTERVAL_FOR_EACH_TEAM: Duration = Duration::from_micros(500);
 /// An idle cluster still commits, to keep versions moving and to notice faults.
 const IDLE_INTERVAL: Duration = Duration::from_millis(250);
 /// An empty batch takes a block of each log. While the logs save their last room, such batches follow
@@ -210,8 +207,7 @@ impl Sequencer {
     /// A *round* is one batch for each team, empty or not, so that no team's number is skipped.
     async fn begin_rounds(self: Rc<Self>) {
         let runtime = &self.host.runtime;
-        let mut pacer =
-            Pacer::new(runtime, INTERVAL + INTERVAL_FOR_EACH_TEAM * self.teams.len() as u32);
+        let mut pacer = Pacer::new(runtime, Duration::ZERO);
         let mut clock = VersionClock {
             last: self.logs.opening,
             read: runtime.now(),
@@ -230,6 +226,8 @@ impl Sequencer {
             {
                 continue;
             }
+            let load_percent = self.host.directives.read(|directives| directives.load_percent);
+            pacer.set_interval(rounds::of_sequencer(self.teams.len(), load_percent));
             pacer.wait_unless(self.pending.wait_until(Pending::is_urgent)).await;
             let rounds_max =
                 if provoke("sequencer: held a round back") { 1 } else { ROUNDS_IN_FLIGHT_MAX };

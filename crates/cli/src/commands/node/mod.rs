@@ -9,6 +9,7 @@ mod stalls;
 use std::{
     env,
     net::{SocketAddr, ToSocketAddrs},
+    num::NonZeroUsize,
     os::unix::process::CommandExt,
     path::PathBuf,
     process::Command,
@@ -27,7 +28,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_rpc::{Rpc, RpcError};
 use ledgerline_runtime::Disk;
-use ledgerline_runtime::real::{self, TcpListener, Tls};
+use ledgerline_runtime::real::{self, SocketThreads, TcpListener, Tls};
 use ledgerline_server::memory::{Share, roles_bytes};
 use ledgerline_server::{Exit, Hardware, NodeHandle, NodeOptions, Settings};
 use time::OffsetDateTime;
@@ -78,6 +79,9 @@ pub struct Node {
     #[arg(long, env = "LEDGERLINE_MEMORY", value_name = "SIZE", default_value = "2GiB")]
     #[arg(value_parser = units::size)]
     memory: ByteSize,
+    /// The most cores to use for the node's roles and sockets [default: all that the process may use]
+    #[arg(long, env = "LEDGERLINE_THREADS", value_name = "N")]
+    threads: Option<NonZeroUsize>,
     /// Listen beyond loopback without TLS. Whoever reaches the port can then do anything
     #[arg(long)]
     insecure: bool,
@@ -175,7 +179,9 @@ impl Node {
         let listen = self.listen_address(tls.is_some()).await?;
         let disk = resources::lock_folder(&self.data_dir, "--data-dir").await?;
         let log_disk = self.lock_log_folder().await?;
-        let runtime = real::node_runtime(tls.clone())?;
+        let cores = self.threads.or_else(|| std::thread::available_parallelism().ok());
+        let socket_threads = SocketThreads::new(cores.map_or(1, NonZeroUsize::get));
+        let runtime = real::node_runtime(tls.clone(), socket_threads.clone());
         let is_folder_new = disk.list().await?.iter().all(|name| name == resources::TLS_MARK_FILE);
         let machine =
             self.machine.clone().map_or_else(|| machine::default_name(is_folder_new), Ok)?;
@@ -199,7 +205,7 @@ impl Node {
         }
         let hardware = Hardware {
             runtime,
-            listener: Box::new(listener),
+            listener: Box::new(listener.sharing(socket_threads)),
             disk,
             log_disk,
             stores: Rc::new(stores),

@@ -1,0 +1,77 @@
+//! How far apart the rounds of proxies and of the sequencer are.
+//!
+//! A round wakes every log and every storage server, however few commits it has. So rounds are short
+//! while there is CPU to spare, and lengthen as it runs out. The controller says how busy the cluster is.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use ledgerline_protocol::status::Cores;
+
+/// The shortest interval, with one proxy and one team.
+const INTERVAL_MIN: Duration = Duration::from_micros(500);
+/// Each proxy's round costs the one sequencer some messages.
+const FOR_EACH_FURTHER_PROXY: Duration = Duration::from_micros(125);
+/// Each team sends every storage server a message in every round.
+const FOR_EACH_FURTHER_TEAM: Duration = Duration::from_micros(250);
+/// Between these loads, an interval grows by its own length and by [`GROWTH`].
+const LOAD_PERCENT_LOW: u8 = 50;
+const LOAD_PERCENT_HIGH: u8 = 100;
+const GROWTH: Duration = Duration::from_micros(500);
+/// Disks, engines and sockets take about this much CPU with each second of an event loop's.
+const CPU_FOR_EACH_BUSY_SECOND: f32 = 1.3;
+
+pub fn of_proxy(proxies: usize, load_percent: u8) -> Duration {
+    interval(FOR_EACH_FURTHER_PROXY * (proxies as u32 - 1), load_percent)
+}
+
+pub fn of_sequencer(teams: usize, load_percent: u8) -> Duration {
+    interval(FOR_EACH_FURTHER_TEAM * (teams as u32 - 1), load_percent)
+}
+
+fn interval(for_size: Duration, load_percent: u8) -> Duration {
+    let (shortest, span) = (INTERVAL_MIN + for_size, LOAD_PERCENT_HIGH - LOAD_PERCENT_LOW);
+    let excess = load_percent.saturating_sub(LOAD_PERCENT_LOW).min(span);
+    shortest + (shortest + GROWTH) * excess.into() / span.into()
+}
+
+/// How busy one node's event loop is, from 0 to 1.
+pub struct NodeLoad {
+    pub busy: f32,
+    pub is_in_pipeline: bool,
+    pub cores: Option<Cores>,
+}
+
+/// The load of whatever runs out first: a thread of the pipeline, the average node's thread, or the
+/// cores that nodes share. It moves in steps, since every change wakes tasks on all nodes.
+pub fn load_percent(nodes: &[NodeLoad]) -> u8 {
+    let total: f32 = nodes.iter().map(|node| node.busy).sum();
+    let cores = nodes.iter().map(|node| node.cores.map(|cores| (cores.id, cores.count)));
+    let cores = cores.collect::<Option<BTreeMap<_, _>>>().map(|it| it.values().sum::<u32>());
+    let of_cores = cores.map(|cores| CPU_FOR_EACH_BUSY_SECOND * total / cores.max(1) as f32);
+    let pipeline = nodes.iter().filter(|node| node.is_in_pipeline).map(|node| node.busy);
+    let load = pipeline.chain(of_cores).fold(total / nodes.len().max(1) as f32, f32::max);
+    (load.min(1.0) * 20.0).round() as u8 * 5
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Of ten nodes, of which one is in the pipeline.
+    fn interval_micros(pipeline: f32, others: f32, cores: u32) -> u128 {
+        let nodes = Vec::from_iter((0..10).map(|node| NodeLoad {
+            busy: if node == 0 { pipeline } else { others },
+            is_in_pipeline: node == 0,
+            cores: Some(Cores { id: 0, count: cores }),
+        }));
+        of_sequencer(1, load_percent(&nodes)).as_micros()
+    }
+
+    #[test]
+    fn rounds_lengthen_whichever_cpu_runs_out() {
+        assert_eq!(interval_micros(0.3, 0.3, 16), 500);
+        assert_eq!(interval_micros(0.75, 0.3, 16), 1000);
+        assert_eq!(interval_micros(0.3, 1.0, 64), 1400);
+        assert_eq!(interval_micros(0.3, 0.3, 3), 1500);
+    }
+}
