@@ -122,8 +122,9 @@ impl Proxy {
     }
 
     async fn run(self: Rc<Self>) {
-        let work =
-            async { match race(self.begin_rounds(), seldom(self.drive_admission_queues())).await {} };
+        let work = async {
+            match race(self.begin_rounds(), seldom(self.drive_admission_queues())).await {}
+        };
         let failed = self.failed.wait_until(|failed| *failed);
         race(seldom(race(self.host.superseded(self.id()), failed)), work).await;
         self.failed.set(true);
