@@ -52,7 +52,8 @@ A lifted lock stays for a minute, to refuse the versions at which the keys were 
 | a snapshot, MB/s | 241 | 345 | 443 | 740 |
 | a restore, from start to end, MB/s | 119 | 111 | 122 | 119 |
 
-**The target of 1.7 times for each doubling is missed, and so is a restore at 350 MB/s.** The restore is also below the 165 to 225 MB/s that [the first design](backup.md#measured) measured, with more data and 16 nodes. The two were not run side by side, so a slowdown is not ruled out.
+**The target of 1.7 times for each doubling is missed, and so is a restore at 350 MB/s.** **A small restore has become slower.** In turns on one backup of 700 MB, on that machine at a load of 80, 7f152596 took 7.2, 8.9 and 6.7 s, and b72628bb took 11.3, 10.9 and 11.0 s.
+The cause was not found, and storage changed between those builds too. The suspects here are that workers share event loops with storage and logs, and that eleven of them keep 352 transactions in flight where the command kept 64.
 One worker is enough to saturate this cluster: `status` named the pipeline's one node and the spreading of shards as its limits, and storage's loops were nearly full too. What limits the log and the snapshot was not found.
 The backup's cost and lag at the main job's top rate, and a restore to a real disk, were not measured.
 
