@@ -4,13 +4,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::path::Path;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::join_all;
 use ledgerline_engine::Direction::{Forward, Reverse};
-use ledgerline_engine::{Cached, Engine, KEY_END, Limit, RocksEngine, Rows, SimpleBatch};
+use ledgerline_engine::{
+    Cached, Engine, KEY_END, Limit, NativeEngine, RocksEngine, Rows, SimpleBatch,
+};
 use rand::{Rng, SeedableRng, random, random_range, rngs::StdRng};
 
 const ROWS: u32 = 4000;
@@ -55,7 +58,7 @@ fn check_row(models: &[Model], key: &[u8], found: Option<&[u8]>) {
 }
 
 /// Each row must be as one of `models` has it.
-async fn check_a_read(engine: &RocksEngine, models: &[Model]) {
+async fn check_a_read(engine: &impl Engine, models: &[Model]) {
     let keys = Vec::from_iter((0..random_range(1..12)).map(|_| key(random_range(0..ROWS))));
     for key in &keys {
         let mut value = Vec::new();
@@ -92,10 +95,9 @@ async fn check_a_read(engine: &RocksEngine, models: &[Model]) {
     }
 }
 
-async fn run(seed: u64) {
+async fn run<E: Engine>(new: fn(&Path) -> E, seed: u64) {
     let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let (engine, rng) =
-        (RocksEngine::new(folder.path(), 1 << 20), &mut StdRng::seed_from_u64(seed));
+    let (engine, rng) = (new(folder.path()), &mut StdRng::seed_from_u64(seed));
     engine.open().await.unwrap();
     // The rows after each write, and how many writes are durable.
     let (mut models, mut durable) = (vec![Model::new()], 0);
@@ -129,9 +131,18 @@ async fn run(seed: u64) {
     assert_eq!(first.filter(|path| path.exists()).count(), 0, "nothing was collected");
 }
 
-#[test]
-fn every_read_agrees_with_a_model() {
+fn run_seeds<E: Engine>(new: fn(&Path) -> E) {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap();
     let seeds = std::env::var("STRESS_SEEDS").map_or(2, |seeds| seeds.parse().unwrap());
-    (0..seeds).for_each(|seed| runtime.block_on(run(seed)));
+    (0..seeds).for_each(|seed| runtime.block_on(run(new, seed)));
+}
+
+#[test]
+fn every_read_agrees_with_a_model() {
+    run_seeds(|folder| RocksEngine::new(folder, 1 << 20));
+}
+
+#[test]
+fn every_read_of_the_native_engine_agrees_with_a_model() {
+    run_seeds(|folder| NativeEngine::new(folder, 128 << 10, 0));
 }
