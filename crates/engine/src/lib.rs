@@ -41,6 +41,10 @@ pub use rows::{Rows, SimpleBatch};
 /// All keys given to an engine are below this one, and all ranges end at or before it.
 pub const KEY_END: &[u8] = b"\xff\xff\xff";
 
+/// Each store of the native engine has this file, and RocksDB's engine refuses a store that has it.
+const NATIVE_ROOT_FILE: &str = "CHECKPOINT";
+const NATIVE_LAYOUT: u8 = 3;
+
 /// Sorted by what the owner should do next.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum EngineError {

@@ -17,10 +17,10 @@ use crate::files::{Access, Folder};
 use crate::values::FileNumber;
 use crate::{EngineError, Result};
 
-pub const NAME: &str = "CHECKPOINT";
+pub const NAME: &str = crate::NATIVE_ROOT_FILE;
 const DRAFT_NAME: &str = "CHECKPOINT.new";
 /// Layouts 1 and 2 were RocksDB's.
-const LAYOUT: u8 = 3;
+const LAYOUT: u8 = crate::NATIVE_LAYOUT;
 
 #[derive(Serialize, Deserialize)]
 pub struct Checkpoint {

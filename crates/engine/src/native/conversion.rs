@@ -13,7 +13,7 @@ use super::usage::FileUsage;
 use super::writer::Writer;
 use crate::files::Folder;
 use crate::rocks::export::{self, Export};
-use crate::{KEY_END, Result};
+use crate::{EngineError, KEY_END, Result};
 
 pub fn is_due(folder: &dyn Folder) -> io::Result<bool> {
     let names = folder.list()?;
@@ -22,7 +22,6 @@ pub fn is_due(folder: &dyn Folder) -> io::Result<bool> {
 }
 
 pub fn convert(path: &Path, setting: Setting) -> Result<()> {
-    let step_bytes = setting.budget.step_bytes();
     let old = Export::open(path, setting.budget.memory_bytes / 8)?;
     let mut writer =
         Writer::at(Checkpoint { metadata: old.metadata()?, ..Checkpoint::blank() }, setting)?;
@@ -30,6 +29,19 @@ pub fn convert(path: &Path, setting: Setting) -> Result<()> {
     writer.files.extend(
         lengths.map(|(number, bytes)| (number, FileUsage { bytes, ..FileUsage::default() })),
     );
+    let first_new = writer.next_file;
+    let outcome = copy(&old, &mut writer);
+    // Half an index is of no use, and others share the disk.
+    if outcome == Err(EngineError::DiskFull) && is_due(&*writer.setting.folder)? {
+        for (&number, _) in writer.files.range(first_new..) {
+            writer.index.records.files.remove(number)?;
+        }
+    }
+    outcome
+}
+
+fn copy(old: &Export, writer: &mut Writer) -> Result<()> {
+    let step_bytes = writer.budget().step_bytes();
     let (mut rows, mut previous, mut decoded) = (Vec::new(), Vec::new(), Decoded::default());
     let mut add = |rows: &[u8]| {
         writer.apply(0, &[], &Vec::from_iter(decoded.rows(rows, &[]..KEY_END)), |_| true);

@@ -32,6 +32,8 @@ pub struct Journal {
     folder: Arc<dyn Folder>,
     /// The length of each segment, by its first record.
     segments: BTreeMap<Sequence, u64>,
+    /// What replaying each segment takes in memory beyond its length. The journal's bound counts both.
+    overheads: BTreeMap<Sequence, u64>,
     /// The last segment, if it takes more records.
     open: Option<Arc<dyn File>>,
     last: Sequence,
@@ -43,8 +45,17 @@ pub struct Journal {
 
 impl Journal {
     pub fn new(folder: Arc<dyn Folder>) -> Self {
-        let segments = BTreeMap::new();
-        Self { folder, segments, open: None, last: 0, synced: 0, marked: 0, doubtful_offset: None }
+        let (segments, overheads) = Default::default();
+        Self {
+            folder,
+            segments,
+            overheads,
+            open: None,
+            last: 0,
+            synced: 0,
+            marked: 0,
+            doubtful_offset: None,
+        }
     }
 
     pub fn last(&self) -> Sequence {
@@ -52,14 +63,20 @@ impl Journal {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.segments.values().sum()
+        self.segments.values().chain(self.overheads.values()).sum()
+    }
+
+    /// Counts the overhead of the record that was just appended.
+    pub fn charge(&mut self, overhead_bytes: u64) {
+        let (first, _) = self.segments.last_key_value().expect("it has the record");
+        *self.overheads.entry(*first).or_default() += overhead_bytes;
     }
 
     /// The first record that stays if old segments are dropped until `bytes_max` are left.
     pub fn first_within(&self, bytes_max: u64) -> Sequence {
         let mut total = 0;
-        let kept = self.segments.iter().rev().take_while(|(_, bytes)| {
-            total += **bytes;
+        let kept = self.segments.iter().rev().take_while(|(first, bytes)| {
+            total += **bytes + self.overheads.get(first).unwrap_or(&0);
             total <= bytes_max
         });
         kept.last().map_or(self.last + 1, |(first, _)| *first)
@@ -73,12 +90,13 @@ impl Journal {
     }
 
     /// Applies the records from `first` on, which must reach `durable` at least. It changes no file.
+    /// `apply` returns the overhead of each.
     pub fn replay(
         &mut self,
         first: Sequence,
         durable: Sequence,
         diagnose: &Diagnose,
-        mut apply: impl FnMut(Sequence, &[u8]),
+        mut apply: impl FnMut(Sequence, &[u8]) -> u64,
     ) -> Result<()> {
         for name in self.folder.list()? {
             if let Some(Ok(first)) = name.strip_suffix(SUFFIX).map(str::parse) {
@@ -107,7 +125,8 @@ impl Journal {
                     self.doubtful_offset.get_or_insert(offset);
                 }
                 if sequence > self.last {
-                    apply(sequence, &record[HEADER_BYTES..]);
+                    *self.overheads.entry(start).or_default() +=
+                        apply(sequence, &record[HEADER_BYTES..]);
                     self.last = sequence;
                 }
                 offset += length;
@@ -203,6 +222,7 @@ impl Journal {
         for (first, _) in Vec::from_iter(self.segments_before(needed)) {
             self.folder.remove(&segment_name(first))?;
             self.segments.remove(&first);
+            self.overheads.remove(&first);
             self.open.take_if(|_| self.segments.is_empty());
         }
         Ok(())

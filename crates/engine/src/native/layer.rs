@@ -13,7 +13,7 @@ use crate::Direction;
 const LEAF_BYTES_MAX: usize = 2048;
 /// A leaf's place in the list, and its reference counts.
 const LEAF_OVERHEAD_BYTES: usize = 64;
-const CLEAR_OVERHEAD_BYTES: usize = 80;
+pub const CLEAR_OVERHEAD_BYTES: usize = 80;
 
 thread_local! {
     static SCRATCH: Cell<Decoded> = Cell::default();

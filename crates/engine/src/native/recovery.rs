@@ -53,6 +53,7 @@ impl Writer {
             }
             let rows = Vec::from_iter(decoded.rows(rows, &[]..KEY_END));
             writer.apply(sequence, &change.clears, &rows, |place| replay_from[place] <= sequence);
+            change.overhead_bytes()
         })?;
         (writer.journal, writer.has_checkpoint) = (journal, true);
         writer.settle()?;

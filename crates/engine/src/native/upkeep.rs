@@ -127,19 +127,22 @@ impl Writer {
         Ok(is_due)
     }
 
-    /// Rewrites partitions whose runs are mostly garbage, without waiting for more writes to them.
+    /// Rewrites partitions whose runs are mostly garbage, without waiting for more writes to them. On a full disk,
+    /// where no more writes come, a little garbage is enough.
     fn drop_cleared_rows(&mut self, free_bytes: u64) -> Result<bool> {
         let is_short = self.is_short_of_room(free_bytes);
-        let slack = if is_short { 0 } else { self.budget().partition_bytes() as u64 / 4 };
-        let places = self.ranked(|it, _| {
+        let slack = self.budget().partition_bytes() as u64 / 4;
+        let places = self.ranked(|it, unflushed| {
             let (layer_bytes, clears) = (it.layer.bytes() as u64, it.layer.clears());
             let left_bytes = if it.is_resident {
-                (it.run_bytes() > 2 * layer_bytes + slack).then_some(layer_bytes)?
+                let tolerated = if is_short { layer_bytes / 16 } else { layer_bytes + slack };
+                (it.run_bytes() > layer_bytes + tolerated).then_some(layer_bytes)?
             } else if clears.first() == Some(&it.range) {
                 layer_bytes
             } else {
-                let has_deletes =
-                    !clears.is_empty() || it.runs.iter().any(|run| run.deleted_rows > 0);
+                let has_deletes = unflushed.has_tombstones
+                    || !clears.is_empty()
+                    || it.runs.iter().any(|run| run.deleted_rows > 0);
                 (is_short && has_deletes).then(|| it.run_bytes() + layer_bytes)?
             };
             (2 * left_bytes <= free_bytes).then_some(left_bytes)

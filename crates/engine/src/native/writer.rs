@@ -10,7 +10,7 @@ use super::budget::Budget;
 use super::checkpoint::{Checkpoint, StoredPartition};
 use super::index::Index;
 use super::journal::{Journal, Sequence};
-use super::layer::{Edit, overlap};
+use super::layer::{CLEAR_OVERHEAD_BYTES, Edit, overlap};
 use super::leaf::{self, Entry, Row, Tombstones};
 use super::partition::Partition;
 use super::store::{Condition, Setting};
@@ -41,12 +41,21 @@ pub struct Change<'a> {
     pub clears: Vec<(&'a [u8], &'a [u8])>,
 }
 
+impl Change<'_> {
+    /// The memory that its replay takes beyond its own length. Replay keeps each clear, since no partition is loaded.
+    pub fn overhead_bytes(&self) -> u64 {
+        (self.clears.len() * CLEAR_OVERHEAD_BYTES) as u64
+    }
+}
+
 /// How a partition differs from its runs.
 #[derive(Default)]
 pub struct Unflushed {
     /// The first record of the journal that has changed it.
     pub since: Option<Sequence>,
     pub tally: Tally,
+    /// Whether it was given tombstones while it was paged out.
+    pub has_tombstones: bool,
 }
 
 pub struct Writer {
@@ -133,6 +142,7 @@ impl Writer {
                 .for_each(|row| leaf::push(record, std::mem::replace(&mut previous, row.0), *row));
         });
         self.stop_unless(appended)?;
+        self.journal.charge(change.overhead_bytes());
         self.apply(self.journal.last(), &change.clears, rows, |_| true);
         Ok(())
     }
@@ -195,6 +205,9 @@ impl Writer {
                 (edit, None)
             }
         };
+        self.unflushed[place].has_tombstones |= !partition.is_resident
+            && hidden.is_none()
+            && rows.iter().any(|row| row.1 == Entry::Deleted);
         drop(partition);
         if edit.is_empty() && hidden.is_none() {
             return;

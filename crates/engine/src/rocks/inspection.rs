@@ -36,8 +36,11 @@ const DURABLE: &str = "DURABLE";
 /// A folder in the store that holds, for a moment, the index as it would be with an earlier MANIFEST.
 const TRIAL: &str = "trial";
 
-/// Whether there is no store in `folder` yet, or only the beginnings of one.
+/// Whether there is no store in `folder` yet, or only the beginnings of one. It refuses the native engine's.
 pub(super) fn is_blank(folder: &Path) -> Result<bool> {
+    if folder.join(crate::NATIVE_ROOT_FILE).try_exists()? {
+        return Err(EngineError::UnknownLayout { found: crate::NATIVE_LAYOUT, known: LAYOUT });
+    }
     let has_current = folder.join(CURRENT).try_exists()?;
     // A power cut can keep the first `CURRENT` and lose the MANIFEST that it names.
     if has_current && (folder.join(DURABLE).try_exists()? || !manifests(folder)?.is_empty()) {
