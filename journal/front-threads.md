@@ -46,6 +46,11 @@ All together against 9b073c5a, three alternating runs each. This build still mod
 That is no gain above 2,000, and the reason for the thresholds as they stand, which have not been timed.
 Nor has a gain from socket threads been shown. They are meant for TLS and for many connections, and our one comparison, over 600 connections, was on a machine too busy to tell.
 
+## A bug that a reader found
+
+A socket thread closed a failed socket at once, while `packets.rs` still listed its descriptor. A new connection to the same address could get that number, and the node then panicked when both had ended.
+The socket now closes with its pipe, which the model check asserts.
+
 ## Leads
 
 - **Parting the front did not help on shared cores.** At 38,000 a second, one front had a p99 of 136 ms on 10 cores. Once parted, most steps had 600 to 1,700 ms, on about 12. We have not found why.

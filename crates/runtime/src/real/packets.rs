@@ -75,7 +75,9 @@ impl Drop for Listed {
     fn drop(&mut self) {
         let mut dialled = self.dialled.0.lock();
         let open = dialled.get_mut(&self.address).expect("it is listed while it is open");
-        open.retain(|&descriptor| descriptor != self.descriptor);
+        // A failed move between threads closes a socket early, so its number may be listed twice.
+        let place = open.iter().position(|&descriptor| descriptor == self.descriptor);
+        open.swap_remove(place.expect("it is listed until it is dropped"));
         if open.is_empty() {
             dialled.remove(&self.address);
         }

@@ -42,8 +42,8 @@ pub struct Pipe<S> {
 struct State<S> {
     inbound: Chunks,
     outbound: Chunks,
-    /// Set once the socket is closed.
-    failure: Option<io::ErrorKind>,
+    /// A socket that has failed stays open as long as the pipe, since its owner may use its descriptor.
+    failure: Option<(io::ErrorKind, S)>,
     reader: Option<Waker>,
     writer: Option<Waker>,
     pump: Option<Waker>,
@@ -206,7 +206,7 @@ impl<S> State<S> {
         if self.returned.is_some() {
             cx.waker().wake_by_ref();
         }
-        self.failure.map_or(Poll::Pending, |kind| Poll::Ready(Err(kind.into())))
+        self.failure.as_ref().map_or(Poll::Pending, |&(kind, _)| Poll::Ready(Err(kind.into())))
     }
 }
 
@@ -233,7 +233,7 @@ impl<S: Socket> Pipe<S> {
         let mut state = self.lock();
         match outcome {
             Ok(()) => state.returned = Some(socket),
-            Err(error) => state.failure = Some(error.kind()),
+            Err(error) => state.failure = Some((error.kind(), socket)),
         }
         let waiting = [state.reader.take(), state.writer.take()];
         drop(state);
@@ -321,8 +321,10 @@ mod tests {
             let pump = thread::spawn(move || block_on(pumped.pump(socket)));
             node(&pipe);
             pump.join().unwrap();
-            drop(pipe);
             let mut received = Vec::new();
+            let end = peer.read_to_end(&mut received).now_or_never();
+            assert!(!is_closed || end.is_none(), "a socket was closed before its owner let go");
+            drop(pipe);
             peer.read_to_end(&mut received).now_or_never().expect("it is closed").unwrap();
             assert_eq!(received, sent);
             assert_eq!(shared_bytes.load(Relaxed), 0);
