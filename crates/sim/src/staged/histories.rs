@@ -22,7 +22,7 @@ use ledgerline_protocol::{
         control::{Configure, Identify},
         log::{ChunkedCommit, Subscribe},
         sequencer::GetWatermark,
-        storage::{Fetch, Get},
+        storage::{Fetch, Get, Holding, Holdings},
     },
     status::NodeClass,
 };
@@ -1140,20 +1140,33 @@ async fn leave_a_copy_ahead(
     let controller = database.view().get().unwrap().controller.clone();
     sources.sort_by_key(|it| Some(&it.nodes[0].address) != controller.as_ref());
     let ahead = sources.pop().unwrap();
-    sources.iter().for_each(|it| it.nodes[0].drive.borrow().corrupt_engine(Fault::FailingReads));
+    // The shard map stays readable, since a blank store takes its position once it has read its assignment.
+    let unreadable = || Fault::UnreadableRange(b"k".into()..b"l".into());
+    sources.iter().for_each(|it| it.nodes[0].drive.borrow().corrupt_engine(unreadable()));
     cluster.cut_power(&ahead);
     ahead.nodes[0].drive.borrow().corrupt_engine(Fault::CorruptMetadata);
     cluster.restore_power(&ahead);
     cluster.sleep(3 * SECOND / 2).await;
+    let position_with_copy = async || {
+        let report = database.rpc().call(&ahead.nodes[0].address, &Holdings::ALL).await.unwrap();
+        match report.holding(&KeyRange::single(b"k")) {
+            Holding::Whole { is_sound: true, durable } => Some(durable.version),
+            _ => None,
+        }
+    };
 
+    let kept = present(database).await;
     let disks = Vec::from_iter(machines.iter().map(|machine| image(machine)));
     if let Some(version) = leap {
         database.advance_version_past(version).await.unwrap();
     }
     set(database, "dropped").await;
     cluster.sleep(SECOND / 10).await;
+    assert_eq!(position_with_copy().await, None, "the copy was made too soon");
     sources.iter().for_each(|it| it.nodes[0].drive.borrow().set_trouble(None));
     cluster.sleep(SECOND).await;
+    let position = position_with_copy().await.expect("the copy is durable");
+    assert!(position <= kept, "the store's own position is ahead too");
     machines.iter().for_each(|machine| cluster.cut_power(machine));
     let others = || machines.iter().zip(&disks).filter(|(it, _)| it.id != ahead.id);
     others().for_each(|(machine, disk)| put_in(machine, disk));
