@@ -120,6 +120,9 @@ impl Writer {
                 Some(appender) => appender,
                 None => appender.insert(self.take_appender(Stream::Runs)?),
             };
+            if self.index.partitions.read().iter().any(|it| !it.is_resident) {
+                appender.keep_cached();
+            }
             let mut run = Run::write(&part.layer, tombstones, appender)?;
             if kept > 0 {
                 let before = merged.iter().map(|run| run.deleted_rows).sum();

@@ -103,6 +103,35 @@ impl Index {
         })
     }
 
+    /// A scan that takes no value from the cache, and reads the runs under its rows too.
+    pub fn scan_stored(&self, Scan(range, direction, limit): &Scan) -> Attempt<Rows> {
+        let (mut rows, mut reads, mut outcome) = (Rows::default(), Reads::default(), Ok(()));
+        self.scan(&range.start..&range.end, *direction, Reach::Bulk, |key, entry| match entry {
+            Entry::Deleted => unreachable!("a scan meets no tombstone"),
+            Entry::Inline(value) => rows.push(key, value, *limit),
+            Entry::Pointer(pointer) => {
+                if outcome.is_ok() {
+                    outcome = self.records.want(&mut reads, rows.len(), key, pointer);
+                }
+                rows.push_blank(key, pointer.bytes, *limit)
+            }
+        })?;
+        outcome?;
+        self.records.read(&reads, |slot, value| Scan::fill(&mut rows, slot, value))?;
+        let mut rest = range.clone();
+        match (rows.last_key().filter(|_| rows.is_limited()), direction) {
+            (Some(last), Direction::Forward) => rest.end = [last, &[0]].concat(),
+            (Some(last), Direction::Reverse) => rest.start = last.into(),
+            (None, _) => {}
+        }
+        while !rest.is_empty() {
+            let partition = self.partition_of(&rest.start);
+            partition.check_runs(&rest.start..&rest.end, &self.records)?;
+            rest.start.clone_from(&partition.range.end);
+        }
+        Ok(rows)
+    }
+
     pub fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Cached<bool> {
         let mut exists = false;
         let found = self.get(key, Reach::Cache, |found| {

@@ -108,6 +108,13 @@ impl Partition {
         Ok(ControlFlow::Continue(()))
     }
 
+    /// Reads what the runs have of `range`, only to meet any damage.
+    pub fn check_runs(&self, range: Range<&[u8]>, records: &Records) -> Attempt<()> {
+        self.directories(0, records, Reach::Bulk)?.iter().try_for_each(|record| {
+            records.pages(&Directory::new(record).leaves_in(range.clone()), Reach::Bulk).map(drop)
+        })
+    }
+
     /// Counts a read. Racing readers may lose a count, which is cheaper than an atomic addition.
     #[inline]
     pub fn warm(&self) {

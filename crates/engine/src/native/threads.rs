@@ -17,7 +17,7 @@ use tokio::sync::Semaphore;
 use super::budget::Budget;
 use super::conversion;
 use super::index::{Get, Query, Scan};
-use super::records::{Diagnose, Reach};
+use super::records::{Diagnose, Reach, retry};
 use super::store::{Condition, Setting, Store};
 use crate::custody::folders::{create_store, path_of};
 use crate::files::RealFolder;
@@ -190,6 +190,18 @@ impl Engine for NativeEngine {
 
     fn scan(&self, range: Range<&[u8]>, direction: Direction, limit: Limit) -> Pending<Rows> {
         self.read(&self.readers, Scan(range.start.into()..range.end.into(), direction, limit))
+    }
+
+    fn scan_stored(
+        &self,
+        range: Range<&[u8]>,
+        direction: Direction,
+        limit: Limit,
+    ) -> Pending<Rows> {
+        let (slot, scan) =
+            (self.slot.clone(), Scan(range.start.into()..range.end.into(), direction, limit));
+        self.readers
+            .run(move || slot.blocking(|running| retry(|| running.store.index.scan_stored(&scan))))
     }
 
     fn write(&self, batch: Arc<dyn Batch>, metadata: Vec<u8>) -> Pending<()> {

@@ -37,6 +37,11 @@ impl Appender {
         }
     }
 
+    /// Leaves what it writes from now on in the kernel's cache.
+    pub fn keep_cached(&self) {
+        self.file.set_direct(false);
+    }
+
     pub fn len(&self) -> u64 {
         self.written_bytes + self.buffered_bytes as u64
     }
