@@ -80,17 +80,32 @@ impl Collector {
 
     /// Begins a lap if one is due, and says how much its next step may move.
     fn prepare(&mut self, writer: &mut Writer) -> Result<Option<usize>> {
-        if writer.failure.is_some() || !writer.is_sound() {
+        let may_collect = writer.failure.is_none() && writer.is_sound();
+        if may_collect && let Some(step_bytes) = self.step_within_room(writer)? {
+            return Ok(Some(step_bytes));
+        }
+        // A lap is given up if its victims have died by themselves, or others have taken its room.
+        (writer.setting.claim)(0, 0)?;
+        *self = Self::default();
+        if may_collect {
+            self.victims = writer.choose_victims(writer.setting.folder.free_bytes()?);
+            writer.appenders.retain(|_, appender| !self.victims.contains(&appender.number));
+        }
+        self.step_within_room(writer)
+    }
+
+    fn step_within_room(&self, writer: &mut Writer) -> Result<Option<usize>> {
+        let live_in = |number| writer.files.get(number).map_or(0, |file| file.live_bytes);
+        let (to_move, budget) = (self.victims.iter().map(live_in).sum::<u64>(), writer.budget());
+        if to_move == 0 {
             return Ok(None);
         }
         let free_bytes = writer.setting.folder.free_bytes()?;
-        let live_in = |number| writer.files.get(number).map_or(0, |file| file.live_bytes);
-        // A lap is given up if its victims have died by themselves, or others have taken its room.
-        if !(1..free_bytes / 4 * 3).contains(&self.victims.iter().map(live_in).sum()) {
-            *self = Self { victims: writer.choose_victims(free_bytes), position: Vec::new() };
-            writer.appenders.retain(|_, appender| !self.victims.contains(&appender.number));
+        if !writer.is_short_of_room(free_bytes) {
+            return Ok((to_move < free_bytes / 4 * 3).then_some(budget.step_bytes()));
         }
-        Ok((!self.victims.is_empty()).then(|| writer.budget().step_bytes()))
+        let step_bytes = writer.collector_step_bytes(free_bytes);
+        Ok((writer.setting.claim)(to_move, step_bytes as u64)?.then_some(step_bytes))
     }
 
     fn search(&self, index: &Index, step_bytes: usize) -> std::result::Result<Found, Miss> {
@@ -147,6 +162,13 @@ impl Writer {
         (bytes - live).saturating_sub(bytes_min.max((live as f64 * share) as u64))
     }
 
+    /// On a full disk, steps are small beside its reserve.
+    fn collector_step_bytes(&self, free_bytes: u64) -> usize {
+        let (usual, small) =
+            (self.budget().step_bytes(), self.budget().disk_reserve_bytes as usize / 64);
+        if self.is_short_of_room(free_bytes) { small.clamp(1, usual) } else { usual }
+    }
+
     fn choose_victims(&self, free_bytes: u64) -> BTreeSet<FileNumber> {
         let debt_bytes = match self.is_short_of_room(free_bytes) {
             true => {
@@ -158,8 +180,8 @@ impl Writer {
         // Each step pads what it has copied. A victim must have more garbage than that, or laps would never end.
         let padding = |number, live_bytes: u64| {
             let sector = self.index.records.files.get(number).map_or(0, |it| it.file.alignment());
-            let steps = live_bytes.div_ceil(self.budget().step_bytes() as u64);
-            2 * steps * sector.max(crate::files::BLOCK_BYTES) as u64
+            let steps = live_bytes.div_ceil(self.collector_step_bytes(free_bytes) as u64);
+            steps * sector.max(crate::files::BLOCK_BYTES) as u64
         };
         let mut files = Vec::from_iter(self.files.iter().filter(|&(&number, file)| {
             debt_bytes > 0
@@ -173,7 +195,7 @@ impl Writer {
         for (number, file) in files {
             // Other stores may share the disk, and only the first victim may use its reserve.
             let room = match victims.is_empty() {
-                true => free_bytes / 2,
+                true => free_bytes / 4 * 3,
                 false => {
                     lap_bytes.min(free_bytes.saturating_sub(self.budget().disk_reserve_bytes) / 4)
                 }

@@ -30,6 +30,9 @@ pub struct Setting {
     pub budget: Budget,
     pub condition: Condition,
     pub diagnose: Diagnose,
+    /// Sets aside room for what the collector has left to move, less its next step, and says whether it could.
+    /// Stores that share a full disk would otherwise each take what the others need to finish.
+    pub claim: Box<dyn FnMut(u64, u64) -> Result<bool> + Send>,
     /// Gives a removed file's space back to the disk.
     pub free: Box<dyn Fn(Removed) + Send>,
 }

@@ -22,7 +22,7 @@ use super::store::{Condition, Setting, Store};
 use crate::custody::folders::{create_store, path_of};
 use crate::files::RealFolder;
 use crate::pool::Pool;
-use crate::rocks::{deleter::Deleter, sectors};
+use crate::rocks::{claim::claimant, deleter::Deleter, sectors};
 use crate::values::Reader;
 use crate::{
     Batch, Cached, Custody, Direction, Engine, EngineError, Folders, Limit, Pending, Place, Result,
@@ -275,6 +275,7 @@ impl Slot {
             budget: self.budget(),
             condition: self.condition,
             diagnose,
+            claim: Box::new(claimant(self.path.clone(), self.own_budget.disk_reserve_bytes)),
             free: Box::new(move |removed| deleter.free_value_file(removed)),
         })
     }

@@ -149,6 +149,7 @@ fn open(folder: &Arc<MemoryFolder>, random: &mut Rng) -> Result<(Store, usize)> 
         budget: Budget { memory_bytes: 8 << random.u8(10..18), disk_reserve_bytes },
         condition: Condition::Sound,
         diagnose: Arc::new(|read| read()),
+        claim: Box::new(|_, _| Ok(true)),
         free: Box::new(drop),
     })?;
     Ok((

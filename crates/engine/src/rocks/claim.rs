@@ -87,6 +87,29 @@ impl Claim {
     }
 }
 
+/// For a collector that takes no turns: claims what is left to move, less the next step, and says whether the disk
+/// has the room. With nothing to move, it gives the claim up.
+pub(crate) fn claimant(
+    folder: std::path::PathBuf,
+    reserve: u64,
+) -> impl FnMut(u64, u64) -> Result<bool> {
+    let (mut claim, mut first) = (Claim::default(), None);
+    move |to_move, step| {
+        let measure = || Room::measure(&folder, reserve, 0);
+        let has_room = to_move > 0 && {
+            let first = *first.get_or_insert(measure()?);
+            let measure = |_| measure().map(|room| room.limited_as(first));
+            measure(0)?.with_claim(claim.bytes()).allows(to_move)
+                && claim.cover(&folder, to_move, step, measure)?
+        };
+        if !has_room {
+            claim.release();
+            first = None;
+        }
+        Ok(has_room)
+    }
+}
+
 fn create_without_name(folder: &Path) -> io::Result<File> {
     let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
     rustix::fs::openat(rustix::fs::CWD, folder, flags, Mode::WUSR).map(File::from).or_else(|_| {

@@ -16,7 +16,7 @@
 
 mod appends;
 mod budget;
-mod claim;
+pub(crate) mod claim;
 mod collector;
 mod compactions;
 pub(crate) mod deleter;
