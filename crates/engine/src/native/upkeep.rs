@@ -45,6 +45,12 @@ impl Writer {
         let free_bytes = self.setting.folder.free_bytes()?;
         let has_room = free_bytes > 4 * self.budget().step_bytes() as u64;
         let journal_bytes = self.journal_bytes_max() / JOURNAL_SEGMENTS * (JOURNAL_SEGMENTS - 1);
+        let reserve_bytes = self.budget().disk_reserve_bytes;
+        let journal_bytes = if free_bytes < reserve_bytes {
+            journal_bytes.min(reserve_bytes / 16)
+        } else {
+            journal_bytes
+        };
         let has_worked = self.remove_dead_files(free_bytes)?
             || self.drop_cleared_rows(free_bytes)?
             || (has_room

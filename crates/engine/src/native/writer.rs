@@ -111,6 +111,9 @@ impl Writer {
             outcome => outcome?,
         }
         self.failure.clone().map_or(Ok(()), Err)?;
+        // A file that is too long may not be collectable on a full disk.
+        let room = self.budget().file_bytes(self.live_bytes()).saturating_sub(batch.bytes() as u64);
+        self.appenders.retain(|stream, open| *stream != Stream::NewValues || open.len() <= room);
         for (key, entry) in &mut rows {
             if let Entry::Inline(value) = *entry
                 && value.len() >= SEPARATE_BYTES_MIN
