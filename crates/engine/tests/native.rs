@@ -1,7 +1,6 @@
 //! What `NativeEngine` must do beyond the checks of conformance.
 #![allow(clippy::disallowed_methods, reason = "these run on the real clock")]
 
-#[allow(dead_code, reason = "no power is cut here")]
 mod volume;
 
 use std::fs::{self, File};

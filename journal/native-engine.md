@@ -1,0 +1,62 @@
+# An engine of our own
+
+**As it stands:** `crates/engine/src/native` is a second engine, without RocksDB. It is off by default, and `node --engine native` turns it on and converts the node's store for good.
+In two local pairs of runs it took a third off the CPU of a save. It stays off because it is new, has not been measured on a quiet machine, and has the limits below.
+
+## The problem
+
+RocksDB took 167 of a save's 733 µs, for an index that would fit in memory. A resident copy in front of it spares the reads, but each row is then written twice, and still compacted.
+
+## The design
+
+The keys are cut into partitions of 256 kB to 2 MB. A resident one is a flat list of prefix-compressed leaves. A paged-out one is a layer of changes in memory over at most six runs on disk, merged by size, so a write reads nothing.
+Runs are records of value files, so checksums, batched reads, the cache and the collector serve both. A bounded journal has the changes that no run has, and a checkpoint names the rest. Opening reads no run.
+
+| question | chosen | rejected, by argument alone |
+|---|---|---|
+| torn tail or damage | a second file says how far the journal was synced | a mark in the journal, which the same damage can take |
+| finding a victim's live values | exact counts for each file, and one walk of the index for several victims, in memory where it is resident | lists of keys in value files: converted files have none, and a paged-out index would cost a read for each value |
+| where runs go | shared files | a file for each partition: a sync for each flush, and a descriptor for each megabyte |
+| the simulator | a twin beside the model in a third of the random seeds, on a failing disk of its own, with every answer compared | replacing the model, whose faults are ranges of keys. So the simulator never damages this engine's bytes: the conformance tests do |
+
+## Figures
+
+All are from a shared machine at a load of 70 to 110 on 32 cores, so **only CPU time and storage's own bytes mean anything**. No run held the latency target. The gain was not split among the design's parts.
+
+`real-conditions --nodes 11 --data 2GB --memory-limit 2.5GiB --rate 7000`, with one binary. RocksDB had its resident index. Every answer was right.
+
+| | RocksDB | native | RocksDB, after 25 s | native, after 25 s |
+|---|---|---|---|---|
+| saves a second | 7,084 | 7,015 | 6,998 | 6,204 |
+| µs of server CPU for a save | 416 | **277** | 561 | **348** |
+| bytes that storage writes for each that it is sent | 1.63 | 1.31 | 1.93 | 1.53 |
+| MB/s that storage reads | 51 | 36 | 71 | 55 |
+| files, as a multiple of the data | 1.33 | 1.30 | 1.30 | 1.32 |
+| largest node, MiB of 233 | 210 | 209 | 210 | 209 |
+| requests and kB written for a save, on a disk that others used | 1.28, 40.5 | 1.00, 28.4 | 1.88, 29.1 | 4.48, 31.1 |
+| save p99, ms | 1,084 | 1,951 | 58 | 2,949 |
+
+`cargo bench --bench shapes`, in µs of CPU for a row, as RocksDB / native. One run each.
+
+| | load | overwrite | get | get, skewed | scan ten | scan all | in reverse |
+|---|---|---|---|---|---|---|---|
+| 50 bytes, five times memory | 1.19 / 0.37 | 2.4 / 1.3 | **16 / 26** | 15 / 11 | 4.4 / 2.4 | 0.26 / 0.12 | 0.27 / 0.15 |
+| 50 bytes, in memory | 1.24 / 0.31 | 1.6 / 0.8 | 1.1 / 0.8 | 0.9 / 0.6 | 0.18 / 0.14 | 0.03 / 0.03 | 0.05 / 0.04 |
+| values of 100 kB | 110 / 70 | 165 / 120 | **25 / 35** | **13 / 17** | **39 / 46** | 37 / 35 | 34 / 36 |
+| keys of 2 kB | 10.9 / 6.5 | **15 / 19** | 22 / 16 | 20 / 7 | 15 / 7 | 4.4 / 2.4 | 5.0 / 2.6 |
+
+A queue's row costs 2.6 / 0.6, and a row in a clear of eight 2.5 / 0.2. Overwriting long keys took three to four times RocksDB's wall time in both runs that we made, perhaps because flushes sync while writes wait.
+
+## What failed
+
+- **Runs written by direct I/O** made the first read of each paged-out leaf go to the device. Writing them through the kernel's cache, once anything is paged out, took a random get from 42 to 26 µs.
+- **Three stores on one full disk stayed full after a small clear.** We guessed that each had taken the others' room, and made them claim it first. That was not the cause, so the claims' own effect is unmeasured.
+  A batch could take a value file half beyond its size, and then no store had room to empty one. A file is now closed before such a batch.
+
+## Limits
+
+- A damaged record in the journal, or a damaged checkpoint, makes the whole store unreadable, even in quarantine. RocksDB loses one block of a table.
+- Flushes, loads and checkpoints hold the writer's lock during their I/O, a few megabytes at a time. Reads never wait for them, and the collector copies without it.
+- A resident partition is flushed whole, and the journal has 256 MB at most. So an index of gigabytes in memory is written many times for each byte of changes.
+- Nothing was run at fifty times memory, or near a terabyte. Each write and step of upkeep looks at every partition.
+- A quarantined store of RocksDB's is never converted, and conversion itself needs RocksDB.
