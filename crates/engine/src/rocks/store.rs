@@ -20,6 +20,9 @@ use crate::files::RealFolder;
 use crate::values::ValueFiles;
 use crate::{Batch, EngineError, Result};
 
+/// Values are sure of this part of the cache's memory. A miss in the index costs several times as much.
+const VALUES_DIVISOR: usize = 8;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Condition {
     Sound,
@@ -187,16 +190,16 @@ impl Disk {
     }
 
     /// Divides the cache's memory, with `added_bytes` from the owner. The index and the values
-    /// each have half, and what the other does not use.
+    /// each have their part, and what the other does not use.
     pub fn divide_cache(&self, added_bytes: usize) {
         // In a damaged store, loading a leaf could meet a bad block that the read itself would not.
         if self.condition == Condition::Sound {
             let bytes = self.budget.cache_bytes() + added_bytes;
-            let values = self.values.cache();
-            self.resident.set_capacity(bytes - values.bytes().min(bytes / 2));
+            let (values, for_values) = (self.values.cache(), bytes / VALUES_DIVISOR);
+            self.resident.set_capacity(bytes - values.bytes().min(for_values));
             // The event loop adds values between two divisions, so they gain on the leaves in small steps.
             let leaves = self.resident.bytes();
-            let kept = leaves.min(bytes / 2).max(leaves.saturating_sub(bytes / 16));
+            let kept = leaves.min(bytes - for_values).max(leaves.saturating_sub(bytes / 16));
             values.set_capacity(bytes.saturating_sub(kept));
         }
     }
