@@ -6,6 +6,9 @@
 //! Rounds overlap, so a transaction waits for at most one interval before its request leaves.
 //! They also batch a busy client's other work. Transactions that start together read together, so
 //! they share their wake-ups and system calls, here and on the storage servers.
+//!
+//! A program that runs one transaction at a time has nothing to batch. So no interval follows a
+//! transaction that was the only one in want of a version.
 
 use std::{sync::Arc, time::Duration};
 
@@ -146,17 +149,19 @@ impl ReadVersions {
         let waiting = self.waiting(priority);
         let mut in_flight = FuturesUnordered::new();
         let mut pacer = Pacer::new(self.runtime(), ROUND_INTERVAL);
+        let mut was_alone = false;
         loop {
             let due = async {
                 waiting.wait_until(|waiting| !waiting.is_empty()).await;
                 // Not woken by each arrival: whoever overfills the round waits out one interval.
-                if !waiting.read(Waiting::is_overfull) {
+                if !was_alone && !waiting.read(Waiting::is_overfull) {
                     pacer.wait().await;
                 }
                 self.hold_back(priority).await;
             };
             beside(&mut in_flight, due).await;
             let rounds = waiting.update(Waiting::next_rounds);
+            was_alone = in_flight.is_empty() && matches!(&rounds[..], [it] if it.transactions == 1);
             in_flight.extend(rounds.into_iter().map(|round| self.serve(priority, round)));
             while in_flight.len() >= ROUNDS_IN_FLIGHT_MAX {
                 in_flight.next().await;
