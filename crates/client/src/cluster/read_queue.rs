@@ -1,29 +1,26 @@
-//! The gets and scans that are ready to be sent.
+//! The gets and scans that are ready to be sent, and those that wait for a read version.
 //!
 //! Any thread adds to the queue, and one task empties it. So what it takes to route a read, and to
 //! wait for its reply, stays in the cache of one core.
 
 use std::{
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
-    task::{Context, Waker},
+    task::{Context, Poll, Waker},
 };
 
-use futures::channel::oneshot;
+use futures::{channel::oneshot, future::poll_fn};
 use ledgerline_protocol::{
     ConflictRangesBuilder, Version,
-    early_reads::Probes,
+    early_reads::{Probes, Proof},
     messages::storage::{Get, Scan},
 };
 use parking_lot::Mutex;
 
-use super::{
-    request::{Request, Versioned},
-    waiting::{Answer, Early},
-};
-use crate::{Error, Result};
+use super::request::{Request, Versioned};
+use crate::{Error, Result, error::Rejection};
 
 pub(super) struct Read<R: Request> {
     pub request: R,
@@ -39,16 +36,6 @@ pub(super) struct Reads {
 }
 
 impl Reads {
-    pub fn len(&self) -> usize {
-        self.gets.len() + self.scans.len()
-    }
-
-    /// Moves those that `probes` has room for to `queued`, as early reads for `answer` to prove.
-    pub fn send_early(&mut self, answer: &Arc<Answer>, probes: &mut Probing, queued: &mut Self) {
-        probes.take(&mut self.gets, answer, &mut queued.gets);
-        probes.take(&mut self.scans, answer, &mut queued.scans);
-    }
-
     pub fn fail(self, error: &Error) {
         self.gets.into_iter().for_each(|read| _ = read.reply.send(Err(error.clone())));
         self.scans.into_iter().for_each(|read| _ = read.reply.send(Err(error.clone())));
@@ -133,5 +120,107 @@ impl ReadQueue {
 impl Drop for ReadInFlight<'_> {
     fn drop(&mut self) {
         self.0.fetch_sub(1, Relaxed);
+    }
+}
+
+pub(super) type Outcome = Result<Version, Rejection>;
+
+/// The read version that a group of transactions will get.
+#[derive(Default)]
+pub(crate) struct Answer {
+    /// Set under the lock of `waiters`, and read without.
+    outcome: OnceLock<Outcome>,
+    /// For the probes of the group's round. It is set before the outcome.
+    proof: OnceLock<Proof>,
+    waiters: Mutex<Waiters>,
+}
+
+/// What an early read needs before its rows may be used.
+pub(super) struct Early {
+    pub answer: Arc<Answer>,
+    pub base: Version,
+    /// Among its round's probes.
+    pub place: usize,
+}
+
+impl Early {
+    /// Whether the read version has come, and the rows at the base are the rows at that version.
+    pub fn is_proven(&self) -> bool {
+        let (Some(Ok(version)), Some(proof)) = (self.answer.peek(), self.answer.proof.get()) else {
+            return false;
+        };
+        proof.holds(self.place, self.base, *version)
+    }
+}
+
+#[derive(Default)]
+struct Waiters {
+    tasks: Vec<Waker>,
+    /// They go to the read queue without waking their readers.
+    reads: Reads,
+}
+
+impl Answer {
+    pub(super) fn peek(&self) -> Option<&Outcome> {
+        self.outcome.get()
+    }
+
+    pub(super) async fn wait(&self) -> &Outcome {
+        let mut place = None;
+        poll_fn(|cx| {
+            if let Some(outcome) = self.peek() {
+                return Poll::Ready(outcome);
+            }
+            let tasks = &mut self.waiters.lock().tasks;
+            if let Some(outcome) = self.peek() {
+                return Poll::Ready(outcome);
+            }
+            let place = *place.get_or_insert(tasks.len());
+            match tasks.get_mut(place) {
+                Some(task) => task.clone_from(cx.waker()),
+                None => tasks.push(cx.waker().clone()),
+            }
+            Poll::Pending
+        })
+        .await
+    }
+
+    /// Has `add` put reads among those that will get this version in place of the one that it is
+    /// given. If that is too late, `add` comes back with the outcome.
+    pub(super) fn hold_reads<F: FnOnce(&mut Reads, Version)>(
+        &self,
+        add: F,
+    ) -> Result<(), (Outcome, F)> {
+        let mut waiters = self.waiters.lock();
+        if let Some(outcome) = self.peek() {
+            return Err((outcome.clone(), add));
+        }
+        add(&mut waiters.reads, Version::default());
+        Ok(())
+    }
+
+    pub(super) fn reads_held(&self) -> usize {
+        let Reads { gets, scans } = &self.waiters.lock().reads;
+        gets.len() + scans.len()
+    }
+
+    /// Queues the held reads that `probes` has room for, as early reads.
+    pub(super) fn read_early(self: &Arc<Self>, probes: &mut Probing, queue: &ReadQueue) {
+        let held = &mut self.waiters.lock().reads;
+        queue.add(|queued| {
+            probes.take(&mut held.gets, self, &mut queued.gets);
+            probes.take(&mut held.scans, self, &mut queued.scans);
+        });
+    }
+
+    /// The first outcome stands. Returns the reads that were held.
+    pub(super) fn set(&self, outcome: Outcome, proof: Proof) -> Reads {
+        let mut waiters = self.waiters.lock();
+        _ = self.proof.set(proof);
+        _ = self.outcome.set(outcome);
+        let Waiters { tasks, reads } = std::mem::take(&mut *waiters);
+        drop(waiters);
+        tasks.into_iter().for_each(Waker::wake);
+        reads
     }
 }

@@ -28,9 +28,9 @@ use parking_lot::Mutex;
 use super::{
     early_reads::EarlyReads,
     pipeline::Pipeline,
-    read_queue::ReadQueue,
+    read_queue::{Answer, Outcome, ReadQueue},
     turns::{Turn, TurnWait, await_turn},
-    waiting::{Answer, Outcome, Round, Waiting},
+    waiting::{Round, Waiting},
 };
 use crate::Result;
 

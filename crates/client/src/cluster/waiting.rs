@@ -2,64 +2,21 @@
 //!
 //! Retries have waited once already, and go ahead of first attempts.
 
-use std::{
-    collections::VecDeque,
-    sync::{Arc, OnceLock},
-    task::{Poll, Waker},
-};
+use std::{collections::VecDeque, sync::Arc};
 
-use futures::future::poll_fn;
 use ledgerline_protocol::{
     ConflictRangesBuilder, Version,
     early_reads::{Probes, Proof},
     messages::proxy::{GetReadVersion, Priority},
 };
-use parking_lot::Mutex;
 
-use super::read_queue::{Probing, ReadQueue, Reads};
-use crate::{Error, error::Rejection};
+use super::read_queue::{Answer, Outcome, Probing, ReadQueue};
+use crate::Error;
 
 /// A round's transactions all read at once, and others queue behind them, so rounds of batch
 /// priority are small.
 const BATCH_TRANSACTIONS_MAX: u32 = 8;
 const PROBE_BYTES_USUAL: usize = 96;
-
-pub(super) type Outcome = Result<Version, Rejection>;
-
-/// The read version that a group of transactions will get.
-#[derive(Default)]
-pub(crate) struct Answer {
-    /// Set under the lock of `waiters`, and read without.
-    outcome: OnceLock<Outcome>,
-    /// For the probes of the group's round. It is set before the outcome.
-    proof: OnceLock<Proof>,
-    waiters: Mutex<Waiters>,
-}
-
-/// What an early read needs before its rows may be used.
-pub(super) struct Early {
-    pub answer: Arc<Answer>,
-    pub base: Version,
-    /// Among its round's probes.
-    pub place: usize,
-}
-
-impl Early {
-    /// Whether the read version has come, and the rows at the base are the rows at that version.
-    pub fn is_proven(&self) -> bool {
-        let (Some(Ok(version)), Some(proof)) = (self.answer.peek(), self.answer.proof.get()) else {
-            return false;
-        };
-        proof.holds(self.place, self.base, *version)
-    }
-}
-
-#[derive(Default)]
-struct Waiters {
-    tasks: Vec<Waker>,
-    /// They go to the read queue without waking their readers.
-    reads: Reads,
-}
 
 pub(super) struct Waiting {
     round_transactions_max: u32,
@@ -143,13 +100,13 @@ impl Group {
 impl Drop for Group {
     /// Nobody is left waiting, even by a panic.
     fn drop(&mut self) {
-        self.answer.set(Err(Error::Cancelled.into())).fail(&Error::Cancelled);
+        self.answer.set(Err(Error::Cancelled.into()), Proof::default()).fail(&Error::Cancelled);
     }
 }
 
 impl Round {
     pub fn reads_held(&self) -> usize {
-        self.groups.iter().map(|group| group.answer.waiters.lock().reads.len()).sum()
+        self.groups.iter().map(|group| group.answer.reads_held()).sum()
     }
 
     /// Sends the reads that are held, about `count`, at `base`. Call it once at most.
@@ -157,16 +114,14 @@ impl Round {
         let ranges = ConflictRangesBuilder::with_capacity(count * PROBE_BYTES_USUAL);
         let mut probes = Probing { base, ranges, count: 0 };
         for Group { answer, .. } in &self.groups {
-            let held = &mut answer.waiters.lock().reads;
-            queue.add(|queued| held.send_early(answer, &mut probes, queued));
+            answer.read_early(&mut probes, queue);
         }
         Probes { base, ranges: probes.ranges.finish() }
     }
 
     pub fn answer(self, outcome: &Outcome, proof: Proof, queue: &ReadQueue) {
         for group in self.groups {
-            _ = group.answer.proof.set(proof);
-            let reads = group.answer.set(outcome.clone());
+            let reads = group.answer.set(outcome.clone(), proof);
             match outcome {
                 Ok(version) => queue.add_at(*version, reads),
                 Err(rejection) => {
@@ -176,56 +131,6 @@ impl Round {
                 }
             }
         }
-    }
-}
-
-impl Answer {
-    pub(super) fn peek(&self) -> Option<&Outcome> {
-        self.outcome.get()
-    }
-
-    pub(super) async fn wait(&self) -> &Outcome {
-        let mut place = None;
-        poll_fn(|cx| {
-            if let Some(outcome) = self.peek() {
-                return Poll::Ready(outcome);
-            }
-            let tasks = &mut self.waiters.lock().tasks;
-            if let Some(outcome) = self.peek() {
-                return Poll::Ready(outcome);
-            }
-            let place = *place.get_or_insert(tasks.len());
-            match tasks.get_mut(place) {
-                Some(task) => task.clone_from(cx.waker()),
-                None => tasks.push(cx.waker().clone()),
-            }
-            Poll::Pending
-        })
-        .await
-    }
-
-    /// Has `add` put reads among those that will get this version in place of the one that it is
-    /// given. If that is too late, `add` comes back with the outcome.
-    pub(super) fn hold_reads<F: FnOnce(&mut Reads, Version)>(
-        &self,
-        add: F,
-    ) -> Result<(), (Outcome, F)> {
-        let mut waiters = self.waiters.lock();
-        if let Some(outcome) = self.peek() {
-            return Err((outcome.clone(), add));
-        }
-        add(&mut waiters.reads, Version::default());
-        Ok(())
-    }
-
-    /// The first outcome stands. Returns the reads that were held.
-    fn set(&self, outcome: Outcome) -> Reads {
-        let mut waiters = self.waiters.lock();
-        _ = self.outcome.set(outcome);
-        let Waiters { tasks, reads } = std::mem::take(&mut *waiters);
-        drop(waiters);
-        tasks.into_iter().for_each(Waker::wake);
-        reads
     }
 }
 
