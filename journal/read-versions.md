@@ -1,6 +1,6 @@
 # Read versions: the beat under load, and the shortcut without
 
-**As it stands:** rounds of read versions are a fixed interval apart and overlap, and there is no shortcut. See [batching](batching.md).
+**As it stands:** rounds of read versions are a fixed interval apart and overlap, and there is no shortcut to a version. No interval follows a lone transaction. See [batching](batching.md) and [early-reads](early-reads.md).
 
 All runs are through the C API, on loopback, with data on tmpfs, on a VM that other work shared, so a
 single figure is good to about 10%. The variants are switches in 8234417, ce36391 and 2ca9de0, removed in eb4c298.
