@@ -1,6 +1,6 @@
 # forced-waits-for-retired-logs
 
-**As it stands:** open, with no test in the suite. A forced recovery can wait for ever for logs that were declared lost, and `status` does not say for what.
+**As it stands:** partly fixed. No recovery can be forced while the stores need a retired team of logs of which none answers. The command now refuses and names those logs, and so does `status` if the recovery has begun.
 
 **How it showed.** `ledgerline-sim --mistake forced --seed 9201105`, one of 1,500 seeds. Later commits may have changed its course. No check saw a wrong answer.
 Generation 7 began at 24.27 s, the forced side was cut off at 25.98 s, and its recovery from 34.37 s never ended.
@@ -12,5 +12,14 @@ The controller still gives only the recovery's first reason, and never "a node w
 `end_before_gap` calls `last_readable`, whose cursor gives up only after refusals (`cursor/subscription.rs`), and a log that is down refuses nothing.
 The command demands a log of each team of the current generation, but not of the retired ones that the stores still need.
 
-**What a fix needs.** A cursor that counts lost logs as refusing would only end the wait, and leave the stores before the gap. They had those batches in memory until the command restarted them.
-So a store should write what it has applied before its node restarts into a new founding, and the command should refuse when the stores need a generation of which no log answers.
+**Fix.** The command refuses, and changes nothing, if every store that serves the shard map would restart before a batch whose retired logs are all silent.
+If the stores were off while it looked, or neither a controller nor the operator named them, the controller names those logs in `status`, and goes on once one of them is back.
+
+**Tests.** `a_recovery_is_not_forced_until_a_retired_log_that_the_stores_need_answers` and `a_forced_recovery_names_the_retired_logs_that_it_waits_for_and_goes_on_with_one`.
+
+**What is left.** If those logs are gone for good, the cluster cannot go on, although running stores have the batches in memory. If only some stores are before the gap, the command does not refuse, and those stores wait.
+`history choose` and reading a history out do not make the command's check.
+
+**Options that lost,** both by reading.
+- A cursor that counts lost logs as refusing would only end the wait, and leave the stores before the gap.
+- A store could write all that it has applied before its node restarts. But it may have applied more than the last log holds, and would then be ahead of a recovery that succeeds today. It would have to write only up to the end of the retired generation, and its segments are not cut there.

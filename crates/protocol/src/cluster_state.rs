@@ -65,6 +65,20 @@ impl ClusterState {
         self.retired.iter().chain(self.generation.as_ref().map(|generation| &generation.logs))
     }
 
+    /// A retired team that holds a batch later than `after`, and of which no member `answers`. A store at
+    /// `after` cannot get past it.
+    pub fn silent_retired_team(
+        &self,
+        after: BatchNumber,
+        answers: impl Fn(&Address) -> bool,
+    ) -> Option<&[Process]> {
+        let mut needed = self.log_sets().zip(self.log_sets().skip(1)).flat_map(|(logs, next)| {
+            let numbers = (logs.first.max(after.next()).0..next.first.0).take(logs.teams.len());
+            numbers.map(|number| &logs.teams[logs.team_of(BatchNumber(number))][..])
+        });
+        needed.find(|team| !team.iter().any(|log| answers(&log.address)))
+    }
+
     /// The logs that hold batch `number`, and if they are retired, the last number to ask them for.
     /// `None` if the batch was trimmed away with its generation.
     pub fn logs_holding(&self, number: BatchNumber) -> Option<(&LogSet, Option<BatchNumber>)> {

@@ -21,7 +21,10 @@ use ledgerline_protocol::{
     LogSet, Machine, Process, ProtocolRange,
     limits::COPIES,
     lineage::{Branch, BranchKind},
-    messages::control::{DiskContents, Learn, Survey},
+    messages::{
+        control::{DiskContents, Learn, Survey},
+        storage::Holdings,
+    },
     shard_map::SHARDS,
 };
 use ledgerline_rpc::Rpc;
@@ -124,6 +127,7 @@ impl Refounding {
         };
         let absent = Absent::Unanswered { others: others.to_vec() };
         let mut plan = found.force_from(last, kind, Vec::new(), absent)?;
+        found.check_retired_logs(rpc, &plan.cluster_state).await?;
         plan.add_former_addresses(known.into_iter().chain(&cluster.seeds));
         Ok(plan)
     }
@@ -399,6 +403,30 @@ impl Found {
             return Ok(());
         }
         Err(not_found("logs", &missing))
+    }
+
+    /// Fails if each store with the shard map would restart before a batch of which no log answers. The
+    /// new founding could never serve, and the restart would drop those batches from the stores' memory.
+    async fn check_retired_logs(
+        &self,
+        rpc: &Rpc,
+        planned: &ClusterState,
+    ) -> Result<(), AdminError> {
+        let silent_after = |number| planned.silent_retired_team(number, |at| self.answers_at(at));
+        if silent_after(BatchId::ORIGIN.number).is_none() {
+            return Ok(());
+        }
+        let request = Holdings { within: SHARDS };
+        let reports = self.0.iter().map(|node| call(rpc, &node.info.process.address, &request));
+        let stores = join_all(reports).await.into_iter().flatten().flat_map(|it| it.stores);
+        let furthest = stores.filter(|it| !it.served.is_empty()).map(|it| it.durable.number).max();
+        let Some(team) = furthest.and_then(silent_after) else { return Ok(()) };
+        Err(AdminError::Rejected(format!(
+            "nothing was changed, since the stores' disks lack commits that only the earlier logs \
+             at {} have: start one of those, or a node with a more recent store, or restore a \
+             backup into a new cluster",
+            Vec::from_iter(team.iter().map(|log| log.address.as_str())).join(", ")
+        )))
     }
 
     fn logs_of(&self, logs: &LogSet, team: usize) -> impl Iterator<Item = Process> {

@@ -449,7 +449,10 @@ impl Controller {
         }
         loop {
             let furthest = self.roster.read(|roster| roster.up().filter_map(applied).max());
-            if let Some(furthest) = furthest.filter(|&it| it > BatchId::ORIGIN)
+            let furthest = furthest.filter(|&it| it > BatchId::ORIGIN);
+            if let Some(wanted) = furthest.and_then(|it| self.describe_silent_retired(it)) {
+                self.waiting_for.replace(Some(wanted));
+            } else if let Some(furthest) = furthest
                 && let Some((end, wanted)) =
                     last_readable(&self.host, furthest, ending.end().number).await
             {
@@ -470,6 +473,18 @@ impl Controller {
             }
             self.host.runtime.sleep(RESEAL_DELAY).await;
         }
+    }
+
+    /// The retired logs that a store at `position` needs, if all are down. A cursor would wait for ever.
+    fn describe_silent_retired(&self, position: BatchId) -> Option<String> {
+        let cluster_state = self.cluster_state();
+        let is_up = |at: &Address| self.roster.read(|it| it.get(at).is_some_and(Member::is_up));
+        let team = cluster_state.silent_retired_team(position.number, is_up)?;
+        Some(format!(
+            "the earlier logs at {}, which have commits that the stores lack: start one of those, \
+             or a node with a more recent store",
+            Vec::from_iter(team.iter().map(|log| log.address.as_str())).join(", ")
+        ))
     }
 
     /// A log's last batches may lie in blocks that it could not read at its start, and its seal reply then

@@ -406,6 +406,10 @@ fn ten_machines() -> Scenario {
 /// The logs' machines, once the roles have settled.
 async fn logs(cluster: &Cluster, story: &Story) -> Vec<Rc<Machine>> {
     cluster.sleep(20 * SECOND).await;
+    current_logs(cluster, story)
+}
+
+fn current_logs(cluster: &Cluster, story: &Story) -> Vec<Rc<Machine>> {
     let view = story.operator.database.view().get().unwrap();
     let team = view.cluster_state.generation.as_ref().unwrap().logs.teams[0].iter();
     let logs = Vec::from_iter(team.map(|log| cluster.machine_at(&log.address).unwrap()));
@@ -782,6 +786,72 @@ fn play_with_one_log_left(
         }
         cluster.sleep(5 * SECOND).await;
         assert_eq!(get(&recover(cluster, &logs[3]).await).await, "kept");
+    });
+}
+
+/// Just after the logs have moved, the earlier ones are off, and three of the new ones lose their disks.
+/// The stores have "kept" only in memory. `recover` is given one of the earlier logs, and must keep that.
+fn play_with_retired_logs_off(
+    recover: impl AsyncFn(&Rc<Cluster>, &Machine) -> Database + Copy + 'static,
+) {
+    let mut scenario = Scenario::calm(17);
+    scenario.machines[..14].fill(vec![NodeClass::Pipeline]);
+    scenario.machines[14..].fill(vec![NodeClass::Storage]);
+    play(scenario, async move |cluster, story| {
+        let (database, retired) = (&story.operator.database, logs(cluster, story).await);
+        set(database, "kept").await;
+        cluster.sleep(SECOND).await;
+        let exclude = Configure::Exclude(retired.iter().map(|it| it.name.clone()).collect());
+        configure(database.rpc(), &cluster.file(), exclude).await.unwrap();
+        let is_retired = |log: &Rc<Machine>| retired.iter().any(|it| it.id == log.id);
+        while current_logs(cluster, story).iter().any(is_retired) {
+            cluster.sleep(SECOND / 100).await;
+        }
+        retired.iter().for_each(|log| cluster.cut_power(log));
+        commit(database).await;
+        cluster.sleep(SECOND / 2).await;
+        for log in &current_logs(cluster, story)[..3] {
+            cluster.cut_power(log);
+            put_in(log, &DiskImage::default());
+            cluster.restore_power(log);
+        }
+        cluster.sleep(5 * SECOND).await;
+        assert_eq!(get(&recover(cluster, &retired[3]).await).await, "kept");
+    });
+}
+
+#[test]
+fn a_recovery_is_not_forced_until_a_retired_log_that_the_stores_need_answers() {
+    play_with_retired_logs_off(async |cluster, log| {
+        let operator = cluster.connect_as_operator(ProtocolRange::OWN);
+        // If the three logs were coordinators too, no controller is left to name the stores.
+        let stores = Vec::from_iter(cluster.nodes()[14..].iter().map(|it| it.address.clone()));
+        let plan = Refounding::force(operator.rpc(), &cluster.file(), &stores).await;
+        let refusal = plan.err().expect("it could never end").to_string();
+        assert!(refusal.contains(log.nodes[0].address.as_str()), "{refusal}");
+        cluster.restore_power(log);
+        cluster.sleep(5 * SECOND).await;
+        force_recovery(cluster).await
+    });
+}
+
+/// The stores are off while the command looks, so it cannot refuse.
+#[test]
+fn a_forced_recovery_names_the_retired_logs_that_it_waits_for_and_goes_on_with_one() {
+    play_with_retired_logs_off(async |cluster, log| {
+        let stores = cluster.machines().split_off(14);
+        stores.iter().for_each(|store| cluster.cut_power(store));
+        let follow_advice = async {
+            cluster.sleep(30 * SECOND).await;
+            stores.iter().for_each(|store| cluster.restore_power(store));
+            cluster.sleep(20 * SECOND).await;
+            let said = status(Operator::new(cluster).database.rpc(), &cluster.file()).await;
+            let said = said.unwrap().waiting_for.unwrap();
+            let names_it = said.contains(log.nodes[0].address.as_str());
+            assert!(said.contains("earlier logs") && names_it, "{said}");
+            cluster.restore_power(log);
+        };
+        futures::join!(force_recovery(cluster), follow_advice).0
     });
 }
 
