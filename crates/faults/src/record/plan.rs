@@ -58,6 +58,7 @@ impl Plan {
         };
         let queries = (0..queries).map(|_| (query(rng, keys), rng.random_bool(0.15))).collect();
         let mut plan = Plan::new(queries, (0..writes).map(|_| write(rng, keys)).collect());
+        plan.reads_first = !plan.queries.is_empty() && rng.random();
         // Impatient clients leave commits whose outcome is unknown.
         let millis = [2, 10, 100, 1000, 1000, 1000, 3000, 3000, 10_000, 10_000].choose(rng);
         plan.timeout = Duration::from_millis(*millis.expect("not empty"));
@@ -75,7 +76,7 @@ impl Plan {
 
     /// A transaction that lives through recoveries and moves, and often past five seconds.
     pub fn slow(rng: &mut impl Rng, keys: Key) -> Plan {
-        let mut plan = Plan::random(rng, keys);
+        let mut plan = Plan { reads_first: false, ..Plan::random(rng, keys) };
         plan.queries.push((query(rng, keys), false));
         let longest = if rng.random() { 1000 } else { 9000 };
         let pause = Duration::from_millis(rng.random_range(0..longest));
