@@ -2,6 +2,65 @@
 
 **As it stands:** [docs/verdicts.md](../docs/verdicts.md) lists each promise and its check, and this page the runs, newest first. That page at 7f152596 has a verdict for each promise at 3cd6cf4 and at ffcb500, to which the marks below refer.
 
+## After early reads, socket threads and locked restores
+
+No run lost an acknowledged commit that it had not given up, or gave a client a wrong answer. Each ran once, on 32 cores that it shared with other work.
+
+**As they were, the checkers would have missed two of the new paths.**
+
+- The scenarios' recorder always waited for its read version, and the harness did so except on two contended keys. In these runs, half of their random transactions read first.
+  Samples of the proxies' counters showed hundreds or thousands of early reads on each, of which 74 to 91% were proven.
+- Socket threads begin when a front is 85% busy, and samples of the ordinary builds showed them idle. So the shape *threads* used a build with one more task, which turns them on for up to 2 s and off for up to 0.3 s, on every node.
+  No run checked the rule that turns them on.
+
+`ledgerline-faults` ran with `--rate 1000 --clients 100 --keys 10000 --backup`. Each run ended with three restores, and kept every promise. *Eight* and *zones* are as in the next section.
+
+- *Disks:* `--machines 5 --nodes-per-machine 1 --faults power-cut,power-loss,old-disks,empty-disks,flipped-bits,full-disks,failed-disks,kill,storm`
+- *Threads:* `--machines 6 --nodes-per-machine 1 --tls --faults kill,freeze,mid-recovery,partition,one-way-partition,client-partition,quiet-deposal,frozen-proxy,lagging-log,operate,power-cut,large-commits`
+
+| build | shape | seed | seconds | load | faults | commits | gets and scans compared | longest pause where one of 10 s is promised |
+|---|---|---|---|---|---|---|---|---|
+| e960bbab | eight | 333882925 | 240 | 65 to 83 | 38 | 93,355 | 246,127 | 0.14 s |
+| e960bbab | zones | 117395410 | 240 | 52 to 65 | 28 | 143,341 | 396,943 | 0.50 s |
+| e960bbab | disks, native engine | 230196138 | 240 | 65 to 83 | 48 | 135,158 | 358,125 | 0.12 s |
+| e960bbab | disks, `--memory-mib 32 --keys 200000` | 898873986 | 150 | 16 to 51 | 25 | 110,836 | 301,051 | 0.09 s |
+| e960bbab | threads | 717140501 | 240 | 65 to 91 | 45 | 120,275 | 337,385 | 2.11 s |
+| a8a41bdb | eight | 205134497 | 120 | 18 to 91 | 21 | 66,691 | 171,491 | 0.10 s |
+| a8a41bdb | disks | 607692344 | 120 | 18 to 90 | 23 | 75,023 | 197,166 | 0.09 s |
+| a8a41bdb | disks, native engine | 731391243 | 120 | 18 to 91 | 26 | 84,996 | 217,619 | 0.17 s |
+| a8a41bdb | threads | 1038864294 | 100 | 28 to 84 | 20 | 60,213 | 168,227 | 0.54 s |
+
+In *zones*, the feed was told that it was too far behind for 24,017 commits. The nodes' logs show that its hold was broken twice, each time by a log whose disk the run had just filled.
+
+**These scenarios held at e960bbab,** at a load of 49 to 101: `backup-turns` 859878436, `calm` 19614239, `carry-on` 405065647, `damage` 1027877183, `damaged-backup` 17544993, `disks` 173484220, `dropped-history` 157967511, `leaps` 1032984974, `loaded` 570649915, `lost-shards` 552927389, `memory` 123249877, `restore-beside` 945558767, `restore-twice` 237436999, `rot` 565298614, `salvage` 707804734, `stop-and-restart` 1068379411, `swapped-stores` 506470850, `unwritten` 352229413.
+`calm` ran with `--plant`, and all ten were caught. `stop-and-restart` began on the real build of 7f152596. In four of the six rounds of `restore-twice` the second command was refused, so those compared nothing.
+
+**These held at a8a41bdb:** `calm` 736435370, `dropped-history` 550775874, `lost-shards` 1014704410, `restore-beside` 574782522, `returning-history` 470365027.
+
+**Not run:** the other scenarios, among them those on overload and links. No run aimed at reading a range while it was being restored, or at a clear ahead of a full window. Only the simulator does.
+
+**A reading** of early reads and of `storage/look_ahead.rs` found no stale read and no lost row. An early read at the last version before a lock can succeed where an ordinary one would get 1038.
+It then shows only keys that the restore has not touched, as a transaction that began just before the lock does. A reading of the socket threads found [a rare panic](front-threads.md#a-bug-that-a-reader-found), fixed in 8849ca3e.
+
+### The changes to fault tests since 63ebda1c
+
+These go up to a8a41bdb, and every verdict is by reading. **No mutant was run.** At e960bbab all of them applied.
+
+| commit | what changed | verdict |
+|---|---|---|
+| c01dcb79 | The simulated operator uses `--give-up-parts`, and accepts the refusal of a history without a shard map | As strict on rows. A needless refusal would pass, as any other already did |
+| eb844ce7, 0897cca7, 2b1c9fdb | Several backup workers, encryption, and a rival worker for a restore's parts | Stricter. The harness no longer uses the default number of workers, but the scenarios do |
+| b57242fb | Stories of restores demand that strangers are refused, where they were noticed afterwards | Stricter on locks, power cuts and outages. **Weaker in one story:** `a_restore_is_resumed_although_a_full_page_cannot_be_read_in_time` slows only the clients' links, and the nodes now do the work. Nothing replaces its slow link |
+| ca7f9915, b6d740ff, 5290ab12, 28f934bc, 7554c252 | Mutants followed their lines, and `backup-resumes-unaudited` went | Each still removes a rule that it names. `restore-lets-writes-in` guards the promise of the one that went |
+| 590abbf8, 59858fbe, 0114f01b, 0e15e448 | The cache of pages went with its tests. Its mutants aim at the resident index | The same rules. **Weaker in reach:** the simulator ran that cache in its storms, and does not run the index. Only the engine's tests and real processes do |
+| 361ffd0f | A known issue's story must pass, and a new one checks the rows on disk | Stricter |
+| d3ea6c45 | Random runs make early reads, and writes without conflict ranges | Stricter. It changes the draws, so an old seed may no longer reach what it did |
+| acd91b2a | Only one key's reads fail, in the stories of a copy that is ahead | Stricter: they now assert their trigger |
+| e35609fc, 2b73d58f | The stress test and the simulator also run the native engine | Stricter, with the same draws |
+| 6a2ce739 | Half of the stress test's cold scans bypass the caches | The same checks, on two paths |
+| f4a37a2c, 116779f3, 0853894c, d4c606be, 68dad000, f2fdb386 | New arguments and shared setups | As strict |
+| 91531f37 | Quillbox's devices sync by `changes_since` | The same checks of rows. It changes what the benchmark asks for |
+
 ## After the four rules
 
 No run lost an acknowledged commit that it had not given up, or gave a client a wrong answer. That says less than it may seem to: [the review of the rules](four-rules-review.md) and the simulator's
