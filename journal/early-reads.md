@@ -66,6 +66,7 @@ A hot key gains nothing: its commits read at a turn's version, and not early.
 
 [The model](../crates/models/src/early_reads.rs) runs the shipped shares, resolvers and rule, and finds a stale read without each of 14 rules. Shard moves and chunks are abstract there.
 
-Its first version failed with no rule removed. A forced recovery drops the read version itself, the old generation still gives it out, and a server of the new history answers. The model's server answers an ordinary read at that version with the same rows. So for that case the model asks only that both agree. Whether a real server answers at all for a version that it has leapt over was not checked.
+Its first version failed with no rule removed. A forced recovery drops the read version itself, the old generation still gives it out, and a server of the new history answers. The model's server answers an ordinary read at that version with the same rows. So for that case the model asks only that both agree.
+By a reading of `Store::check`, a real server does not answer for such a version: it is behind until it applies the leap, and then finds the version too old. Only the leap's last five seconds can be read, and a dropped history has none of those unless it had leapt to the same place.
 
 The simulator's recorded workloads all awaited their read version first, so none would have made an early read. One now does, and writes without conflict ranges. In 300 seeds, 66,940 early reads were used and 26,306 refuted. Seven of the nine `early-` mutants fail within 13 seeds. `early-lagging-resolver` and `early-base-above-version` outlasted five minutes of seeds, and fail the model.
