@@ -19,6 +19,9 @@ const ROUNDS_AFTER: usize = 6;
 /// The store is read in parts, since an error says nothing of the rows behind it.
 const PARTS: usize = 4;
 const TRIES_MAX: usize = 100;
+/// The tries take turns on the store as it was after this many rounds. Just after a checkpoint, a journal has no
+/// rows that damage could strike.
+const MOMENTS: usize = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Damage {
@@ -54,28 +57,34 @@ pub fn check(subject: &Subject, sector_bytes: usize, seed: u64) {
     let (mut owner, mount) = (Owner::new(seed), Mount::new(Tree::new(sector_bytes)).unwrap());
     let engine = subject.engine(&mount.stores(), 0);
     owner.open(&*engine).unwrap();
-    for _ in 0..ROUNDS_BEFORE {
+    let mut moments = Vec::new();
+    for rounds_left in (0..ROUNDS_BEFORE).rev() {
         owner.write_and_read(&*engine).and_then(|()| owner.make_durable(&*engine)).unwrap();
+        if rounds_left < MOMENTS {
+            let tree = mount.disk().tree.after_power_cut(Survival::NONE, &mut owner.random);
+            moments.insert(0, (tree, owner.fork(owner.durable)));
+        }
     }
-    let tree = mount.disk().tree.after_power_cut(Survival::NONE, &mut owner.random);
     drop(engine);
 
-    let mut is_noticed = |damage: Damage, files: &[(PathBuf, Inode)]| {
+    let mut is_noticed = |damage: Damage, (tree, then): &mut (Tree, Owner), kind: &str| {
+        let Some(files) = files_by_kind(tree).remove(kind) else { return false };
         let (path, inode) = files.choose(&mut owner.random).unwrap();
         let mount = Mount::new(tree.clone()).unwrap();
         let at = damage.inflict(&mut mount.disk(), *inode, &mut owner.random);
         during(format!("{damage:?} at {at} of {}", path.display()), || {
-            use_store(subject, owner.fork(owner.durable), &mount, damage)
+            use_store(subject, then.fork(then.durable), &mount, damage)
         })
     };
-    let kinds = files_by_kind(&tree);
+    let kinds = files_by_kind(&moments[0].0);
     assert!(subject.files_with_rows.iter().all(|it| kinds.contains_key(*it)), "{kinds:?}");
     for (kind, files) in kinds {
         let has_rows = subject.files_with_rows.contains(&&*kind);
         for damage in Damage::ALL {
             // Damage often strikes garbage, which shows nothing.
             let tries = if has_rows { TRIES_MAX } else { 1 };
-            let has_struck = (0..tries).any(|_| is_noticed(damage, &files));
+            let has_struck =
+                (0..tries).any(|n| is_noticed(damage, &mut moments[n % MOMENTS], &kind));
             assert!(has_struck || !has_rows, "{damage:?} never struck a row of {files:?}");
         }
     }
