@@ -616,8 +616,8 @@ fn a_restore_is_resumed_although_a_full_page_cannot_be_read_in_time() {
         cluster.sleep(5 * SECOND).await;
 
         let servers = Vec::from_iter(cluster.machines().iter().map(|it| it.id));
-        let clients = cluster.network.machines().into_iter().filter(|it| !servers.contains(it));
-        let links = clients.flat_map(|to| servers.iter().map(move |&from| Link { from, to }));
+        let readers = cluster.network.machines().into_iter();
+        let links = readers.flat_map(|to| servers.iter().map(move |&from| Link { from, to }));
         cluster.network.slow_down(&Vec::from_iter(links), SECOND / 20);
         assert!(site.restore(Moment::Newest, false).await.unwrap().was_resumed);
     });
