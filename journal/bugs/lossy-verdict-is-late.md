@@ -25,7 +25,8 @@ Bystanders, crowds and nodes behind a full queue add none. With 2% lost, over 20
 **Not chosen.** Counting accepted connections too. It would about double the packets, since much of a log's own traffic goes to the two links that are set aside, and it needs the runtime to learn who has dialled.
 
 **Tests.** `a_log_that_loses_two_packets_in_a_hundred_seldom_keeps_its_role_for_five_seconds` plays 200 seeds, and lets four be late, where nine were before.
-`a_log_that_loses_two_packets_in_a_hundred_loses_its_role_within_five_seconds` searches, and is expected to fail.
+`a_log_that_is_lossy_and_slow_beside_large_commits_loses_its_role_within_five_seconds` is expected to fail.
+So is `a_log_that_loses_two_packets_in_a_hundred_loses_its_role_within_five_seconds`, which searches for a late verdict at 2%, whose cause may be another. It last took ten minutes to find one, so it runs only with `--ignored`.
 
 **Cost.** Under load, up to 80 pings a second from each role holder, and 200 just after a loss. A node with two lossy links sends 800, and opens a connection to each peer that it probes. No message has changed.
 The verdict is still a matter of chance, and the nearer a loss is to 1%, the later it comes.
@@ -42,7 +43,7 @@ By reading, the pings to a frozen peer are bounded: each frees its slot when it 
 | 100 KB, with pauses of 0.1 s | 1.0 to 1.9 s | 2.5 to 8.0 s |
 | 400 KB, with pauses of 0.1 s | 1.4 to 8.2 s | 18 to 31 s, and one run was not finished |
 
-With 250 ms it always took 3.1 s or less. No sound node was named. No fix was tried, and no story shows this case.
+With 250 ms it always took 3.1 s or less. No sound node was named. No fix was tried.
 
 **Second reader** of the two stories, by reading, and by one run of the count. At one late seed in 600, it fails by chance after one change in 40,000. The first bug would pass it one time in 40, against one in 170 before.
 The search for a late seed found one after 286 s on a busy machine, so that rate may well be lower.

@@ -62,8 +62,40 @@ fn a_lossy_machine_loses_its_roles_once_and_status_names_it() {
     }
 }
 
-/// Known issue: lossy-verdict-is-late. About one seed in 600 fails, and any change draws them anew.
+/// Known issue: lossy-verdict-is-late. Beside bulk traffic, its loss is excused as that of a full queue.
 #[test]
+#[should_panic(expected = "the lossy log still has its role")]
+fn a_log_that_is_lossy_and_slow_beside_large_commits_loses_its_role_within_five_seconds() {
+    stage(twelve_machines(), async |cluster, story| {
+        let address = view(story).cluster_state.pipeline().last().unwrap().address.clone();
+        let lossy = machine_at(cluster, &address);
+        let links = cluster.network.machines().into_iter().map(|to| Link { from: lossy.id, to });
+        let links = Vec::from_iter(links);
+        let work = async {
+            loop {
+                let large = story.operator.database.run(async |tx| {
+                    (0..4u8).for_each(|row| tx.set([b'l', row], [0; 100_000]));
+                    Ok::<_, ledgerline_client::Error>(())
+                });
+                large.await.unwrap();
+                story.commit().await;
+                cluster.sleep(SECOND / 10).await;
+            }
+        };
+        let trouble = async {
+            cluster.sleep(3 * SECOND).await;
+            cluster.network.lose_packets(&links, 3);
+            cluster.network.slow_down(&links, Duration::from_millis(15));
+            cluster.sleep(5 * SECOND).await;
+        };
+        race(trouble, work).await;
+        assert!(!has_pipeline_role(story, &lossy), "the lossy log still has its role");
+    });
+}
+
+/// Known issue: lossy-verdict-is-late. One seed in some thousands fails, and any change draws them anew.
+#[test]
+#[ignore = "the search can take ten minutes"]
 #[should_panic(expected = "the lossy log still has its role")]
 fn a_log_that_loses_two_packets_in_a_hundred_loses_its_role_within_five_seconds() {
     play_in_parallel(500..20_000, |seed| {
