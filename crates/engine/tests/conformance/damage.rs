@@ -19,8 +19,8 @@ const ROUNDS_AFTER: usize = 6;
 /// The store is read in parts, since an error says nothing of the rows behind it.
 const PARTS: usize = 4;
 const TRIES_MAX: usize = 100;
-/// The tries take turns on the store as it was after this many rounds. Just after a checkpoint, a journal has no
-/// rows that damage could strike.
+/// Just after a checkpoint, a journal has no rows that damage could strike. So if no try strikes, the store is
+/// tried as it was a round earlier, at this many moments in all.
 const MOMENTS: usize = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -61,8 +61,10 @@ pub fn check(subject: &Subject, sector_bytes: usize, seed: u64) {
     for rounds_left in (0..ROUNDS_BEFORE).rev() {
         owner.write_and_read(&*engine).and_then(|()| owner.make_durable(&*engine)).unwrap();
         if rounds_left < MOMENTS {
+            let random = owner.random.clone();
             let tree = mount.disk().tree.after_power_cut(Survival::NONE, &mut owner.random);
             moments.insert(0, (tree, owner.fork(owner.durable)));
+            owner.random = random;
         }
     }
     drop(engine);
@@ -83,8 +85,10 @@ pub fn check(subject: &Subject, sector_bytes: usize, seed: u64) {
         for damage in Damage::ALL {
             // Damage often strikes garbage, which shows nothing.
             let tries = if has_rows { TRIES_MAX } else { 1 };
-            let has_struck =
-                (0..tries).any(|n| is_noticed(damage, &mut moments[n % MOMENTS], &kind));
+            let has_struck = moments
+                .iter_mut()
+                .take(tries)
+                .any(|it| (0..tries).any(|_| is_noticed(damage, it, &kind)));
             assert!(has_struck || !has_rows, "{damage:?} never struck a row of {files:?}");
         }
     }
