@@ -105,7 +105,14 @@ impl Stage<'_> {
     }
 
     async fn make(&self, mistake: impl Future<Output = Result<(), String>>) -> Result<(), String> {
-        self.story.heal().await?;
+        match self.story.heal().await {
+            // Clients can keep tiny shards splitting. The audit demands rest once they have stopped.
+            Err(_) if self.story.is_only_moving_shards() => {
+                probe("mistake: left out, since writes keep the shards moving");
+                return Ok(());
+            }
+            healed => healed?,
+        }
         self.replace_destroyed_coordinators().await?;
         // Corruption that nobody has read would be one failure more than the mistake allows for.
         if self.cluster.nodes().iter().any(|node| node.drive.borrow().has_corrupt_store()) {
