@@ -30,6 +30,9 @@ After an ordinary failure the surviving logs are proven, so the rule seldom chan
 **Progress.** A team needs only one proven node. Any two failures leave one of each shard's three owners, and one log of the oldest set. Stand-ins may take the only machines that have other nodes, so a search that fails is repeated with stand-ins last.
 If no other node can be a log, commits wait. No system can do better: a commit that is acknowledged then is only in folders that the operator is about to hide.
 
+The list that a controller inherits once had only addresses. In seed 7700607 five owners of six nodes were away for a moment, and passed for stand-ins for ever, since only a recovery brings a distributor.
+The list now names their disks, and an owner leaves it when its own disk is back. Test: `an_owner_that_the_last_controller_missed_is_no_stand_in_once_its_disk_is_back`.
+
 **Other options.** A mark on a node's first boot is lost when it restarts, and a stored one needs a new format. To copy a retired team's batches off stand-ins leaves a window in which a mount hides them.
 The list of known nodes is among the system keys, which may be the stranded ones.
 

@@ -379,14 +379,14 @@ pub struct View {
     /// Whether most storage servers hold far more than they can cache. Clients then read each range
     /// from the same replica, so that three caches do not hold the same rows.
     pub is_beyond_memory: bool,
-    /// Where the owners of shards without a copy were. The next controller puts few logs there.
-    pub stand_ins: Vec<Address>,
+    /// The owners of shards without a copy. The next controller puts few logs on other nodes at their addresses.
+    pub lost_owners: Vec<crate::shard_map::Replica>,
 }
 
 impl View {
     pub fn without_hints(cluster_state: Arc<ClusterState>) -> Self {
         let (edition, controller, distributor, map_holders, is_beyond_memory) = Default::default();
-        let stand_ins = Vec::new();
+        let lost_owners = Vec::new();
         Self {
             cluster_state,
             edition,
@@ -394,7 +394,7 @@ impl View {
             distributor,
             map_holders,
             is_beyond_memory,
-            stand_ins,
+            lost_owners,
         }
     }
 

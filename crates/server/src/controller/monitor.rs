@@ -42,7 +42,7 @@ impl Controller {
                     distributor: self.distributor(roster, &view),
                     map_holders: self.map_holders(roster, &view),
                     is_beyond_memory: is_beyond_memory(roster, &view),
-                    stand_ins: roster.stand_ins().into_iter().cloned().collect(),
+                    lost_owners: roster.lost_owners().into_iter().cloned().collect(),
                     ..View::clone(&view)
                 }
             });

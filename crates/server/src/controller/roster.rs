@@ -62,8 +62,8 @@ pub struct Roster {
     pub proxies_given_back: Option<Instant>,
     /// The sets of servers that own some shard together, by the last distributor that could tell.
     pub owners: Vec<Vec<Replica>>,
-    /// The last controller's [stand-ins](Self::stand_ins), which count until the owners are known.
-    pub inherited_stand_ins: Vec<Address>,
+    /// The last controller's [lost owners](Self::lost_owners), which count until the owners are known.
+    pub inherited_lost_owners: Vec<Replica>,
 }
 
 pub type KnownNodes = BTreeMap<Address, KnownNode>;

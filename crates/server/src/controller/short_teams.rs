@@ -83,11 +83,11 @@ impl Controller {
             }
         }
         // A stand-in could take the place of the only log that no volume will hide.
-        let stand_ins = self.view.read(|view| view.stand_ins.clone());
+        let lost_owners = self.view.read(|view| view.lost_owners.clone());
         let may_be_asked = |node: &&NodeStatus| {
             may_recruit
                 && !is_excluded(status, node)
-                && !stand_ins.contains(&node.info.process.address)
+                && lost_owners.iter().all(|owner| owner.address != node.info.process.address)
         };
         let mut others = Vec::from_iter(outsiders(redundancy, team).filter(may_be_asked));
         for _ in 0..ASKED_MAX {

@@ -10,12 +10,18 @@ impl Roster {
     /// The nodes that run where the owners of a shard without a copy were. Their volumes may only be
     /// unmounted, and mounting those would hide all that these nodes have written.
     pub fn stand_ins(&self) -> BTreeSet<&Address> {
+        self.lost_owners().into_iter().map(|owner| &owner.address).collect()
+    }
+
+    /// The owners of shards without a copy. One that the last controller named counts until its own disk is back.
+    pub fn lost_owners(&self) -> BTreeSet<&Replica> {
         let is_up = |owner: &Replica| {
             self.get(&owner.address).is_some_and(|it| it.is_up() && it.info.id == owner.node)
         };
         let lost = self.owners.iter().filter(|team| !team.iter().any(is_up));
-        let inherited = self.inherited_stand_ins.iter().filter(|_| self.owners.is_empty());
-        lost.flatten().map(|owner| &owner.address).chain(inherited).collect()
+        let inherited =
+            self.inherited_lost_owners.iter().filter(|it| self.owners.is_empty() && !is_up(it));
+        lost.flatten().chain(inherited).collect()
     }
 
     /// Until a distributor has named the owners, any node may be a stand-in unless something shows that it

@@ -122,7 +122,7 @@ impl Controller {
         };
         let (now, directives) = (host.runtime.now(), host.directives.get());
         let mut roster = Roster::new(host.settings.disk_reserve_bytes);
-        roster.inherited_stand_ins = inherited.stand_ins.clone();
+        roster.inherited_lost_owners = inherited.lost_owners.clone();
         Rc::new(Self {
             tasks,
             ballot,

@@ -9,6 +9,7 @@ use ledgerline_protocol::{
         control::{Configure, Heartbeat},
         log::{Memory, Memory::*, SealReply},
     },
+    shard_map::Replica,
     status::{Cores, NodeClass, NodeInfo, NodeReport, Problem},
 };
 use ledgerline_runtime::Instant;
@@ -169,6 +170,21 @@ fn neither_a_coordinators_seat_nor_a_class_proves_that_a_node_is_no_stand_in() {
             assert!(team.iter().filter(|log| log.boot.0 >= 3).count() < 3, "{class:?}: {team:?}");
         }
     }
+}
+
+#[test]
+fn an_owner_that_the_last_controller_missed_is_no_stand_in_once_its_disk_is_back() {
+    let mut roster = roster(5, 5);
+    let owner = |info: &NodeInfo| Replica {
+        node: info.id,
+        address: info.process.address.clone(),
+        machine: info.process.machine.clone(),
+        zone: None,
+    };
+    let mut owners = Vec::from_iter(roster.members().map(|it| owner(&it.info)));
+    owners[0].node = NodeId(u64::MAX);
+    roster.inherited_lost_owners = owners.clone();
+    assert_eq!(Vec::from_iter(roster.stand_ins()), [&owners[0].address]);
 }
 
 #[test]
