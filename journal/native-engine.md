@@ -60,3 +60,9 @@ A queue's row costs 2.6 / 0.6, and a row in a clear of eight 2.5 / 0.2. Overwrit
 - A resident partition is flushed whole, and the journal has 256 MB at most. So an index of gigabytes in memory is written many times for each byte of changes.
 - Nothing was run at fifty times memory, or near a terabyte. Each write and step of upkeep looks at every partition.
 - A quarantined store of RocksDB's is never converted, and conversion itself needs RocksDB.
+
+## Not yet applied
+
+[A series of patches](patches/native-hardening.patch) for a8a41bdb (`git am`) narrows the three open bugs, adds samples of the layout and seven mutants, and runs five more test files on this engine.
+Those found that flushes can use up the disk's reserve, after which writes keep failing. The series fixes that. It has passed the engine's tests, but no simulator seed or test of the command line.
+Its changes to tests have had no second reader, and one of them takes 4 MiB of caches out of the count in `growth.rs`.
