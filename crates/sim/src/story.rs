@@ -190,11 +190,6 @@ impl Story {
         self.eventually("heal", unrest).await
     }
 
-    /// As of the operator's last look.
-    pub fn is_only_moving_shards(&self) -> bool {
-        self.operator.complaint().is_none() && self.operator.shards_moving() > Some(0)
-    }
-
     /// Demands progress and healing, and then checks all that has happened.
     pub async fn conclude(&self, clients: &[Rc<Client>]) -> Result<(), String> {
         self.audit(clients).await.map(drop)

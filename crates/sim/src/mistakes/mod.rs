@@ -105,18 +105,7 @@ impl Stage<'_> {
     }
 
     async fn make(&self, mistake: impl Future<Output = Result<(), String>>) -> Result<(), String> {
-        let is_audited = matches!(
-            self.cluster.scenario.mistake,
-            Some(Mistake::WriteOff | Mistake::Keeper | Mistake::Forced)
-        );
-        match self.story.heal().await {
-            // Clients can keep tiny shards splitting. The audit demands rest once they have stopped.
-            Err(_) if !is_audited && self.story.is_only_moving_shards() => {
-                probe("mistake: left out, since writes keep the shards moving");
-                return Ok(());
-            }
-            healed => healed?,
-        }
+        self.story.heal().await?;
         self.replace_destroyed_coordinators().await?;
         // Corruption that nobody has read would be one failure more than the mistake allows for.
         if self.cluster.nodes().iter().any(|node| node.drive.borrow().has_corrupt_store()) {
