@@ -85,9 +85,10 @@ pub fn check(subject: &Subject, sector_bytes: usize, seed: u64) {
         for damage in Damage::ALL {
             // Damage often strikes garbage, which shows nothing.
             let tries = if has_rows { TRIES_MAX } else { 1 };
+            let count = if kind == ".journal" { MOMENTS } else { 1 };
             let has_struck = moments
                 .iter_mut()
-                .take(tries)
+                .take(count)
                 .any(|it| (0..tries).any(|_| is_noticed(damage, it, &kind)));
             assert!(has_struck || !has_rows, "{damage:?} never struck a row of {files:?}");
         }
