@@ -95,7 +95,6 @@ fn a_log_that_is_lossy_and_slow_beside_large_commits_loses_its_role_within_five_
 
 /// Known issue: lossy-verdict-is-late. One seed in some thousands fails, and any change draws them anew.
 #[test]
-#[ignore = "the search can take ten minutes"]
 #[should_panic(expected = "the lossy log still has its role")]
 fn a_log_that_loses_two_packets_in_a_hundred_loses_its_role_within_five_seconds() {
     play_in_parallel(500..20_000, |seed| {
