@@ -20,7 +20,8 @@ The one large gain, the native engine, is off by default.
    Two runs beside a noisy neighbour were worse too, on a machine too busy to tell.
 3. **[The native engine](native-engine.md) is not ready.** Its p99 was worse in five steps of six, by its own fault or the disk's. It has four open bugs, none of which loses a row, and three shapes are slower than on RocksDB.
    A series of patches there mends most of the bugs, and is not applied.
-4. **Fresh seeds still fail now and then.** Two of the last 6,200 did, both on progress. One was [a bug](bugs/mounting-hides-logs.md), and the other demanded too much. Both are mended.
+4. **Fresh seeds still fail now and then.** Two of the last 6,200 did, both on progress. One was [a bug](bugs/mounting-hides-logs.md), and is fixed.
+   **The other is open, and may fail one CI run in five, by a rough estimate.** In seed 1799431253095636, values of 100 kB keep shards of 4 kB moving for as long as clients write, and the run demands rest before its mistake. Nothing is lost.
    `a_forced_recovery_names_the_keys_without_a_copy_and_serves_the_rest` timed out once at a load of 100, for no reason that was found.
 5. **The simulator no longer runs the default cache of rows,** which moved into the RocksDB engine. Socket threads have shown no gain, and no real-process check reaches them unaided.
 6. **Open, and losing nothing:** [forced-waits-for-retired-logs](bugs/forced-waits-for-retired-logs.md) is new. [The known issues](../docs/known-issues.md) have the rest, and none of them was closed.
@@ -40,15 +41,15 @@ The one large gain, the native engine, is off by default.
 
 ## Changes to fault tests
 
-[The table](promise-checks.md#the-changes-to-fault-tests-since-63ebda1c) has those up to a8a41bdb, with a second reader's verdicts. These came later, and were read a second time too, except the last fix in the last row:
+[The table](promise-checks.md#the-changes-to-fault-tests-since-63ebda1c) has those up to a8a41bdb, with a second reader's verdicts. These came later, and were read a second time too:
 
 | commit | what changed | verdict |
 |---|---|---|
 | 979880de | Both outside checkers make early reads | As strict |
 | d3b5125d | A resumed restore has slow links between nodes, which b57242fb had lost | Stricter. It does not assert that a page times out |
-| be222990, 0c986e24 | If no damage strikes a row of the last store, nine earlier ones are tried | The same checks of rows. **The demand for a strike is easier to meet** |
-| c286ddb7 | A ten-minute search for a known issue runs only on request, and a new story shows its other case | No assertion is looser. **The suite no longer reproduces the rare case** |
-| bc88daa6, and the commit after 08eda627 | A mistake is left out if writes keep the shards moving. The second commit confines that to runs whose clients still write, as the reader asked | **Weaker:** moves that never end under load, but end without it, now pass |
+| be222990, 0c986e24 | If no damage strikes a row of the native journal, nine earlier stores are tried | The same checks of rows. **For that new kind of file, a strike is easier to get.** A later commit, without a second reader, restored all other kinds |
+| c286ddb7 | A new story of a known issue. A ten-minute search was switched off | The search runs again, and finds its seed |
+| bc88daa6, 13b31e6f | A mistake was left out if writes kept the shards moving | Weaker, and undone |
 
 ## Next
 
