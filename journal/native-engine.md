@@ -10,7 +10,7 @@ RocksDB took 167 of a save's 733 µs, for an index that would fit in memory. A r
 ## The design
 
 The keys are cut into partitions of 256 kB to 2 MB. A resident one is a flat list of prefix-compressed leaves. A paged-out one is a layer of changes in memory over at most six runs on disk, merged by size, so a write reads nothing.
-Runs are records of value files, so checksums, batched reads, the cache and the collector serve both. A bounded journal has the changes that no run has, and a checkpoint names the rest. Opening reads no run.
+Runs are records of value files, so checksums, batched reads, the cache and the collector serve both. A bounded journal has the changes that no run has, and a checkpoint names the rest. Opening reads no run, unless the journal does not fit in memory.
 
 | question | chosen | rejected, by argument alone |
 |---|---|---|
@@ -55,14 +55,8 @@ A queue's row costs 2.6 / 0.6, and a row in a clear of eight 2.5 / 0.2. Overwrit
 
 ## Limits
 
-- A damaged record in the journal, or a damaged checkpoint, makes the whole store unreadable, even in quarantine. RocksDB loses one block of a table.
+- Several bad sectors in one record of the journal, after the last checkpoint, make the whole store unreadable, even in quarantine. RocksDB loses some blocks of a table. See [the bug](bugs/native-journal-damage-hides-all-rows.md).
 - Flushes, loads and checkpoints hold the writer's lock during their I/O, a few megabytes at a time. Reads never wait for them, and the collector copies without it.
 - A resident partition is flushed whole, and the journal has 256 MB at most. So an index of gigabytes in memory is written many times for each byte of changes.
 - Nothing was run at fifty times memory, or near a terabyte. Each write and step of upkeep looks at every partition.
-- A quarantined store of RocksDB's is never converted, and conversion itself needs RocksDB.
-
-## Not yet applied
-
-[A series of patches](patches/native-hardening.patch) for a8a41bdb (`git am`) narrows the three open bugs, adds samples of the layout and seven mutants, and runs five more test files on this engine.
-Those found that flushes can use up the disk's reserve, after which writes keep failing. The series fixes that. It has passed the engine's tests, but no simulator seed or test of the command line.
-Its changes to tests have had no second reader, and one of them takes 4 MiB of caches out of the count in `growth.rs`.
+- A quarantined store of RocksDB's is never converted, nor is one without room for a second index. Both need RocksDB, and so does conversion itself.

@@ -1,11 +1,17 @@
 # native-journal-damage-hides-all-rows
 
-**As it stands:** open. Damage to the journal or the checkpoint is noticed, and gives no wrong row. But no row of that store can be salvaged, which matters if it has the last copy.
+**As it stands:** fixed for any damage to the checkpoint, and for one bad sector in each record of the journal. Wider damage to the journal costs the partitions that had not been flushed since, and all rows if it is after the last checkpoint.
 
 **How it showed.** By reading, and then in a test, where the damaged record had one row of 20,001.
 
 **Cause.** Each exists once, and nothing tells which keys a lost record had. By reading, even a record that every partition has flushed stops replay, if it is in the oldest segment that is needed.
 
-**What a fix needs.** A second copy of the checkpoint. For the journal, parity, or a way for `salvage` to skip a record and say which versions may lack changes. We tried neither.
+**Fix.** A live store still reports the damage. In quarantine it has three remedies:
 
-**Test.** `a_flipped_bit_in_the_journal_leaves_other_rows_readable_in_quarantine` is expected to fail.
+- The checkpoint has a copy. It is written second, since a copy that was ahead could name a file that recovery removes and whose number is used again. A checkpoint now takes two more syncs.
+- Each record ends with a sector of parity, which costs 4 KiB and no sync. We did not measure its CPU.
+- If records are lost all the same, each partition that may lack them gets a run that cannot be read. Gets of rows written later still work there, and the other partitions are whole. After the last checkpoint the loss may include the metadata, so the store does not open.
+
+We rejected two options by argument. A mirror of the journal doubles its bytes and syncs. A second copy of each record's key range proves little, since a batch has keys from all over.
+
+**Test.** In `native_limits.rs`: `a_wrong_sector_in_the_journal_leaves_all_rows_readable_in_quarantine`, `a_lost_checkpoint_leaves_all_rows_readable_in_quarantine` and `a_lost_segment_leaves_only_current_rows_readable_in_quarantine`.

@@ -3,6 +3,9 @@
 //! It has the layout's version in one byte, a [`Checkpoint`] in postcard's encoding, and the XXH3 of both. It is
 //! replaced whole, by a rename. All that it names is immutable or only appended to, so a copy of it with hard links
 //! to those files is a snapshot.
+//!
+//! `CHECKPOINT.copy` is for a quarantined store that has lost the first. It is never the newer of the two, and what
+//! it names is kept until it has been replaced too.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -12,12 +15,14 @@ use twox_hash::XxHash3_64;
 
 use super::journal::{Sequence, recreate};
 use super::run::Run;
+use super::store::Condition;
 use super::usage::FileUsage;
 use crate::files::{Access, Folder};
 use crate::values::FileNumber;
 use crate::{EngineError, Result};
 
 pub const NAME: &str = crate::NATIVE_ROOT_FILE;
+pub const COPY_NAME: &str = "CHECKPOINT.copy";
 const DRAFT_NAME: &str = "CHECKPOINT.new";
 /// Layouts 1 and 2 were RocksDB's.
 const LAYOUT: u8 = crate::NATIVE_LAYOUT;
@@ -53,8 +58,24 @@ impl Checkpoint {
         }
     }
 
-    pub fn read(folder: &dyn Folder) -> Result<Option<Self>> {
-        let file = match folder.open(NAME, Access::Read) {
+    pub fn read(folder: &dyn Folder, condition: Condition) -> Result<Option<Self>> {
+        let first = Self::read_file(folder, NAME);
+        if condition == Condition::Damaged
+            && matches!(first, Ok(None) | Err(EngineError::Corrupt(_) | EngineError::Io(_)))
+        {
+            // An error of the disk may pass, so it is never reported as damage.
+            let copy = Self::read_file(folder, COPY_NAME);
+            return if matches!(copy, Ok(Some(_)) | Err(EngineError::Io(_))) {
+                copy
+            } else {
+                first
+            };
+        }
+        first
+    }
+
+    fn read_file(folder: &dyn Folder, name: &str) -> Result<Option<Self>> {
+        let file = match folder.open(name, Access::Read) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             file => file?,
         };
@@ -77,10 +98,12 @@ impl Checkpoint {
     pub fn write(&self, folder: &dyn Folder) -> io::Result<()> {
         let mut bytes = postcard::to_extend(self, vec![LAYOUT]).expect("a Vec takes any write");
         bytes.extend(XxHash3_64::oneshot(&bytes).to_le_bytes());
-        let draft = recreate(folder, DRAFT_NAME)?;
-        draft.write_all_at(&bytes, 0)?;
-        draft.sync()?;
-        folder.rename(DRAFT_NAME, NAME)?;
-        folder.sync()
+        [NAME, COPY_NAME].iter().try_for_each(|name| {
+            let draft = recreate(folder, DRAFT_NAME)?;
+            draft.write_all_at(&bytes, 0)?;
+            draft.sync()?;
+            folder.rename(DRAFT_NAME, name)?;
+            folder.sync()
+        })
     }
 }

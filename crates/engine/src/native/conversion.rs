@@ -11,7 +11,7 @@ use super::leaf::{self, Decoded, Entry};
 use super::store::Setting;
 use super::usage::FileUsage;
 use super::writer::Writer;
-use crate::files::Folder;
+use crate::files::{Access, Folder};
 use crate::rocks::export::{self, Export};
 use crate::{EngineError, KEY_END, Result};
 
@@ -21,7 +21,12 @@ pub fn is_due(folder: &dyn Folder) -> io::Result<bool> {
         && !names.iter().any(|name| name == checkpoint::NAME))
 }
 
+/// Fails with [`EngineError::DiskFull`] rather than use up the disk's reserve.
 pub fn convert(path: &Path, setting: Setting) -> Result<()> {
+    // The old index is compressed, so the new one is seldom smaller.
+    let tables = setting.folder.list()?.into_iter().filter(|name| name.ends_with(".sst"));
+    let lengths = tables.map(|name| setting.folder.open(&name, Access::Read)?.len());
+    check_room(&setting, lengths.sum::<io::Result<u64>>()?)?;
     let old = Export::open(path, setting.budget.memory_bytes / 8)?;
     let mut writer =
         Writer::at(Checkpoint { metadata: old.metadata()?, ..Checkpoint::blank() }, setting)?;
@@ -40,10 +45,16 @@ pub fn convert(path: &Path, setting: Setting) -> Result<()> {
     outcome
 }
 
+fn check_room(setting: &Setting, bytes: u64) -> Result<()> {
+    let has_room = setting.folder.free_bytes()? >= bytes + setting.budget.disk_reserve_bytes;
+    if has_room { Ok(()) } else { Err(EngineError::DiskFull) }
+}
+
 fn copy(old: &Export, writer: &mut Writer) -> Result<()> {
     let step_bytes = writer.budget().step_bytes();
     let (mut rows, mut previous, mut decoded) = (Vec::new(), Vec::new(), Decoded::default());
     let mut add = |rows: &[u8]| {
+        check_room(&writer.setting, rows.len() as u64)?;
         writer.apply(0, &[], &Vec::from_iter(decoded.rows(rows, &[]..KEY_END)), |_| true);
         while writer.flush_before(1)? || writer.shrink_layers()? {}
         Result::Ok(())

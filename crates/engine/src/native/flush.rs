@@ -50,7 +50,9 @@ impl Writer {
             self.unflushed.splice(place..=place, partitions.iter().map(|_| Unflushed::default()));
             self.replace(place..place + 1, partitions);
         }
-        self.join_empty_partitions();
+        if !self.is_replaying {
+            self.join_empty_partitions();
+        }
         Ok(())
     }
 
@@ -154,7 +156,7 @@ impl Writer {
         }
     }
 
-    fn replace(&self, places: std::ops::Range<usize>, new: Vec<Arc<Partition>>) {
+    pub fn replace(&self, places: std::ops::Range<usize>, new: Vec<Arc<Partition>>) {
         let _freed_without_the_lock =
             Vec::from_iter(self.index.partitions.write().splice(places, new));
     }

@@ -6,11 +6,13 @@
 //! |---|---|
 //! | 8 | XXH3 of all that follows, up to the padding |
 //! | 8, 8, 8 | its number, the length of the payload, and its own length with padding |
-//! | … | the payload, and zeros up to a whole sector |
+//! | … | the payload, and then as its padding, zeros and [`parity`] up to a whole sector |
 //!
 //! A bad record may be a torn tail or damage. The file `SYNCED` tells which: it has the number of a record that is
 //! durable, and the XXH3 of that. It is only a lower bound, so its own loss does no harm. A segment is synced before
 //! the next begins, and is never appended to after a restart.
+//!
+//! Only a quarantined store repairs a record, so that a live one reports the damage. Early records have no parity.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -18,7 +20,9 @@ use std::sync::Arc;
 
 use twox_hash::XxHash3_64;
 
+use super::parity;
 use super::records::Diagnose;
+use super::store::Condition;
 use crate::files::{Access, BLOCK_BYTES, File, Folder};
 use crate::{EngineError, Result};
 
@@ -90,13 +94,15 @@ impl Journal {
     }
 
     /// Applies the records from `first` on, which must reach `durable` at least. It changes no file.
-    /// `apply` returns the overhead of each.
+    /// `apply` returns the overhead of each. It is given `None` for the last of some records that are lost, which
+    /// is an error beyond `dispensable`.
     pub fn replay(
         &mut self,
         first: Sequence,
         durable: Sequence,
-        diagnose: &Diagnose,
-        mut apply: impl FnMut(Sequence, &[u8]) -> u64,
+        dispensable: Sequence,
+        (diagnose, condition): (&Diagnose, Condition),
+        mut apply: impl FnMut(Sequence, Option<&[u8]>) -> Result<u64>,
     ) -> Result<()> {
         for name in self.folder.list()? {
             if let Some(Ok(first)) = name.strip_suffix(SUFFIX).map(str::parse) {
@@ -109,7 +115,11 @@ impl Journal {
         let mut record = Vec::new();
         for (&start, &bytes) in self.segments.range(oldest..) {
             if start > self.last + 1 {
-                return Err(self.loss_of(start - 1));
+                if start - 1 > dispensable {
+                    return Err(self.loss_of(start - 1));
+                }
+                self.last = start - 1;
+                apply(self.last, None)?;
             }
             let (file, mut offset) = (self.folder.open(&segment_name(start), Access::Read)?, 0);
             let end = self.segments.range(start + 1..).next().map_or(Sequence::MAX, |it| *it.0);
@@ -117,7 +127,15 @@ impl Journal {
             for sequence in start..end {
                 let mut length = None;
                 diagnose(&mut || {
-                    length = read_record(&*file, offset..bytes, sequence, &mut record)?;
+                    let mut read = read_record(&*file, offset..bytes, sequence, &mut record);
+                    if condition == Condition::Damaged
+                        && (sequence <= durable || end < Sequence::MAX)
+                        && !matches!(read, Ok(Some(_)))
+                    {
+                        let repaired = repair_record(&*file, offset..bytes, sequence, &mut record);
+                        read = repaired.map_or(read, |length| Ok(Some(length)));
+                    }
+                    length = read?;
                     Ok(())
                 })?;
                 let Some(length) = length else { break };
@@ -126,13 +144,20 @@ impl Journal {
                 }
                 if sequence > self.last {
                     *self.overheads.entry(start).or_default() +=
-                        apply(sequence, &record[HEADER_BYTES..]);
+                        apply(sequence, Some(&record[HEADER_BYTES..]))?;
                     self.last = sequence;
                 }
                 offset += length;
             }
         }
-        if self.last < durable { Err(self.loss_of(durable)) } else { Ok(()) }
+        if self.last < durable {
+            if durable > dispensable {
+                return Err(self.loss_of(durable));
+            }
+            self.last = durable;
+            apply(durable, None)?;
+        }
+        Ok(())
     }
 
     /// Makes what was replayed durable. After a failed sync the kernel may show bytes that it will never write, so
@@ -178,12 +203,12 @@ impl Journal {
             self.open.as_ref().zip(self.segments.values_mut().next_back()).expect("it is open");
         let mut record = vec![0; HEADER_BYTES];
         encode(&mut record);
-        let padded = record.len().next_multiple_of(file.alignment().max(BLOCK_BYTES));
+        let padded = parity::protected_bytes(record.len(), sector_bytes(&**file));
         let fields = [sequence, (record.len() - HEADER_BYTES) as u64, padded as u64];
         record[8..HEADER_BYTES].copy_from_slice(fields.map(u64::to_le_bytes).as_flattened());
         let checksum = XxHash3_64::oneshot(&record[8..]);
         record[..8].copy_from_slice(&checksum.to_le_bytes());
-        record.resize(padded, 0);
+        parity::protect(&mut record, sector_bytes(&**file));
         file.write_all_at(&record, *offset)?;
         *offset += padded as u64;
         self.last = sequence;
@@ -255,6 +280,10 @@ pub fn recreate(folder: &dyn Folder, name: &str) -> io::Result<Arc<dyn File>> {
     }
 }
 
+fn sector_bytes(file: &dyn File) -> usize {
+    file.alignment().max(BLOCK_BYTES)
+}
+
 fn segment_name(first: Sequence) -> String {
     format!("{first:012}{SUFFIX}")
 }
@@ -278,4 +307,44 @@ fn read_record(
     record.resize(HEADER_BYTES + payload_bytes as usize, 0);
     file.read_exact_at(record, place.start)?;
     Ok((checksum == XxHash3_64::oneshot(&record[8..])).then_some(padded_bytes))
+}
+
+/// Like [`read_record`], for a record of which one sector is wrong or unreadable.
+fn repair_record(
+    file: &dyn File,
+    place: std::ops::Range<u64>,
+    expected: Sequence,
+    record: &mut Vec<u8>,
+) -> Option<u64> {
+    let sector_bytes = sector_bytes(file);
+    let sectors = || {
+        place.clone().step_by(sector_bytes).map(|offset| {
+            let mut sector = vec![0; sector_bytes];
+            _ = file.read_exact_at(&mut sector, offset);
+            sector
+        })
+    };
+    // If the header is lost, it is the XOR of the sectors that follow, up to an end that only it knows.
+    let rebuilt = sectors().skip(1).scan([0; HEADER_BYTES], |sum, sector| {
+        parity::xor(sum, &sector);
+        Some(sum.to_vec())
+    });
+    sectors().take(1).chain(rebuilt).find_map(|header| {
+        let [checksum, sequence, payload_bytes, padded_bytes] =
+            std::array::from_fn(|field| u64::from_le_bytes(header.as_chunks().0[field]));
+        if sequence != expected || payload_bytes > place.end - place.start {
+            return None;
+        }
+        let bytes = HEADER_BYTES + payload_bytes as usize;
+        if padded_bytes != parity::protected_bytes(bytes, sector_bytes) as u64 {
+            return None;
+        }
+        record.clear();
+        sectors().take(padded_bytes as usize / sector_bytes).for_each(|it| record.extend(it));
+        parity::repair(record, sector_bytes);
+        record.truncate(bytes);
+        let is_whole = record[..HEADER_BYTES] == header[..HEADER_BYTES]
+            && checksum == XxHash3_64::oneshot(&record[8..]);
+        is_whole.then_some(padded_bytes)
+    })
 }

@@ -27,11 +27,14 @@ mod checkpoint;
 mod collector;
 #[cfg(feature = "rocksdb")]
 mod conversion;
+#[cfg(feature = "rocksdb")]
+mod engine;
 mod flush;
 mod index;
 mod journal;
 mod layer;
 mod leaf;
+mod parity;
 mod partition;
 mod records;
 mod recovery;
@@ -45,5 +48,5 @@ mod usage;
 mod writer;
 
 #[cfg(feature = "rocksdb")]
-pub use threads::NativeEngine;
+pub use engine::NativeEngine;
 pub use twin::Twin;

@@ -34,6 +34,7 @@ impl From<Miss> for EngineError {
     fn from(miss: Miss) -> Self {
         match miss {
             Miss::Cold => unreachable!("the read could reach the disk"),
+            Miss::File(0) => Self::Corrupt("the journal has lost changes to these rows".into()),
             Miss::File(number) => Self::Corrupt(format!("value file {number} is missing")),
             Miss::Failed(error) => error,
         }

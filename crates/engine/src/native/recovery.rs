@@ -1,27 +1,74 @@
-//! Opening a store: reading its checkpoint and replaying its journal. No run is read, so the time that this takes
-//! depends on the journal's bound, and hardly on the size of the store.
+//! Opening a store: reading its checkpoint and replaying its journal. The time that this takes depends on the
+//! journal's bound, and hardly on the size of the store.
+//!
+//! If the changes do not fit in memory, the first pass only checks the rest. A second applies it, and flushes.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::checkpoint::{self, Checkpoint};
 use super::index::Index;
-use super::journal::{self, Journal};
+use super::journal::{self, Journal, Sequence};
 use super::leaf::Decoded;
 use super::partition::Partition;
 use super::records::Records;
+use super::run::Run;
 use super::store::{Condition, Setting};
 use super::writer::{Change, Unflushed, Writer};
 use crate::values::{self, ValueFiles};
 use crate::{EngineError, KEY_END, Result};
 
+struct Replay {
+    /// The end of each partition of the checkpoint, and the first record that it may lack.
+    starts: Vec<(Vec<u8>, Sequence)>,
+    /// The first record that has not been applied.
+    next: Sequence,
+    decoded: Decoded,
+}
+
+impl Replay {
+    /// A lost record makes all older rows unreadable, in the partitions that may lack it.
+    fn apply(&mut self, writer: &mut Writer, sequence: Sequence, record: Option<&[u8]>) {
+        let (index, starts) = (writer.index.clone(), &self.starts);
+        let is_due = |place: usize| {
+            let start = &index.partitions.read()[place].range.start;
+            starts[starts.partition_point(|(end, _)| end <= start)].1 <= sequence
+        };
+        self.next = sequence + 1;
+        if let Some((change, rows)) = record.map(decode) {
+            let rows = Vec::from_iter(self.decoded.rows(rows, &[]..KEY_END));
+            return writer.apply(sequence, &change.clears, &rows, is_due);
+        }
+        for place in (0..writer.unflushed.len()).filter(|it| is_due(*it)) {
+            let old = writer.partition(place);
+            let runs = [&old.runs[..], &[Run::lost()]].concat();
+            writer.replace(place..place + 1, vec![Partition::new(old.range.clone(), runs).into()]);
+        }
+    }
+}
+
+fn decode(record: &[u8]) -> (Change<'_>, &[u8]) {
+    postcard::take_from_bytes(record).expect("a malformed record")
+}
+
+/// On a full disk a store takes more than its memory, so that it can still be read.
+fn has_found_room(outcome: Result<()>) -> Result<bool> {
+    match outcome {
+        Err(EngineError::DiskFull) => Ok(false),
+        outcome => outcome.map(|()| true),
+    }
+}
+
 impl Writer {
     /// Changes no file until the store has passed all checks.
     pub fn recover(setting: Setting) -> Result<Self> {
         let mut stored = None;
-        (setting.diagnose)(&mut || Checkpoint::read(&*setting.folder).map(|read| stored = read))?;
+        (setting.diagnose)(&mut || {
+            Checkpoint::read(&*setting.folder, setting.condition).map(|read| stored = read)
+        })?;
         let Some(checkpoint) = stored else {
-            let endings = [values::EXTENSION, journal::SUFFIX, journal::MARK];
+            let endings =
+                [values::EXTENSION, journal::SUFFIX, journal::MARK, checkpoint::COPY_NAME];
             let has_data = setting
                 .folder
                 .list()?
@@ -35,15 +82,18 @@ impl Writer {
             }
             return Self::at(Checkpoint::blank(), setting);
         };
-        let replay_from = Vec::from_iter(checkpoint.partitions.iter().map(|it| it.replay_from));
-        let (first, checkpointed) =
-            (*replay_from.iter().min().expect("there is one"), checkpoint.sequence);
-        let (mut journal, diagnose) =
-            (Journal::new(setting.folder.clone()), setting.diagnose.clone());
-        let (mut writer, mut decoded) = (Self::at(checkpoint, setting)?, Decoded::default());
-        journal.replay(first, checkpointed, &diagnose, |sequence, record| {
-            let (change, rows): (Change, _) =
-                postcard::take_from_bytes(record).expect("a malformed record");
+        let starts = checkpoint.partitions.iter().map(|it| (it.end.clone(), it.replay_from));
+        let starts = Vec::from_iter(starts);
+        let first = starts.iter().map(|it| it.1).min().expect("there is one");
+        let mut replay = Replay { starts, next: first, decoded: Decoded::default() };
+        let (checkpointed, diagnose) = (checkpoint.sequence, setting.diagnose.clone());
+        let (folder, reading) = (setting.folder.clone(), (&diagnose, setting.condition));
+        let (mut writer, mut journal) =
+            (Self::at(checkpoint, setting)?, Journal::new(folder.clone()));
+        // A later record may have changed any row, and the metadata.
+        let dispensable = if writer.is_sound() { 0 } else { checkpointed };
+        journal.replay(first, checkpointed, dispensable, reading, |sequence, record| {
+            let change = record.map(|it| decode(it).0).unwrap_or_default();
             if sequence > checkpointed {
                 change.metadata.inspect(|metadata| writer.metadata = Some(metadata.to_vec()));
                 if let Some((number, bytes)) = change.file {
@@ -51,12 +101,33 @@ impl Writer {
                     writer.next_file = writer.next_file.max(number + 1);
                 }
             }
-            let rows = Vec::from_iter(decoded.rows(rows, &[]..KEY_END));
-            writer.apply(sequence, &change.clears, &rows, |place| replay_from[place] <= sequence);
-            change.overhead_bytes()
+            writer.is_replaying |= !writer.fits_in_memory();
+            if !writer.is_replaying {
+                replay.apply(&mut writer, sequence, record);
+            }
+            Ok(change.overhead_bytes())
         })?;
         (writer.journal, writer.has_checkpoint) = (journal, true);
         writer.settle()?;
+        if writer.is_replaying {
+            let (first, last, mut has_room) = (replay.next, writer.journal.last(), true);
+            Journal::new(folder).replay(
+                first,
+                last,
+                dispensable,
+                reading,
+                |sequence, record| {
+                    has_room = has_room && has_found_room(writer.shrink_for_replay())?;
+                    if sequence <= last {
+                        replay.apply(&mut writer, sequence, record);
+                    }
+                    Ok(0)
+                },
+            )?;
+            writer.is_replaying = false;
+            // Otherwise each opening would write these runs again.
+            has_found_room(writer.checkpoint())?;
+        }
         match writer.journal.make_durable().map_err(EngineError::from) {
             // What is there stays readable.
             Err(full @ EngineError::DiskFull) => writer.failure = Some(full),
@@ -87,9 +158,15 @@ impl Writer {
             next_file,
             metadata: checkpoint.metadata,
             has_checkpoint: false,
+            is_replaying: false,
             failure: None,
             setting,
         })
+    }
+
+    fn shrink_for_replay(&mut self) -> Result<()> {
+        while self.has_room_to_flush(self.setting.folder.free_bytes()?) && self.shrink_layers()? {}
+        Ok(())
     }
 
     /// Checks the value files, removes what a crash has left over, and makes what was found durable.

@@ -37,6 +37,12 @@ pub struct Run {
 }
 
 impl Run {
+    /// Stands for changes that are lost. No file has the number 0, so a read that gets this far fails as corrupt.
+    pub fn lost() -> Self {
+        let directory = Pointer { file: 0, offset: 0, bytes: 0 };
+        Self { directory, bytes: 0, rows: 1, deleted_rows: 0, value_bytes: 0 }
+    }
+
     pub fn write(layer: &Layer, tombstones: Tombstones, file: &mut Appender) -> io::Result<Self> {
         let (mut clears, mut previous) = (Vec::new(), &[][..]);
         for clear in layer.clears() {

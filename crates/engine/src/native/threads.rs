@@ -19,22 +19,19 @@ use super::conversion;
 use super::index::{Get, Query, Scan};
 use super::records::{Diagnose, Reach, retry};
 use super::store::{Condition, Setting, Store};
-use crate::custody::folders::{create_store, path_of};
+use crate::custody::folders::create_store;
 use crate::files::RealFolder;
 use crate::pool::Pool;
 use crate::rocks::{claim::claimant, deleter::Deleter, sectors};
 use crate::values::Reader;
-use crate::{
-    Batch, Cached, Custody, Direction, Engine, EngineError, Folders, Limit, Pending, Place, Result,
-    RocksEngine, Rows, Visitor,
-};
+use crate::{Batch, Cached, Direction, Engine, EngineError, Limit, Pending, Result, Rows, Visitor};
 
 const READER_THREADS_MAX: usize = 8;
 /// How soon the background threads notice what no write tells them of: hot partitions, and room on the disk.
 const IDLE_POLL: Duration = Duration::from_millis(250);
 
 #[derive(Clone)]
-pub struct NativeEngine {
+pub struct Threads {
     slot: Arc<Slot>,
     values: Reader,
     /// In bytes. A read that gets none drops what it has found, and waits to search again on a thread.
@@ -52,6 +49,7 @@ struct Slot {
     own_budget: Budget,
     /// See [`Engine::set_cache_bytes`].
     lent_bytes: AtomicUsize,
+    is_unconverted: AtomicBool,
     /// Locked for writing only to open and close.
     open: RwLock<Option<Running>>,
 }
@@ -62,13 +60,11 @@ struct Running {
     threads: Vec<JoinHandle<()>>,
 }
 
-impl NativeEngine {
-    /// A closed engine that keeps the live store of `folder`, and uses about `memory_bytes`. With less than
-    /// `disk_reserve_bytes` free, the node's cluster refuses commits.
-    pub fn new(folder: impl Into<PathBuf>, memory_bytes: usize, disk_reserve_bytes: u64) -> Self {
-        let budget = Budget { memory_bytes, disk_reserve_bytes };
+impl Threads {
+    /// A closed engine for the live store at `path`.
+    pub fn new(path: PathBuf, budget: Budget) -> Self {
         Self {
-            slot: Slot::new(path_of(&folder.into(), Place::Live), Condition::Sound, budget),
+            slot: Slot::new(path, Condition::Sound, budget),
             values: Reader::default(),
             answer_room: Semaphore::new(budget.answer_bytes()).into(),
             readers: Pool::new("engine-read", READER_THREADS_MAX).into(),
@@ -77,33 +73,18 @@ impl NativeEngine {
         }
     }
 
-    /// Whether this engine has written any of the stores in `folder`, which no other can then open.
-    pub fn has_stores_in(folder: &std::path::Path) -> bool {
-        let mut stores = std::fs::read_dir(folder).into_iter().flatten().flatten();
-        stores.any(|store| {
-            [super::checkpoint::NAME, super::journal::MARK]
-                .iter()
-                .any(|it| store.path().join(it).exists())
-        })
+    /// A closed engine for the quarantined store at `path`, on the same pools.
+    pub fn damaged(&self, path: PathBuf, budget: Budget) -> Self {
+        Self { slot: Slot::new(path, Condition::Damaged, budget), ..self.clone() }
     }
 
-    /// The custody of all stores in this engine's folder. The damaged ones together get a quarter as much memory,
-    /// and are never converted.
-    pub fn into_custody(self) -> Folders {
-        let root =
-            PathBuf::from(self.slot.path.parent().expect("a store is in a folder of stores"));
-        let (own_root, live) = (root.clone(), Rc::new(self.clone()));
-        let damaged = move |path: PathBuf, sharers: usize| -> Rc<dyn Engine> {
-            let budget = self.slot.own_budget;
-            let place = path.file_name().and_then(|name| Place::parse(name.to_str()?));
-            if conversion::is_due(&*RealFolder::new(&path)).unwrap_or(false) {
-                let stores = RocksEngine::new(&own_root, budget.memory_bytes).into_custody();
-                return stores.damaged(place.expect("a store is named by its place"), sharers);
-            }
-            let budget = Budget { memory_bytes: budget.memory_bytes / 4 / sharers, ..budget };
-            Rc::new(Self { slot: Slot::new(path, Condition::Damaged, budget), ..self.clone() })
-        };
-        Folders::new(root, live, Box::new(damaged))
+    /// Whether the last opening has left the store with RocksDB's index.
+    pub fn is_unconverted(&self) -> bool {
+        self.slot.is_unconverted.load(Relaxed)
+    }
+
+    pub fn lent_bytes(&self) -> usize {
+        self.slot.lent_bytes.load(Relaxed)
     }
 
     fn read<Q: Query>(&self, pool: &Rc<Pool>, query: Q) -> Pending<Q::Answer> {
@@ -145,7 +126,7 @@ impl NativeEngine {
     }
 }
 
-impl Engine for NativeEngine {
+impl Engine for Threads {
     fn open(&self) -> Pending<Option<Vec<u8>>> {
         self.change(Slot::open)
     }
@@ -233,6 +214,7 @@ impl Slot {
             condition,
             own_budget: budget,
             lent_bytes: 0.into(),
+            is_unconverted: false.into(),
             open: RwLock::default(),
         })
     }
@@ -240,13 +222,16 @@ impl Slot {
     fn open(&self) -> Result<Option<Vec<u8>>> {
         let (mut open, folder) = (self.open.write(), RealFolder::new(&self.path));
         *open = None;
+        self.is_unconverted.store(false, Relaxed);
         if self.condition == Condition::Sound {
             create_store(&self.path)?;
             if conversion::is_due(&*folder)? {
-                sectors::read(&self.path, || match conversion::is_due(&*folder)? {
+                let converted = sectors::read(&self.path, || match conversion::is_due(&*folder)? {
                     true => conversion::convert(&self.path, self.setting()?),
                     false => Ok(()),
-                })?;
+                });
+                self.is_unconverted.store(conversion::is_due(&*folder)?, Relaxed);
+                converted?;
             }
         }
         let (store, metadata) = Store::open(self.setting()?)?;

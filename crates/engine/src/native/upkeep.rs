@@ -43,7 +43,7 @@ impl Writer {
             return Ok(false);
         }
         let free_bytes = self.setting.folder.free_bytes()?;
-        let has_room = free_bytes > 4 * self.budget().step_bytes() as u64;
+        let has_room = self.has_room_to_flush(free_bytes);
         let journal_bytes = self.journal_bytes_max() / JOURNAL_SEGMENTS * (JOURNAL_SEGMENTS - 1);
         let reserve_bytes = self.budget().disk_reserve_bytes;
         let journal_bytes = if free_bytes < reserve_bytes {
@@ -71,6 +71,15 @@ impl Writer {
             files.set_direct(is_direct);
             self.files.keys().for_each(|number| self.choose_access(*number));
         }
+    }
+
+    pub fn fits_in_memory(&self) -> bool {
+        let Memory { used, limit, .. } = self.memory();
+        used <= limit
+    }
+
+    pub fn has_room_to_flush(&self, free_bytes: u64) -> bool {
+        free_bytes > 4 * self.budget().step_bytes() as u64
     }
 
     pub fn is_short_of_room(&self, free_bytes: u64) -> bool {

@@ -73,6 +73,8 @@ pub struct Writer {
     pub next_file: FileNumber,
     pub metadata: Option<Vec<u8>>,
     pub has_checkpoint: bool,
+    /// Whether replay has left records for its second pass. Until then a partition may only seem empty.
+    pub is_replaying: bool,
     /// Why the store takes no more writes.
     pub failure: Option<EngineError>,
 }

@@ -101,8 +101,8 @@ pub struct Node {
     #[arg(long, hide = true)]
     drills: bool,
     /// The storage engine. A data folder that `native` has converted stays with it
-    // `native` takes about a third off the CPU of a save. It is off because it is new, and one damaged record of
-    // its journal costs a whole replica. Turn it on to test or measure it: see journal/native-engine.md.
+    // `native` takes about a third off the CPU of a save. It is off because it is new, and has not been measured
+    // at full size. Turn it on to test or measure it: see journal/native-engine.md.
     #[arg(long, hide = true, env = "LEDGERLINE_ENGINE", default_value = "rocksdb")]
     engine: EngineKind,
     #[command(flatten)]
