@@ -5,6 +5,7 @@ mod volume;
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use ledgerline_engine::{
 };
 use parking_lot::RwLock;
 use peak_alloc::PeakAlloc;
+use tempfile::TempDir;
 use volume::Volume;
 
 #[global_allocator]
@@ -164,49 +166,126 @@ fn no_stale_file_rolls_a_store_back() {
     assert!(refusals > 0);
 }
 
-/// Has a store of `RocksEngine`, and too little room for a second index.
-fn crowded_volume() -> Option<Volume> {
-    let volume = Volume::in_memory(512)?;
-    let engine = RocksEngine::new(volume.root(), 64 * MIB);
-    block_on(engine.open()).unwrap();
-    write(&engine, 0..50_000, Some(200));
-    block_on(engine.close()).unwrap();
-    let ballast = free_bytes(&volume.root()) - 4 * MIB as u64;
-    assert!(volume.shell(&format!("fallocate -l {ballast} root/ballast")));
-    Some(volume)
-}
-
+/// Random values fill the old index, so that the lack of room is foreseen. Equal ones are compressed there.
 #[test]
-fn a_conversion_that_fills_the_disk_gives_the_room_back() {
+fn a_store_stays_with_the_old_engine_until_there_is_room_to_convert_it() {
     let _turn = TURN.read();
-    let Some(volume) = crowded_volume() else { return };
-    let root = volume.root();
-    assert_eq!(first_key(&NativeEngine::new(&root, 8 * MIB, 0)), Err(EngineError::DiskFull));
-    assert!(volume.shell("sync -f root"));
-    assert!(free_bytes(&root) > 3 * MIB as u64, "{} bytes are free", free_bytes(&root));
-    assert_eq!(first_key(&RocksEngine::new(&root, 8 * MIB)), Ok(Some(key(0))));
+    for is_random in [true, false] {
+        let Some(volume) = Volume::in_memory(512) else { return };
+        let (root, old) = (volume.root(), RocksEngine::new(volume.root(), 64 * MIB));
+        block_on(old.open()).unwrap();
+        match is_random {
+            true => write(&old, 0..50_000, Some(200)),
+            false => set(&old, 0..50_000, 0),
+        }
+        block_on(old.close()).unwrap();
+        let ballast = free_bytes(&root) - 4 * MIB as u64;
+        assert!(volume.shell(&format!("fallocate -l {ballast} root/ballast")));
+
+        let engine = NativeEngine::new(&root, 8 * MIB, 0);
+        for row in 0..2 {
+            assert_eq!(first_key(&engine), Ok(Some(key(row))));
+            write(&engine, row..=row, None);
+        }
+        assert!(volume.shell("sync -f root"));
+        assert!(free_bytes(&root) > 3 * MIB as u64, "{} bytes are free", free_bytes(&root));
+        assert!(files(&root, "sst").count() > 0);
+
+        assert!(volume.shell("rm root/ballast && sync -f root"));
+        assert_eq!(first_key(&engine), Ok(Some(key(2))));
+        assert_eq!(files(&root, "sst").count(), 0);
+    }
 }
 
-// Known issue: native-conversion-needs-room
-#[test]
-#[should_panic(expected = "the store is unreadable")]
-fn a_store_without_room_for_its_conversion_stays_readable() {
-    let _turn = TURN.read();
-    let volume = crowded_volume().expect("not tested whether the store is unreadable");
-    first_key(&NativeEngine::new(volume.root(), 8 * MIB, 0)).expect("the store is unreadable");
+/// Durably sets the metadata to `round`, and each row to 200 times that.
+fn set(engine: &dyn Engine, rows: impl Iterator<Item = u32>, round: u8) {
+    let rows = rows.map(|row| (key(row), Some(vec![round; 200]))).collect();
+    block_on(engine.write(Arc::new(SimpleBatch { rows, clears: vec![] }), vec![round])).unwrap();
+    block_on(engine.make_durable()).unwrap();
 }
 
-// Known issue: native-journal-damage-hides-all-rows
+/// A closed store whose rows have been overwritten, and the last round of each.
+struct Overwritten(TempDir, Vec<u8>);
+
+impl Overwritten {
+    const ROUNDS: u8 = 60;
+
+    fn new() -> Self {
+        let (folder, mut rounds) = (tempfile::tempdir_in("/dev/shm").unwrap(), vec![0; 2000]);
+        let engine = NativeEngine::new(folder.path(), MIB, 0);
+        block_on(engine.open()).unwrap();
+        set(&engine, 0..2000, 0);
+        for round in 1..=Self::ROUNDS {
+            let rows = (u32::from(round) * 370 % 1900..).take(70);
+            rows.clone().for_each(|row| rounds[row as usize] = round);
+            set(&engine, rows, round);
+        }
+        block_on(engine.close()).unwrap();
+        Self(folder, rounds)
+    }
+
+    /// How many rows a quarantined copy serves after `damage` to a file, if it opens. Each must be current.
+    fn served_after(&self, file: &Path, damage: impl FnOnce(&Path)) -> Option<usize> {
+        let copy = tempfile::tempdir_in("/dev/shm").unwrap();
+        let store = copy.path().join(Place::Quarantine(1).to_string());
+        fs::create_dir(&store).unwrap();
+        for entry in fs::read_dir(self.0.path().join("live")).unwrap().flatten() {
+            fs::copy(entry.path(), store.join(entry.file_name())).unwrap();
+        }
+        damage(&store.join(file.file_name().unwrap()));
+        // With less memory, replay flushes.
+        let counts = [4 * MIB, MIB / 4, 4 * MIB].map(|memory_bytes| {
+            let stores = NativeEngine::new(copy.path(), memory_bytes, 0).into_custody();
+            let engine = stores.damaged(Place::Quarantine(1), 1);
+            assert_eq!(unless_corrupt(block_on(engine.open()))?, Some(vec![Self::ROUNDS]));
+            let served = (0..).zip(&self.1).filter_map(|(row, round)| {
+                let values = unless_corrupt(block_on(engine.get(vec![key(row)])))?;
+                assert_eq!(values, [Some(vec![*round; 200])], "row {row} is stale");
+                Some(())
+            });
+            let count = served.count();
+            set(&*engine, 5000..5500, Self::ROUNDS);
+            block_on(engine.close()).unwrap();
+            Some(count)
+        });
+        assert_eq!(counts, [counts[0]; 3]);
+        counts[0]
+    }
+}
+
+fn unless_corrupt<T>(outcome: Result<T>) -> Option<T> {
+    (!matches!(outcome, Err(EngineError::Corrupt(_)))).then(|| outcome.unwrap())
+}
+
 #[test]
-#[should_panic(expected = "no row can be salvaged")]
-fn a_flipped_bit_in_the_journal_leaves_other_rows_readable_in_quarantine() {
-    let (_turn, folder) = (TURN.read(), tempfile::tempdir().unwrap());
-    let stores = NativeEngine::new(folder.path(), MIB, 0).into_custody();
-    block_on(stores.live().open()).unwrap();
-    write(&*stores.live(), 0..20_001, Some(100));
-    block_on(stores.live().close()).unwrap();
-    flip_a_bit(&files(folder.path(), "journal").max().unwrap(), 40);
-    first_key(&*quarantine(&stores)).expect("no row can be salvaged");
+fn a_wrong_sector_in_the_journal_leaves_all_rows_readable_in_quarantine() {
+    let (_turn, store) = (TURN.read(), Overwritten::new());
+    let segment = files(store.0.path(), "journal").max().unwrap();
+    for offset in (0..segment.metadata().unwrap().len()).step_by(4096) {
+        let overwrite = |path: &Path| {
+            let file = fs::File::options().write(true).open(path).unwrap();
+            file.write_all_at(&[0xa5; 4096], offset).unwrap();
+        };
+        assert_eq!(store.served_after(&segment, overwrite), Some(2000), "at {offset}");
+        let flip = |path: &Path| flip_a_bit(path, offset as usize + 17);
+        assert_eq!(store.served_after(&segment, flip), Some(2000), "at {offset}");
+    }
+}
+
+#[test]
+fn a_lost_checkpoint_leaves_all_rows_readable_in_quarantine() {
+    let (_turn, store, name) = (TURN.read(), Overwritten::new(), Path::new("CHECKPOINT"));
+    assert_eq!(store.served_after(name, |path| flip_a_bit(path, 9)), Some(2000));
+    assert_eq!(store.served_after(name, |path| fs::remove_file(path).unwrap()), Some(2000));
+}
+
+#[test]
+fn a_lost_segment_leaves_only_current_rows_readable_in_quarantine() {
+    let (_turn, store) = (TURN.read(), Overwritten::new());
+    let remove = |path: &Path| fs::remove_file(path).unwrap();
+    let segments = BTreeSet::from_iter(files(store.0.path(), "journal"));
+    let served = Vec::from_iter(segments.iter().map(|it| store.served_after(it, remove)));
+    assert!(served.iter().flatten().any(|rows| (500..2000).contains(rows)), "{served:?}");
 }
 
 fn check_opens_within(engine: &dyn Engine, bytes_max: usize) {
@@ -217,9 +296,7 @@ fn check_opens_within(engine: &dyn Engine, bytes_max: usize) {
     assert!(bytes < bytes_max, "replay has taken {bytes} bytes");
 }
 
-// Known issue: native-replay-passes-memory
 #[test]
-#[should_panic(expected = "replay has taken")]
 fn a_quarantined_store_opens_within_a_quarter_of_the_memory() {
     let (_turn, folder) = (TURN.write(), tempfile::tempdir().unwrap());
     let stores = NativeEngine::new(folder.path(), 16 * MIB, 0).into_custody();
