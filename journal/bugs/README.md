@@ -18,6 +18,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [lossy-verdict-is-late](lossy-verdict-is-late.md) | A log that lost packets could keep its role for over five seconds. Rarely, it still does | partly fixed |
 | [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |
 | [native-deletes-free-no-room](native-deletes-free-no-room.md) | On a full disk, the native engine freed nothing for rows that were deleted one by one | fixed |
+| [native-flushes-fill-the-disk](native-flushes-fill-the-disk.md) | To shorten its journal, the native engine used up the disk's reserve, and then took no more writes | fixed |
 | [native-store-taken-for-blank](native-store-taken-for-blank.md) | RocksDB's engine opened a small native store as an empty one | fixed |
 | [native-journal-damage-hides-all-rows](native-journal-damage-hides-all-rows.md) | One flipped bit in the native engine's journal made a whole store unreadable, even in quarantine. Several bad sectors in a recent record still do | partly fixed |
 | [native-conversion-needs-room](native-conversion-needs-room.md) | A store without room for its conversion to the native engine did not open | fixed |

@@ -31,7 +31,7 @@ struct Memory {
 impl Writer {
     pub fn make_room(&mut self) -> Result<()> {
         while self.shrink_layers()?
-            || self.shorten_journal(self.journal_bytes_max())?
+            || self.shorten_journal(self.journal_bytes_for_a_write()?)?
             || self.split_large()?
         {}
         Ok(())
@@ -78,8 +78,17 @@ impl Writer {
         used <= limit
     }
 
+    /// A flush leaves garbage, and the collector needs room to free that.
     pub fn has_room_to_flush(&self, free_bytes: u64) -> bool {
-        free_bytes > 4 * self.budget().step_bytes() as u64
+        free_bytes > 4 * self.budget().step_bytes() as u64 + self.budget().disk_reserve_bytes / 2
+    }
+
+    /// On a full disk the journal may pass its bound, since shortening it first takes more room than it frees.
+    fn journal_bytes_for_a_write(&self) -> Result<u64> {
+        let bound = self.journal_bytes_max();
+        let must_wait = self.journal.bytes() > bound
+            && !self.has_room_to_flush(self.setting.folder.free_bytes()?);
+        Ok(if must_wait { 2 * bound } else { bound })
     }
 
     pub fn is_short_of_room(&self, free_bytes: u64) -> bool {
