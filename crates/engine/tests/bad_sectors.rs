@@ -3,19 +3,62 @@
 #![allow(clippy::disallowed_methods, reason = "these run on the real clock")]
 #![allow(unsafe_code, reason = "it stands in for the C library's reads")]
 
+mod engines;
+
 use std::ffi::{c_int, c_void};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use engines::{Subject, on_both_engines};
 use futures::executor::block_on;
-use ledgerline_engine::{Custody, Engine, EngineError, Place, RocksEngine, SimpleBatch};
+use ledgerline_engine::{
+    Custody, Engine, EngineError, NativeEngine, Place, RocksEngine, SimpleBatch,
+};
 use tempfile::TempDir;
 
-const MEMORY_BYTES: usize = 4 << 20;
 const ROWS: u32 = 4000;
 const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// How to get an engine to read a file of its index.
+trait Layout: Subject {
+    const MEMORY_BYTES: usize;
+    /// Their extension.
+    const INDEX_FILES: &str;
+
+    fn files_for_opening(table: &Path) -> Vec<PathBuf>;
+    /// Has the durable rows written to the index's files.
+    fn flush(&self) {}
+    fn make_merge_due(&self) {}
+}
+
+impl Layout for RocksEngine {
+    const MEMORY_BYTES: usize = 4 << 20;
+    const INDEX_FILES: &str = "sst";
+
+    fn files_for_opening(table: &Path) -> Vec<PathBuf> {
+        vec![table.into()]
+    }
+}
+
+impl Layout for NativeEngine {
+    /// Too little for the index, which would otherwise be resident.
+    const MEMORY_BYTES: usize = 128 << 10;
+    const INDEX_FILES: &str = "values";
+
+    fn files_for_opening(table: &Path) -> Vec<PathBuf> {
+        ["CHECKPOINT", "CHECKPOINT.copy"].map(|name| table.with_file_name(name)).into()
+    }
+
+    fn flush(&self) {
+        persist(self, SimpleBatch::default()).unwrap();
+    }
+
+    fn make_merge_due(&self) {
+        _ = persist(self, rows(1..ROWS, Some(vec![8; 100])));
+    }
+}
 
 /// Reads of the files under `path` fail so many more times, if they reach `offset`.
 struct Fault {
@@ -59,7 +102,7 @@ fn key(row: u32) -> Vec<u8> {
     row.to_be_bytes().into()
 }
 
-fn persist(engine: &RocksEngine, batch: SimpleBatch) -> Result<(), EngineError> {
+fn persist(engine: &impl Engine, batch: SimpleBatch) -> Result<(), EngineError> {
     block_on(engine.write(Arc::new(batch), Vec::new()))?;
     block_on(engine.make_durable())
 }
@@ -69,23 +112,24 @@ fn rows(rows: impl Iterator<Item = u32>, value: Option<Vec<u8>>) -> SimpleBatch 
 }
 
 /// A store with nothing cached, and its first file of this kind, which begins with row 0.
-fn filled(value_bytes: usize, extension: &str) -> (TempDir, RocksEngine, PathBuf) {
+fn filled<E: Layout>(value_bytes: usize, extension: &str) -> (TempDir, E, PathBuf) {
     let folder = tempfile::tempdir().unwrap();
-    let engine = RocksEngine::new(folder.path(), MEMORY_BYTES);
+    let engine = E::new(folder.path(), E::MEMORY_BYTES);
     block_on(engine.open()).unwrap();
     persist(&engine, rows(0..ROWS, Some(vec![7; value_bytes]))).unwrap();
+    engine.flush();
     block_on(engine.open()).unwrap();
     let files = fs::read_dir(folder.path().join("live")).unwrap().map(|it| it.unwrap().path());
     let first = files.filter(|path| path.extension().is_some_and(|it| it == extension)).min();
     (folder, engine, first.unwrap())
 }
 
-fn get(engine: &RocksEngine, row: u32) -> Result<bool, EngineError> {
+fn get(engine: &impl Engine, row: u32) -> Result<bool, EngineError> {
     Ok(block_on(engine.get(vec![key(row)]))?[0].is_some())
 }
 
 /// Writes as storage does, which opens the engine again after any error but damage.
-fn write_until_damage_is_found(engine: &RocksEngine) {
+fn write_until_damage_is_found(engine: &impl Engine) {
     let (began, mut last) = (Instant::now(), None);
     while began.elapsed() < TIMEOUT {
         match persist(engine, rows([1, ROWS - 1].into_iter(), Some(Vec::new()))) {
@@ -97,51 +141,49 @@ fn write_until_damage_is_found(engine: &RocksEngine) {
     panic!("the damage was not reported: {last:?}");
 }
 
-#[test]
-fn a_bad_sector_is_damage_and_the_other_rows_can_be_read() {
-    for (value_bytes, extension) in [(1000, "values"), (100, "sst")] {
-        let (_folder, engine, file) = filled(value_bytes, extension);
+fn a_bad_sector_is_damage_and_the_other_rows_can_be_read<E: Layout>() {
+    for (value_bytes, extension) in [(1000, "values"), (100, E::INDEX_FILES)] {
+        let (_folder, engine, file) = filled::<E>(value_bytes, extension);
         fail(&file, Some(0), usize::MAX);
         assert!(matches!(get(&engine, 0), Err(EngineError::Corrupt(_))), "{extension}");
         assert_eq!(get(&engine, ROWS / 2), Ok(true));
     }
 }
 
-#[test]
-fn a_bad_sector_that_keeps_the_store_from_opening_is_damage() {
-    let (_folder, engine, table) = filled(100, "sst");
-    fail(&table, Some(table.metadata().unwrap().len() as i64 - 1), usize::MAX);
+fn a_bad_sector_that_keeps_the_store_from_opening_is_damage<E: Layout>() {
+    let (_folder, engine, table) = filled::<E>(100, E::INDEX_FILES);
+    let file = E::files_for_opening(&table).remove(0);
+    fail(&file, Some(file.metadata().unwrap().len() as i64 - 1), usize::MAX);
     let opened = block_on(engine.open());
     assert!(matches!(opened, Err(EngineError::Corrupt(_))), "{opened:?}");
 }
 
-#[test]
-fn a_bad_sector_that_a_compaction_meets_is_damage() {
-    let (_folder, engine, table) = filled(100, "sst");
+fn a_bad_sector_that_a_compaction_meets_is_damage<E: Layout>() {
+    let (_folder, engine, table) = filled::<E>(100, E::INDEX_FILES);
     fail(&table, Some(0), usize::MAX);
+    engine.make_merge_due();
     write_until_damage_is_found(&engine);
 }
 
-#[test]
-fn a_bad_sector_that_the_collector_meets_is_damage() {
-    let (_folder, engine, file) = filled(1000, "values");
+fn a_bad_sector_that_the_collector_meets_is_damage<E: Layout>() {
+    let (_folder, engine, file) = filled::<E>(1000, "values");
     fail(&file, Some(0), usize::MAX);
     // Only row 0 is left, so that it is read alone, and not through io_uring.
     _ = persist(&engine, rows(1..ROWS, None));
     write_until_damage_is_found(&engine);
 }
 
-#[test]
-fn a_bad_sector_in_quarantine_is_no_damage_since_it_may_pass() {
-    let (folder, engine, table) = filled(100, "sst");
+fn a_bad_sector_in_quarantine_is_no_damage_since_it_may_pass<E: Layout>() {
+    let (folder, engine, table) = filled::<E>(100, E::INDEX_FILES);
     block_on(engine.close()).unwrap();
     let stores = engine.into_custody();
     block_on(stores.rename(Place::Live, Place::Quarantine(1))).unwrap();
     let old = stores.damaged(Place::Quarantine(1), 1);
     let table = folder.path().join("quarantine").join(table.file_name().unwrap());
-    let heal = || FAULTS.lock().unwrap().retain(|it| it.path != table.canonicalize().unwrap());
+    let own = folder.path().canonicalize().unwrap();
+    let heal = || FAULTS.lock().unwrap().retain(|it| !it.path.starts_with(&own));
 
-    fail(&table, None, usize::MAX);
+    E::files_for_opening(&table).iter().for_each(|file| fail(file, None, usize::MAX));
     assert!(matches!(block_on(old.open()), Err(EngineError::Io(_))));
     heal();
     block_on(old.open()).unwrap();
@@ -151,18 +193,26 @@ fn a_bad_sector_in_quarantine_is_no_damage_since_it_may_pass() {
     assert!(block_on(old.get(vec![key(0)])).unwrap()[0].is_some());
 }
 
-#[test]
-fn a_read_that_fails_once_or_twice_is_no_damage() {
-    let (_folder, engine, file) = filled(1000, "values");
+fn a_read_that_fails_once_or_twice_is_no_damage<E: Layout>() {
+    let (_folder, engine, file) = filled::<E>(1000, "values");
     fail(&file, Some(0), 2);
     assert!((0..3).all(|_| !matches!(get(&engine, 0), Err(EngineError::Corrupt(_)))));
     assert_eq!(get(&engine, 0), Ok(true));
 }
 
-#[test]
-fn a_disk_that_can_read_nothing_is_no_damage() {
-    let (folder, engine, _) = filled(1000, "values");
+fn a_disk_that_can_read_nothing_is_no_damage<E: Layout>() {
+    let (folder, engine, _) = filled::<E>(1000, "values");
     fail(folder.path(), None, usize::MAX);
     assert!(matches!(get(&engine, 0), Err(EngineError::Io(_))));
     assert!(matches!(block_on(engine.open()), Err(EngineError::Io(_))));
 }
+
+on_both_engines!(
+    a_bad_sector_is_damage_and_the_other_rows_can_be_read,
+    a_bad_sector_that_keeps_the_store_from_opening_is_damage,
+    a_bad_sector_that_a_compaction_meets_is_damage,
+    a_bad_sector_that_the_collector_meets_is_damage,
+    a_bad_sector_in_quarantine_is_no_damage_since_it_may_pass,
+    a_read_that_fails_once_or_twice_is_no_damage,
+    a_disk_that_can_read_nothing_is_no_damage,
+);

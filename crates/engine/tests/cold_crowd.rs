@@ -1,10 +1,13 @@
 //! The memory of cold reads that wait for the disk. The test measures its whole process, so it has its own.
 
+mod engines;
+
 use std::sync::Arc;
 
+use engines::{Subject, on_both_engines};
 use futures::FutureExt;
 use futures::future::join_all;
-use ledgerline_engine::{Direction, Engine, KEY_END, Limit, RocksEngine, SimpleBatch};
+use ledgerline_engine::{Direction, KEY_END, Limit, SimpleBatch};
 
 const MEMORY_BYTES: usize = 16 << 20;
 const ROWS: usize = 200;
@@ -19,12 +22,13 @@ fn key(row: usize) -> Vec<u8> {
 
 #[global_allocator]
 static HEAP: peak_alloc::PeakAlloc = peak_alloc::PeakAlloc;
+static TURN: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
 
-#[test]
-fn thousands_of_waiting_reads_do_not_all_hold_their_answers() {
+fn thousands_of_waiting_reads_do_not_all_hold_their_answers<E: Subject>() {
+    let _turn = TURN.lock();
     let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap();
-    let engine = RocksEngine::new(folder.path(), MEMORY_BYTES);
+    let engine = E::new(folder.path(), MEMORY_BYTES);
     runtime.block_on(engine.open()).unwrap();
     let rows = (0..ROWS).map(|row| (key(row), Some(vec![7; VALUE_BYTES]))).collect();
     let batch = Arc::new(SimpleBatch { clears: Vec::new(), rows });
@@ -48,3 +52,5 @@ fn thousands_of_waiting_reads_do_not_all_hold_their_answers() {
     });
     assert!(peaks.iter().all(|peak| *peak < 2 * MEMORY_BYTES), "{peaks:?} bytes at once");
 }
+
+on_both_engines!(thousands_of_waiting_reads_do_not_all_hold_their_answers);

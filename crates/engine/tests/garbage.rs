@@ -1,7 +1,8 @@
-//! The real engine gives space back, and neither that nor damage ever makes it answer wrongly.
+//! Each real engine gives space back, and neither that nor damage ever makes it answer wrongly.
 #![allow(clippy::disallowed_methods, reason = "these run on the real clock")]
 
 mod churn;
+mod engines;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -9,9 +10,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use churn::{Churn, KEYS, NO_LIMIT, key};
+use engines::{Subject, on_both_engines};
 use futures::executor::block_on;
 use futures::future::try_join;
-use ledgerline_engine::{Direction, Engine, EngineError, RocksEngine, SimpleBatch};
+use ledgerline_engine::{Direction, Engine, EngineError, SimpleBatch};
 use tempfile::TempDir;
 
 const MEMORY_BYTES: usize = 4 << 20;
@@ -19,9 +21,9 @@ const MEMORY_BYTES: usize = 4 << 20;
 const SLACK_BYTES: u64 = 4 << 20;
 const TIMEOUT: Duration = Duration::from_secs(300);
 
-fn churned(writes: u32) -> (TempDir, RocksEngine, Churn) {
+fn churned<E: Subject>(writes: u32) -> (TempDir, E, Churn) {
     let folder = tempfile::tempdir().unwrap();
-    let engine = RocksEngine::new(folder.path(), MEMORY_BYTES);
+    let engine = E::new(folder.path(), MEMORY_BYTES);
     let mut churn = block_on(Churn::open_and_check(&engine));
     (0..writes).for_each(|_| block_on(churn.write(&engine)).unwrap());
     block_on(engine.make_durable()).unwrap();
@@ -45,7 +47,7 @@ fn wait_until_files_fit(folder: &Path, data_bytes: usize) {
     }
 }
 
-fn clear(engine: &RocksEngine, begin: Vec<u8>, end: Vec<u8>) {
+fn clear(engine: &impl Engine, begin: Vec<u8>, end: Vec<u8>) {
     let batch = SimpleBatch { clears: vec![begin..end], ..SimpleBatch::default() };
     block_on(engine.write(Arc::new(batch), Vec::new())).unwrap();
     block_on(engine.make_durable()).unwrap();
@@ -55,9 +57,8 @@ fn data_bytes(churn: &Churn) -> usize {
     churn.rows.iter().map(|(key, value)| key.len() + value.len()).sum()
 }
 
-#[test]
-fn space_comes_back_after_overwrites_and_after_a_clear() {
-    let (folder, engine, mut churn) = churned(400);
+fn space_comes_back_after_overwrites_and_after_a_clear<E: Subject>() {
+    let (folder, engine, mut churn) = churned::<E>(400);
     wait_until_files_fit(folder.path(), data_bytes(&churn));
     block_on(churn.check(&engine)).unwrap();
 
@@ -69,9 +70,8 @@ fn space_comes_back_after_overwrites_and_after_a_clear() {
     block_on(churn.check(&engine)).unwrap();
 }
 
-#[test]
-fn space_comes_back_after_a_clear_of_small_rows() {
-    let (folder, engine, _) = churned(0);
+fn space_comes_back_after_a_clear_of_small_rows<E: Subject>() {
+    let (folder, engine, _) = churned::<E>(0);
     for write in 0..30u32 {
         let row = |_| (rand::random::<[u8; 8]>().map(|byte| byte / 2).into(), Some(noise()));
         let batch = SimpleBatch { clears: Vec::new(), rows: (0..5000).map(row).collect() };
@@ -87,9 +87,8 @@ fn noise() -> Vec<u8> {
 }
 
 /// Files come and go under these reads, which last for several writes each.
-#[test]
-fn reads_are_right_while_garbage_is_collected() {
-    let (_folder, engine, mut churn) = churned(100);
+fn reads_are_right_while_garbage_is_collected<E: Subject>() {
+    let (_folder, engine, mut churn) = churned::<E>(100);
     for _ in 0..30 {
         let before = churn.rows.clone();
         let batches: Vec<_> = (0..10).map(|_| Arc::new(churn.next())).collect();
@@ -107,9 +106,8 @@ fn reads_are_right_while_garbage_is_collected() {
     }
 }
 
-#[test]
-fn damage_anywhere_is_harmless_or_reported_as_corruption() {
-    let (folder, engine, churn) = churned(60);
+fn damage_anywhere_is_harmless_or_reported_as_corruption<E: Subject>() {
+    let (folder, engine, churn) = churned::<E>(60);
     drop(engine);
     let is_data = |path: &PathBuf| path.extension().is_some_and(|it| it == "sst" || it == "values");
     let all: Vec<_> = files(folder.path()).map(|(path, _)| path).collect();
@@ -127,7 +125,7 @@ fn damage_anywhere_is_harmless_or_reported_as_corruption() {
                 fs::copy(other, in_copy(other)).unwrap();
             }
             damaged.inspect(|bytes| fs::write(in_copy(path), bytes).unwrap());
-            let engine = RocksEngine::new(copy.path(), MEMORY_BYTES);
+            let engine = E::new(copy.path(), MEMORY_BYTES);
             match block_on(engine.open()).and_then(|_| block_on(churn.check(&engine))) {
                 Ok(()) => {}
                 Err(EngineError::Corrupt(_)) => reported += 1,
@@ -140,10 +138,9 @@ fn damage_anywhere_is_harmless_or_reported_as_corruption() {
 }
 
 /// The engine knows its samples, and the bounds of its files, only by the beginnings of their keys.
-#[test]
-fn space_comes_back_and_nothing_is_lost_with_long_keys() {
+fn space_comes_back_and_nothing_is_lost_with_long_keys<E: Subject>() {
     for (shared_bytes, filler) in [(0, 0xff), (46, 0), (254, 0xff), (600, 0xfe)] {
-        let (folder, engine, mut churn) = churned(0);
+        let (folder, engine, mut churn) = churned::<E>(0);
         let key = |row: u32| {
             [vec![1], vec![filler; shared_bytes], row.to_be_bytes().into(), vec![filler; 300]]
                 .concat()
@@ -166,3 +163,11 @@ fn space_comes_back_and_nothing_is_lost_with_long_keys() {
         block_on(churn.check(&engine)).unwrap();
     }
 }
+
+on_both_engines!(
+    space_comes_back_after_overwrites_and_after_a_clear,
+    space_comes_back_after_a_clear_of_small_rows,
+    reads_are_right_while_garbage_is_collected,
+    damage_anywhere_is_harmless_or_reported_as_corruption,
+    space_comes_back_and_nothing_is_lost_with_long_keys,
+);

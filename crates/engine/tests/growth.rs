@@ -1,13 +1,18 @@
 //! Nothing that the engine keeps, in memory or in RocksDB's own files, grows with its data or its age.
 
+mod engines;
+
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::fs;
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
+use engines::{Subject, on_both_engines};
 use futures::executor::block_on;
-use ledgerline_engine::{Direction, Engine, KEY_END, Limit, RocksEngine, SimpleBatch};
+use ledgerline_engine::{
+    Direction, Engine, KEY_END, Limit, NativeEngine, RocksEngine, SimpleBatch,
+};
 use rust_rocksdb::{DB, Options, properties};
 
 const MEMORY_BYTES: usize = 4 << 20;
@@ -37,19 +42,19 @@ unsafe impl GlobalAlloc for Counting {
     }
 }
 
-fn with_engine(test: impl FnOnce(&RocksEngine, &Path)) {
+fn with_engine<E: Subject>(test: impl FnOnce(&E, &Path)) {
     let (_turn, folder) = (TURN.lock(), tempfile::tempdir().unwrap());
-    let engine = RocksEngine::new(folder.path(), MEMORY_BYTES);
+    let engine = E::new(folder.path(), MEMORY_BYTES);
     block_on(engine.open()).unwrap();
     test(&engine, &folder.path().join("live"));
 }
 
-fn persist(engine: &RocksEngine, batch: SimpleBatch) {
+fn persist(engine: &impl Engine, batch: SimpleBatch) {
     block_on(engine.write(Arc::new(batch), Vec::new())).unwrap();
     block_on(engine.make_durable()).unwrap();
 }
 
-fn set(engine: &RocksEngine, keys: impl Iterator<Item = Vec<u8>>, value_bytes: usize) {
+fn set(engine: &impl Engine, keys: impl Iterator<Item = Vec<u8>>, value_bytes: usize) {
     let rows = keys.map(|key| (key, Some(vec![7; value_bytes]))).collect();
     persist(engine, SimpleBatch { clears: Vec::new(), rows });
 }
@@ -63,10 +68,26 @@ fn range_tombstones(store: &Path) -> u64 {
     count.unwrap().parse().unwrap()
 }
 
-#[test]
-fn long_keys_take_no_more_memory_with_more_data() {
+trait Measured: Subject {
+    /// The memory that it holds beside its caches, which have [`MEMORY_BYTES`].
+    fn bytes_beside_caches(&self, heap_bytes: usize) -> usize;
+}
+
+impl Measured for RocksEngine {
+    fn bytes_beside_caches(&self, heap_bytes: usize) -> usize {
+        heap_bytes + block_on(self.footprint()).unwrap().pinned as usize
+    }
+}
+
+impl Measured for NativeEngine {
+    fn bytes_beside_caches(&self, heap_bytes: usize) -> usize {
+        heap_bytes.saturating_sub(MEMORY_BYTES)
+    }
+}
+
+fn long_keys_take_no_more_memory_with_more_data<E: Measured>() {
     for is_prefix_shared in [false, true] {
-        with_engine(|engine, _| {
+        with_engine::<E>(|engine, _| {
             let key = |row: u32| {
                 let mut key = vec![b'k'; LONG_KEY_BYTES];
                 let at = if is_prefix_shared { LONG_KEY_BYTES - 4 } else { 0 };
@@ -77,15 +98,15 @@ fn long_keys_take_no_more_memory_with_more_data() {
             (0..40).for_each(|first| set(engine, (first..2000).step_by(40).map(key), 16_000));
             block_on(engine.open()).unwrap();
             let kept = HEAP.0.load(Relaxed).saturating_sub(before);
-            let pinned = block_on(engine.footprint()).unwrap().pinned as usize;
-            assert!(kept + pinned < MEMORY_BYTES / 2, "{kept} bytes kept, and {pinned} pinned");
+            let bytes = engine.bytes_beside_caches(kept);
+            assert!(bytes < MEMORY_BYTES / 2, "{kept} bytes kept, and {bytes} beside the caches");
         });
     }
 }
 
 #[test]
 fn small_clears_among_cold_rows_leave_no_range_tombstones() {
-    with_engine(|engine, store| {
+    with_engine::<RocksEngine>(|engine, store| {
         let key = |row: u32| row.to_be_bytes().to_vec();
         set(engine, (0..100_000).map(|row| key(10 * row)), 10);
         block_on(engine.open()).unwrap();
@@ -98,7 +119,7 @@ fn small_clears_among_cold_rows_leave_no_range_tombstones() {
 #[test]
 fn clears_of_many_rows_each_leave_a_bounded_number_of_range_tombstones() {
     const ROWS_IN_A_CLEAR: u32 = 20;
-    with_engine(|engine, store| {
+    with_engine::<RocksEngine>(|engine, store| {
         let key = |row: u32| row.to_be_bytes().to_vec();
         let span = |clear: u32| clear * (ROWS_IN_A_CLEAR + 1)..(clear + 1) * (ROWS_IN_A_CLEAR + 1);
         set(engine, (0..span(20_000).start).map(key), 1);
@@ -116,12 +137,16 @@ fn clears_of_many_rows_each_leave_a_bounded_number_of_range_tombstones() {
 }
 
 /// Each flush adds its table's first key to the MANIFEST, so a long key makes days pass quickly.
-#[test]
-fn an_idle_store_does_not_grow_with_its_uptime() {
-    with_engine(|engine, store| {
+fn an_idle_store_does_not_grow_with_its_uptime<E: Subject>() {
+    with_engine::<E>(|engine, store| {
         (0..600).for_each(|_| set(engine, [vec![b'k'; LONG_KEY_BYTES]].into_iter(), 1));
         let files = fs::read_dir(store).unwrap().flatten();
         let bytes: u64 = files.filter_map(|file| Some(file.metadata().ok()?.len())).sum();
         assert!(bytes < 3 << 20, "a store of one row takes {bytes} bytes");
     });
 }
+
+on_both_engines!(
+    long_keys_take_no_more_memory_with_more_data,
+    an_idle_store_does_not_grow_with_its_uptime,
+);
