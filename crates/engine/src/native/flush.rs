@@ -1,15 +1,17 @@
 //! Moving partitions between memory and the disk: flushing, splitting, paging out and loading.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
 use super::layer::Layer;
 use super::leaf::{self, Decoded, Tombstones};
 use super::partition::Partition;
+use super::records::Records;
 use super::run::Run;
 use super::usage::Tally;
 use super::writer::{Stream, Unflushed, Writer};
 use crate::Result;
+use crate::files::File;
 use crate::values::Appender;
 
 /// The most runs that a read has to look at.
@@ -30,7 +32,32 @@ struct Flushed {
     tally: Tally,
 }
 
+/// The sync of a flush. Only a checkpoint needs it, so it usually happens without the writer's lock.
+pub struct RunSync {
+    file: Arc<dyn File>,
+    outcome: OnceLock<Result<()>>,
+}
+
+impl RunSync {
+    /// Syncs, or waits for the thread that does.
+    pub fn finish(&self, records: &Records) -> Result<()> {
+        let fail = |error: std::io::Error| records.failed_sync.get_or_init(|| error.into()).clone();
+        self.outcome.get_or_init(|| self.file.sync().map_err(fail)).clone()
+    }
+
+    pub fn has_succeeded(&self) -> bool {
+        self.outcome.get() == Some(&Ok(()))
+    }
+}
+
 impl Writer {
+    pub fn sync_runs(&mut self) -> Result<()> {
+        let synced = self.run_syncs.iter().try_for_each(|it| it.finish(&self.index.records));
+        synced.map_err(|error| self.failure.insert(error).clone())?;
+        self.run_syncs.clear();
+        Ok(())
+    }
+
     /// Flushes the first of the partitions at `places`, as many as make up `bytes_max`. Places change.
     pub fn flush(&mut self, places: &[usize], merge: Merge, bytes_max: usize) -> Result<()> {
         let (mut appender, mut flushed, mut bytes) = (None, Vec::new(), 0);
@@ -41,14 +68,17 @@ impl Writer {
             }
         }
         if let Some(mut appender) = appender {
-            appender.sync()?;
+            let sync = RunSync { file: appender.write_out()?, outcome: OnceLock::new() };
+            self.run_syncs.push(sync.into());
             self.return_appender(Stream::Runs, appender);
         }
         flushed.sort_by_key(|it| it.place);
         for Flushed { place, partitions, tally } in flushed.into_iter().rev() {
             tally.apply(&mut self.files, 1);
-            self.unflushed.splice(place..=place, partitions.iter().map(|_| Unflushed::default()));
-            self.replace(place..place + 1, partitions);
+            let fresh = Vec::from_iter(partitions.iter().map(|_| Unflushed::default()));
+            self.replace(place..place + 1, partitions, |all| {
+                drop(all.splice(place..=place, fresh))
+            });
         }
         if !self.is_replaying {
             self.join_empty_partitions();
@@ -58,12 +88,13 @@ impl Writer {
 
     /// Frees the layer of a resident partition that has been flushed.
     pub fn page_out(&mut self, place: usize) {
-        let (old, unflushed) = (self.partition(place), std::mem::take(&mut self.unflushed[place]));
+        let (old, unflushed) = (self.partition(place), &self.unflushed[place]);
         assert!(unflushed.since.is_none(), "the runs lack some changes");
         unflushed.tally.apply(&mut self.files, -1);
         self.replace(
             place..place + 1,
             vec![Partition::new(old.range.clone(), old.runs.clone()).into()],
+            |all| all[place] = Unflushed::default(),
         );
     }
 
@@ -71,10 +102,10 @@ impl Writer {
         let (old, mut tally) = (self.partition(place), Tally::default());
         let layer = old.merge(0, &self.index.records, &mut |entry| tally.count(entry, -1))?;
         tally.apply(&mut self.files, 1);
-        self.unflushed[place].tally.absorb(&tally);
         self.replace(
             place..place + 1,
             vec![Partition { layer, is_resident: true, ..(*old).clone() }.into()],
+            |all| all[place].tally.absorb(&tally),
         );
         Ok(())
     }
@@ -122,7 +153,7 @@ impl Writer {
                 Some(appender) => appender,
                 None => appender.insert(self.take_appender(Stream::Runs)?),
             };
-            if self.index.partitions.read().iter().any(|it| !it.is_resident) {
+            if self.memory.paged_out > 0 {
                 appender.keep_cached();
             }
             let mut run = Run::write(&part.layer, tombstones, appender)?;
@@ -150,15 +181,25 @@ impl Writer {
                 let mut joined = (*self.partition(place - 1)).clone();
                 joined.range.end = self.partition(place).range.end.clone();
                 joined.layer = joined.layer.for_range(joined.range());
-                self.unflushed.remove(place);
-                self.replace(place - 1..place + 1, vec![joined.into()]);
+                self.replace(place - 1..place + 1, vec![joined.into()], |all| {
+                    drop(all.remove(place))
+                });
             }
         }
     }
 
-    pub fn replace(&self, places: std::ops::Range<usize>, new: Vec<Arc<Partition>>) {
-        let _freed_without_the_lock =
-            Vec::from_iter(self.index.partitions.write().splice(places, new));
+    /// `adjust` makes the writer's list of [`Unflushed`] match.
+    pub fn replace(
+        &mut self,
+        places: std::ops::Range<usize>,
+        new: Vec<Arc<Partition>>,
+        adjust: impl FnOnce(&mut Vec<Unflushed>),
+    ) {
+        self.change(places.clone(), |writer| {
+            adjust(&mut writer.unflushed);
+            let _freed_without_the_lock =
+                Vec::from_iter(writer.index.partitions.write().splice(places, new));
+        });
     }
 }
 

@@ -34,6 +34,7 @@ mod index;
 mod journal;
 mod layer;
 mod leaf;
+mod memory;
 mod parity;
 mod partition;
 mod records;

@@ -4,12 +4,13 @@
 //! If the changes do not fit in memory, the first pass only checks the rest. A second applies it, and flushes.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use super::checkpoint::{self, Checkpoint};
 use super::index::Index;
 use super::journal::{self, Journal, Sequence};
 use super::leaf::Decoded;
+use super::memory::Memory;
 use super::partition::Partition;
 use super::records::Records;
 use super::run::Run;
@@ -42,7 +43,8 @@ impl Replay {
         for place in (0..writer.unflushed.len()).filter(|it| is_due(*it)) {
             let old = writer.partition(place);
             let runs = [&old.runs[..], &[Run::lost()]].concat();
-            writer.replace(place..place + 1, vec![Partition::new(old.range.clone(), runs).into()]);
+            let new = Partition::new(old.range.clone(), runs).into();
+            writer.replace(place..place + 1, vec![new], |_| {});
         }
     }
 }
@@ -146,8 +148,14 @@ impl Writer {
             let range = std::mem::replace(&mut start, stored.end.clone())..stored.end;
             partitions.push(Arc::new(Partition::new(range, stored.runs)));
         }
-        let records = Records { files, diagnose: setting.diagnose.clone() };
-        Ok(Self {
+        let records =
+            Records { files, diagnose: setting.diagnose.clone(), failed_sync: OnceLock::new() };
+        let mut writer = Self {
+            memory: Memory::default(),
+            may_have_large: false,
+            tended: 0,
+            surveyed: 0,
+            run_syncs: Vec::new(),
             unflushed: partitions.iter().map(|_| Unflushed::default()).collect(),
             index: Arc::new(Index { partitions: partitions.into(), records }),
             journal: Journal::new(setting.folder.clone()),
@@ -161,7 +169,9 @@ impl Writer {
             is_replaying: false,
             failure: None,
             setting,
-        })
+        };
+        writer.memory = writer.memory_of(0..writer.unflushed.len());
+        Ok(writer)
     }
 
     fn shrink_for_replay(&mut self) -> Result<()> {

@@ -83,7 +83,13 @@ impl Store {
 
     /// Does a step of the index's upkeep, and says whether there was any.
     pub fn tend(&self) -> bool {
-        self.after_step(self.with_writer(Writer::tend))
+        let has_worked = self.after_step(self.with_writer(Writer::tend));
+        let syncs = self.with_writer(|writer| {
+            writer.run_syncs.retain(|sync| !sync.has_succeeded());
+            Ok(writer.run_syncs.clone())
+        });
+        let synced = syncs.iter().flatten().try_for_each(|sync| sync.finish(&self.index.records));
+        synced.inspect_err(|error| self.stop(error)).is_ok() && has_worked
     }
 
     /// Does a step of collecting garbage, and says whether there was any.

@@ -6,27 +6,17 @@ use std::cmp::Reverse;
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::flush::Merge;
+use super::memory::{Memory, loaded_bytes};
 use super::partition::Partition;
 use super::writer::{JOURNAL_SEGMENTS, Unflushed, Writer};
 use crate::Result;
 
-/// What a partition takes in memory, beside its bounds and its layer.
-const PARTITION_OVERHEAD_BYTES: usize = 400;
 /// Loading so many bytes costs about what one read of a paged-out partition does.
 const BYTES_LOADED_FOR_A_READ: usize = 2048;
 /// All heat is halved once the partitions have this much on average.
 const HEAT_MEAN_MAX: u64 = 2048;
-
-/// In bytes.
-#[derive(Default)]
-struct Memory {
-    used: usize,
-    /// The part of `used` that is changes to paged-out partitions.
-    deltas: usize,
-    /// What loading all the rest would add.
-    paged_out: usize,
-    limit: usize,
-}
+/// A write pays for a look at so many partitions. So a large store is surveyed only once in several writes.
+const SURVEYED_FOR_A_WRITE: usize = 256;
 
 impl Writer {
     pub fn make_room(&mut self) -> Result<()> {
@@ -51,31 +41,40 @@ impl Writer {
         } else {
             journal_bytes
         };
+        let may_survey = self.is_survey_due() || self.is_short_of_room(free_bytes);
         let has_worked = self.remove_dead_files(free_bytes)?
-            || self.drop_cleared_rows(free_bytes)?
+            || (may_survey && self.drop_cleared_rows(free_bytes)?)
             || (has_room
                 && (self.shrink_layers()?
                     || self.shorten_journal(journal_bytes)?
                     || self.split_large()?))
-            || self.load_hottest(has_room)?;
+            || (may_survey && self.load_hottest(has_room)?);
+        if may_survey && !has_worked {
+            self.surveyed = self.journal.last();
+        }
         self.fit_caches();
         Ok(has_worked)
+    }
+
+    /// Whether to look at every partition: if no write has come since the last step, or enough have to pay for it.
+    fn is_survey_due(&mut self) -> bool {
+        let (last, count) = (self.journal.last(), self.unflushed.len());
+        if cfg!(test) {
+            assert_eq!(self.memory, self.memory_of(0..count), "a change was not counted");
+        }
+        std::mem::replace(&mut self.tended, last) == last
+            || (last - self.surveyed) as usize * SURVEYED_FOR_A_WRITE >= count
     }
 
     /// Gives the cache the memory that the layers leave.
     pub fn fit_caches(&self) {
         let files = &self.index.records.files;
-        files.cache().set_capacity(self.budget().kept_bytes().saturating_sub(self.memory().used));
+        files.cache().set_capacity(self.budget().kept_bytes().saturating_sub(self.memory.used));
         let is_direct = self.live_bytes() > self.budget().buffered_value_bytes_max();
         if is_direct != files.is_direct() {
             files.set_direct(is_direct);
             self.files.keys().for_each(|number| self.choose_access(*number));
         }
-    }
-
-    pub fn fits_in_memory(&self) -> bool {
-        let Memory { used, limit, .. } = self.memory();
-        used <= limit
     }
 
     /// A flush leaves garbage, and the collector needs room to free that.
@@ -98,7 +97,7 @@ impl Writer {
     /// Flushes the largest deltas, or pages out the coldest resident partition while those are too small to be
     /// worth a write.
     pub fn shrink_layers(&mut self) -> Result<bool> {
-        let Memory { used, deltas, limit, .. } = self.memory();
+        let (Memory { used, deltas, .. }, limit) = (self.memory, self.memory_limit());
         if used <= limit {
             return Ok(false);
         }
@@ -113,10 +112,9 @@ impl Writer {
     }
 
     pub fn split_large(&mut self) -> Result<bool> {
-        let bytes_max = 2 * self.budget().partition_bytes();
-        let is_large =
-            |it: &Partition| it.layer.bytes() >= bytes_max && it.layer.leaves().len() >= 4;
-        self.flush_some(&self.ranked(|it, _| is_large(it).then_some(())))
+        self.may_have_large = self.may_have_large
+            && self.flush_some(&self.ranked(|it, _| self.is_large(it).then_some(())))?;
+        Ok(self.may_have_large)
     }
 
     /// Flushes some of the partitions that were changed before `kept`, oldest first.
@@ -189,7 +187,7 @@ impl Writer {
     /// Loads everything if it fits, and otherwise a partition whose reads have cost as much as loading it will.
     fn load_hottest(&mut self, may_evict: bool) -> Result<bool> {
         self.cool();
-        let Memory { used, paged_out, limit, .. } = self.memory();
+        let (Memory { used, paged_out, .. }, limit) = (self.memory, self.memory_limit());
         let room = (limit - limit / 32).saturating_sub(used);
         let hottest = self.ranked(|it, _| {
             let (heat, bytes) = (it.heat.load(Relaxed), loaded_bytes(it));
@@ -252,24 +250,4 @@ impl Writer {
         ranked.sort_unstable();
         ranked.into_iter().map(|(_, place)| place).collect()
     }
-
-    fn memory(&self) -> Memory {
-        let (mut memory, mut fixed) = (Memory::default(), 0);
-        for (partition, unflushed) in self.index.partitions.read().iter().zip(&self.unflushed) {
-            fixed += PARTITION_OVERHEAD_BYTES + 2 * partition.range.end.len();
-            memory.used += partition.layer.bytes() + unflushed.tally.memory_bytes();
-            if !partition.is_resident {
-                memory.deltas += partition.layer.bytes();
-                memory.paged_out += loaded_bytes(partition);
-            }
-        }
-        memory.used += fixed;
-        let limit = self.budget().layer_bytes_max(memory.used + memory.paged_out);
-        // A store that is far too large for its memory must still be able to buffer writes.
-        Memory { limit: limit.max(fixed + limit / 4), ..memory }
-    }
-}
-
-fn loaded_bytes(partition: &Partition) -> usize {
-    partition.run_bytes() as usize / 16 * 17
 }

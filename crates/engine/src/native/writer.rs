@@ -8,10 +8,12 @@ use serde::{Deserialize, Serialize};
 
 use super::budget::Budget;
 use super::checkpoint::{Checkpoint, StoredPartition};
+use super::flush::RunSync;
 use super::index::Index;
 use super::journal::{Journal, Sequence};
 use super::layer::{CLEAR_OVERHEAD_BYTES, Edit, overlap};
 use super::leaf::{self, Entry, Row, Tombstones};
+use super::memory::Memory;
 use super::partition::Partition;
 use super::store::{Condition, Setting};
 use super::usage::{FileUsage, Tally};
@@ -64,6 +66,14 @@ pub struct Writer {
     pub journal: Journal,
     /// One for each partition.
     pub unflushed: Vec<Unflushed>,
+    pub memory: Memory,
+    /// Is set whenever a partition becomes [large](Self::is_large).
+    pub may_have_large: bool,
+    /// The journal's last record at the last step of upkeep, and at the last that found nothing to do anywhere.
+    pub tended: Sequence,
+    pub surveyed: Sequence,
+    /// One for each flush whose runs may not be durable. One that has failed stays, and stops all checkpoints.
+    pub run_syncs: Vec<Arc<RunSync>>,
     pub files: BTreeMap<FileNumber, FileUsage>,
     pub appenders: BTreeMap<Stream, Appender>,
     /// The file that the collector is appending to.
@@ -217,14 +227,16 @@ impl Writer {
         if edit.is_empty() && hidden.is_none() {
             return;
         }
-        let mut partitions = self.index.partitions.write();
-        let layer = &mut Arc::make_mut(&mut partitions[place]).layer;
-        layer.install(&mut edit);
-        hidden.inspect(|(start, end)| layer.add_clear(start..end));
-        drop(partitions);
+        self.change(place..place + 1, |writer| {
+            let mut partitions = writer.index.partitions.write();
+            let layer = &mut Arc::make_mut(&mut partitions[place]).layer;
+            layer.install(&mut edit);
+            hidden.inspect(|(start, end)| layer.add_clear(start..end));
+            drop(partitions);
+            writer.unflushed[place].tally.absorb(&tally);
+            writer.unflushed[place].since.get_or_insert(sequence);
+        });
         tally.apply(&mut self.files, 1);
-        self.unflushed[place].tally.absorb(&tally);
-        self.unflushed[place].since.get_or_insert(sequence);
     }
 
     /// An appender that fails is not returned, so nothing more is written to its file.
@@ -265,6 +277,7 @@ impl Writer {
     pub fn checkpoint(&mut self) -> Result<()> {
         let synced = self.journal.sync();
         self.stop_unless(synced)?;
+        self.sync_runs()?;
         let (sequence, mut files) = (self.journal.last(), self.files.clone());
         self.unflushed.iter().for_each(|unflushed| unflushed.tally.apply(&mut files, -1));
         let store = |(partition, unflushed): (&Arc<Partition>, &Unflushed)| StoredPartition {

@@ -59,13 +59,18 @@ impl Appender {
         if self.len() == self.synced_bytes {
             return Ok(false);
         }
+        self.write_out()?.sync()?;
+        self.synced_bytes = self.written_bytes;
+        Ok(true)
+    }
+
+    /// Makes all that was appended readable, and returns the file for the caller to sync.
+    pub fn write_out(&mut self) -> io::Result<Arc<dyn File>> {
         let padded = self.buffered_bytes.next_multiple_of(self.block_bytes);
         self.buffer[self.buffered_bytes..padded].fill(0);
         self.buffered_bytes = padded;
         self.write_buffer()?;
-        self.file.sync()?;
-        self.synced_bytes = self.written_bytes;
-        Ok(true)
+        Ok(self.file.clone())
     }
 
     fn push(&mut self, mut bytes: &[u8]) -> io::Result<()> {

@@ -1,0 +1,78 @@
+//! Running totals of what the partitions take in memory, so that a write looks only at those that it changes.
+
+use super::partition::Partition;
+use super::writer::{Unflushed, Writer};
+
+/// What a partition takes in memory, beside its bounds and its layer.
+const PARTITION_OVERHEAD_BYTES: usize = 400;
+
+/// In bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Memory {
+    pub used: usize,
+    /// The part of `used` that no flush frees.
+    fixed: usize,
+    /// The part of `used` that is changes to paged-out partitions.
+    pub deltas: usize,
+    /// What loading all the rest would add.
+    pub paged_out: usize,
+}
+
+impl Memory {
+    fn of(partition: &Partition, unflushed: &Unflushed) -> Self {
+        let fixed = PARTITION_OVERHEAD_BYTES + 2 * partition.range.end.len();
+        let (deltas, paged_out) = match partition.is_resident {
+            true => (0, 0),
+            false => (partition.layer.bytes(), loaded_bytes(partition)),
+        };
+        let used = fixed + partition.layer.bytes() + unflushed.tally.memory_bytes();
+        Self { used, fixed, deltas, paged_out }
+    }
+
+    fn exchange(self, old: Self, new: Self) -> Self {
+        Self {
+            used: self.used - old.used + new.used,
+            fixed: self.fixed - old.fixed + new.fixed,
+            deltas: self.deltas - old.deltas + new.deltas,
+            paged_out: self.paged_out - old.paged_out + new.paged_out,
+        }
+    }
+}
+
+impl Writer {
+    /// Every change of a partition or of its [`Unflushed`] goes through this. It may split or join those at `places`.
+    pub fn change(&mut self, places: std::ops::Range<usize>, change: impl FnOnce(&mut Self)) {
+        let (old, following) = (self.memory_of(places.clone()), self.unflushed.len() - places.end);
+        change(self);
+        let places = places.start..self.unflushed.len() - following;
+        self.memory = self.memory.exchange(old, self.memory_of(places.clone()));
+        let partitions = &self.index.partitions.read()[places];
+        self.may_have_large |= partitions.iter().any(|it| self.is_large(it));
+    }
+
+    pub fn memory_of(&self, places: std::ops::Range<usize>) -> Memory {
+        let partitions = self.index.partitions.read();
+        let shares = places.map(|place| Memory::of(&partitions[place], &self.unflushed[place]));
+        shares.fold(Memory::default(), |sum, share| sum.exchange(Memory::default(), share))
+    }
+
+    /// The bound on [`Memory::used`].
+    pub fn memory_limit(&self) -> usize {
+        let limit = self.budget().layer_bytes_max(self.memory.used + self.memory.paged_out);
+        // A store that is far too large for its memory must still be able to buffer writes.
+        limit.max(self.memory.fixed + limit / 4)
+    }
+
+    pub fn fits_in_memory(&self) -> bool {
+        self.memory.used <= self.memory_limit()
+    }
+
+    /// Whether it is due to be split.
+    pub fn is_large(&self, Partition { layer, .. }: &Partition) -> bool {
+        layer.bytes() >= 2 * self.budget().partition_bytes() && layer.leaves().len() >= 4
+    }
+}
+
+pub fn loaded_bytes(partition: &Partition) -> usize {
+    partition.run_bytes() as usize / 16 * 17
+}
