@@ -52,7 +52,8 @@ impl MemoryFolder {
         matches!(self.fuse.0.lock().take(), Some((0, _)))
     }
 
-    /// Each name, length and sector that was not synced is kept or lost by itself.
+    /// Each name, length and sector that was not synced is kept or lost by itself. In some cuts, a sector whose
+    /// write is lost also loses what it had before.
     pub fn cut_power(&self, random: &mut Rng) {
         let kept_percent = [0, 50, 95, 100][random.usize(..4)];
         let mut is_kept = || random.u8(..100) < kept_percent;
@@ -68,6 +69,9 @@ impl MemoryFolder {
             for (old, new) in durable.chunks_mut(SECTOR_BYTES).zip(current.chunks(SECTOR_BYTES)) {
                 let bytes = if is_kept() { old.len().min(new.len()) } else { 0 };
                 old[..bytes].copy_from_slice(&new[..bytes]);
+                if kept_percent == 50 && bytes == 0 && old != new {
+                    old.fill(0);
+                }
             }
             current.clone_from(durable);
         }
