@@ -47,16 +47,29 @@ All are from a shared machine at a load of 70 to 110 on 32 cores, so **only CPU 
 
 A queue's row costs 2.6 / 0.6, and a row in a clear of eight 2.5 / 0.2. Overwriting long keys took three to four times RocksDB's wall time in both runs that we made, perhaps because flushes sync while writes wait.
 
+## A write's cost in a large store
+
+Each write added up the memory of all partitions several times, and woke upkeep, which ranked them all. Now memory is a running total, and upkeep surveys 256 partitions for each write, on average, or all when it is idle or the disk is nearly full.
+A write of one row, to 160 MB in partitions of 16 kB on tmpfs, took 466 to 690 µs of CPU before and 96 to 142 after, in three alternating runs each on a busy machine.
+
+A flush's runs are now used before they are synced, since only a checkpoint needs that. Upkeep syncs them without the writer's lock. A failed sync stops the store until it is opened again. We did not measure what this gains, and the tables above are from before both changes.
+
+## Earlier releases
+
+3cd6cf4 and 7f152596 refuse a converted folder by the version of its identity, and change no byte. We ran both on a folder of each, also with one identity file removed.
+With both files removed they still exit, but 7f152596 first renames the store to `quarantine`, with its files intact.
+
 ## What failed
 
 - **Runs written by direct I/O** made the first read of each paged-out leaf go to the device. Writing them through the kernel's cache, once anything is paged out, took a random get from 42 to 26 µs.
 - **Three stores on one full disk stayed full after a small clear.** We guessed that each had taken the others' room, and made them claim it first. That was not the cause, so the claims' own effect is unmeasured.
   A batch could take a value file half beyond its size, and then no store had room to empty one. A file is now closed before such a batch.
+- **The mutant that packs journal records into shared sectors survived** the conformance suite's power cuts, whose disk keeps a sector whole, old or new. The twin's disk now sometimes destroys one that was being rewritten, and catches it.
 
 ## Limits
 
 - Several bad sectors in one record of the journal, after the last checkpoint, make the whole store unreadable, even in quarantine. RocksDB loses some blocks of a table. See [the bug](bugs/native-journal-damage-hides-all-rows.md).
-- Flushes, loads and checkpoints hold the writer's lock during their I/O, a few megabytes at a time. Reads never wait for them, and the collector copies without it.
+- Flushes and loads hold the writer's lock while they read and write, a few megabytes at a time. A checkpoint holds it for its syncs too. Reads never wait for them, and the collector copies without it.
 - A resident partition is flushed whole, and the journal has 256 MB at most. So an index of gigabytes in memory is written many times for each byte of changes.
-- Nothing was run at fifty times memory, or near a terabyte. Each write and step of upkeep looks at every partition.
+- Nothing was run at fifty times memory, or near a terabyte. Each flush and checkpoint looks at every partition, and each write at every value file.
 - A quarantined store of RocksDB's is never converted, nor is one without room for a second index. Both need RocksDB, and so does conversion itself.

@@ -6,6 +6,6 @@
 
 **Cause.** A store with only a checkpoint and a journal has none of the files that RocksDB's engine looks for. The next native opening would have deleted the new index, as the remains of a conversion.
 
-**Fix.** `is_blank` looks for the checkpoint first. Earlier releases lack this check, and must not be started on a converted folder.
+**Fix.** `is_blank` looks for the checkpoint first. Earlier releases lack this check, but refuse the folder by the version of its identity.
 
 **Test.** `the_other_engine_refuses_a_native_store` fails without the fix.

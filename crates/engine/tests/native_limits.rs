@@ -288,6 +288,28 @@ fn a_lost_segment_leaves_only_current_rows_readable_in_quarantine() {
     assert!(served.iter().flatten().any(|rows| (500..2000).contains(rows)), "{served:?}");
 }
 
+// Known issue: native-journal-damage-hides-all-rows
+#[test]
+#[should_panic(expected = "no row can be salvaged")]
+fn a_lost_last_record_leaves_other_rows_readable_in_quarantine() {
+    let (_turn, folder) = (TURN.read(), tempfile::tempdir().unwrap());
+    let stores = NativeEngine::new(folder.path(), MIB, 0).into_custody();
+    block_on(stores.live().open()).unwrap();
+    write(&*stores.live(), 0..100, Some(100));
+    block_on(stores.live().open()).unwrap();
+    write(&*stores.live(), 100..101, Some(100));
+    block_on(stores.live().close()).unwrap();
+    fs::remove_file(files(folder.path(), "journal").max().unwrap()).unwrap();
+    first_key(&*quarantine(&stores)).expect("no row can be salvaged");
+}
+
+// Known issue: native-replay-passes-memory
+#[test]
+#[should_panic(expected = "replay has taken")]
+fn a_quarantined_store_on_a_full_disk_opens_within_a_quarter_of_the_memory() {
+    check_quarantine_keeps_its_memory(1 << 60);
+}
+
 fn check_opens_within(engine: &dyn Engine, bytes_max: usize) {
     HEAP.reset_peak_usage();
     let before = HEAP.current_usage();
@@ -298,8 +320,12 @@ fn check_opens_within(engine: &dyn Engine, bytes_max: usize) {
 
 #[test]
 fn a_quarantined_store_opens_within_a_quarter_of_the_memory() {
+    check_quarantine_keeps_its_memory(0);
+}
+
+fn check_quarantine_keeps_its_memory(reserve_bytes: u64) {
     let (_turn, folder) = (TURN.write(), tempfile::tempdir().unwrap());
-    let stores = NativeEngine::new(folder.path(), 16 * MIB, 0).into_custody();
+    let stores = NativeEngine::new(folder.path(), 16 * MIB, reserve_bytes).into_custody();
     block_on(stores.live().open()).unwrap();
     write(&*stores.live(), (0..300_000).map(u32::reverse_bits), Some(200));
     check_opens_within(&*quarantine(&stores), 4 * MIB);
