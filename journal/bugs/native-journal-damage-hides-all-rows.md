@@ -14,4 +14,4 @@
 
 We rejected two options by argument. A mirror of the journal doubles its bytes and syncs. A second copy of each record's key range proves little, since a batch has keys from all over.
 
-**Test.** In `native_limits.rs`: `a_wrong_sector_in_the_journal_leaves_all_rows_readable_in_quarantine`, `a_lost_checkpoint_leaves_all_rows_readable_in_quarantine` and `a_lost_segment_leaves_only_current_rows_readable_in_quarantine`.
+**Test.** In `native_limits.rs`: `a_wrong_sector_in_the_journal_leaves_all_rows_readable_in_quarantine`, `a_lost_checkpoint_leaves_all_rows_readable_in_quarantine` and the two that begin `a_lost_segment`. `a_lost_last_record_leaves_other_rows_readable_in_quarantine` is expected to fail.

@@ -221,6 +221,12 @@ impl Overwritten {
             set(&engine, rows, round);
         }
         block_on(engine.close()).unwrap();
+        // Upkeep may have emptied the journal. With more memory, it leaves this record there.
+        let engine = NativeEngine::new(folder.path(), 64 * MIB, 0);
+        block_on(engine.open()).unwrap();
+        set(&engine, 0..70, Self::ROUNDS);
+        rounds[..70].fill(Self::ROUNDS);
+        block_on(engine.close()).unwrap();
         Self(folder, rounds)
     }
 
@@ -282,10 +288,35 @@ fn a_lost_checkpoint_leaves_all_rows_readable_in_quarantine() {
 #[test]
 fn a_lost_segment_leaves_only_current_rows_readable_in_quarantine() {
     let (_turn, store) = (TURN.read(), Overwritten::new());
-    let remove = |path: &Path| fs::remove_file(path).unwrap();
-    let segments = BTreeSet::from_iter(files(store.0.path(), "journal"));
-    let served = Vec::from_iter(segments.iter().map(|it| store.served_after(it, remove)));
-    assert!(served.iter().flatten().any(|rows| (500..2000).contains(rows)), "{served:?}");
+    for segment in files(store.0.path(), "journal") {
+        store.served_after(&segment, |path| fs::remove_file(path).unwrap());
+    }
+}
+
+#[test]
+fn a_lost_segment_before_the_checkpoint_spares_the_flushed_partitions() {
+    let (_turn, folder) = (TURN.read(), tempfile::tempdir_in("/dev/shm").unwrap());
+    let engine = NativeEngine::new(folder.path(), MIB, 0);
+    block_on(engine.open()).unwrap();
+    // The first write passes the journal's bound, so it is flushed before the second.
+    set(&engine, 0..2000, 0);
+    set(&engine, 0..70, 1);
+    // A value file that dies brings a checkpoint, and no flush.
+    write(&engine, 3000..3003, Some(100_000));
+    let (dying, began) = (files(folder.path(), "values").max().unwrap(), Instant::now());
+    block_on(engine.open()).unwrap();
+    write(&engine, 3000..3003, None);
+    while dying.exists() {
+        assert!(began.elapsed().as_secs() < 60, "there was no checkpoint");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    set(&engine, 0..0, Overwritten::ROUNDS);
+    block_on(engine.close()).unwrap();
+
+    let oldest = files(folder.path(), "journal").min().unwrap();
+    let store = Overwritten(folder, (0..2000).map(|row| u8::from(row < 70)).collect());
+    let served = store.served_after(&oldest, |path| fs::remove_file(path).unwrap());
+    assert!(matches!(served, Some(1000..=1930)), "{served:?}");
 }
 
 // Known issue: native-journal-damage-hides-all-rows
