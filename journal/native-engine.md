@@ -1,7 +1,7 @@
 # An engine of our own
 
-**As it stands:** `crates/engine/src/native` is a second engine, without RocksDB. It is off by default, and `node --engine native` turns it on and converts the node's store for good.
-In two local pairs of runs it took a third off the CPU of a save. It stays off because it is new, has not been measured on a quiet machine, and has the limits below.
+**As it stands:** `crates/engine/src/native` is the engine that serves. A store of RocksDB's is converted when it is opened, for good.
+In two local pairs of runs it took a third off the CPU of a save.
 
 ## The problem
 

@@ -20,9 +20,9 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [native-deletes-free-no-room](native-deletes-free-no-room.md) | On a full disk, the native engine freed nothing for rows that were deleted one by one | fixed |
 | [native-flushes-fill-the-disk](native-flushes-fill-the-disk.md) | To shorten its journal, the native engine used up the disk's reserve, and then took no more writes | fixed |
 | [native-store-taken-for-blank](native-store-taken-for-blank.md) | RocksDB's engine opened a small native store as an empty one | fixed |
-| [native-journal-damage-hides-all-rows](native-journal-damage-hides-all-rows.md) | One flipped bit in the native engine's journal made a whole store unreadable, even in quarantine. Several bad sectors in a recent record still do | partly fixed |
+| [native-journal-damage-hides-all-rows](native-journal-damage-hides-all-rows.md) | One flipped bit in the native engine's journal made a whole store unreadable, even in quarantine | fixed |
 | [native-conversion-needs-room](native-conversion-needs-room.md) | A store without room for its conversion to the native engine did not open | fixed |
-| [native-replay-passes-memory](native-replay-passes-memory.md) | Opening a native store could take more than its memory. On a full disk it still can | partly fixed |
+| [native-replay-passes-memory](native-replay-passes-memory.md) | Opening a native store could take more than its memory | fixed |
 | [read-errors-stop-commits](read-errors-stop-commits.md) | A recovery waits while storage cannot read its disk on nearly every machine, although the logs can write | open |
 | [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | partly fixed |
 | [set-aside-half-moved](set-aside-half-moved.md) | A power cut while a store was being set aside hid it from `salvage` | fixed |

@@ -1,6 +1,6 @@
 # native-replay-passes-memory
 
-**As it stands:** fixed, unless the disk is full. Replay flushes when the store's memory is used up. With no room for that it takes the memory, so that the rows stay readable.
+**As it stands:** fixed. Replay flushes when the store's memory is used up, into the disk's reserve if need be, and then drops the journal, which gives that room back. With not even a few megabytes free, a quarantined store waits for room.
 
 **How it showed.** By reading, and then in tests. With 16 MiB, replaying 300,000 clears took 23 MB. A quarantined store with 4 MiB took 8 MB.
 

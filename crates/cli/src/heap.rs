@@ -121,11 +121,6 @@ fn give_back(least_kib: u16) {
     mimalloc::collect(true);
 }
 
-/// Lets other threads have the free memory that the allocator keeps for this one.
-pub fn tidy_thread() {
-    mimalloc::collect(false);
-}
-
 /// Leaves two free chunks in memory. The first is there already, unless the heap grows very fast.
 fn touch_ahead() {
     let chunks: [Vec<u8>; 2] = std::array::from_fn(|_| Vec::with_capacity(CHUNK_BYTES));

@@ -60,7 +60,7 @@ impl Checkpoint {
 
     pub fn read(folder: &dyn Folder, condition: Condition) -> Result<Option<Self>> {
         let first = Self::read_file(folder, NAME);
-        if condition == Condition::Damaged
+        if condition != Condition::Sound
             && matches!(first, Ok(None) | Err(EngineError::Corrupt(_) | EngineError::Io(_)))
         {
             // An error of the disk may pass, so it is never reported as damage.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use super::budget::Budget;
 use super::conversion;
+use super::store::Condition;
 use super::threads::Threads;
 use crate::custody::folders::path_of;
 use crate::files::RealFolder;
@@ -56,7 +57,9 @@ impl NativeEngine {
             }
             // A third of the share is for an appender's buffer and a record, which do not shrink with the budget.
             let memory_bytes = self.budget.memory_bytes / 4 / sharers / 3 * 2;
-            Rc::new(self.own.damaged(path, Budget { memory_bytes, ..self.budget }))
+            let is_set_aside = matches!(place, Some(Place::Kept(_)));
+            let condition = if is_set_aside { Condition::SetAside } else { Condition::Damaged };
+            Rc::new(self.own.damaged(path, condition, Budget { memory_bytes, ..self.budget }))
         };
         Folders::new(root, live, Box::new(damaged))
     }

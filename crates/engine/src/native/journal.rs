@@ -95,7 +95,7 @@ impl Journal {
 
     /// Applies the records from `first` on, which must reach `durable` at least. It changes no file.
     /// `apply` returns the overhead of each. It is given `None` for the last of some records that are lost, which
-    /// is an error beyond `dispensable`.
+    /// is an error beyond `dispensable`. For a store that was set aside, replay ends there, and yields that error.
     pub fn replay(
         &mut self,
         first: Sequence,
@@ -103,20 +103,21 @@ impl Journal {
         dispensable: Sequence,
         (diagnose, condition): (&Diagnose, Condition),
         mut apply: impl FnMut(Sequence, Option<&[u8]>) -> Result<u64>,
-    ) -> Result<()> {
+    ) -> Result<Option<EngineError>> {
         for name in self.folder.list()? {
             if let Some(Ok(first)) = name.strip_suffix(SUFFIX).map(str::parse) {
                 self.segments.insert(first, self.folder.open(&name, Access::Read)?.len()?);
             }
         }
         (self.last, self.marked) = (first - 1, self.read_mark().unwrap_or(0));
-        let durable = durable.max(self.marked);
+        let mut durable = durable.max(self.marked);
         let oldest = self.segments.range(..=first).next_back().map_or(first, |it| *it.0);
         let mut record = Vec::new();
         for (&start, &bytes) in self.segments.range(oldest..) {
             if start > self.last + 1 {
                 if start - 1 > dispensable {
-                    return Err(self.loss_of(start - 1));
+                    durable = durable.max(start - 1);
+                    break;
                 }
                 self.last = start - 1;
                 apply(self.last, None)?;
@@ -128,7 +129,7 @@ impl Journal {
                 let mut length = None;
                 diagnose(&mut || {
                     let mut read = read_record(&*file, offset..bytes, sequence, &mut record);
-                    if condition == Condition::Damaged
+                    if condition != Condition::Sound
                         && (sequence <= durable || end < Sequence::MAX)
                         && !matches!(read, Ok(Some(_)))
                     {
@@ -150,14 +151,15 @@ impl Journal {
                 offset += length;
             }
         }
-        if self.last < durable {
-            if durable > dispensable {
-                return Err(self.loss_of(durable));
-            }
-            self.last = durable;
-            apply(durable, None)?;
+        let loss = (self.last.max(dispensable) < durable).then(|| self.loss_of(durable));
+        if let Some(loss) = loss.clone().filter(|_| condition != Condition::SetAside) {
+            return Err(loss);
         }
-        Ok(())
+        if self.last < durable.min(dispensable) {
+            self.last = durable.min(dispensable);
+            apply(self.last, None)?;
+        }
+        Ok(loss)
     }
 
     /// Makes what was replayed durable. After a failed sync the kernel may show bytes that it will never write, so

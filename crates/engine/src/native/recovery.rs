@@ -53,7 +53,6 @@ fn decode(record: &[u8]) -> (Change<'_>, &[u8]) {
     postcard::take_from_bytes(record).expect("a malformed record")
 }
 
-/// On a full disk a store takes more than its memory, so that it can still be read.
 fn has_found_room(outcome: Result<()>) -> Result<bool> {
     match outcome {
         Err(EngineError::DiskFull) => Ok(false),
@@ -76,7 +75,7 @@ impl Writer {
                 .list()?
                 .iter()
                 .any(|name| endings.iter().any(|it| name.ends_with(it)));
-            if has_data || setting.condition == Condition::Damaged {
+            if has_data || setting.condition != Condition::Sound {
                 return Err(EngineError::Corrupt(format!(
                     "the store has no file {}",
                     checkpoint::NAME
@@ -94,21 +93,22 @@ impl Writer {
             (Self::at(checkpoint, setting)?, Journal::new(folder.clone()));
         // A later record may have changed any row, and the metadata.
         let dispensable = if writer.is_sound() { 0 } else { checkpointed };
-        journal.replay(first, checkpointed, dispensable, reading, |sequence, record| {
-            let change = record.map(|it| decode(it).0).unwrap_or_default();
-            if sequence > checkpointed {
-                change.metadata.inspect(|metadata| writer.metadata = Some(metadata.to_vec()));
-                if let Some((number, bytes)) = change.file {
-                    writer.files.entry(number).or_default().bytes = bytes;
-                    writer.next_file = writer.next_file.max(number + 1);
+        let loss =
+            journal.replay(first, checkpointed, dispensable, reading, |sequence, record| {
+                let change = record.map(|it| decode(it).0).unwrap_or_default();
+                if sequence > checkpointed {
+                    change.metadata.inspect(|metadata| writer.metadata = Some(metadata.to_vec()));
+                    if let Some((number, bytes)) = change.file {
+                        writer.files.entry(number).or_default().bytes = bytes;
+                        writer.next_file = writer.next_file.max(number + 1);
+                    }
                 }
-            }
-            writer.is_replaying |= !writer.fits_in_memory();
-            if !writer.is_replaying {
-                replay.apply(&mut writer, sequence, record);
-            }
-            Ok(change.overhead_bytes())
-        })?;
+                writer.is_replaying |= !writer.fits_in_memory();
+                if !writer.is_replaying {
+                    replay.apply(&mut writer, sequence, record);
+                }
+                Ok(change.overhead_bytes())
+            })?;
         (writer.journal, writer.has_checkpoint) = (journal, true);
         writer.settle()?;
         if writer.is_replaying {
@@ -119,7 +119,7 @@ impl Writer {
                 dispensable,
                 reading,
                 |sequence, record| {
-                    has_room = has_room && has_found_room(writer.shrink_for_replay())?;
+                    has_room = has_room && writer.shrink_for_replay()?;
                     if sequence <= last {
                         replay.apply(&mut writer, sequence, record);
                     }
@@ -127,8 +127,11 @@ impl Writer {
                 },
             )?;
             writer.is_replaying = false;
-            // Otherwise each opening would write these runs again.
-            has_found_room(writer.checkpoint())?;
+            has_found_room(writer.empty_journal())?;
+        }
+        if loss.is_some() {
+            writer.failure = loss;
+            return Ok(writer);
         }
         match writer.journal.make_durable().map_err(EngineError::from) {
             // What is there stays readable.
@@ -174,9 +177,26 @@ impl Writer {
         Ok(writer)
     }
 
-    fn shrink_for_replay(&mut self) -> Result<()> {
-        while self.has_room_to_flush(self.setting.folder.free_bytes()?) && self.shrink_layers()? {}
-        Ok(())
+    /// Says whether there was room. It may use the disk's reserve, since the journal that then goes is as large as
+    /// the runs. Without room, the live store takes the memory, as it did when it wrote the journal. Any other has
+    /// a smaller share than then, and does not open.
+    fn shrink_for_replay(&mut self) -> Result<bool> {
+        let mut shrink = || loop {
+            let step_bytes = self.budget().step_bytes() as u64;
+            if !self.fits_in_memory() && self.setting.folder.free_bytes()? < 4 * step_bytes {
+                return Err(EngineError::DiskFull);
+            } else if !self.shrink_layers()? {
+                return Ok(());
+            }
+        };
+        let outcome = shrink();
+        if self.is_sound() { has_found_room(outcome) } else { outcome.map(|()| true) }
+    }
+
+    fn empty_journal(&mut self) -> Result<()> {
+        self.checkpoint()?;
+        while self.flush_before(self.journal.last() + 1)? {}
+        self.checkpoint()
     }
 
     /// Checks the value files, removes what a crash has left over, and makes what was found durable.

@@ -22,6 +22,8 @@ pub enum Condition {
     Sound,
     /// The store was quarantined. Nothing reads it unasked, since a bad block would then stop all writes.
     Damaged,
+    /// Like `Damaged`, but it is kept only for salvage. If it has lost writes, it opens as it was before them.
+    SetAside,
 }
 
 /// All that a store is given from outside.

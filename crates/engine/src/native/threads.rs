@@ -74,8 +74,8 @@ impl Threads {
     }
 
     /// A closed engine for the quarantined store at `path`, on the same pools.
-    pub fn damaged(&self, path: PathBuf, budget: Budget) -> Self {
-        Self { slot: Slot::new(path, Condition::Damaged, budget), ..self.clone() }
+    pub fn damaged(&self, path: PathBuf, condition: Condition, budget: Budget) -> Self {
+        Self { slot: Slot::new(path, condition, budget), ..self.clone() }
     }
 
     /// Whether the last opening has left the store with RocksDB's index.
@@ -253,7 +253,7 @@ impl Slot {
         let (path, deleter) = (self.path.clone(), Deleter::start()?);
         let diagnose: Diagnose = match self.condition {
             Condition::Sound => Arc::new(move |read| sectors::read(&path, read)),
-            Condition::Damaged => Arc::new(|read| read()),
+            Condition::Damaged | Condition::SetAside => Arc::new(|read| read()),
         };
         Ok(Setting {
             folder: RealFolder::new(&self.path),

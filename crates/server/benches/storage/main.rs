@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use bytesize::ByteSize;
 use clap::Parser;
 use job::Job;
-use ledgerline_engine::{Engine, RocksEngine};
+use ledgerline_engine::{Engine, NativeEngine};
 use ledgerline_server::memory::{Share, roles_bytes};
 use meter::Reading;
 use server::{BATCHES_PER_SECOND, Server, wait};
@@ -58,7 +58,7 @@ fn main() {
     let options = Options::parse();
     let folder = tempfile::tempdir().expect("a temporary folder");
     let memory = roles_bytes(options.memory.as_u64());
-    let engine = Rc::new(RocksEngine::new(folder.path(), Share::Engine.of(memory)));
+    let engine = Rc::new(NativeEngine::new(folder.path(), Share::Engine.of(memory), 0));
     let mut server = Server::new(engine.clone(), Share::Cache.of(memory), Share::Window.of(memory));
 
     let folders = options.data.as_u64() as usize / job::FOLDER_BYTES;
@@ -87,7 +87,7 @@ fn main() {
     let began = Instant::now();
     wait(engine.open());
     let took = began.elapsed();
-    println!("opening again from the disk: {took:.1?}; {:?}", wait(engine.footprint()));
+    println!("opening again from the disk: {took:.1?}");
 }
 
 /// Runs one interval. Adds each batch's processor time to `turns`, and returns the highest ratio of

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::executor::block_on;
-use ledgerline_engine::{Cached, Engine, Limit, Pending, RocksEngine, Rows};
+use ledgerline_engine::{Cached, Engine, Limit, NativeEngine, Pending, Rows};
 use ledgerline_protocol::limits::{VERSIONS_PER_SECOND, WINDOW_VERSIONS};
 use ledgerline_protocol::messages::log::Entry;
 use ledgerline_protocol::{BatchId, KeyRange, MutationsBuilder, Version};
@@ -21,7 +21,7 @@ const STEPS_IN_A_TURN: usize = 4;
 
 pub struct Server {
     store: Store,
-    engine: Rc<RocksEngine>,
+    engine: Rc<NativeEngine>,
     writing: Option<(Unwritten, Pending<()>)>,
     freeing: Option<Box<dyn Iterator<Item = ()>>>,
     synced: Version,
@@ -34,7 +34,7 @@ pub fn wait<T>(pending: Pending<T>) -> T {
 }
 
 impl Server {
-    pub fn new(engine: Rc<RocksEngine>, cache_bytes: usize, window_bytes: usize) -> Self {
+    pub fn new(engine: Rc<NativeEngine>, cache_bytes: usize, window_bytes: usize) -> Self {
         engine.set_cache_bytes(cache_bytes);
         wait(engine.open());
         let held = [KeyRange::ALL].into_iter().collect();

@@ -22,7 +22,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use clap::{Args, ValueEnum, builder::NonEmptyStringValueParser};
 use futures::{StreamExt, stream::FuturesUnordered};
-use ledgerline_engine::{NativeEngine, RocksEngine};
+use ledgerline_engine::NativeEngine;
 use ledgerline_protocol::{
     Address, ClusterFile, Machine, Trust, Zone, messages::control::Identify, status::NodeClass,
 };
@@ -100,19 +100,8 @@ pub struct Node {
     /// Inject faults when `ledgerline drill` asks, for benchmarks
     #[arg(long, hide = true)]
     drills: bool,
-    /// The storage engine. A data folder that `native` has converted stays with it
-    // `native` takes about a third off the CPU of a save. It is off because it is new, and has not been measured
-    // at full size. Turn it on to test or measure it: see journal/native-engine.md.
-    #[arg(long, hide = true, env = "LEDGERLINE_ENGINE", default_value = "rocksdb")]
-    engine: EngineKind,
     #[command(flatten)]
     tuning: Tuning,
-}
-
-#[derive(Clone, Copy, PartialEq, ValueEnum)]
-enum EngineKind {
-    Rocksdb,
-    Native,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -196,11 +185,7 @@ impl Node {
         let listener = resources::bind(listen, || TcpListener::bind(listen, tls.clone())).await?;
         let engine_bytes = settings.memory(Share::Engine);
         let (folder, reserve) = (self.data_dir.join("storage"), settings.disk_reserve_bytes);
-        let stores = if self.engine == EngineKind::Native || NativeEngine::has_stores_in(&folder) {
-            NativeEngine::new(folder, engine_bytes, reserve).into_custody()
-        } else {
-            RocksEngine::for_node(folder, engine_bytes, reserve, heap::tidy_thread).into_custody()
-        };
+        let stores = NativeEngine::new(folder, engine_bytes, reserve).into_custody();
         let (handle, mut disk) = (NodeHandle::default(), Arc::new(disk) as Arc<dyn Disk>);
         if self.drills {
             disk = drill::start(self.data_dir.clone(), disk, handle.clone());
