@@ -1,9 +1,14 @@
 //! Flipped bits in real files.
 
-use std::{fs, path::Path, process::Command, time::Duration};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+    time::Duration,
+};
 
 use ledgerline_client::Scan;
-use ledgerline_engine::{Custody, Header, RocksEngine};
+use ledgerline_engine::{Custody, Header, NativeEngine};
 use ledgerline_protocol::status::Status;
 
 use crate::{Fixture, eventually, increment};
@@ -18,9 +23,7 @@ fn values() -> Vec<Vec<u8>> {
 fn flip_a_bit_of(value: &[u8], store: &Path) {
     let files = fs::read_dir(store).unwrap().map(|entry| entry.unwrap().path());
     let mut flips = 0;
-    for path in
-        files.filter(|path| path.extension().is_some_and(|it| it == "sst" || it == "values"))
-    {
+    for path in files.filter(|path| path.extension().is_some_and(|it| it == "values")) {
         let mut bytes = fs::read(&path).unwrap();
         if let Some(at) = bytes.windows(16).position(|window| window == &value[500..516]) {
             bytes[at] ^= 1;
@@ -59,8 +62,7 @@ async fn a_different_bad_block_on_each_replica_loses_nothing() {
     for (node, folder) in folders.iter().enumerate() {
         flip_a_bit_of(&values[100 + 200 * node], &folder.join("live"));
     }
-    let old_files =
-        folders.each_ref().map(|folder| fs::read(folder.join("live/IDENTITY")).unwrap());
+    let marks = folders.each_ref().map(|folder| mark(&folder.join("live")));
     for node in 0..3 {
         fixture.cluster.restart(node).await.unwrap();
     }
@@ -70,10 +72,17 @@ async fn a_different_bad_block_on_each_replica_loses_nothing() {
         eventually(database.run(|transaction| transaction.get_range(Scan::new("0", "9")))).await;
     assert!(rows.unwrap().rows.iter().map(|(_, value)| &value[..]).eq(values), "rows differ");
     fixture.run(&["status", "--wait"]).await.output();
-    for (folder, old) in folders.iter().zip(old_files) {
-        assert_ne!(fs::read(folder.join("live/IDENTITY")).unwrap(), old, "it kept a bad store");
+    for (folder, mark) in folders.iter().zip(marks) {
+        assert!(folder.join("live/CHECKPOINT").exists() && !mark.exists(), "it kept a bad store");
         assert!(!folder.join("quarantine").exists());
     }
+}
+
+/// Leaves a file in `store` that no fresh store has.
+fn mark(store: &Path) -> PathBuf {
+    let path = store.join("mark");
+    fs::write(&path, "").unwrap();
+    path
 }
 
 fn copy_store(from: &Path, to: &Path) {
@@ -114,7 +123,7 @@ async fn every_store_in_quarantine_serves_what_is_intact_unless_it_is_outdated()
         fs::rename(folder.join("outdated"), folder.join("quarantine.2")).unwrap();
         fs::rename(folder.join("live"), folder.join("quarantine.3")).unwrap();
         // As the node would have, when it put them there.
-        let stores = RocksEngine::new(folder, 16 << 20).into_custody();
+        let stores = NativeEngine::new(folder, 16 << 20, 0).into_custody();
         for (place, header) in stores.list().await.unwrap().stores {
             stores.write_header(place, Header { place, ..header.unwrap().unwrap() }).await.unwrap();
         }
@@ -138,11 +147,10 @@ async fn check_finds_damage_under_a_value_that_is_in_memory() {
     let (fixture, values) = (Fixture::start(|_| {}).await, values());
     write_and_await_trimming(&fixture, &values).await;
     let store = fixture.cluster.plan().data_dir(0).join("storage/live");
-    let identity = || fs::read(store.join("IDENTITY")).ok();
-    let old = identity();
+    let mark = mark(&store);
     flip_a_bit_of(&values[100], &store);
     eventually(async {
-        while identity() == old {
+        while mark.exists() {
             fixture.run(&["check"]).await;
         }
     })

@@ -10,7 +10,7 @@ use std::{
 };
 
 use ledgerline_cli::local::Plan;
-use ledgerline_engine::{Engine, RocksEngine, SimpleBatch};
+use ledgerline_engine::{Engine, NativeEngine, SimpleBatch};
 use ledgerline_protocol::codec;
 use tempfile::TempDir;
 
@@ -52,8 +52,8 @@ fn copy_files(from: &Path, prefix: &str, to: &Path) {
     }
 }
 
-fn engine(folder: &Path) -> RocksEngine {
-    RocksEngine::new(folder.join("storage"), 16 << 20)
+fn engine(folder: &Path) -> NativeEngine {
+    NativeEngine::new(folder.join("storage"), 16 << 20, 0)
 }
 
 async fn check_refuses(plan: &Plan, words: &[&str]) {

@@ -187,9 +187,9 @@ def unwritten(folder, restart=False):
 
 
 def damage_row(store, kind, key, value):
-    """Damages one stored row, or the file that has it. engine/src/rocks/values/mod.rs gives the layout."""
+    """Damages one stored row, or the file that has it. engine/src/values/mod.rs gives the layout."""
     if kind == "index":
-        path = max(store.rglob("*.sst"), key=lambda it: it.stat().st_size)
+        path = store / "CHECKPOINT"
         offset = path.stat().st_size // 3
     else:
         path, offset = next((it, at) for it in store.rglob("*.values") if (at := it.read_bytes().find(value)) >= 0)
