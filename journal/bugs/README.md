@@ -28,6 +28,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [set-aside-half-moved](set-aside-half-moved.md) | A power cut while a store was being set aside hid it from `salvage` | fixed |
 | [small-commits-slow-hot-key](small-commits-slow-hot-key.md) | A flood of commits that are just too small to be paced slows those who share a hot key | open |
 | [mounting-hides-logs](mounting-hides-logs.md) | Nodes on empty data folders became logs, whose commits the returning volumes hid | fixed |
+| [balancing-never-rests](balancing-never-rests.md) | Loads that changed faster than shards moved were chased for ever | fixed |
 | [forced-waits-for-retired-logs](forced-waits-for-retired-logs.md) | A forced recovery waited in silence if the stores needed a retired generation whose logs were all gone. It is now refused, and still cannot do without them | partly fixed |
 | [choose-without-shard-map](choose-without-shard-map.md) | `history choose` stopped the history that served, for one that had no shard map | fixed |
 | [superseded-seeds-hide-history](superseded-seeds-hide-history.md) | With only superseded seeds, `force-recover` refused a history that needed it, and `status` advised `init` | fixed |

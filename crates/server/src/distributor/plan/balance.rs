@@ -4,11 +4,14 @@
 //! only if it lowers the sum of all squared weights by more than a margin. So balancing ends,
 //! bytes and traffic cannot undo each other, and noise in the measurements moves nothing.
 //! Loads count where shards are going, so moves under way are not made twice.
+//!
+//! Loads that change faster than shards move would still be chased for ever. So balancing and merging
+//! rest once they have made, without a break, as many moves as would place every copy anew.
 
 use std::{collections::BTreeMap, ops::Bound, time::Duration};
 
-use ledgerline_protocol::{Key, NodeId, shard_map::Replica};
-use ledgerline_runtime::Instant;
+use ledgerline_protocol::{Key, NodeId, limits::COPIES, shard_map::Replica};
+use ledgerline_runtime::{Instant, probe};
 
 use super::{
     Planner,
@@ -34,12 +37,17 @@ const MOVES_PER_TURN: usize = 64;
 const FAILURES_PER_TURN: usize = 16;
 /// The wait after a turn that found nothing.
 const PAUSE: Duration = Duration::from_millis(500);
+/// How long balancing and merging rest after they have chased changing loads.
+const REST: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Balancer {
     /// The last turn made a move, so balancing goes on even within the tolerance.
     is_active: bool,
     paused_until: Instant,
+    /// The moves made since balancing last came to an end.
+    moves_in_a_row: usize,
+    resting_until: Instant,
     /// Where the last look at each server's shards ended.
     cursors: BTreeMap<NodeId, Key>,
 }
@@ -57,7 +65,25 @@ struct Scales {
 }
 
 impl Planner {
-    pub(super) fn balance(&mut self) {
+    /// Merges and balances shards, unless both are resting.
+    pub(super) fn tidy_up(&mut self) {
+        let balancer = &mut self.balancer;
+        if self.map.moving().is_empty() && !balancer.is_active {
+            balancer.moves_in_a_row = 0;
+        }
+        if balancer.moves_in_a_row > COPIES * self.map.len() {
+            probe("distributor: rested from chasing loads");
+            *balancer = Balancer { resting_until: self.now + REST, ..Balancer::default() };
+        }
+        if self.now >= balancer.resting_until {
+            let moving = self.map.moving().len();
+            self.merge();
+            self.balance();
+            self.balancer.moves_in_a_row += self.map.moving().len() - moving;
+        }
+    }
+
+    fn balance(&mut self) {
         if self.now < self.balancer.paused_until {
             return;
         }

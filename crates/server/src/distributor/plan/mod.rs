@@ -166,8 +166,7 @@ impl Planner {
             self.split();
             if !repairing && !self.is_holding_back() {
                 self.separate_users_from_map();
-                self.merge();
-                self.balance();
+                self.tidy_up();
             }
         }
         self.advance_trim();

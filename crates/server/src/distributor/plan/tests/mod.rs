@@ -204,6 +204,21 @@ fn noise_in_the_traffic_moves_nothing() {
 }
 
 #[test]
+fn loads_that_change_faster_than_shards_move_are_not_chased_without_rest() {
+    let mut model = settled(12);
+    let mut random = 1u64;
+    let first_rest = (0..650).find(|&step| {
+        for cell in &mut model.cells[..CELLS] {
+            random = random.wrapping_mul(6364136223846793005).wrapping_add(1);
+            cell.bytes = if (random >> 33).is_multiple_of(50) { 8 * MB } else { 1000 };
+        }
+        model.step();
+        step >= 50 && model.shards().iter().all(|shard| shard.moving.is_none())
+    });
+    assert!(first_rest.is_some(), "shards kept moving for a minute");
+}
+
+#[test]
 fn emptied_shards_are_merged() {
     let mut model = settled(16);
     model.fill(0);
