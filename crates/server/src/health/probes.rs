@@ -13,9 +13,8 @@
 //!
 //! These have nothing to do with [`probe`], which marks a rare path for the simulator.
 //!
-//! With each probe, both ends also read their kernel's count of lost packets. Round-trip times would
-//! not do: a stall looks like a loss, and a busy connection repairs a loss too quickly to show it.
-//! Only dialled connections are counted, on which a log sends little else. So pings add to the count.
+//! With each probe, both ends also read their kernel's count of lost packets. While two links or more lose
+//! packets or have become slow, the node times pings on all its links, to find what the losses cost.
 
 use std::{cell::RefCell, collections::BTreeMap, pin::pin, rc::Rc, time::Duration};
 
@@ -28,7 +27,7 @@ use ledgerline_protocol::{
 use ledgerline_rpc::{PendingReply, Rpc};
 use ledgerline_runtime::{Instant, Tasks, probe, race};
 
-use super::timing::{INTERVAL, INTERVAL_IDLE, TIMEOUTS_NONCRITICAL};
+use super::timing::{INTERVAL, INTERVAL_IDLE, OUTLIER_FACTOR, TIMEOUTS_NONCRITICAL};
 use crate::{
     host::Host,
     links::{Link, Prober},
@@ -36,11 +35,14 @@ use crate::{
 
 /// Between probes under load or suspicion, when a few percent of loss must show within seconds.
 const INTERVAL_UNDER_LOAD: Duration = Duration::from_millis(12);
-/// Between probes for a second after a lost packet, and while some peer is new.
+/// Between probes for a second after a lost packet, while the links are in doubt, and while some peer is new.
 const INTERVAL_ALERT: Duration = Duration::from_millis(5);
-/// With each probe while two links or more lose packets. That makes a thousand packets a second, which tell a
-/// loss of 2% from one of 1% within a second or two.
+/// With each probe while the links are in doubt. Of those 800 pings a second, a loss of 2% holds 16.
 const PINGS_IN_DOUBT: usize = 4;
+/// Linux's least retransmission timeout, less a margin for clocks.
+const RETRANSMISSION: Duration = Duration::from_millis(190);
+/// A probe is late if its round trip is this much over several times that of the probe before.
+const LATE_MARGIN: Duration = Duration::from_millis(8);
 /// With more probes than this under way, the machines are short of time, and probing slows down.
 const PENDING_MAX: u32 = 8;
 
@@ -75,30 +77,30 @@ pub async fn run(host: Rc<Host>, tasks: Tasks) {
         if let Some(peer) = peer {
             last_probe = now;
             tasks.spawn(probe_link(host.clone(), prober.clone(), peer));
-            add_pings(&host, &spare_rpc, now);
+        }
+        if host.core_wait().is_zero() {
+            for peer in prober.borrow_mut().next_to_ping(now) {
+                tasks.spawn(time_ping(host.clone(), spare_rpc.clone(), peer));
+            }
         }
         let interval = prober.borrow().interval(now);
         runtime.sleep(interval.mul_f64(0.5 + runtime.random_fraction())).await;
     }
 }
 
-/// Sends packets that are only there to be counted, each on another link so that no two share a write.
-fn add_pings(host: &Host, spare_rpc: &Rpc, now: Instant) {
-    let Prober { links, is_bystander, loss } = &*host.prober.borrow();
-    if *is_bystander || loss.is_congested() || !host.core_wait().is_zero() {
-        return;
+/// Each ping has a spare connection to itself, so it waits behind no request, and a lost one holds up no role.
+async fn time_ping(host: Rc<Host>, spare_rpc: Rpc, peer: Address) {
+    let sent = host.runtime.now();
+    let answer = spare_rpc.peer(&peer).ping().await;
+    let (Prober { links, loss, .. }, now) = (&mut *host.prober.borrow_mut(), host.runtime.now());
+    let Some(link) = links.get_mut(&peer) else { return };
+    link.is_ping_pending = false;
+    if answer.is_ok() {
+        // A long queue or a long way delays the ping before as well.
+        let before = std::mem::replace(&mut link.ping_time, now - sent);
+        let was_held = link.ping_time > RETRANSMISSION.max(before + RETRANSMISSION / 2);
+        loss.on_ping(&link.peer.machine, was_held, now);
     }
-    let (count, rpc) = if loss.lossy_peers(now) > 1 {
-        // Each that is lost holds up its connection, so the roles' are spared.
-        (PINGS_IN_DOUBT, spare_rpc)
-    } else if loss.is_under_load(now) || loss.is_suspected(now) {
-        (1, &host.rpc)
-    } else {
-        return;
-    };
-    let mut working = Vec::from_iter(links.values().filter(|link| link.works == Some(true)));
-    working.sort_by_key(|link| link.last_probed);
-    working.iter().take(count).for_each(|link| drop(rpc.peer(&link.peer.address).ping()));
 }
 
 /// The peer's part. `None` if it cannot ping the asker.
@@ -158,10 +160,13 @@ async fn probe_link(host: Rc<Host>, prober: Rc<RefCell<Prober>>, peer: Address) 
     };
     let prober = &mut *prober.borrow_mut();
     let (Some((took, theirs)), Some(link)) = (answer, prober.links.get_mut(&peer)) else { return };
-    (link.is_probe_pending, link.round_trip) = (false, Some(took / 2));
-    let now = runtime.now();
-    let carried_bytes = host.intake.carried_bytes().wrapping_add(host.rpc.received_bytes());
-    prober.loss.on_probe(link.quickest.compare(took, now), carried_bytes, now);
+    link.is_probe_pending = false;
+    let (now, usual) = (runtime.now(), link.round_trip.replace(took / 2));
+    // This node's own stalls make probes late on sound links.
+    let margin = LATE_MARGIN + host.present_stall.get();
+    if usual.is_some_and(|usual| took / 2 > usual * OUTLIER_FACTOR + margin) {
+        prober.loss.on_late_probe(&link.peer.machine, now);
+    }
     let packets = [runtime.packets_to(&peer), theirs];
     let before = std::mem::replace(&mut link.packets, packets);
     match link.works.replace(was_prompt || took < limit) {
@@ -194,7 +199,9 @@ impl Prober {
                 is_probe_pending: false,
                 works: None,
                 round_trip: None,
-                quickest: Default::default(),
+                last_pinged: Instant::default(),
+                is_ping_pending: false,
+                ping_time: Duration::ZERO,
                 packets: Default::default(),
             });
         }
@@ -206,6 +213,20 @@ impl Prober {
         let link = free.min_by_key(|link| link.last_probed)?;
         (link.last_probed, link.is_probe_pending) = (Some(now), true);
         Some(link.peer.address.clone())
+    }
+
+    fn next_to_ping(&mut self, now: Instant) -> Vec<Address> {
+        if self.is_bystander || !self.loss.is_in_doubt(now) {
+            return Vec::new();
+        }
+        let is_free = |link: &&mut Link| link.works == Some(true) && !link.is_ping_pending;
+        let mut free = Vec::from_iter(self.links.values_mut().filter(is_free));
+        free.sort_by_key(|link| link.last_pinged);
+        let take = |link: &mut Link| {
+            (link.last_pinged, link.is_ping_pending) = (now, true);
+            link.peer.address.clone()
+        };
+        free.into_iter().take(PINGS_IN_DOUBT).map(take).collect()
     }
 
     fn interval(&self, now: Instant) -> Duration {
@@ -220,7 +241,7 @@ impl Prober {
         } else if self.is_bystander {
             // All bystanders probe the controller, so they never probe faster.
             usual
-        } else if self.loss.has_lost_within(INTERVAL_IDLE, now) {
+        } else if self.loss.has_lost_within(INTERVAL_IDLE, now) || self.loss.is_in_doubt(now) {
             usual.min(INTERVAL_ALERT)
         } else if self.loss.is_under_load(now) || self.loss.is_suspected(now) {
             usual.min(INTERVAL_UNDER_LOAD)

@@ -1,11 +1,11 @@
-//! Deciding from its probes whether a node loses packets.
+//! Deciding whether lost packets make a node slow.
 //!
-//! A bad peer spoils only its own link. So a node blames itself only if it loses packets even without
-//! its two worst peers, and over some time, which rules out a brief outage.
+//! A lost packet counts only if it has cost time: on each link, no more losses count than pings were
+//! *held* for a retransmission timeout. A full queue drops bulk data in bursts that TCP repairs at once,
+//! and a stall holds pings without any loss, so neither is taken for a bad link.
 //!
-//! A sound link drops packets too, when its queue is full, and any other node's would under that load.
-//! Then the probes of all peers wait in that queue, and nothing counts until one is prompt again.
-//! A bad link can be slow as well, so a delay is taken for a queue only while the node moves bulk.
+//! A bad peer spoils only its own link. So a node blames itself only if it is slow even without its two
+//! worst peers, and over some time, which rules out a brief outage.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -15,17 +15,17 @@ use std::{
 use ledgerline_protocol::{Machine, limits::COPIES, status::Packets};
 use ledgerline_runtime::{Instant, probe};
 
-use super::queueing::Delay;
-
-/// How long samples and verdicts last. A node probes at most 200 times a second, which bounds
+/// How long samples and verdicts last. A node sends at most 1,000 probes and pings a second, which bounds
 /// the samples.
 const WINDOW: Duration = Duration::from_secs(5);
-/// To lose fewer than one packet in so many is normal on a busy network.
+/// If one ping in so many is held, the mean round trip grows by a millisecond.
+const PINGS_PER_HOLD: i64 = 200;
+/// To lose fewer than one packet in so many is normal on a busy connection.
 const PACKETS_PER_LOSS: i64 = 100;
-/// A verdict takes this many lost packets, in as many different tenths of the window.
-const LOSSES_MIN: i64 = 3;
-/// A node moves bulk if it carries this much within a second: a sixth of what a link of 100 Mbit/s can.
-const BULK_BYTES: usize = 2 << 20;
+/// A verdict takes this many held pings, in as many different tenths of the window.
+const HOLDS_MIN: i64 = 3;
+/// How long a late probe casts doubt on its link: long enough for pings to find any loss.
+const LATENESS_REMEMBERED: Duration = Duration::from_secs(1);
 
 /// What a connection has carried since its last probe.
 #[derive(Clone, Copy, Default)]
@@ -41,20 +41,29 @@ impl Traffic {
         Self { sent: sent.into(), lost: i64::from(after.lost) - i64::from(before.lost) }
     }
 
-    fn plus(self, other: Self) -> Self {
-        Self { sent: self.sent + other.sent, lost: self.lost + other.lost }
-    }
-
     fn is_lossy(self) -> bool {
         self.lost > 0 && self.lost * PACKETS_PER_LOSS >= self.sent
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Counts {
+    pings: i64,
+    held_pings: i64,
+    /// In both directions.
+    lost_packets: i64,
+}
+
+impl Counts {
+    fn costly_losses(&self) -> i64 {
+        self.lost_packets.clamp(0, self.held_pings)
     }
 }
 
 struct Sample {
     at: Instant,
     peer: Machine,
-    /// From this node, and to it.
-    traffic: [Traffic; 2],
+    counts: Counts,
 }
 
 #[derive(Default)]
@@ -63,40 +72,12 @@ pub struct PacketLoss {
     samples: VecDeque<Sample>,
     loaded_until: Instant,
     last_losses: BTreeMap<Machine, Instant>,
+    last_late_probes: BTreeMap<Machine, Instant>,
     lossy_until: Instant,
-    /// What the node had carried when the present count began, and when that was.
-    carried: (usize, Instant),
-    /// It lasts for a window, since what the node passes on as a caller is not counted.
-    bulk_until: Instant,
-    last_prompt_probe: Instant,
-    /// How many have met a queue since.
-    queued_probes: usize,
 }
 
 impl PacketLoss {
-    /// Takes a probe's delay, before its counts, and a wrapping total of the node's traffic.
-    pub fn on_probe(&mut self, delay: Delay, carried_bytes: usize, now: Instant) {
-        let (bytes, seconds) =
-            (carried_bytes.wrapping_sub(self.carried.0), (now - self.carried.1).as_secs_f64());
-        let is_bulk = bytes as f64 >= BULK_BYTES as f64 * seconds.max(1.0);
-        if is_bulk {
-            self.bulk_until = now + WINDOW;
-        }
-        if is_bulk || seconds >= 1.0 {
-            self.carried = (carried_bytes, now);
-        }
-        match delay {
-            Delay::Queued if now < self.bulk_until => self.queued_probes += 1,
-            Delay::Long if now < self.bulk_until => {}
-            _ => (self.last_prompt_probe, self.queued_probes) = (now, 0),
-        }
-    }
-
-    pub fn is_congested(&self) -> bool {
-        self.queued_probes >= COPIES
-    }
-
-    /// Takes the counts of this node's connection and of the peer's, at two probes in a row.
+    /// Takes the counts of this node's connections and of the peer's, at two probes in a row.
     pub fn add(&mut self, peer: &Machine, before: [Packets; 2], after: [Packets; 2], now: Instant) {
         let traffic = [0, 1].map(|way| Traffic::between(before[way], after[way]));
         if traffic.iter().any(|it| it.sent >= PACKETS_PER_LOSS) {
@@ -106,34 +87,54 @@ impl PacketLoss {
             self.last_losses.retain(|_, at| now - *at < WINDOW);
             self.last_losses.insert(peer.clone(), now);
         }
-        while self.samples.pop_front_if(|old| now - old.at > WINDOW).is_some() {}
-        if self.is_congested() {
-            while self.samples.pop_back_if(|it| it.at > self.last_prompt_probe).is_some() {}
-            return;
-        }
-        if self.is_suspected(now) {
-            self.samples.push_back(Sample { at: now, peer: peer.clone(), traffic });
-        }
-        if (0..2).any(|way| traffic[way].is_lossy() && self.is_own_fault(way)) {
+        let lost_packets = traffic.iter().map(|it| it.lost).sum();
+        self.record(peer, Counts { lost_packets, ..Counts::default() }, now);
+    }
+
+    pub fn on_ping(&mut self, peer: &Machine, was_held: bool, now: Instant) {
+        self.record(peer, Counts { pings: 1, held_pings: was_held.into(), lost_packets: 0 }, now);
+        if was_held && self.is_own_fault() {
             probe("health: a node loses packets");
             self.lossy_until = now + WINDOW;
         }
     }
 
-    fn is_own_fault(&self, way: usize) -> bool {
-        let mut links = BTreeMap::<_, Traffic>::new();
-        for sample in &self.samples {
-            let link = links.entry(&sample.peer).or_default();
-            *link = link.plus(sample.traffic[way]);
+    pub fn on_late_probe(&mut self, peer: &Machine, now: Instant) {
+        self.last_late_probes.retain(|_, at| now - *at < LATENESS_REMEMBERED);
+        self.last_late_probes.insert(peer.clone(), now);
+    }
+
+    /// Whether two links or more have lately lost packets or become slow, so that pings should test all.
+    pub fn is_in_doubt(&self, now: Instant) -> bool {
+        let lossy = self.last_losses.iter().filter(|it| now - *it.1 < WINDOW);
+        let late = self.last_late_probes.iter().filter(|it| now - *it.1 < LATENESS_REMEMBERED);
+        BTreeSet::from_iter(lossy.chain(late).map(|(peer, _)| peer)).len() > 1
+    }
+
+    fn record(&mut self, peer: &Machine, counts: Counts, now: Instant) {
+        while self.samples.pop_front_if(|old| now - old.at > WINDOW).is_some() {}
+        if self.is_suspected(now) {
+            self.samples.push_back(Sample { at: now, peer: peer.clone(), counts });
         }
-        let mut links = Vec::from_iter(links);
-        links.sort_by_key(|(_, traffic)| -traffic.lost);
-        let others = links.into_iter().skip(COPIES - 1).map(|(_, traffic)| traffic);
-        let total = others.fold(Traffic::default(), Traffic::plus);
-        let lossy = self.samples.iter().filter(|it| it.traffic[way].is_lossy());
+    }
+
+    fn is_own_fault(&self) -> bool {
+        let mut links = BTreeMap::<_, Counts>::new();
+        for Sample { peer, counts, .. } in &self.samples {
+            let link = links.entry(peer).or_default();
+            link.pings += counts.pings;
+            link.held_pings += counts.held_pings;
+            link.lost_packets += counts.lost_packets;
+        }
+        let mut links = Vec::from_iter(links.into_values());
+        links.sort_by_key(|link| -link.costly_losses());
+        let others = || links.iter().skip(COPIES - 1);
+        let losses: i64 = others().map(Counts::costly_losses).sum();
+        let held = self.samples.iter().filter(|it| it.counts.held_pings > 0);
         let tenths =
-            BTreeSet::from_iter(lossy.map(|it| it.at.0.div_duration_f64(WINDOW / 10) as u64));
-        total.is_lossy() && total.lost.min(tenths.len() as i64) >= LOSSES_MIN
+            BTreeSet::from_iter(held.map(|it| it.at.0.div_duration_f64(WINDOW / 10) as u64));
+        losses * PINGS_PER_HOLD >= others().map(|link| link.pings).sum()
+            && losses.min(tenths.len() as i64) >= HOLDS_MIN
     }
 
     pub fn forget(&mut self) {
@@ -180,28 +181,32 @@ impl PacketLoss {
 mod tests {
     use super::*;
 
-    /// Of five seconds of probes to `peers`, each with `sent` packets, and so many `lost`.
-    fn is_lossy(peers: u32, sent: u32, lost: impl Fn(u32, u32) -> bool) -> bool {
+    /// Of five seconds of pings to six peers in turn. `fate` takes a ping's number and its peer, and gives
+    /// the packets lost since the last one, and whether the ping is held.
+    fn is_lossy(fate: impl Fn(u32, u32) -> (u32, bool)) -> bool {
         let mut loss = PacketLoss::default();
-        for count in 0..500 {
-            let (now, peer) = (Instant(count * Duration::from_millis(10)), count % peers);
-            let after = [Packets { sent, lost: lost(count, peer).into() }, Packets::default()];
-            loss.add(&Machine::new(peer.to_string()), Default::default(), after, now);
+        for count in 0..5000 {
+            let (now, peer) = (Instant(count * Duration::from_millis(1)), count % 6);
+            let ((lost, was_held), peer) = (fate(count, peer), Machine::new(peer.to_string()));
+            let after = [Packets { sent: 1 + lost, lost }, Packets::default()];
+            loss.add(&peer, Default::default(), after, now);
+            loss.on_ping(&peer, was_held, now);
         }
         loss.is_lossy(Instant(WINDOW))
     }
 
     #[test]
     fn only_a_lasting_loss_of_a_fair_share_on_many_links_counts() {
-        assert!(is_lossy(6, 2, |count, _| count % 31 == 0));
-        assert!(!is_lossy(6, 2, |_, peer| peer < 2));
-        assert!(!is_lossy(6, 2, |count, _| (100..120).contains(&count)));
-        assert!(!is_lossy(6, 1000, |count, _| count % 31 == 0));
+        let lost_if = |is_lost: bool| (is_lost.into(), is_lost);
+        assert!(is_lossy(|count, _| lost_if(count % 101 == 0)));
+        assert!(!is_lossy(|count, _| lost_if(count % 701 == 700 || count == 0)));
+        assert!(!is_lossy(|_, peer| lost_if(peer < 2)));
+        assert!(!is_lossy(|count, _| lost_if((1000..1200).contains(&count))));
     }
 
-    /// Each of those links alone has lost over 1%.
     #[test]
-    fn single_losses_on_a_few_of_many_quiet_links_do_not_count() {
-        assert!(!is_lossy(30, 4, |count, _| count % 71 == 0));
+    fn losses_that_cost_no_time_and_delays_without_loss_do_not_count() {
+        assert!(!is_lossy(|count, _| (50, count % 701 == 700)));
+        assert!(!is_lossy(|count, _| ((count == 0).into(), count % 31 == 0)));
     }
 }

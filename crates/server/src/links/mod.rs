@@ -1,7 +1,6 @@
 //! What a node has learned about its links. `health::probes` finds it out, and complaints quote it.
 
 mod loss;
-mod queueing;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -9,7 +8,6 @@ use ledgerline_protocol::{Address, Process, status::Packets};
 use ledgerline_runtime::{Instant, Runtime};
 
 use self::loss::PacketLoss;
-pub use self::queueing::Quickest;
 
 #[derive(Default)]
 pub struct Prober {
@@ -25,7 +23,10 @@ pub struct Link {
     /// `None` until it has been found to work, or not to.
     pub works: Option<bool>,
     pub round_trip: Option<Duration>,
-    pub quickest: Quickest,
+    pub last_pinged: Instant,
+    pub is_ping_pending: bool,
+    /// What the last ping took.
+    pub ping_time: Duration,
     /// Of this node's connection and of the peer's, at the last probe.
     pub packets: [Packets; 2],
 }
