@@ -8,7 +8,6 @@ use ledgerline_protocol::{
     status::{NodeClass, Problem},
 };
 use ledgerline_runtime::race;
-use parking_lot::Mutex;
 
 use super::{
     incidents::{SECOND, play_in_parallel, seed, stage, stage_on},
@@ -62,9 +61,7 @@ fn a_lossy_machine_loses_its_roles_once_and_status_names_it() {
     }
 }
 
-/// Known issue: lossy-verdict-is-late. Beside bulk traffic, its loss is excused as that of a full queue.
 #[test]
-#[should_panic(expected = "the lossy log still has its role")]
 fn a_log_that_is_lossy_and_slow_beside_large_commits_loses_its_role_within_five_seconds() {
     stage(twelve_machines(), async |cluster, story| {
         let address = view(story).cluster_state.pipeline().last().unwrap().address.clone();
@@ -93,26 +90,11 @@ fn a_log_that_is_lossy_and_slow_beside_large_commits_loses_its_role_within_five_
     });
 }
 
-/// Known issue: lossy-verdict-is-late. One seed in some thousands fails, and any change draws them anew.
 #[test]
-#[should_panic(expected = "the lossy log still has its role")]
 fn a_log_that_loses_two_packets_in_a_hundred_loses_its_role_within_five_seconds() {
-    play_in_parallel(500..20_000, |seed| {
+    play_in_parallel(seed() * 200..(seed() + 1) * 200, |seed| {
         assert!(!lossy_log_keeps_its_role(seed), "the lossy log still has its role");
     });
-}
-
-/// One seed in twenty was late. The few that still are must not fail this test by chance.
-#[test]
-fn a_log_that_loses_two_packets_in_a_hundred_seldom_keeps_its_role_for_five_seconds() {
-    let late = Mutex::new(Vec::new());
-    play_in_parallel(seed() * 200..(seed() + 1) * 200, |seed| {
-        if lossy_log_keeps_its_role(seed) {
-            late.lock().push(seed);
-        }
-    });
-    let late = late.into_inner();
-    assert!(late.len() <= 4, "the verdict was late on the seeds {late:?}");
 }
 
 fn lossy_log_keeps_its_role(seed: u64) -> bool {
