@@ -6,7 +6,7 @@ use std::{
     panic::{AssertUnwindSafe, resume_unwind},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
     },
     task::Waker,
     time::Duration,
@@ -58,10 +58,9 @@ pub struct Rpc {
 
 struct Dialer {
     runtime: Runtime,
-    cluster_identity: ClusterIdentity,
+    cluster_identity: Arc<ClusterIdentity>,
     protocols: ProtocolRange,
     loopback: Option<Loopback>,
-    received_bytes: AtomicUsize,
 }
 
 struct Loopback {
@@ -95,9 +94,9 @@ impl Rpc {
     }
 
     fn with(runtime: Runtime, cluster: ClusterId, loopback: Option<Loopback>) -> Self {
-        let (cluster_identity, protocols) = (ClusterIdentity::new(cluster), runtime.protocols());
-        let dialer =
-            Dialer { runtime, cluster_identity, protocols, loopback, received_bytes: 0.into() };
+        let (cluster_identity, protocols) =
+            (ClusterIdentity::new(cluster).into(), runtime.protocols());
+        let dialer = Dialer { runtime, cluster_identity, protocols, loopback };
         Self { dialer: Arc::new(dialer), peers: Arc::default() }
     }
 
@@ -107,11 +106,6 @@ impl Rpc {
 
     pub fn cluster_identity(&self) -> &ClusterIdentity {
         &self.dialer.cluster_identity
-    }
-
-    /// All that has arrived on these connections and on [separate](Self::separate) ones. It wraps.
-    pub fn received_bytes(&self) -> usize {
-        self.dialer.received_bytes.load(Relaxed)
     }
 
     /// The founding that this process has joined, if any.
@@ -128,6 +122,14 @@ impl Rpc {
     /// and commits then neither wait behind it, nor end when a peer hangs up on it.
     pub fn separate(&self) -> Self {
         Self { dialer: self.dialer.clone(), peers: Arc::default() }
+    }
+
+    /// As [`Self::separate`], but the connections run on `runtime`.
+    pub fn separate_on(&self, runtime: Runtime) -> Self {
+        let (cluster_identity, protocols) =
+            (self.dialer.cluster_identity.clone(), runtime.protocols());
+        let dialer = Dialer { runtime, cluster_identity, protocols, loopback: None };
+        Self { dialer: Arc::new(dialer), peers: Arc::default() }
     }
 
     /// The peer at `address`. Keep the result to spare a hot path the lookup.
@@ -595,7 +597,6 @@ impl Connection {
             if frame_bytes > SMALL_FRAME_BYTES_MAX {
                 peer.large_reply_bytes.fetch_add(bytes, Relaxed);
             }
-            peer.dialer.received_bytes.fetch_add(arrived - before, Relaxed);
             peer.signs_of_life.fetch_add(1, Relaxed);
             while let Some((Header { kind, tag, id }, body)) = reader.next(FRAME_BYTES_MAX)? {
                 if id > last_answered || kind == Kind::Pong {

@@ -52,6 +52,11 @@ pub trait Environment: Send + Sync + 'static {
     fn offload(&self, task: BoxFuture<'static, ()>) {
         self.spawn(task);
     }
+    /// The same clock and network, on a thread that runs while the event loop is busy. It is for work that
+    /// mostly sleeps. `None` if there is no such thread.
+    fn side_thread(&self) -> Option<Runtime> {
+        None
+    }
     /// Whether other threads should read and write the sockets, if the process has any for that.
     fn use_socket_threads(&self, _are_wanted: bool) {}
     fn random(&self) -> u64;
@@ -134,6 +139,11 @@ impl Runtime {
         let (task, output) = work.remote_handle();
         self.0.offload(Box::pin(task));
         output
+    }
+
+    /// See [`Environment::side_thread`].
+    pub fn side_thread(&self) -> Option<Self> {
+        self.0.side_thread()
     }
 
     /// See [`Environment::use_socket_threads`]. They relieve the event loop, and cost CPU in all.

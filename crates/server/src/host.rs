@@ -20,6 +20,7 @@ use crate::{
     Histogram, Metrics, Settings,
     crowding::Crowding,
     halt::{Halt, Reason},
+    health::watchdog::Watchdog,
     links::Prober,
     lost::Lost,
 };
@@ -54,6 +55,7 @@ pub struct Host {
     pub present_stall: Cell<Duration>,
     /// When the last stall ended that could make a peer seem late.
     pub stalled_until: Cell<Instant>,
+    pub watchdog: Watchdog,
     pub crowding: RefCell<Crowding>,
     pub links: RefCell<Links>,
     /// Until then the node reports that its link is narrow.

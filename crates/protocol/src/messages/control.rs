@@ -228,6 +228,12 @@ pub enum Space {
     Spent,
 }
 
+/// From a node's watchdog: its process runs, although its event loop is overdue.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StillAlive {
+    pub node: Address,
+}
+
 /// To the controller: this generation is stuck, and here is who seems to be at fault.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Complain {

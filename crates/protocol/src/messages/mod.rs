@@ -87,6 +87,7 @@ requests! {
     12 Operator Call   control::Seek => std::collections::BTreeMap<crate::Address, control::Contact>;
     13 Node     Call   control::TimeSample => Option<std::time::Duration>;
     14 Node     Call   control::Padding => ();
+    15 Node     Call   control::StillAlive => ();
     16 Node     Call   control::ExchangeStandings => Option<crate::Standing>;
     17 Operator Call   control::Survey => control::DiskContents;
     18 Client   Call   control::GetFounding => Option<crate::Standing>;

@@ -6,6 +6,7 @@ mod folder;
 mod listener;
 mod names;
 mod packets;
+mod side_thread;
 mod socket_threads;
 mod stream;
 mod tcp;
@@ -114,6 +115,11 @@ impl Environment for Real {
 
     fn use_socket_threads(&self, are_wanted: bool) {
         self.threads.iter().for_each(|threads| threads.set_in_use(are_wanted));
+    }
+
+    fn side_thread(&self) -> Option<Runtime> {
+        let _inside = side_thread::SIDE_THREAD.as_ref()?.enter();
+        Some(Runtime::new(Self { start: self.start, ..Self::new(self.tls.clone(), None) }))
     }
 
     fn random(&self) -> u64 {

@@ -9,8 +9,12 @@ use crate::health::probation::{self, Charge};
 impl Controller {
     /// Keeps a generation's first complaint: it is the likeliest to name the cause, and the rest its effects.
     pub fn on_complaint(&self, complaint: Complain) {
-        let generation = self.cluster_state().generation.as_ref().map(Generation::id);
-        if generation == Some(complaint.generation) {
+        let (cluster_state, now) = (self.cluster_state(), self.host.runtime.now());
+        // One busy node keeps roles waiting for each other. A complaint that outlasts its excuse is repeated.
+        if cluster_state.pipeline().any(|it| self.host.watchdog.is_excused(&it.address, now)) {
+            return;
+        }
+        if cluster_state.generation.as_ref().map(Generation::id) == Some(complaint.generation) {
             let first = self.complaint.take().filter(|it| it.generation == complaint.generation);
             self.complaint.set(first.or(Some(complaint)));
             self.notify();

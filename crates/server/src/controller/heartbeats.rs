@@ -82,6 +82,7 @@ impl Controller {
             if hold == HOLD_SHORT {
                 self.wait_while_commits_go_on().await;
             }
+            self.host.watchdog.wait_while_excused(&self.host.runtime, &process.address).await;
             ("has gone silent", Charge::Stuck)
         };
         let (how, charge) = race(closed, silent).await;

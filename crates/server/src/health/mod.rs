@@ -8,7 +8,8 @@
 //! There are two kinds of evidence.
 //!
 //! - **A timeout has passed.** A node's heartbeat is missing (`controller/heartbeats.rs`), or a
-//!   pipeline role is kept waiting, and sends a [`complaint`]. The generation is replaced at once.
+//!   pipeline role is kept waiting, and sends a [`complaint`]. The generation is replaced at once,
+//!   unless the node's [`watchdog`] says that it is only busy.
 //! - **A heartbeat reports a measurement**: of links ([`probes`], [`crate::links`]), of the node's own
 //!   [`stalls`] and [`disk`], or of the logs' speed ([`laggard`]). [`verdicts`] are pure functions of
 //!   the latest reports, so a new controller comes to the same ones. They give the one failure
@@ -31,6 +32,7 @@ pub mod stalls;
 mod steadiness;
 pub mod timing;
 pub mod verdicts;
+pub mod watchdog;
 
 pub use self::{
     complaint::Complainer, disk::DiskHealth, laggard::Laggards, steadiness::Steadiness,

@@ -17,19 +17,20 @@ use crate::host::Host;
 /// Timers are late by less than this on any busy machine.
 const STALL_MIN: Duration = Duration::from_millis(15);
 const SLEEPS_REMEMBERED: usize = 20;
-/// A node with no role in the pipeline that takes less than this share of a core, and has not just
+/// A node with no role that takes less than this share of a core, and has not just
 /// stalled, sleeps longer.
 const IDLE: f32 = 0.02;
 
 pub async fn watch(host: Rc<Host>) {
     let (runtime, mut sleeps, mut delays) =
         (&host.runtime, Sleeps::default(), RecentDelays::default());
-    let mut is_idle = false;
+    let (mut is_idle, mut is_awaited) = (false, false);
     loop {
         // Sleeps of a fixed length could keep step with a CPU quota's period, and never be late.
         let fraction = 0.1 + 0.9 * runtime.random_fraction();
         let sleep = if is_idle { INTERVAL_IDLE } else { INTERVAL }.mul_f64(fraction);
         let (start, cpu) = (runtime.now(), runtime.usage().cpu);
+        host.watchdog.expect_progress_by(is_awaited.then_some(start + sleep));
         runtime.sleep(sleep).await;
         let now = runtime.now();
         let (late, worked) = (now - (start + sleep), runtime.usage().cpu - cpu);
@@ -38,7 +39,8 @@ pub async fn watch(host: Rc<Host>) {
         sleeps.add(INTERVAL.mul_f64(fraction), late.saturating_sub(worked));
         let has_role =
             host.cluster_state().is_some_and(|it| it.pipeline().any(|it| *it == host.info.process));
-        is_idle = !has_role
+        is_awaited = has_role || host.controller.read(|it| it.as_ref() == Some(host.address()));
+        is_idle = !is_awaited
             && worked < INTERVAL.max(sleep).mul_f32(IDLE)
             && sleeps.longest_stall().is_zero();
         host.stalls.set(Stalls { share: sleeps.share_stalled(), recurring: delays.recurring(now) });

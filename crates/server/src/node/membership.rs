@@ -13,7 +13,7 @@ use ledgerline_protocol::{
     },
 };
 use ledgerline_rpc::RpcError;
-use ledgerline_runtime::{Instant, race};
+use ledgerline_runtime::{Instant, TimedOut, race};
 
 use super::state::Node;
 use crate::health::verdicts::{self, FAILURE_TIMEOUT_MAX};
@@ -282,11 +282,16 @@ impl Node {
             // The controller must stop counting on this node at once, and not when its hold has ended.
             let leaves =
                 self.leaving.wait_until(|is_leaving| *is_leaving != leaving).map(|()| None);
+            let silence = async {
+                host.runtime.sleep_patiently(limit).await;
+                host.watchdog.wait_while_excused(&host.runtime, controller).await;
+                Err(TimedOut)
+            };
             let HeartbeatReply { view, directives, committed } =
-                match race(host.runtime.patiently(limit, reply).map(Some), leaves).await {
+                match race(race(reply.map(Ok), silence).map(Some), leaves).await {
                     Some(Ok(Ok(reply))) => reply,
                     Some(Ok(Err(_))) => return,
-                    Some(Err(_)) => return self.on_late_controller(controller),
+                    Some(Err(TimedOut)) => return self.on_late_controller(controller),
                     None => continue,
                 };
             if host.runtime.now() - sent > hold + short {

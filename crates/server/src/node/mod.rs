@@ -55,7 +55,7 @@ use crate::{
     controller::{self},
     coordinator::Coordinator,
     distributor,
-    health::{probes, stalls},
+    health::{probes, stalls, watchdog},
     host::Host,
     log::Log,
     memory::Share,
@@ -145,6 +145,7 @@ pub async fn run(
         tasks.spawn(node.clone().spread_standing());
         tasks.spawn(node.clone().stay_member());
         tasks.spawn(stalls::watch(node.host.clone()));
+        tasks.spawn(watchdog::run(node.host.clone()));
         tasks.spawn(probes::run(node.host.clone(), tasks.clone()));
         tasks.spawn(node.clone().test_disk());
         tasks.spawn(node.clone().keep_seeds_informed());
@@ -209,6 +210,7 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
         present_stall: Cell::default(),
         stalled_until: Cell::default(),
         link_narrow_until: Cell::default(),
+        watchdog: Default::default(),
         crowding: Default::default(),
         links: Default::default(),
         prober: Default::default(),

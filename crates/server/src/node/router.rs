@@ -12,7 +12,7 @@ use ledgerline_protocol::{
         control::{
             Complain, Configure, DeclareLost, ExchangeStandings, FindController, FollowView,
             GetFounding, GetMetrics, GetStatus, Heartbeat, Identify, Identity, Learn, Padding,
-            Probe, ReportDistribution, Seek, Survey, TimeSample,
+            Probe, ReportDistribution, Seek, StillAlive, Survey, TimeSample,
         },
         coordinator::AskCoordinator,
         log::ReadDropped,
@@ -24,7 +24,11 @@ use ledgerline_protocol::{
 use ledgerline_rpc::{Feed, Incoming, Responder};
 
 use super::{pipeline::Pipeline, relay::Relayable, state::Node};
-use crate::{health::probes, link_speed, proxy::Proxy};
+use crate::{
+    health::{probes, watchdog},
+    link_speed,
+    proxy::Proxy,
+};
 
 const BACKED_UP_RETRY: Duration = Duration::from_millis(100);
 
@@ -183,6 +187,10 @@ impl Node {
                 self.tasks.spawn(async move {
                     reply.send(&link_speed::on_time_sample(&this.host, ask).await)
                 })
+            }),
+            StillAlive::TAG => incoming.call().map(|(notice, reply)| {
+                watchdog::on_still_alive(host, notice);
+                reply.send(&());
             }),
             Padding::TAG => incoming.call().map(|(Padding(_), reply)| reply.send(&())),
             Seek::TAG => incoming.call().map(|(ask, reply)| {

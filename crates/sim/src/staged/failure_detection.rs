@@ -4,13 +4,13 @@ use std::{cell::Cell, rc::Rc, time::Duration};
 
 use futures::future::join_all;
 use ledgerline_protocol::{
-    View,
+    Address, View,
     status::{NodeClass, Problem},
 };
 use ledgerline_runtime::race;
 
 use super::{
-    incidents::{SECOND, play_in_parallel, seed, stage, stage_on},
+    incidents::{SECOND, application, play_in_parallel, seed, stage, stage_on},
     inspect::{has_pipeline_role, machine_at, problems, status, view},
 };
 use crate::{
@@ -215,6 +215,46 @@ fn a_fourth_log_that_stalls_now_and_then_keeps_its_place() {
         assert_eq!(problems(story).await, [(log.unwrap().address.clone(), Problem::Stalls)]);
         assert_eq!(story.operator.generation(), before.cluster_state.ordinal());
     });
+}
+
+/// The nodes of the sequencer, a resolver, a proxy and the controller.
+fn awaited_nodes(view: &View) -> [Address; 4] {
+    let generation = view.cluster_state.generation.as_ref().unwrap();
+    let [sequencer, resolver, proxy] =
+        [&generation.sequencer, &generation.resolvers[0].process, &generation.proxies[0]];
+    [&sequencer.address, &resolver.address, &proxy.address, view.controller.as_ref().unwrap()]
+        .map(Address::clone)
+}
+
+#[test]
+fn an_event_loop_that_is_busy_for_most_of_a_second_costs_no_recovery_and_no_election() {
+    for role in 0..4 {
+        stage(twelve_machines(), async move |cluster, story| {
+            let before = view(story);
+            let busy = machine_at(cluster, &awaited_nodes(&before)[role]);
+            busy.processes()[0].stall_event_loop(SECOND * 7 / 10);
+            story.commit().await;
+            cluster.sleep(3 * SECOND).await;
+            assert_eq!(story.operator.generation(), before.cluster_state.ordinal());
+            assert_eq!(view(story).edition.0, before.edition.0);
+        });
+    }
+}
+
+#[test]
+fn a_node_whose_event_loop_has_hung_is_replaced_within_two_seconds() {
+    for role in 0..4 {
+        stage(twelve_machines(), async move |cluster, story| {
+            let hung = &awaited_nodes(&view(story))[role];
+            machine_at(cluster, hung).processes()[0].stall_event_loop(8 * SECOND);
+            cluster.sleep(2 * SECOND).await;
+            let newcomer = application(cluster);
+            let view = newcomer.view().wait_for(Option::clone);
+            let view = story.within(SECOND, "find the cluster", view).await.unwrap();
+            assert!(!awaited_nodes(&view).contains(hung));
+            cluster.sleep(6 * SECOND).await;
+        });
+    }
 }
 
 /// Hiccups are no failures, however many machines have them.

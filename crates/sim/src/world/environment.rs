@@ -60,6 +60,11 @@ impl Environment for Simulated {
         self.process.spawn(task);
     }
 
+    fn side_thread(&self) -> Option<Runtime> {
+        let Self { process, network, machine, trust, protocols } = self;
+        Some(process.side_thread().runtime_speaking(network, *machine, *trust, *protocols))
+    }
+
     fn random(&self) -> u64 {
         self.process.rng().u64()
     }

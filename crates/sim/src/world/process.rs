@@ -47,7 +47,15 @@ impl Scheduling {
 
 /// One run of one program, with a clock of its own. Clones are the same process.
 #[derive(Clone)]
-pub struct Process(Arc<Shared>);
+pub struct Process(Arc<Shared>, Thread);
+
+/// Where the tasks run that are spawned through one clone of a [`Process`].
+#[derive(Clone, Copy, PartialEq)]
+enum Thread {
+    EventLoop,
+    /// It mostly sleeps, so its work is free, and only a pause of the whole process holds it up.
+    Side,
+}
 
 struct Shared {
     id: u64,
@@ -110,7 +118,10 @@ impl Process {
         let rate = 1.0 + scheduling.drift * (2.0 * rng.fraction() - 1.0);
         let clock = Clock { at: timeline.now(), reading: rng.millis(1e-3, 1e9), rate };
         let state = Mutex::new(State { clock, ..State::default() });
-        Self(Arc::new(Shared { id: rng.u64(), name, timeline, inbox, rng, scheduling, state }))
+        Self(
+            Arc::new(Shared { id: rng.u64(), name, timeline, inbox, rng, scheduling, state }),
+            Thread::EventLoop,
+        )
     }
 
     pub fn name(&self) -> &str {
@@ -156,7 +167,20 @@ impl Process {
 
     /// Returns when it will have done so, unless its work is free.
     pub(super) fn charge(&self, transfer: Transfer) -> Option<Duration> {
+        if self.1 == Thread::Side {
+            return None;
+        }
         self.0.state.lock().core.as_mut().map(|core| core.charge(transfer))
+    }
+
+    pub(super) fn side_thread(&self) -> Self {
+        Self(self.0.clone(), Thread::Side)
+    }
+
+    /// Keeps only the event loop from running, as a scheduler or a deadlock does.
+    #[cfg(test)]
+    pub fn stall_event_loop(&self, length: Duration) {
+        self.0.state.lock().stalled_until = self.0.timeline.now() + length;
     }
 
     /// Pauses nest.
@@ -253,6 +277,9 @@ impl Process {
         if state.pauses > 0 {
             state.parked.push(waker.clone());
             return false;
+        }
+        if self.1 == Thread::Side {
+            return true;
         }
         if now > state.last_poll {
             (state.last_poll, state.polls_in_this_instant) = (now, 0);
