@@ -6,16 +6,16 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | bug | what happened | now |
 |---|---|---|
 | [bare-store-is-not-refused](bare-store-is-not-refused.md) | A folder with only a store that cannot be opened was not refused | fixed |
-| [busy-node-taken-for-dead](busy-node-taken-for-dead.md) | On overbooked cores, a node that works on a large commit can be taken for dead | open |
+| [busy-node-taken-for-dead](busy-node-taken-for-dead.md) | On overbooked cores, a node that worked on a large commit could be taken for dead | fixed |
 | [busy-queues-slow-hot-key](busy-queues-slow-hot-key.md) | A hot key is hardly served while thousands of transactions wait for a saturated client or cluster | open |
 | [choose-skips-test-of-life](choose-skips-test-of-life.md) | `history choose` and `read-out` went on without frozen logs | fixed |
 | [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | A clear of older rows did not help storage that had no room for the rows before it. Clears of single keys still do not | partly fixed |
 | [every-node-starved](every-node-starved.md) | Nothing commits while every node gets a processor only once in a second or two | open |
-| [full-queue-taken-for-loss](full-queue-taken-for-loss.md) | On narrow links with short queues, large commits got a sound node taken for lossy. Rarely, they still do | partly fixed |
+| [full-queue-taken-for-loss](full-queue-taken-for-loss.md) | On narrow links with short queues, large commits got a sound node taken for lossy | fixed |
 | [hidden-crowd](hidden-crowd.md) | Many nodes that cannot see that they share cores may keep losing their controller | open |
 | [large-commits-outrun-storage](large-commits-outrun-storage.md) | Many writers of large commits kept storage so far behind that no read was served. A sudden flood still can, and so can smaller commits if storage is slow | partly fixed |
 | [largest-commit-has-no-margin](largest-commit-has-no-margin.md) | On a narrow network with overbooked cores, the largest commit can be too old on every attempt | open |
-| [lossy-verdict-is-late](lossy-verdict-is-late.md) | A log that lost packets could keep its role for over five seconds. Rarely, it still does | partly fixed |
+| [lossy-verdict-is-late](lossy-verdict-is-late.md) | A log that lost packets could keep its role for over five seconds | fixed |
 | [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |
 | [native-deletes-free-no-room](native-deletes-free-no-room.md) | On a full disk, the native engine freed nothing for rows that were deleted one by one | fixed |
 | [native-flushes-fill-the-disk](native-flushes-fill-the-disk.md) | To shorten its journal, the native engine used up the disk's reserve, and then took no more writes | fixed |
