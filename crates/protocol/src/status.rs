@@ -73,6 +73,8 @@ pub struct NodeReport {
     pub unnamed_host: Option<u64>,
     /// Why the disk cannot be written now, if it cannot.
     pub disk_error: Option<String>,
+    /// The disk error is only that of storage, so the log may still work.
+    pub is_disk_error_of_storage: bool,
     /// The node's log is still reading the disk, and would keep a recovery waiting.
     pub is_loading: bool,
     /// How long its log or its coordinator has been waiting for a write that is under way.

@@ -117,7 +117,7 @@ impl Placement {
         let rank_as_log = |member: &Member, roles| {
             let drawbacks =
                 Drawbacks { is_low_on_disk: roster.is_low_on_disk(member), ..drawbacks(member) };
-            (is_stuck(member), drawbacks, rank(member, roles))
+            (is_stuck(member), member.report.disk_error.is_some(), drawbacks, rank(member, roles))
         };
         // If some log must go on a nearly full disk anyway, only a full disk is worse.
         let roomy = roster.up().filter(|member| !roster.is_low_on_disk(member));
@@ -130,7 +130,7 @@ impl Placement {
                 && drawbacks(member)
                     < Drawbacks { blame: Charge::Stuck.blame(), ..Drawbacks::default() }
         };
-        let mut teams = assignment.assign_teams(shape.teams, rank_as_log, is_spare)?;
+        let mut teams = assignment.assign_teams(roster, shape.teams, rank_as_log, is_spare)?;
 
         // A cluster that needs several proxies would be held back by a node with two roles.
         let rank = |member: &Member, roles: usize| {
@@ -287,6 +287,7 @@ impl<'a> Assignment<'a> {
     /// accepts.
     fn assign_teams<K: Ord>(
         &mut self,
+        roster: &Roster,
         count: usize,
         rank: impl Fn(&Member, usize) -> K,
         is_spare: impl Fn(&Member) -> bool,
@@ -297,7 +298,7 @@ impl<'a> Assignment<'a> {
         };
         while teams.len() < count {
             let is_free = |member: &Member| {
-                member.report.disk_error.is_none()
+                roster.log_disk_error(member).is_none()
                     && !teams.iter().flatten().any(|log| log == member.process())
             };
             // Zones count for more than classes, but not for more than health.

@@ -477,6 +477,15 @@ impl Roster {
         member.report.disk_free_bytes < 2 * self.disk_reserve_bytes
     }
 
+    /// The disk error that keeps the node from being a log. Storage's own does so only while enough other
+    /// machines have none.
+    pub fn log_disk_error<'a>(&self, member: &'a Member) -> Option<&'a String> {
+        let error = member.report.disk_error.as_ref()?;
+        let sound = self.up().filter(|it| it.report.disk_error.is_none());
+        let is_needed = BTreeSet::from_iter(sound.map(|it| &it.process().machine)).len() < COPIES;
+        (!(member.report.is_disk_error_of_storage && is_needed)).then_some(error)
+    }
+
     /// Those on which a write has taken longer than `limit`, and is still not done.
     pub fn machines_with_stuck_disks(&self, limit: Duration) -> BTreeSet<&Machine> {
         let stuck = self.up().filter(|member| member.report.write_wait > limit);
@@ -498,7 +507,7 @@ impl Roster {
 
     /// A clause for each node that cannot be a log.
     pub fn describe_unusable(&self) -> String {
-        let describe = |member: &Member| match &member.report.disk_error {
+        let describe = |member: &Member| match self.log_disk_error(member) {
             _ if !member.is_up() => Some(format!("; {} is down", member.process().address)),
             Some(error) => Some(format!("; {} says: {error}", member.process().address)),
             None => None,

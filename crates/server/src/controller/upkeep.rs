@@ -120,7 +120,7 @@ fn failure(roster: &Roster, generation: &Generation) -> Option<String> {
         return Some(format!("{} is down or has restarted", gone.address));
     }
     generation.logs.teams.iter().flatten().find_map(|log| {
-        let error = roster.get(&log.address)?.report.disk_error.as_ref()?;
+        let error = roster.log_disk_error(roster.get(&log.address)?)?;
         Some(format!("{} cannot use its disk: {error}", log.address))
     })
 }

@@ -30,6 +30,8 @@ impl Node {
             unnamed_host: self.host.settings.unnamed_host,
             volume: self.disk.volume(),
             disk_error: log.error().or(self.storage.disk_error()).or(coordinator.error()),
+            is_disk_error_of_storage: self.storage.disk_error().is_some()
+                && log.error().or(coordinator.error()).is_none(),
             is_loading: self.log.is_loading(),
             write_wait: log.write_wait().max(coordinator.write_wait()),
             recurring_write: log.recurring_write(),
