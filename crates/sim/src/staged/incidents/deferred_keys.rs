@@ -215,9 +215,7 @@ fn keys_whose_operations_wait_are_never_read_wrongly() {
     });
 }
 
-/// Known issue: read-errors-stop-commits.
 #[test]
-#[should_panic(expected = "a commit waits for the reads")]
 fn commits_resume_after_a_restart_although_reads_of_the_disks_fail() {
     rows_survive(Deferral::Allowed, async |table| {
         table.spoil(&Fault::FailingReads);
