@@ -23,7 +23,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [native-journal-damage-hides-all-rows](native-journal-damage-hides-all-rows.md) | One flipped bit in the native engine's journal made a whole store unreadable, even in quarantine | fixed |
 | [native-conversion-needs-room](native-conversion-needs-room.md) | A store without room for its conversion to the native engine did not open | fixed |
 | [native-replay-passes-memory](native-replay-passes-memory.md) | Opening a native store could take more than its memory | fixed |
-| [read-errors-stop-commits](read-errors-stop-commits.md) | A recovery waits while storage cannot read its disk on nearly every machine, although the logs can write | open |
+| [read-errors-stop-commits](read-errors-stop-commits.md) | A recovery waited while storage could not read its disk on nearly every machine, although the logs could write | fixed |
 | [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | partly fixed |
 | [set-aside-half-moved](set-aside-half-moved.md) | A power cut while a store was being set aside hid it from `salvage` | fixed |
 | [small-commits-slow-hot-key](small-commits-slow-hot-key.md) | A flood of commits that are just too small to be paced slows those who share a hot key | open |

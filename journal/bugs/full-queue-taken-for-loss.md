@@ -1,6 +1,6 @@
 # full-queue-taken-for-loss
 
-**As it stands:** partly fixed. What a node's own full queue drops no longer counts as its packet loss. On narrow links with short queues, large commits still get a sound node taken for lossy in about one simulated run of twenty, which costs two recoveries.
+**As it stands:** fixed, by [judging the time that losses cost](../judging-service.md). All but the last paragraph below is of the earlier rule.
 
 **How it showed.** On five real nodes, with links of 100 Mbit/s that drop what passes 20 ms of queue, and commits of 9.9 MB: the proxy's node "loses packets", two seconds after the first began.
 It depends on luck: one of three more runs showed it. So the one run of ce14c02 that passed is no sign of a regression.
@@ -8,7 +8,7 @@ It depends on luck: one of three more runs showed it. So the one run of ce14c02 
 **Cause.** We logged every probe. As the pieces set out for the logs, TCP overshot the queue, and lost 30 to 120 packets at a time on all four links. That was far over 1% of the first second,
 although only 0.15% of a whole run. Meanwhile every probe took 17 to 170 ms, against 0.3 to 3 without the commit.
 
-**Fix.** A link that is at fault loses packets with no queue. So each link [remembers](../../crates/server/src/links/queueing.rs) its quickest probe. Once three have taken 10 ms and a quarter longer, with no prompt one between,
+**Fix.** A link that is at fault loses packets with no queue. So each link remembers its quickest probe. Once three have taken 10 ms and a quarter longer, with no prompt one between,
 nothing since the last prompt one counts, until the next. A probe of over 200 ms may have been lost itself, and says neither. All this holds only within 5 s of the node carrying 2 MB in a second, and a delay that lasts for 30 s counts as distance.
 
 **Wrong guess.** That 10 s would do. A sixth of the story's seeds then failed, in the third commit.
@@ -31,3 +31,5 @@ Busy cores, and a network whose round trips vary from 15 to 45 ms, did not delay
 On real nodes, with the change, three runs of `short-queues` had no recovery, and `loss` named a lossy sequencer within about a second.
 
 **Second reader** of the two stories, by reading and one run. If one seed in twenty fails, the count fails by chance after one change in 3,000. The first bug, which failed every seed, cannot pass it.
+
+**Tests now.** `queues_that_overflow_never_get_a_node_taken_for_lossy` must pass on the count's twenty seeds, and replaces it. Once, it passed on 520. The simulator's full queues delay no packet, so only `short-queues` can show a ping that one drops.

@@ -1,6 +1,6 @@
 # lossy-verdict-is-late
 
-**As it stands:** partly fixed. A node that may be losing packets sends more of them, to tell sooner. A log that loses 2% still keeps its role for over five seconds in about one simulated run of 600, against one of twenty before.
+**As it stands:** fixed, by [judging the time that losses cost](../judging-service.md). All but the last paragraph below is of the earlier rule.
 
 **How it showed.** At 9d21692, the lossy machine's story failed on seed 27, and on no other of 223. With 3% loss we then timed 700 seeds: 2.3 s on average, over 4 s on four, and 5.2 s at worst.
 
@@ -47,3 +47,5 @@ With 250 ms it always took 3.1 s or less. No sound node was named. No fix was tr
 
 **Second reader** of the two stories, by reading, and by one run of the count. At one late seed in 600, it fails by chance after one change in 40,000. The first bug would pass it one time in 40, against one in 170 before.
 The search for a late seed found one after 286 s on a busy machine, so that rate may well be lower.
+
+**Tests now.** Both stories that were expected to fail must pass, and the one with 2% allows no late seed among its 200. That replaces the count. Once, we played 5,200 seeds of it, and 26 of the other: none was late.
