@@ -51,6 +51,9 @@ pub struct Testbed {
     /// Open databases in all, each with its own connections to the nodes [default: one a thread]
     #[arg(long)]
     connections: Option<usize>,
+    /// Encrypt every connection. The clients get a client's certificate
+    #[arg(long)]
+    tls: bool,
     /// Serve each node's metrics over HTTP, from this port upward
     #[arg(long, value_name = "PORT")]
     metrics_base_port: Option<u16>,
@@ -81,6 +84,7 @@ impl Testbed {
                 nodes: self.nodes,
                 pipeline_nodes: self.pipeline_nodes.unwrap_or(wanted),
                 memory_bytes: Some(self.memory.unwrap_or(ByteSize::gib(2)).as_u64()),
+                tls: self.tls,
                 metrics_base_port: self.metrics_base_port,
                 node_arguments: self.node_arguments.clone(),
                 node_cores: self.pin(cores.nodes),

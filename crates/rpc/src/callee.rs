@@ -14,18 +14,22 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::future::poll_fn;
+use futures::{FutureExt, future::poll_fn};
 use ledgerline_protocol::{
     ClusterId, ProtocolRange, ProtocolVersion, Trust, codec,
     messages::{self, Request},
 };
-use ledgerline_runtime::{Accepted, ClientId, Instant, Runtime, Signal, race, seldom, yield_now};
+use ledgerline_runtime::{
+    Accepted, ClientId, Instant, Runtime, Signal, Socket, is_socket_thread, provoke, race, seldom,
+    yield_now,
+};
 use parking_lot::Mutex;
 use tokio::io::AsyncRead;
 
 use crate::{
     CallerId, ClusterIdentity,
     frame::{self, FRAME_BYTES_MAX, FrameReader, Header, Hello, Kind},
+    inbox::{self, Body, Handler, Inbox, Prepared, Received},
     intake::{Connection, Holding, Intake},
     lease::Lease,
     outbox::Outbox,
@@ -70,54 +74,37 @@ pub(crate) fn stream_cost(body_bytes: usize) -> usize {
 /// Hands each request on one connection to `handle`, until the connection ends.
 pub async fn serve(
     runtime: &Runtime,
-    cluster_identity: &ClusterIdentity,
+    cluster_identity: &Arc<ClusterIdentity>,
     intake: &Intake,
     accepted: Accepted,
     handle: impl FnMut(Incoming),
 ) {
-    let (reader, writer) = tokio::io::split(accepted.socket);
-    let session = Closing(intake.admit(accepted.client, runtime.now(), |caller| Session {
-        runtime: runtime.clone(),
-        intake: intake.clone(),
-        caller,
-        trust: accepted.trust,
-        protocols: runtime.protocols(),
-        request_version: AtomicU32::new(0),
-        outbox: Outbox::default(),
-        pacing: Arc::default(),
-        reporter: Mutex::default(),
-        streams: Mutex::default(),
-        stream_turns: Default::default(),
-        open_requests: AtomicUsize::new(0),
-        input: Mutex::default(),
-        silent_ticks: AtomicU32::new(0),
-        is_node: AtomicBool::new(accepted.trust == Trust::Node && caller.client == ClientId::NODES),
-        is_vital: AtomicBool::new(false),
-        evicted: Signal::new(false),
-        closed: Signal::new(false),
-    }));
-    let session = &session.0;
-    let read = async { session.read(runtime, cluster_identity, reader, handle).await.unwrap_err() };
-    let mut read = pin!(read);
-    let read = poll_fn(|cx| {
-        session.outbox.forget_writer();
-        read.as_mut().poll(cx)
+    let open = Closing::open(runtime, cluster_identity, intake, &accepted);
+    open.0.supervise(open.0.converse(accepted.socket, None, handle)).await
+}
+
+/// As [`serve`], for a connection that may [move](Runtime::movable) to a socket thread. That thread then
+/// also prepares each `P`.
+pub async fn serve_movable<P: Prepared>(
+    runtime: &Runtime,
+    cluster_identity: &Arc<ClusterIdentity>,
+    intake: &Intake,
+    accepted: Accepted,
+    handle: impl FnMut(Incoming) + 'static,
+) {
+    let open = Closing::open(runtime, cluster_identity, intake, &accepted);
+    let session = open.0.clone();
+    let connection = runtime.movable(async move {
+        session.converse(accepted.socket, Some(Session::prepare::<P>), inbox::handle).await
     });
-    let writer = Paced { socket: writer, pacing: session.pacing.clone(), runtime: runtime.clone() };
-    let write = session.outbox.drain_into(runtime, writer, Lease::for_caller(accepted.trust));
-    let io = pin!(race(read, write));
-    let slices = intake.slices(accepted.client, accepted.trust);
-    let io = slices.run(runtime, || session.is_node.load(Relaxed), io);
-    let evicted = async {
-        session.evicted.wait_until(|evicted| *evicted).await;
-        io::ErrorKind::OutOfMemory.into()
-    };
-    let error = race(seldom(race(evicted, session.silence(runtime))), io).await;
-    tracing::trace!(%error, "caller gone");
+    let mut work = pin!(race(connection, seldom(open.0.empty_inbox().map(drop))));
+    let mut handler = Some(Box::new(handle) as Handler);
+    open.0.supervise(poll_fn(|cx| inbox::lend(&mut handler, || work.as_mut().poll(cx)))).await
 }
 
 struct Session {
     runtime: Runtime,
+    cluster_identity: Arc<ClusterIdentity>,
     intake: Intake,
     caller: CallerId,
     trust: Trust,
@@ -125,6 +112,7 @@ struct Session {
     protocols: ProtocolRange,
     /// Of the caller's next frame. This end may not speak it.
     request_version: AtomicU32,
+    inbox: Inbox,
     outbox: Outbox,
     pacing: Arc<Mutex<Pacing>>,
     reporter: Mutex<Reporter>,
@@ -161,9 +149,42 @@ struct Window {
 /// Tells those who hold responders that the connection is over, however it ends.
 struct Closing(Arc<Session>);
 
+impl Closing {
+    fn open(
+        runtime: &Runtime,
+        cluster_identity: &Arc<ClusterIdentity>,
+        intake: &Intake,
+        &Accepted { trust, client, .. }: &Accepted,
+    ) -> Self {
+        Self(intake.admit(client, runtime.now(), |caller| Session {
+            runtime: runtime.clone(),
+            cluster_identity: cluster_identity.clone(),
+            intake: intake.clone(),
+            caller,
+            trust,
+            protocols: runtime.protocols(),
+            request_version: AtomicU32::new(0),
+            inbox: Inbox::default(),
+            outbox: Outbox::default(),
+            pacing: Arc::default(),
+            reporter: Mutex::default(),
+            streams: Mutex::default(),
+            stream_turns: Default::default(),
+            open_requests: AtomicUsize::new(0),
+            input: Mutex::default(),
+            silent_ticks: AtomicU32::new(0),
+            is_node: AtomicBool::new(trust == Trust::Node && client == ClientId::NODES),
+            is_vital: AtomicBool::new(false),
+            evicted: Signal::new(false),
+            closed: Signal::new(false),
+        }))
+    }
+}
+
 impl Drop for Closing {
     fn drop(&mut self) {
         self.0.intake.forget(self.0.caller);
+        self.0.inbox.discard();
         self.0.outbox.close();
         self.0.closed.set(true);
         let streams = std::mem::take(&mut *self.0.streams.lock());
@@ -176,7 +197,10 @@ impl Connection for Session {
         let (Input { arrived_bytes, frame_bytes, since }, unsent) =
             (*self.input.lock(), self.outbox.unsent_bytes());
         Holding {
-            bytes: arrived_bytes + unsent + unsent.min(TLS_UNSENT_BYTES_MAX),
+            bytes: arrived_bytes
+                + self.inbox.unhandled_bytes()
+                + unsent
+                + unsent.min(TLS_UNSENT_BYTES_MAX),
             arrived_bytes,
             expected_bytes: frame_bytes.saturating_sub(arrived_bytes),
             frame_age: since.map_or(Duration::ZERO, |since| now - since),
@@ -199,22 +223,60 @@ impl Session {
         bytes
     }
 
+    /// Runs `work` in the caller's time slices, until it ends, or the caller is silent or evicted.
+    async fn supervise(&self, work: impl Future<Output = ()>) {
+        let slices = self.intake.slices(self.caller.client, self.trust);
+        let work = pin!(work);
+        let work = slices.run(&self.runtime, || self.is_node.load(Relaxed), work);
+        let evicted = self.evicted.wait_until(|evicted| *evicted);
+        race(seldom(race(evicted, self.silence())), work).await
+    }
+
+    /// Reads and writes until the connection fails. Without `prepare`, it never uses the inbox.
+    async fn converse(
+        self: &Arc<Self>,
+        socket: Box<dyn Socket>,
+        prepare: Option<fn(&Self, &mut Received)>,
+        handle: impl FnMut(Incoming),
+    ) {
+        let ((reader, writer), runtime) = (tokio::io::split(socket), &self.runtime);
+        let mut read = pin!(self.read(reader, prepare, handle));
+        let read = poll_fn(|cx| {
+            self.outbox.forget_writer();
+            read.as_mut().poll(cx).map(Result::unwrap_err)
+        });
+        let writer =
+            Paced { socket: writer, pacing: self.pacing.clone(), runtime: runtime.clone() };
+        let write = self.outbox.drain_into(runtime, writer, Lease::for_caller(self.trust));
+        let error = race(read, write).await;
+        tracing::trace!(%error, "caller gone");
+        self.outbox.close();
+        self.inbox.emptied().await;
+    }
+
     async fn read(
         self: &Arc<Self>,
-        runtime: &Runtime,
-        cluster_identity: &ClusterIdentity,
         socket: impl AsyncRead + Unpin,
+        prepare: Option<fn(&Self, &mut Received)>,
         mut handle: impl FnMut(Incoming),
     ) -> io::Result<Infallible> {
+        let Self { runtime, cluster_identity, .. } = &**self;
         let mut reader = FrameReader::new(socket, Lease::for_caller(self.trust));
         if let Some(reason) = self.greet(runtime, &mut reader, cluster_identity.cluster()).await? {
             return Err(self.refuse(runtime, reason).await);
         }
         self.report(|reporter| reporter.on_read(reader.total_bytes()));
-        let (mut in_a_row, mut founding) = (0, None);
-        let (mut turn_began, mut unanswered) = (runtime.now(), Duration::ZERO);
+        let (mut streak, mut founding, mut unanswered) =
+            (Streak::new(runtime), None, Duration::ZERO);
         loop {
-            self.room_for_replies(&mut reader).await?;
+            let for_inbox = prepare.filter(|_| {
+                is_socket_thread()
+                    || self.inbox.unhandled_bytes() > 0
+                    || provoke("rpc: read as a socket thread does")
+            });
+            if for_inbox.is_none() {
+                self.room_for_replies(&mut reader).await?;
+            }
             if self.trust == Trust::Node
                 && reader.next_tag().is_some_and(|t| self.intake.is_vital(t))
             {
@@ -224,20 +286,87 @@ impl Session {
                 Some((Header { kind: Kind::Founding, .. }, body)) => {
                     founding = Some(codec::decode(&body).map_err(io::Error::other)?);
                 }
-                Some((header, body)) => match cluster_identity.reason_to_refuse(founding) {
-                    Some(reason) => return Err(self.refuse(runtime, reason).await),
-                    None => self.on_frame(header, body, &mut handle)?,
-                },
+                Some((Header { kind: Kind::Version, .. }, body)) => {
+                    let version = codec::decode(&body).map_err(io::Error::other)?;
+                    self.request_version.store(version, Relaxed);
+                }
+                Some((Header { kind: Kind::Credit, id: 0, .. }, body)) => {
+                    let read = codec::decode(&body).map_err(io::Error::other)?;
+                    self.pacing.lock().on_report(read, runtime.now());
+                }
+                Some((header, body)) => {
+                    let (version, body_bytes) = (self.request_version.load(Relaxed), body.len());
+                    let body = Body::Encoded(body);
+                    let mut frame = Received { header, founding, version, body_bytes, body };
+                    // The reader may have moved while it waited for room.
+                    if let Some(prepare) = for_inbox.or(prepare.filter(|_| is_socket_thread())) {
+                        prepare(self, &mut frame);
+                        self.inbox.push(frame).await;
+                    } else if let Some(reason) = self.on_frame(frame, &mut handle)? {
+                        return Err(self.refuse(runtime, reason).await);
+                    }
+                }
                 None => {
                     let began = runtime.now();
                     self.fill_frame(runtime, &mut reader, &mut unanswered).await?;
-                    turn_began = turn_began + (runtime.now() - began);
+                    streak.began = streak.began + (runtime.now() - began);
                 }
             }
-            in_a_row += 1;
-            if in_a_row == REQUESTS_IN_A_ROW_MAX || runtime.now() - turn_began >= TURN_MAX {
+            streak.count(runtime).await;
+        }
+    }
+
+    /// Leaves no reference to the reader's buffer, so that the next read can use that again. A request
+    /// that cannot be decoded stays as it is, for the node's thread to refuse.
+    fn prepare<P: Prepared>(&self, frame: &mut Received) {
+        let Body::Encoded(body) = &frame.body else { return };
+        if frame.header.tag == P::Request::TAG
+            && let Ok(request) = self.decode(frame.version, body)
+        {
+            frame.body = Body::Prepared(Box::new(P::prepare(request, self.trust)));
+        } else if body.len() <= SMALL_FRAME_BYTES_MAX {
+            frame.body = Body::Encoded(Bytes::copy_from_slice(body));
+        }
+    }
+
+    /// The error is the reason to refuse the request.
+    fn decode<R: Request>(&self, version: ProtocolVersion, body: &[u8]) -> Result<R, String> {
+        let Self { trust, protocols, .. } = *self;
+        if R::TRUST == Trust::Node && trust == Trust::Node {
+            self.is_node.store(true, Relaxed);
+        }
+        if trust < R::TRUST {
+            Err(format!("this needs a certificate of kind {:?}, not {trust:?}", R::TRUST)
+                .to_lowercase())
+        } else if trust == Trust::Client && body.len() > messages::client_bytes_max(R::TAG) {
+            Err(too_long(body.len(), messages::client_bytes_max(R::TAG)))
+        } else if !protocols.contains(version) && !body.is_empty() {
+            // An empty request is the same in every version, so a newcomer can ask which is in use.
+            Err(format!("the node speaks {protocols}, and the request is in version {version}"))
+        } else {
+            codec::in_version(version, || codec::decode(body)).map_err(|error| error.to_string())
+        }
+    }
+
+    /// Runs on the node's thread. While the inbox is in use, it is this that waits for a caller who
+    /// does not read, and not the reader.
+    async fn empty_inbox(self: &Arc<Self>) -> io::Result<Infallible> {
+        loop {
+            let frames = self.inbox.take().await;
+            let bytes = frames.iter().map(Received::memory_bytes).sum();
+            let mut streak = Streak::new(&self.runtime);
+            for frame in frames {
+                if self.outbox.queued_bytes() >= QUEUED_BYTES_MAX {
+                    self.send_unpaced().await;
+                }
+                if let Some(reason) = self.on_frame(frame, &mut inbox::handle)? {
+                    return Err(self.refuse(&self.runtime, reason).await);
+                }
+                streak.count(&self.runtime).await;
+            }
+            self.inbox.release(bytes);
+            if self.inbox.unhandled_bytes() > 0 {
                 yield_now().await;
-                (in_a_row, turn_began) = (0, runtime.now());
             }
         }
     }
@@ -254,10 +383,14 @@ impl Session {
         {
             return Ok(());
         }
+        self.send_unpaced().await;
+        Ok(())
+    }
+
+    async fn send_unpaced(&self) {
         self.pacing.lock().set_suspended(true);
         self.outbox.below(QUEUED_BYTES_MAX).await;
         self.pacing.lock().set_suspended(false);
-        Ok(())
     }
 
     /// Refuses the whole connection. A client of protocol 9 would take that for the answer to the
@@ -393,12 +526,17 @@ impl Session {
         Ok(None)
     }
 
+    /// Returns the reason to refuse the whole connection, if there is one.
     fn on_frame(
         self: &Arc<Self>,
-        Header { kind, tag, id }: Header,
-        body: Bytes,
+        frame: Received,
         handle: &mut impl FnMut(Incoming),
-    ) -> io::Result<()> {
+    ) -> io::Result<Option<String>> {
+        let Received { header: Header { kind, tag, id }, founding, version, body_bytes, body } =
+            frame;
+        if let Some(reason) = self.cluster_identity.reason_to_refuse(founding) {
+            return Ok(Some(reason));
+        }
         match kind {
             Kind::Call | Kind::OpenStream | Kind::Notice => {
                 let open = self.open_requests.fetch_add(1, Relaxed);
@@ -412,35 +550,26 @@ impl Session {
                         }
                     }
                 }
-                let bytes = body.len() + REQUEST_OVERHEAD_BYTES;
+                let bytes = body_bytes + REQUEST_OVERHEAD_BYTES;
                 let is_counted = self.trust == Trust::Client;
                 let has_room = !is_counted || self.intake.open_request(self.caller, bytes);
                 let bytes = (is_counted && has_room).then_some(bytes);
                 let answered = kind == Kind::Notice;
                 let ticket = Ticket { session: self.clone(), id, bytes, window, answered };
                 if open < OPEN_REQUESTS_MAX && has_room {
-                    let version = self.request_version.load(Relaxed);
                     handle(Incoming { tag, version, body, ticket });
                 }
             }
-            Kind::Credit if id == 0 => {
-                let read = codec::decode(&body).map_err(io::Error::other)?;
-                self.pacing.lock().on_report(read, self.runtime.now());
-            }
-            Kind::Credit => {
+            Kind::Credit if let Body::Encoded(body) = body => {
                 let bytes: usize = codec::decode(&body).map_err(io::Error::other)?;
                 self.update_window(id, |w| w.unconsumed_bytes -= bytes.min(w.unconsumed_bytes));
-            }
-            Kind::Version => {
-                let version = codec::decode(&body).map_err(io::Error::other)?;
-                self.request_version.store(version, Relaxed);
             }
             Kind::Cancel => self.update_window(id, |window| window.closed = true),
             Kind::Ping if tag == REPORTS => self.report(Reporter::begin),
             Kind::Ping => _ = self.send(Header::new(Kind::Pong, id), &()),
             _ => return Err(frame::invalid("a callee's frame from a caller")),
         }
-        Ok(())
+        Ok(None)
     }
 
     fn report(&self, due: impl FnOnce(&mut Reporter) -> Option<u64>) {
@@ -453,11 +582,30 @@ impl Session {
         window.inspect(|window| window.update(change));
     }
 
-    async fn silence(&self, runtime: &Runtime) -> io::Error {
+    async fn silence(&self) {
         while self.silent_ticks.fetch_add(1, Relaxed) < SILENT_TICKS_MAX {
-            runtime.sleep(SILENCE_TICK).await;
+            self.runtime.sleep(SILENCE_TICK).await;
         }
-        io::ErrorKind::TimedOut.into()
+    }
+}
+
+/// The frames that one connection has had handled in a row.
+struct Streak {
+    frames: usize,
+    began: Instant,
+}
+
+impl Streak {
+    fn new(runtime: &Runtime) -> Self {
+        Self { frames: 0, began: runtime.now() }
+    }
+
+    async fn count(&mut self, runtime: &Runtime) {
+        self.frames += 1;
+        if self.frames == REQUESTS_IN_A_ROW_MAX || runtime.now() - self.began >= TURN_MAX {
+            yield_now().await;
+            *self = Self::new(runtime);
+        }
     }
 }
 
@@ -499,7 +647,7 @@ impl Drop for Ticket {
 pub struct Incoming {
     tag: u8,
     version: ProtocolVersion,
-    body: Bytes,
+    body: Body,
     ticket: Ticket,
 }
 
@@ -512,6 +660,15 @@ impl Incoming {
     pub fn call<R: messages::Call>(self) -> Option<(R, Responder<R>)> {
         let (request, ticket) = self.decode()?;
         Some((request, Responder { ticket, request: PhantomData }))
+    }
+
+    /// Likewise, for the call that [`serve_movable`] was told to prepare.
+    pub fn prepared<P: Prepared>(self) -> Option<(P, Responder<P::Request>)> {
+        let Body::Prepared(prepared) = self.body else {
+            return self.call().map(|(request, reply)| (P::prepare(request, reply.trust()), reply));
+        };
+        let prepared = prepared.downcast().expect("request opened as another");
+        Some((*prepared, Responder { ticket: self.ticket, request: PhantomData }))
     }
 
     /// Likewise, for a stream.
@@ -528,25 +685,14 @@ impl Incoming {
 
     fn decode<R: Request>(self) -> Option<(R, Ticket)> {
         assert_eq!(self.tag, R::TAG, "request opened as another");
-        let Session { trust, protocols, .. } = *self.ticket.session;
-        if R::TRUST == Trust::Node && trust == Trust::Node {
-            self.ticket.session.is_node.store(true, Relaxed);
-        }
-        let reason = if trust < R::TRUST {
-            format!("this needs a certificate of kind {:?}, not {trust:?}", R::TRUST).to_lowercase()
-        } else if trust == Trust::Client && self.body.len() > messages::client_bytes_max(R::TAG) {
-            too_long(self.body.len(), messages::client_bytes_max(R::TAG))
-        } else if !protocols.contains(self.version) && !self.body.is_empty() {
-            // An empty request is the same in every version, so a newcomer can ask which is in use.
-            format!("the node speaks {protocols}, and the request is in version {}", self.version)
-        } else {
-            match codec::in_version(self.version, || codec::decode(&self.body)) {
-                Ok(request) => return Some((request, self.ticket)),
-                Err(error) => error.to_string(),
+        let Body::Encoded(body) = &self.body else { panic!("a prepared request opened as plain") };
+        match self.ticket.session.decode(self.version, body) {
+            Ok(request) => Some((request, self.ticket)),
+            Err(reason) => {
+                self.ticket.answer(Kind::Refuse, &reason);
+                None
             }
-        };
-        self.ticket.answer(Kind::Refuse, &reason);
-        None
+        }
     }
 }
 

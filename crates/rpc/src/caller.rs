@@ -104,7 +104,7 @@ impl Rpc {
         &self.dialer.runtime
     }
 
-    pub fn cluster_identity(&self) -> &ClusterIdentity {
+    pub fn cluster_identity(&self) -> &Arc<ClusterIdentity> {
         &self.dialer.cluster_identity
     }
 
@@ -376,7 +376,7 @@ impl Dialer {
             .filter(|own| own.address == *address && !own.callers.is_closed())
         {
             Some(own) => _ = own.callers.unbounded_send(connection.boxed()),
-            None => self.runtime.spawn(connection),
+            None => self.runtime.spawn(self.runtime.movable(connection)),
         }
     }
 

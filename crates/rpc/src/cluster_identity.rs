@@ -9,7 +9,7 @@
 //! its own, it is stopped for good, and refuses every caller that names a founding, itself included.
 
 use std::sync::{
-    OnceLock,
+    Arc, OnceLock,
     atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
 };
 
@@ -29,9 +29,9 @@ pub struct ClusterIdentity {
 }
 
 impl ClusterIdentity {
-    pub fn new(cluster: ClusterId) -> Self {
+    pub fn new(cluster: ClusterId) -> Arc<Self> {
         let (founding, heard, why_stopped, cluster_version) = Default::default();
-        Self { cluster: cluster.0.into(), founding, heard, why_stopped, cluster_version }
+        Arc::new(Self { cluster: cluster.0.into(), founding, heard, why_stopped, cluster_version })
     }
 
     pub fn cluster(&self) -> ClusterId {

@@ -109,11 +109,9 @@ pub(crate) fn encode(header: Header, body: &impl Serialize, out: &mut Vec<u8>) -
     content.len() - HEADER_BYTES
 }
 
-/// One frame, in a buffer of just its size.
-pub(crate) fn encode_alone(header: Header, body: &impl Serialize) -> Bytes {
-    let mut frame = Vec::with_capacity(PREFIX_BYTES + HEADER_BYTES + codec::encoded_len(body));
-    encode(header, body, &mut frame);
-    frame.into()
+/// The size of the whole frame that has this body.
+pub(crate) fn encoded_len(body: &impl Serialize) -> usize {
+    PREFIX_BYTES + HEADER_BYTES + codec::encoded_len(body)
 }
 
 /// Takes a frame off the front of `buffer`, if a whole one is there.

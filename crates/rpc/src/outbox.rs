@@ -1,12 +1,13 @@
 use std::{
     io::{self, IoSlice},
+    sync::{Arc, LazyLock},
     task::{Poll, Waker},
 };
 
 use bytes::Bytes;
 use futures::future::poll_fn;
 use ledgerline_protocol::{ProtocolVersion, codec};
-use ledgerline_runtime::Runtime;
+use ledgerline_runtime::{Runtime, yield_now};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
@@ -18,8 +19,8 @@ use crate::{
 
 /// A buffer that one burst made larger than this is given back.
 const KEPT_BYTES_MAX: usize = 1 << 20;
-/// The kernel takes longer over a write of this size than it takes to wake another thread for it.
-const OFFLOADED_BYTES_MIN: usize = 64 << 10;
+/// Encrypting and writing this much takes about a millisecond, after which other tasks get a turn.
+const BYTES_IN_A_ROW_MAX: usize = 1 << 20;
 
 /// The frames that wait to be written to one connection.
 #[derive(Default)]
@@ -62,18 +63,18 @@ impl Outbox {
         });
     }
 
-    /// Sends the frame in `encoded`, or else encodes it there for the next outbox.
+    /// Sends the frame in `shared`, or else makes it there for the next outbox.
     pub fn push_shared(
         &self,
         header: Header,
-        body: &impl Serialize,
-        encoded: &mut Option<(ProtocolVersion, Bytes)>,
+        body: &(impl Serialize + Clone + Send + 'static),
+        shared: &mut Option<Arc<SharedFrame>>,
     ) {
         self.enqueue(|State { queued, version, .. }| {
-            encoded.take_if(|(encoded_in, _)| encoded_in != version);
-            let encode = || codec::in_version(*version, || frame::encode_alone(header, body));
-            let (_, frame) = encoded.get_or_insert_with(|| (*version, encode()));
-            queued.shared_bytes += frame.len();
+            shared.take_if(|frame| frame.version != *version);
+            let frame =
+                shared.get_or_insert_with(|| SharedFrame::new(*version, header, body.clone()));
+            queued.shared_bytes += frame.len;
             queued.shared.push((queued.own.len(), frame.clone()));
         });
     }
@@ -157,14 +158,14 @@ impl Outbox {
     pub fn close(&self) {
         let closed = State { closed: true, ..State::default() };
         let old = std::mem::replace(&mut *self.0.lock(), closed);
-        old.waiting_for_writes.inspect(|stream| stream.wake_by_ref());
+        [old.waiting_for_writes, old.waiting_for_room].into_iter().flatten().for_each(Waker::wake);
     }
 
     /// Writes frames as they come, until the socket fails.
     pub async fn drain_into(
         &self,
         runtime: &Runtime,
-        mut socket: impl AsyncWrite + Unpin + Send + 'static,
+        mut socket: impl AsyncWrite + Unpin,
         mut lease: Lease,
     ) -> io::Error {
         let mut writing = Frames::default();
@@ -175,14 +176,7 @@ impl Outbox {
                 continue;
             }
             lease.cover(runtime, writing.own.capacity());
-            let written;
-            if writing.len() < OFFLOADED_BYTES_MIN {
-                written = writing.write_to(&mut socket).await;
-            } else {
-                let write = async move { (writing.write_to(&mut socket).await, writing, socket) };
-                (written, writing, socket) = runtime.offload(write).await;
-            }
-            if let Err(error) = written {
+            if let Err(error) = writing.write_to(&mut socket).await {
                 return error;
             }
         }
@@ -206,12 +200,36 @@ impl Outbox {
     }
 }
 
-/// Encoded frames, in order.
+/// A frame for several connections. The first to write it encodes it, perhaps on a socket thread.
+pub(crate) struct SharedFrame {
+    version: ProtocolVersion,
+    len: usize,
+    encoded: LazyLock<Bytes, Box<dyn FnOnce() -> Bytes + Send>>,
+}
+
+impl SharedFrame {
+    fn new(
+        version: ProtocolVersion,
+        header: Header,
+        body: impl Serialize + Send + 'static,
+    ) -> Arc<Self> {
+        let len = codec::in_version(version, || frame::encoded_len(&body));
+        let encode = move || {
+            let mut encoded = Vec::with_capacity(len);
+            codec::in_version(version, || frame::encode(header, &body, &mut encoded));
+            assert_eq!(encoded.len(), len, "an outbox has miscounted its bytes");
+            encoded.into()
+        };
+        Arc::new(Self { version, len, encoded: LazyLock::new(Box::new(encode)) })
+    }
+}
+
+/// Frames, in order.
 #[derive(Default)]
 struct Frames {
     own: Vec<u8>,
     /// Frames that other connections send too, each with its place in `own`.
-    shared: Vec<(usize, Bytes)>,
+    shared: Vec<(usize, Arc<SharedFrame>)>,
     shared_bytes: usize,
 }
 
@@ -222,21 +240,31 @@ impl Frames {
 
     /// Leaves it empty.
     async fn write_to(&mut self, socket: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
-        if self.shared.is_empty() {
+        if self.shared.is_empty() && self.len() <= BYTES_IN_A_ROW_MAX {
             socket.write_all(&self.own).await?;
         } else {
             let (mut slices, mut from) = (Vec::new(), 0);
             for (place, frame) in &self.shared {
-                slices.extend([&self.own[std::mem::replace(&mut from, *place)..*place], frame]);
+                slices.extend([
+                    &self.own[std::mem::replace(&mut from, *place)..*place],
+                    &frame.encoded[..],
+                ]);
             }
             slices.push(&self.own[from..]);
             let slices = slices.into_iter().filter(|slice| !slice.is_empty()).map(IoSlice::new);
             let mut unwritten = &mut Vec::from_iter(slices)[..];
+            let mut in_a_row = 0;
             while !unwritten.is_empty() {
-                match socket.write_vectored(unwritten).await? {
-                    0 => return Err(io::ErrorKind::WriteZero.into()),
-                    written => IoSlice::advance_slices(&mut unwritten, written),
+                if in_a_row >= BYTES_IN_A_ROW_MAX {
+                    in_a_row = 0;
+                    yield_now().await;
                 }
+                let written = socket.write_vectored(unwritten).await?;
+                if written == 0 {
+                    return Err(io::ErrorKind::WriteZero.into());
+                }
+                IoSlice::advance_slices(&mut unwritten, written);
+                in_a_row += written;
             }
         }
         self.own.clear();

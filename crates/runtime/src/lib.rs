@@ -20,7 +20,7 @@ mod time;
 use std::{sync::Arc, time::Duration};
 
 pub use disk::{BLOCK_BYTES, Disk, File};
-use futures::{FutureExt, future::BoxFuture};
+use futures::future::BoxFuture;
 use ledgerline_protocol::{
     Address, ProtocolRange,
     status::{Cores, Packets},
@@ -31,7 +31,7 @@ pub use pacer::Pacer;
 pub use probe::{Hooks, probe, provoke, set_hooks};
 pub use seldom::{Seldom, seldom};
 pub use signal::Signal;
-pub use tasks::{Scope, Tasks};
+pub use tasks::{Scope, Tasks, is_socket_thread};
 pub use time::{Instant, Race, TimedOut, race, yield_now};
 
 /// The world as one process sees it. Use it through [`Runtime`].
@@ -48,16 +48,16 @@ pub trait Environment: Send + Sync + 'static {
     }
     /// Runs `task` until it ends or the process does. May be called from any thread.
     fn spawn(&self, task: BoxFuture<'static, ()>);
-    /// As [`Self::spawn`], but on another thread if the process keeps one for that.
-    fn offload(&self, task: BoxFuture<'static, ()>) {
-        self.spawn(task);
+    /// Runs a connection's future as part of the result, or on a socket thread while those are in use.
+    fn movable(&self, connection: BoxFuture<'static, ()>) -> BoxFuture<'static, ()> {
+        connection
     }
     /// The same clock and network, on a thread that runs while the event loop is busy. It is for work that
     /// mostly sleeps. `None` if there is no such thread.
     fn side_thread(&self) -> Option<Runtime> {
         None
     }
-    /// Whether other threads should read and write the sockets, if the process has any for that.
+    /// Whether other threads should run the connections, if the process has any for that.
     fn use_socket_threads(&self, _are_wanted: bool) {}
     fn random(&self) -> u64;
     fn connect(&self, address: &Address) -> BoxFuture<'static, std::io::Result<Box<dyn Socket>>>;
@@ -131,14 +131,12 @@ impl Runtime {
         self.0.spawn(Box::pin(task));
     }
 
-    /// Takes `work` off the event loop. It starts at once, and ends if the result is dropped.
-    pub fn offload<F>(&self, work: F) -> impl Future<Output = F::Output> + use<F>
-    where
-        F: Future<Output: Send> + Send + 'static,
-    {
-        let (task, output) = work.remote_handle();
-        self.0.offload(Box::pin(task));
-        output
+    /// See [`Environment::movable`]. The connection ends soon after the result is dropped.
+    pub fn movable(
+        &self,
+        connection: impl Future<Output = ()> + Send + 'static,
+    ) -> BoxFuture<'static, ()> {
+        self.0.movable(Box::pin(connection))
     }
 
     /// See [`Environment::side_thread`].

@@ -6,7 +6,7 @@
 //! cannot give that: it ends its turn whenever the tasks of an inner scope wake each other.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     collections::VecDeque,
     convert::Infallible,
     ops::Deref,
@@ -33,6 +33,20 @@ const TURN_MAX: Duration = Duration::from_millis(4);
 /// Or after so many yields. The first may be no more than a task that has sent itself a message.
 const YIELDS_IN_A_TURN_MAX: usize = 2;
 
+thread_local! {
+    static IS_SOCKET_THREAD: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether this thread runs [connections](Runtime::movable) for another, which has the roles.
+pub fn is_socket_thread() -> bool {
+    IS_SOCKET_THREAD.get()
+}
+
+#[cfg(feature = "real")]
+pub(crate) fn mark_socket_thread() {
+    IS_SOCKET_THREAD.set(true);
+}
+
 /// Starts tasks in one scope. Once the scope has ended, new tasks are dropped unrun.
 #[derive(Clone)]
 pub struct Tasks {
@@ -56,6 +70,8 @@ struct Task {
 #[derive(Default)]
 struct RunQueue {
     slots: VecDeque<usize>,
+    /// Woken by socket threads. They wait for the next turn, or a busy node's would never end.
+    arrivals: Vec<usize>,
     /// Set only between turns.
     scope: Option<Waker>,
 }
@@ -74,7 +90,10 @@ impl Wake for QueueEntry {
     fn wake_by_ref(self: &Arc<Self>) {
         if !self.is_queued.swap(true, AcqRel) {
             let mut queue = self.queue.lock();
-            queue.slots.push_back(self.slot);
+            match is_socket_thread() {
+                true => queue.arrivals.push(self.slot),
+                false => queue.slots.push_back(self.slot),
+            }
             let scope = queue.scope.take();
             drop(queue);
             scope.into_iter().for_each(Waker::wake);
@@ -95,10 +114,19 @@ impl Executor {
     fn take_turn(&self, runtime: &Runtime, scope: &Waker) -> Duration {
         let (began, mut length) = (runtime.now(), Duration::ZERO);
         let (mut polls, mut yields) = (0, 0);
+        {
+            let RunQueue { slots, arrivals, .. } = &mut *self.queue.lock();
+            slots.extend(arrivals.drain(..));
+        }
         loop {
             let mut queue = self.queue.lock();
             let Some(&slot) = queue.slots.front() else {
-                queue.scope = Some(scope.clone());
+                if queue.arrivals.is_empty() {
+                    queue.scope = Some(scope.clone());
+                } else {
+                    drop(queue);
+                    scope.wake_by_ref();
+                }
                 return length;
             };
             if polls == POLLS_IN_A_ROW_MAX || yields == YIELDS_IN_A_TURN_MAX || length >= TURN_MAX {

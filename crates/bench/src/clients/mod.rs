@@ -113,6 +113,10 @@ impl Clients {
             setup.index = index;
             let mut command = Command::new(&argv[0]);
             command.args(&argv[1..]).stdin(Stdio::piped()).stdout(Stdio::piped());
+            if rig.plan().tls {
+                let certificate = rig.plan().certificate(ledgerline_protocol::Trust::Client);
+                command.env(ledgerline_runtime::real::CERTIFICATE_VARIABLE, certificate);
+            }
             let mut child = command.kill_on_drop(true).spawn()?;
             let (mut requests, replies) =
                 child.stdin.take().zip(child.stdout.take()).expect("piped");

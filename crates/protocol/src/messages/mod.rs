@@ -32,7 +32,7 @@ pub trait Call: Request {}
 pub trait Stream: Request {}
 
 /// A request with no reply.
-pub trait Notice: Request {}
+pub trait Notice: Request + Clone {}
 
 /// The longest body of a client's request with this tag. Decoding may take thirty times as much
 /// memory, for a list of empty ranges.

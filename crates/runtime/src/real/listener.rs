@@ -24,19 +24,17 @@ use ledgerline_protocol::Trust;
 use rustix::process::{Resource, getrlimit};
 use tokio::{
     net::{TcpSocket, TcpStream},
-    runtime::Handle,
     sync::{Mutex, mpsc},
     task::AbortHandle,
 };
 use tokio_rustls::TlsStream;
 
 use super::{
-    socket_threads::{SocketThreads, manage},
-    stream::{Movable, Stream},
+    stream::Stream,
     tcp::exchange_openings,
     tls::{Tls, public_key},
 };
-use crate::{Accepted, ClientId, Listener, race};
+use crate::{Accepted, ClientId, Listener, Socket, race};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const UNIDENTIFIED_MAX: usize = 2048;
@@ -55,12 +53,11 @@ pub struct TcpListener {
     admitted: mpsc::Receiver<(Admitted, IpAddr)>,
     /// The handshake thread, which ends once `admitted` is closed.
     thread: Option<JoinHandle<()>>,
-    socket_threads: Option<Arc<SocketThreads>>,
 }
 
-/// A connection after its handshake, still bound to the handshakes' event loop.
+/// A connection after its handshake.
 enum Admitted {
-    Plain(TcpStream),
+    Plain(Stream),
     Tls(Box<TlsStream<Stream>>, Trust),
 }
 
@@ -102,13 +99,7 @@ impl TcpListener {
                 tracing::error!(%error, "cannot accept connections");
             }
         })?;
-        Ok(Self { address, admitted, thread: Some(thread), socket_threads: None })
-    }
-
-    /// Lets `threads` take over the connections that it accepts.
-    pub fn sharing(mut self, threads: Arc<SocketThreads>) -> Self {
-        self.socket_threads = Some(threads);
-        self
+        Ok(Self { address, admitted, thread: Some(thread) })
     }
 
     pub fn local_address(&self) -> io::Result<SocketAddr> {
@@ -121,10 +112,8 @@ impl Listener for TcpListener {
         Box::pin(async {
             let ended = || io::Error::other("the thread for handshakes has ended");
             let (admitted, host) = self.admitted.recv().await.ok_or_else(ended)?;
-            let (mut socket, trust, client): (Box<dyn Movable>, _, _) = match admitted {
-                Admitted::Plain(stream) => {
-                    (Box::new(Stream::new(stream)), Trust::Node, identify(&[], host))
-                }
+            let (socket, trust, client): (Box<dyn Socket>, _, _) = match admitted {
+                Admitted::Plain(stream) => (Box::new(stream), Trust::Node, identify(&[], host)),
                 Admitted::Tls(socket, trust) => {
                     let client = match (trust, socket.get_ref().1.peer_certificates()) {
                         (Trust::Node, _) | (_, None | Some([])) => ClientId::NODES,
@@ -133,8 +122,7 @@ impl Listener for TcpListener {
                     (socket, trust, client)
                 }
             };
-            socket.move_to(&Handle::current());
-            Ok(Accepted { socket: manage(self.socket_threads.as_ref(), socket), trust, client })
+            Ok(Accepted { socket, trust, client })
         })
     }
 }
@@ -186,7 +174,7 @@ async fn handshake(
     turn: Arc<Mutex<()>>,
 ) -> io::Result<Admitted> {
     exchange_openings(&mut stream, tls.as_ref()).await?;
-    let Some(tls) = tls else { return Ok(Admitted::Plain(stream)) };
+    let Some(tls) = tls else { return Ok(Admitted::Plain(Stream::new(stream))) };
     // Wait for the first byte before taking a turn: a turn is one round of the event loop, and no
     // unidentified peer may make it last longer.
     stream.peek(&mut [0]).await?;

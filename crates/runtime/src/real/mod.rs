@@ -30,12 +30,11 @@ use rustix::{
     thread::{CpuSet, sched_getaffinity},
     time::{ClockId, clock_gettime},
 };
-pub use socket_threads::SocketThreads;
 pub use tcp::connect;
 pub use tls::{CERTIFICATE_FILE, CERTIFICATE_VARIABLE, Tls, certificate_name, read_secret};
 use tokio::runtime::Handle;
 
-use self::{alarm::Alarms, names::NAMES, packets::Dialled};
+use self::{alarm::Alarms, names::NAMES, packets::Dialled, socket_threads::SocketThreads};
 use crate::{Environment, Instant, Runtime, Socket, Usage};
 
 /// A runtime whose tasks, timers and sockets live on the current tokio runtime, whichever thread
@@ -48,9 +47,9 @@ pub fn runtime(tls: Option<Tls>) -> Runtime {
     Runtime::new(Real::new(tls, None))
 }
 
-/// As [`runtime`], with threads that take over sockets and large writes.
-pub fn node_runtime(tls: Option<Tls>, threads: Arc<SocketThreads>) -> Runtime {
-    Runtime::new(Real::new(tls, Some(threads)))
+/// As [`runtime`], with socket threads. With the current thread, they use at most `cores`.
+pub fn node_runtime(tls: Option<Tls>, cores: usize) -> Runtime {
+    Runtime::new(Real::new(tls, Some(SocketThreads::new(cores))))
 }
 
 struct Real {
@@ -109,8 +108,11 @@ impl Environment for Real {
         self.tokio.spawn(task);
     }
 
-    fn offload(&self, task: BoxFuture<'static, ()>) {
-        self.threads.as_ref().map_or(&self.tokio, |it| it.for_large_write()).spawn(task);
+    fn movable(&self, connection: BoxFuture<'static, ()>) -> BoxFuture<'static, ()> {
+        match &self.threads {
+            Some(threads) => Box::pin(threads.clone().run(connection)),
+            None => connection,
+        }
     }
 
     fn use_socket_threads(&self, are_wanted: bool) {
@@ -128,9 +130,8 @@ impl Environment for Real {
 
     fn connect(&self, address: &Address) -> BoxFuture<'static, io::Result<Box<dyn Socket>>> {
         let (address, tls, dialled) = (address.clone(), self.tls.clone(), self.dialled.clone());
-        let threads = self.threads.clone();
         self.on_tokio(async move {
-            let connected = tcp::dial(&address, tls.as_ref(), threads.as_ref()).await?;
+            let connected = tcp::dial(&address, tls.as_ref()).await?;
             Ok(dialled.list(address, connected))
         })
     }

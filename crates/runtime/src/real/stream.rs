@@ -1,4 +1,5 @@
-//! The TCP stream under every connection, with or without TLS.
+//! The TCP stream under every connection, with or without TLS. It moves to the event loop of
+//! whichever thread uses it, so one task must do both its reading and its writing.
 
 use std::{
     io,
@@ -9,45 +10,30 @@ use std::{
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
-    runtime::Handle,
+    runtime::{Handle, Id},
 };
-use tokio_rustls::TlsStream;
-
-use crate::Socket;
-
-/// A socket whose events another thread can take over.
-pub(super) trait Movable: Socket {
-    /// Forgets the tasks that wait for the socket. After a failure, every read and write fails.
-    fn move_to(&mut self, event_loop: &Handle);
-}
 
 pub(super) struct Stream {
+    /// `None` after a move has failed.
     tcp: Option<TcpStream>,
+    event_loop: Id,
     /// How much may be read until the peer has proved who it is. One read may pass the limit.
     pub bytes_left: Option<usize>,
 }
 
 impl Stream {
     pub fn new(tcp: TcpStream) -> Self {
-        Self { tcp: Some(tcp), bytes_left: None }
+        Self { tcp: Some(tcp), event_loop: Handle::current().id(), bytes_left: None }
     }
 
     fn tcp(&mut self) -> io::Result<Pin<&mut TcpStream>> {
+        if let Ok(current) = Handle::try_current()
+            && std::mem::replace(&mut self.event_loop, current.id()) != current.id()
+        {
+            self.tcp =
+                self.tcp.take().and_then(|tcp| tcp.into_std().and_then(TcpStream::from_std).ok());
+        }
         self.tcp.as_mut().map(Pin::new).ok_or_else(|| io::ErrorKind::ConnectionAborted.into())
-    }
-}
-
-impl Movable for Stream {
-    fn move_to(&mut self, event_loop: &Handle) {
-        let _inside = event_loop.enter();
-        self.tcp =
-            self.tcp.take().and_then(|tcp| tcp.into_std().and_then(TcpStream::from_std).ok());
-    }
-}
-
-impl Movable for TlsStream<Stream> {
-    fn move_to(&mut self, event_loop: &Handle) {
-        self.get_mut().0.move_to(event_loop);
     }
 }
 

@@ -6,7 +6,6 @@ use std::{
     io,
     net::SocketAddr,
     os::fd::{AsRawFd, RawFd},
-    sync::Arc,
     time::Duration,
 };
 
@@ -20,7 +19,6 @@ use tokio::{
 
 use super::{
     names::NAMES,
-    socket_threads::{SocketThreads, manage},
     stream::Stream,
     tls::{Tls, refused},
 };
@@ -32,7 +30,7 @@ const NEXT_ADDRESS_AFTER: Duration = Duration::from_millis(100);
 
 /// Connects to a node. A failed handshake is [`io::ErrorKind::PermissionDenied`].
 pub async fn connect(address: &Address, tls: Option<&Tls>) -> io::Result<Box<dyn Socket>> {
-    Ok(dial(address, tls, None).await?.socket)
+    Ok(dial(address, tls).await?.socket)
 }
 
 pub(super) struct Connected {
@@ -48,11 +46,7 @@ pub(super) async fn is_listening(address: &Address) -> bool {
     async { connect_to_any(NAMES.look_up(address).addresses().await?).await }.await.is_ok()
 }
 
-pub(super) async fn dial(
-    address: &Address,
-    tls: Option<&Tls>,
-    threads: Option<&Arc<SocketThreads>>,
-) -> io::Result<Connected> {
+pub(super) async fn dial(address: &Address, tls: Option<&Tls>) -> io::Result<Connected> {
     let mut look_up = NAMES.look_up(address);
     let (mut stream, dialled) = connect_to_any(look_up.addresses().await?).await?;
     // Dialling a closed port on this machine can, rarely, connect a socket to itself.
@@ -65,7 +59,6 @@ pub(super) async fn dial(
         Some(tls) => tls.connect(stream).await?,
         None => Box::new(Stream::new(stream)),
     };
-    let socket = manage(threads, socket);
     Ok(Connected { socket, descriptor, has_moved: Box::pin(look_up.has_left(dialled)) })
 }
 

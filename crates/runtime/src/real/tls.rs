@@ -26,10 +26,7 @@ use tokio::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use super::{
-    stream::{Movable, Stream},
-    verifier::NoIntermediates,
-};
+use super::{stream::Stream, verifier::NoIntermediates};
 
 /// The environment variable that names a process's certificate file.
 pub const CERTIFICATE_VARIABLE: &str = "LEDGERLINE_CERTIFICATE";
@@ -178,7 +175,7 @@ impl Tls {
         self.current.lock().clone()
     }
 
-    pub(super) async fn connect(&self, stream: TcpStream) -> io::Result<Box<dyn Movable>> {
+    pub(super) async fn connect(&self, stream: TcpStream) -> io::Result<Box<dyn crate::Socket>> {
         self.refresh().await;
         let connecting =
             self.current().connector.connect(server_name(Trust::Node), Stream::new(stream));

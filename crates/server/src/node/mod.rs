@@ -39,8 +39,8 @@ use ledgerline_protocol::{
     },
     status::NodeInfo,
 };
-use ledgerline_rpc::{Intake, Rpc};
-use ledgerline_runtime::{Accepted, ClientId, Listener, Signal, Tasks, race};
+use ledgerline_rpc::{Intake, Rpc, serve, serve_movable};
+use ledgerline_runtime::{Accepted, ClientId, Listener, Signal, Socket, Tasks, race};
 
 pub(crate) use self::identity::Identity;
 use self::{load::Load, pipeline::Pipelines, state::Node};
@@ -59,7 +59,7 @@ use crate::{
     host::Host,
     log::Log,
     memory::Share,
-    proxy::ClientLines,
+    proxy::{ClientLines, Inspected},
     storage::Storage,
 };
 
@@ -155,7 +155,7 @@ pub async fn run(
         let own = node.clone();
         tasks.spawn(async move {
             while let Some(socket) = loopback.next().await {
-                own.serve(Accepted { socket, trust: Trust::Node, client: ClientId::NODES });
+                own.tasks.spawn(own.clone().serve_own(socket));
             }
         });
         let halted = async { node.host.halt.wait().await.into() };
@@ -246,7 +246,7 @@ impl Node {
     async fn accept(self: Rc<Self>, mut listener: Box<dyn Listener>) {
         loop {
             match listener.accept().await {
-                Ok(accepted) => self.serve(accepted),
+                Ok(accepted) => self.tasks.spawn(self.clone().serve(accepted)),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
                     self.host.runtime.sleep(ACCEPT_RETRY_DELAY).await;
@@ -255,19 +255,17 @@ impl Node {
         }
     }
 
-    fn serve(self: &Rc<Self>, accepted: Accepted) {
-        let this = self.clone();
-        self.tasks.spawn(async move {
-            let route = |incoming| _ = this.route(incoming);
-            ledgerline_rpc::serve(
-                &this.host.runtime,
-                this.host.rpc.cluster_identity(),
-                &this.host.intake,
-                accepted,
-                route,
-            )
-            .await;
-        });
+    async fn serve(self: Rc<Self>, accepted: Accepted) {
+        let (Host { runtime, rpc, intake, .. }, this) = (&*self.host, self.clone());
+        let route = move |incoming| _ = this.route(incoming);
+        serve_movable::<Inspected>(runtime, rpc.cluster_identity(), intake, accepted, route).await
+    }
+
+    /// Calls between the node's roles stay on its thread.
+    async fn serve_own(self: Rc<Self>, socket: Box<dyn Socket>) {
+        let Host { runtime, rpc, intake, .. } = &*self.host;
+        let accepted = Accepted { socket, trust: Trust::Node, client: ClientId::NODES };
+        serve(runtime, rpc.cluster_identity(), intake, accepted, |it| _ = self.route(it)).await
     }
 
     /// The backup worker runs wherever the distributor does.

@@ -27,7 +27,7 @@ use super::{pipeline::Pipeline, relay::Relayable, state::Node};
 use crate::{
     health::{probes, watchdog},
     link_speed,
-    proxy::Proxy,
+    proxy::{Inspected, Proxy},
 };
 
 const BACKED_UP_RETRY: Duration = Duration::from_millis(100);
@@ -119,8 +119,10 @@ impl Node {
             GetReadVersion::TAG => incoming.call().map(|(ask, reply): (GetReadVersion, _)| {
                 self.ask_proxy(ask.ordinal, ask, reply, |p, ask, r| p.on_get_read_version(ask, r))
             }),
-            Commit::TAG => incoming.call().map(|(commit, reply): (Commit, _)| {
-                self.ask_proxy(commit.ordinal, commit, reply, |p, commit, r| p.on_commit(commit, r))
+            Commit::TAG => incoming.prepared().map(|(Inspected { commit, summary }, reply)| {
+                self.ask_proxy(commit.ordinal, commit, reply, |proxy, commit, reply| {
+                    proxy.on_commit(Inspected { commit, summary }, reply)
+                })
             }),
             ResolveCommits::TAG => incoming.call().map(|(ask, reply): (ResolveCommits, _)| {
                 self.ask_proxy(ask.ordinal, ask, reply, Proxy::on_resolve)
@@ -134,7 +136,7 @@ impl Node {
         ordinal: u64,
         request: R,
         reply: Responder<R>,
-        handle: fn(&Rc<Proxy>, R, Responder<R>),
+        handle: impl FnOnce(&Rc<Proxy>, R, Responder<R>) + 'static,
     ) {
         let this = self.clone();
         self.pipeline.with_pipeline(ordinal, move |pipeline| match &pipeline.proxy {

@@ -38,7 +38,7 @@ use super::{
     queue::Queue,
     read_version::Reader,
     refused,
-    transaction::{OVERHEAD_BYTES, Transaction, validate},
+    transaction::{Inspected, OVERHEAD_BYTES, Transaction},
 };
 use crate::{
     memory::Share,
@@ -140,15 +140,17 @@ impl Proxy {
         }
     }
 
-    pub fn on_commit(&self, commit: Commit, reply: Responder<Commit>) {
-        if let Err(reason) = validate(&commit, reply.trust()) {
-            return reply.send(&CommitOutcome::NotCommitted(Abort::Invalid(reason)));
-        } else if crate::locks::forbid_commit(&self.host, &commit, reply.trust()) {
+    pub fn on_commit(&self, Inspected { commit, summary }: Inspected, reply: Responder<Commit>) {
+        let summary = match summary {
+            Ok(summary) => summary,
+            Err(reason) => return reply.send(&CommitOutcome::NotCommitted(Abort::Invalid(reason))),
+        };
+        if crate::locks::forbid_commit(&self.host, &commit, reply.trust()) {
             return reply.send(&CommitOutcome::NotCommitted(Abort::Locked));
         }
         let priority = permitted(commit.priority, reply.trust());
         let caller = reply.caller();
-        let transaction = Transaction::of_client(commit, reply, self.host.runtime.now());
+        let transaction = Transaction::of_client(commit, summary, reply, self.host.runtime.now());
         if priority == Priority::System {
             return self.enqueue(transaction, priority, Weight::Even);
         }

@@ -35,7 +35,7 @@ use self::{
 };
 pub use self::{
     admission::permitted, probes::unlisted_writes, resolve::ClientLines, shares::Partitions,
-    transaction::validate,
+    transaction::{Inspected, validate},
 };
 use crate::{
     health::Complainer, host::Host, link_speed::LinkTest, pacing::rounds,

@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use ledgerline_protocol::{
-    CommitId, ConflictRange, ConflictRanges, ConflictRangesBuilder, KEYSPACE_END,
+    CommitId, ConflictRange, ConflictRanges, ConflictRangesBuilder, KEYSPACE_END, Key,
     METADATA_VERSION_KEY, Mutation, MutationKind, Mutations, SYSTEM_BEGIN, Trust, Version,
     Versionstamp,
     limits::{self, TRANSACTION_BYTES_MAX, TRANSACTION_ITEMS_MAX, VALUE_BYTES_MAX},
     messages::proxy::{Commit, CommitOutcome, Priority},
     share::Check,
 };
-use ledgerline_rpc::Responder;
+use ledgerline_rpc::{Prepared, Responder};
 use ledgerline_runtime::{ClientId, Instant};
 
 use super::probes::unlisted_writes;
@@ -22,6 +22,55 @@ pub(super) const OVERHEAD_BYTES: usize = 256;
 /// Storage takes about eight times as long to look a key up in the engine as to write it.
 const LOOKUP_BYTES: usize = 8 * OVERHEAD_BYTES;
 
+/// A client's commit after every pass over its mutations, so that the thread which orders commits need
+/// not touch those.
+pub struct Inspected {
+    pub commit: Commit,
+    /// Or why the commit is invalid.
+    pub summary: Result<Summary, String>,
+}
+
+#[derive(Default)]
+pub struct Summary {
+    mutations: usize,
+    /// How many of them make storage look for keys.
+    lookups: usize,
+    unbounded_operations: usize,
+    clears: usize,
+    unlisted: ConflictRanges,
+    stamped_keys: Vec<Key>,
+}
+
+impl Prepared for Inspected {
+    type Request = Commit;
+
+    fn prepare(commit: Commit, trust: Trust) -> Self {
+        Self { summary: validate(&commit, trust).map(|()| Summary::of(&commit)), commit }
+    }
+}
+
+impl Summary {
+    fn of(Commit { mutations, writes, .. }: &Commit) -> Self {
+        use MutationKind::*;
+        let unlisted = unlisted_writes(mutations, writes);
+        let mut summary = Self { unlisted, ..Self::default() };
+        for Mutation { kind, key, .. } in mutations.iter() {
+            summary.mutations += 1;
+            summary.lookups += usize::from(!matches!(
+                kind,
+                Set | Clear | SetVersionstampedKey | SetVersionstampedValue
+            ));
+            summary.unbounded_operations +=
+                usize::from(matches!(kind, AppendIfFits | ByteMax | ByteMin | CompareAndClear));
+            summary.clears += usize::from(matches!(kind, Clear | ClearRange));
+            if kind == SetVersionstampedKey {
+                summary.stamped_keys.push(mutations.packed().slice_ref(key));
+            }
+        }
+        summary
+    }
+}
+
 pub(super) struct Transaction {
     /// The attempt and its read version. A fence has neither.
     pub attempt: Option<(CommitId, Version)>,
@@ -30,6 +79,7 @@ pub(super) struct Transaction {
     reads: ConflictRanges,
     writes: ConflictRanges,
     mutations: Mutations,
+    summary: Summary,
     /// How many bytes of the mutations have gone ahead in chunks.
     sent_bytes: usize,
     asker: Asker,
@@ -45,7 +95,12 @@ enum Asker {
 }
 
 impl Transaction {
-    pub fn of_client(commit: Commit, responder: Responder<Commit>, now: Instant) -> Self {
+    pub fn of_client(
+        commit: Commit,
+        summary: Summary,
+        responder: Responder<Commit>,
+        now: Instant,
+    ) -> Self {
         let Commit { id, priority, holds_turn, read_version, reads, writes, mutations, .. } =
             commit;
         let asker = Asker::Client(responder, now);
@@ -56,6 +111,7 @@ impl Transaction {
             reads,
             writes,
             mutations,
+            summary,
             sent_bytes: 0,
             asker,
             watcher: None,
@@ -73,6 +129,7 @@ impl Transaction {
             reads: ConflictRanges::default(),
             writes: keys.iter().map(|key| ConflictRange::Key(key)).collect(),
             mutations: Mutations::default(),
+            summary: Summary::default(),
             sent_bytes: 0,
             asker: Asker::Proxy(sender),
             watcher: None,
@@ -87,25 +144,19 @@ impl Transaction {
 
     /// What it costs the cluster, in bytes. Storage takes as long over a key as over hundreds of those.
     pub fn work(&self) -> usize {
-        self.bytes() + OVERHEAD_BYTES * self.mutations.iter().count()
+        self.bytes() + OVERHEAD_BYTES * self.summary.mutations
     }
 
     /// What it may cost beyond [`Self::work`]: an atomic operation reads the key's value from the
     /// engine, and a range clear has storage look for the keys.
     pub fn lookup_work(&self) -> usize {
-        use MutationKind::{Clear, Set, SetVersionstampedKey, SetVersionstampedValue};
-        let is_blind =
-            |kind| matches!(kind, Set | Clear | SetVersionstampedKey | SetVersionstampedValue);
-        LOOKUP_BYTES * self.mutations.iter().filter(|it| !is_blind(it.kind)).count()
+        LOOKUP_BYTES * self.summary.lookups
     }
 
     /// How many of its operations may read a value of the largest size, and leave it as large for
     /// the next. Only storage knows whether they do. Arithmetic cuts a value to its operand's length.
     pub fn unbounded_operations(&self) -> usize {
-        use MutationKind::{AppendIfFits, ByteMax, ByteMin, CompareAndClear};
-        let is_unbounded =
-            |it: &Mutation| matches!(it.kind, AppendIfFits | ByteMax | ByteMin | CompareAndClear);
-        self.mutations.iter().filter(is_unbounded).count()
+        self.summary.unbounded_operations
     }
 
     pub fn mutation_bytes(&self) -> usize {
@@ -135,8 +186,7 @@ impl Transaction {
     }
 
     pub fn only_clears(&self) -> bool {
-        let clears = |kind| matches!(kind, MutationKind::Clear | MutationKind::ClearRange);
-        self.mutations.iter().all(|mutation| clears(mutation.kind))
+        self.summary.clears == self.summary.mutations
     }
 
     /// When the client's request arrived. `None` for a transaction that the proxy made itself, or
@@ -186,9 +236,6 @@ impl Transaction {
         if let Some((id, _)) = self.attempt {
             reads.push(ConflictRange::Key(&id.fence_key()));
         }
-        let unsent = self.mutations.iter_from(self.sent_bytes);
-        let stamped = unsent.filter(|it| it.kind == MutationKind::SetVersionstampedKey);
-        let stamped_keys = stamped.map(|it| self.mutations.packed().slice_ref(it.key)).collect();
         let ClientId(sender) = match &self.asker {
             Asker::Client(responder, _) => responder.caller().client,
             Asker::Proxy(_) => ClientId::NODES,
@@ -200,8 +247,8 @@ impl Transaction {
             sender,
             reads: reads.finish(),
             writes: self.writes.clone(),
-            unlisted: unlisted_writes(&self.mutations, &self.writes),
-            stamped_keys,
+            unlisted: self.summary.unlisted.clone(),
+            stamped_keys: self.summary.stamped_keys.clone(),
             stamped_prefixes: Vec::new(),
         }
     }

@@ -28,7 +28,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_rpc::{Rpc, RpcError};
 use ledgerline_runtime::Disk;
-use ledgerline_runtime::real::{self, SocketThreads, TcpListener, Tls};
+use ledgerline_runtime::real::{self, TcpListener, Tls};
 use ledgerline_server::memory::{Share, roles_bytes};
 use ledgerline_server::{Exit, Hardware, NodeHandle, NodeOptions, Settings};
 use time::OffsetDateTime;
@@ -171,8 +171,7 @@ impl Node {
         let disk = resources::lock_folder(&self.data_dir, "--data-dir").await?;
         let log_disk = self.lock_log_folder().await?;
         let cores = self.threads.or_else(|| std::thread::available_parallelism().ok());
-        let socket_threads = SocketThreads::new(cores.map_or(1, NonZeroUsize::get));
-        let runtime = real::node_runtime(tls.clone(), socket_threads.clone());
+        let runtime = real::node_runtime(tls.clone(), cores.map_or(1, NonZeroUsize::get));
         let is_folder_new = disk.list().await?.iter().all(|name| name == resources::TLS_MARK_FILE);
         let machine =
             self.machine.clone().map_or_else(|| machine::default_name(is_folder_new), Ok)?;
@@ -192,7 +191,7 @@ impl Node {
         }
         let hardware = Hardware {
             runtime,
-            listener: Box::new(listener.sharing(socket_threads)),
+            listener: Box::new(listener),
             disk,
             log_disk,
             stores: Rc::new(stores),

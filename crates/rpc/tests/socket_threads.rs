@@ -1,0 +1,118 @@
+//! Real connections, while both their ends move between the node's thread and its socket threads.
+
+use std::{cell::Cell, rc::Rc, time::Duration};
+
+use bytes::{Buf, Bytes};
+use futures::{StreamExt, future::join_all, stream};
+use ledgerline_protocol::{Address, ClusterId, Trust, messages::control::Padding};
+use ledgerline_rpc::{ClusterIdentity, Incoming, Intake, Peer, Prepared, Rpc, serve_movable};
+use ledgerline_runtime::{
+    Listener, Runtime, Tasks, is_socket_thread, race,
+    real::{TcpListener, node_runtime},
+};
+
+const CLUSTER: ClusterId = ClusterId(1);
+const PATIENCE: Duration = Duration::from_secs(120);
+
+struct Numbered {
+    number: u32,
+    is_from_socket_thread: bool,
+}
+
+/// Mostly small, and now and then of two megabytes.
+fn request(number: u32) -> Padding {
+    let words = if number % 500 == 499 { 1 << 19 } else { 1 << (number % 12) };
+    Padding(Bytes::from(number.to_le_bytes().repeat(words)))
+}
+
+impl Prepared for Numbered {
+    type Request = Padding;
+
+    fn prepare(Padding(bytes): Padding, _: Trust) -> Self {
+        let number = bytes.clone().get_u32_le();
+        assert!(bytes == request(number).0, "the bytes have changed on their way");
+        Self { number, is_from_socket_thread: is_socket_thread() }
+    }
+}
+
+/// Starts a callee. Returns a way to connect to it, and how many requests each kind of thread prepared.
+fn start(runtime: &Runtime, tasks: &Tasks) -> (impl Fn() -> Peer + use<>, Rc<[Cell<u32>; 2]>) {
+    let mut listener = TcpListener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+    let address = Address::new(listener.local_address().unwrap().to_string());
+    let prepared = Rc::<[Cell<u32>; 2]>::default();
+    let (rpc, counts, spawner) =
+        (Rpc::new(runtime.clone(), CLUSTER), prepared.clone(), tasks.clone());
+    let runtime = runtime.clone();
+    tasks.spawn(async move {
+        while let Ok(accepted) = listener.accept().await {
+            let (runtime, counts, mut expected) = (runtime.clone(), counts.clone(), 0..);
+            let handle = move |incoming: Incoming| {
+                let (Numbered { number, is_from_socket_thread }, reply) =
+                    incoming.prepared().unwrap();
+                assert_eq!(Some(number), expected.next(), "requests are out of order");
+                counts[usize::from(is_from_socket_thread)].update(|count| count + 1);
+                reply.send(&());
+            };
+            spawner.spawn(async move {
+                let (identity, intake) = (ClusterIdentity::new(CLUSTER), Intake::new(1 << 30));
+                serve_movable::<Numbered>(&runtime, &identity, &intake, accepted, handle).await
+            });
+        }
+    });
+    (move || rpc.separate().peer(&address), prepared)
+}
+
+#[tokio::test]
+async fn moving_connections_keep_every_request_in_order() {
+    let runtime = node_runtime(None, 4);
+    Tasks::run(&runtime, async |tasks| {
+        let (connect, prepared) = start(&runtime, &tasks);
+        let exchanges = join_all([1, 2, 16, 600].map(async |in_flight| {
+            let peer = connect();
+            let calls = stream::iter(0..2000).map(|number| peer.call(&request(number)));
+            calls.buffered(in_flight).map(Result::unwrap).count().await
+        }));
+        let moves = async {
+            loop {
+                runtime.use_socket_threads(runtime.random_below(2) == 0);
+                runtime.sleep_exactly(Duration::from_micros(200)).await;
+            }
+        };
+        runtime.timeout(PATIENCE, race(moves, exchanges)).await.unwrap();
+        assert!(prepared.iter().all(|count| count.get() > 0), "{prepared:?}");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_stuck_node_is_silent_and_a_dropped_connection_closes() {
+    let runtime = node_runtime(None, 2);
+    runtime.use_socket_threads(true);
+    Tasks::run(&runtime, async |tasks| {
+        let scope = tasks.scope();
+        let peer = start(&runtime, &scope).0();
+        peer.call(&request(0)).await.unwrap();
+
+        let (address, (sender, has_pong)) = (peer.address().clone(), std::sync::mpsc::channel());
+        let (connected, is_connected) = futures::channel::oneshot::channel();
+        let (stuck, is_stuck) = std::sync::mpsc::channel();
+        tokio::task::spawn_blocking(move || {
+            let tokio = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+            tokio.block_on(async {
+                let runtime = node_runtime(None, 1);
+                let peer = Rpc::new(runtime.clone(), CLUSTER).peer(&address);
+                connected.send(peer.ping().await).unwrap();
+                is_stuck.recv().unwrap();
+                sender.send(runtime.timeout(Duration::from_millis(100), peer.ping()).await.is_ok())
+            })
+        });
+        is_connected.await.unwrap().unwrap();
+        stuck.send(()).unwrap();
+        assert!(!has_pong.recv().unwrap(), "a socket thread has answered for the node");
+
+        drop(scope);
+        let closed = async { while peer.ping().await.is_ok() {} };
+        runtime.timeout(PATIENCE, closed).await.unwrap();
+    })
+    .await;
+}
