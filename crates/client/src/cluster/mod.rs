@@ -18,6 +18,7 @@
 //! | `dispatch` | the reads in flight |
 
 mod commits;
+mod confirmations;
 mod dispatch;
 mod early_reads;
 mod hedge;

@@ -21,6 +21,7 @@ use ledgerline_rpc::Rpc;
 use ledgerline_runtime::{Instant, Runtime, Signal, probe, race};
 
 use super::{
+    confirmations::Confirmations,
     hedge::{self, Reply, Timeouts},
     server::{Link, Server},
 };
@@ -37,6 +38,7 @@ const FINAL_WAIT: Duration = Duration::from_secs(2);
 pub(super) struct Pipeline {
     rpc: Rpc,
     state: Signal<State>,
+    pub confirmations: Arc<Confirmations>,
 }
 
 #[derive(Default)]
@@ -117,7 +119,7 @@ impl Proxies {
 
 impl Pipeline {
     pub fn new(rpc: Rpc) -> Self {
-        Self { rpc, state: Signal::default() }
+        Self { rpc, state: Signal::default(), confirmations: Arc::default() }
     }
 
     pub fn runtime(&self) -> &Runtime {
@@ -130,6 +132,7 @@ impl Pipeline {
         if self.state.read(|state| state.ordinal() >= ordinal) {
             return;
         }
+        self.confirmations.adopt(&self.rpc, &generation.logs);
         let proxies = || generation.proxies.iter().map(|proxy| &proxy.address);
         let relays =
             view.cluster_state.coordinators.addresses().filter(|a| proxies().all(|p| p != *a));

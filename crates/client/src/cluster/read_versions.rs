@@ -13,7 +13,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{
-    FutureExt, StreamExt,
+    FutureExt, StreamExt, TryFutureExt,
     future::{BoxFuture, Shared, pending},
     stream::FuturesUnordered,
 };
@@ -186,11 +186,22 @@ impl ReadVersions {
     async fn serve(&self, priority: Priority, round: Round) {
         let transactions = round.transactions;
         let probes = self.read_early(priority, &round).unwrap_or_default();
-        let request =
-            |ordinal| GetReadVersion { ordinal, priority, transactions, probes: probes.clone() };
-        let answer = self.pipeline.ask_proxies(HEDGE, priority == Priority::System, request).await;
-        let Granted { version, proof } = match answer {
-            Ok((_, granted)) => granted,
+        let ask = |confirming| {
+            let probes = &probes;
+            let request = move |ordinal| GetReadVersion {
+                ordinal,
+                priority,
+                transactions,
+                probes: probes.clone(),
+                confirming,
+            };
+            self.pipeline
+                .ask_proxies(HEDGE, priority == Priority::System, request)
+                .map_ok(|it| it.1)
+        };
+        let answer = self.pipeline.confirmations.read_version(self.runtime(), ask).await;
+        let Granted { version, proof, .. } = match answer {
+            Ok(granted) => granted,
             Err(refused) => return round.answer(&Err(refused), Proof::default(), &self.read_queue),
         };
         let places = 0..probes.ranges.iter().count();

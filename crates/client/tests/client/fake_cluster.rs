@@ -300,7 +300,12 @@ impl World {
         // Only an idle cluster proves anything.
         let proven = ranges.iter().enumerate().filter(|_| base == version);
         let unwritten = proven.map(|(place, _)| 1 << place).sum();
-        Ok(Granted { version, proof: Proof { checked: version, unwritten } })
+        Ok(Granted {
+            version,
+            proof: Proof { checked: version, unwritten },
+            is_confirmed: true,
+            invites: false,
+        })
     }
 
     fn resolve(&mut self, request: ResolveCommits) -> Result<Vec<Resolution>, Refusal> {

@@ -122,7 +122,7 @@ requests! {
     59 Node     Notice log::Advance => ();
     60 Node     Call   log::Open => Result<(), log::LogError>;
     61 Node     Call   log::Append => Result<(), log::LogError>;
-    62 Node     Call   log::ConfirmUnsealed => Result<(), log::LogError>;
+    62 Client   Call   log::ConfirmUnsealed => Result<(), log::LogError>;
     63 Node     Call   log::Seal => log::SealReply;
     64 Node     Call   log::FetchBatch => Option<log::Batch>;
     65 Node     Stream log::Subscribe => Result<Vec<log::Entry>, log::Unserved>;

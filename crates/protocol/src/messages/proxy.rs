@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CommitId, ConflictRanges, KeyRange, Mutations, Version, Versionstamp,
+    CommitId, ConflictRanges, GenerationId, KeyRange, Mutations, Version, Versionstamp,
     early_reads::{Probes, Proof},
 };
 
@@ -39,6 +39,8 @@ pub struct GetReadVersion {
     /// How many transactions will share the answer.
     pub transactions: u32,
     pub probes: Probes,
+    /// The client is itself asking this generation's logs whether they are unsealed.
+    pub confirming: Option<GenerationId>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -46,6 +48,11 @@ pub struct Granted {
     pub version: Version,
     /// For the request's probes, from the resolvers of the version's generation.
     pub proof: Proof,
+    /// If not, the version is of the generation that the client is `confirming`, and counts only once
+    /// three of its logs have answered.
+    pub is_confirmed: bool,
+    /// For a while, the client should ask the logs itself.
+    pub invites: bool,
 }
 
 impl GetReadVersion {

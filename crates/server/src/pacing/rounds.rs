@@ -6,6 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use ledgerline_protocol::status::Cores;
+use ledgerline_runtime::Instant;
 
 /// The shortest interval, with one proxy and one team.
 const INTERVAL_MIN: Duration = Duration::from_micros(500);
@@ -32,6 +33,35 @@ fn interval(for_size: Duration, load_percent: u8) -> Duration {
     let (shortest, span) = (INTERVAL_MIN + for_size, LOAD_PERCENT_HIGH - LOAD_PERCENT_LOW);
     let excess = load_percent.saturating_sub(LOAD_PERCENT_LOW).min(span);
     shortest + (shortest + GROWTH) * excess.into() / span.into()
+}
+
+/// Decides whether clients should have the logs confirm their read versions. That saves each a round
+/// trip, and costs six messages for each request where a proxy needs four for each round.
+#[derive(Default)]
+pub struct Invitations {
+    period_end: Instant,
+    requests: u32,
+    are_withdrawn: bool,
+}
+
+impl Invitations {
+    const PERIOD: Duration = Duration::from_millis(100);
+    /// In one period. So many take about a quarter of a log's thread.
+    const REQUESTS_MAX: u32 = 1500;
+    /// Invitations end at the second load, and resume below the first.
+    const LOAD_PERCENT: (u8, u8) = (60, 80);
+
+    /// Counts a request for a read version, and says whether to invite its client.
+    pub fn on_request(&mut self, now: Instant, load_percent: u8) -> bool {
+        if now >= self.period_end {
+            let (resume, end) = Self::LOAD_PERCENT;
+            let is_busy = load_percent >= if self.are_withdrawn { resume } else { end };
+            let are_withdrawn = is_busy || self.requests > Self::REQUESTS_MAX;
+            *self = Self { period_end: now + Self::PERIOD, requests: 0, are_withdrawn };
+        }
+        self.requests += 1;
+        !self.are_withdrawn && self.requests <= Self::REQUESTS_MAX
+    }
 }
 
 /// How busy one node's event loop is, from 0 to 1.

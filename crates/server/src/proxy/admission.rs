@@ -122,7 +122,7 @@ impl Proxy {
         if self.failed.get() {
             return reply.send(&Err(Refusal::Unavailable));
         }
-        let (caller, reader) = (reply.caller(), self.reader(request.probes, reply));
+        let (caller, reader) = (reply.caller(), self.reader(request, reply));
         if priority == Priority::System {
             return self.admit_reader(reader);
         } else if priority == Priority::Normal && self.weight_of(caller) == Weight::Light {

@@ -20,7 +20,14 @@ mod room;
 mod shares;
 mod transaction;
 
-use std::{cell::Cell, convert::Infallible, fmt::Display, rc::Rc, sync::Arc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    convert::Infallible,
+    fmt::Display,
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
 
 use ledgerline_protocol::{
     BatchId, Generation, GenerationId,
@@ -34,11 +41,17 @@ use self::{
     admission::AdmissionQueues, queue::Queue, read_version::Readers, transaction::Transaction,
 };
 pub use self::{
-    admission::permitted, probes::unlisted_writes, resolve::ClientLines, shares::Partitions,
+    admission::permitted,
+    probes::unlisted_writes,
+    resolve::ClientLines,
+    shares::Partitions,
     transaction::{Inspected, validate},
 };
 use crate::{
-    health::Complainer, host::Host, link_speed::LinkTest, pacing::rounds,
+    health::Complainer,
+    host::Host,
+    link_speed::LinkTest,
+    pacing::rounds::{self, Invitations},
     payload_room::PARTS_OF_A_PROXY_MAX,
 };
 
@@ -73,6 +86,9 @@ pub struct Proxy {
     resolve_lines: ClientLines,
     fence_line: resolve::ResolveLine,
     readers: Signal<Readers>,
+    /// Those who ask the logs themselves.
+    confirming_readers: Signal<Readers>,
+    invitations: RefCell<Invitations>,
     queue: Signal<Queue>,
     last_commit_wait: Cell<Duration>,
     /// How long the last round of read versions took.
@@ -112,6 +128,8 @@ impl Proxy {
             fence_line: Default::default(),
             admission_queues: AdmissionQueues::new(host.runtime.now()),
             readers: Signal::default(),
+            confirming_readers: Signal::default(),
+            invitations: RefCell::default(),
             queue: Signal::default(),
             last_commit_wait: Cell::default(),
             last_confirmation: Cell::default(),
@@ -123,13 +141,15 @@ impl Proxy {
 
     async fn run(self: Rc<Self>) {
         let work = async {
-            match race(self.begin_rounds(), seldom(self.drive_admission_queues())).await {}
+            let rounds = race(seldom(self.serve_confirming_readers()), seldom(self.begin_rounds()));
+            match race(rounds, seldom(self.drive_admission_queues())).await {}
         };
         let failed = self.failed.wait_until(|failed| *failed);
         race(seldom(race(self.host.superseded(self.id()), failed)), work).await;
         self.failed.set(true);
         self.clear_admission_queues();
-        for reader in self.readers.update(|readers| std::mem::take(&mut readers.waiting)) {
+        let lines = [&self.readers, &self.confirming_readers].into_iter();
+        for reader in lines.flat_map(|line| line.update(|it| std::mem::take(&mut it.waiting))) {
             reader.reply.send(&Err(Refusal::Unavailable));
         }
         for transaction in self.queue.update(Queue::take_all) {
@@ -150,7 +170,7 @@ impl Proxy {
             pacer.wait_unless(self.queue.wait_until(|queue| queue.must_send(full_bytes))).await;
             self.rounds.update(|rounds| rounds + 1);
             if self.readers.read(Readers::can_begin_round) {
-                self.tasks.spawn(self.serve_readers());
+                self.tasks.spawn(self.serve_readers(Some(self.team_in_turn())));
             }
             if self.queue.read(|queue| queue.can_send(full_bytes)) {
                 let transactions = self.queue.update(|queue| queue.take(full_bytes));

@@ -5,8 +5,11 @@
 //! are left, so three unsealed logs of one team rule that out. Both facts must date from after the
 //! client asked: a request never joins a round that is under way, and no watermark is ever cached.
 //! Rounds overlap instead.
+//!
+//! A client can ask the logs itself, and save a round trip. Its request then needs only roles of this
+//! node, and waits for no round.
 
-use std::{rc::Rc, time::Duration};
+use std::{convert::Infallible, rc::Rc, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::try_join, stream::FuturesUnordered};
 use ledgerline_protocol::{
@@ -14,12 +17,12 @@ use ledgerline_protocol::{
     limits::COPIES,
     messages::{
         log::{ConfirmUnsealed, LogError},
-        proxy::{GetReadVersion, Granted, Refusal},
+        proxy::{GetReadVersion, Granted, Priority, Refusal},
         sequencer::GetWatermark,
     },
 };
 use ledgerline_rpc::{PendingReply, Responder};
-use ledgerline_runtime::Instant;
+use ledgerline_runtime::{Instant, Signal};
 
 use super::{Failed, Proxy};
 
@@ -35,6 +38,9 @@ pub(super) struct Reader {
     pub reply: Responder<GetReadVersion>,
     pub probes: Probes,
     pub arrival: Instant,
+    /// The client is asking this generation's logs itself.
+    is_confirming: bool,
+    is_invited: bool,
 }
 
 #[derive(Default)]
@@ -55,37 +61,71 @@ const SEQUENCER_TIMEOUTS: f32 = 3.0;
 
 impl Proxy {
     /// Probes that are not permitted get no proof.
-    pub(super) fn reader(&self, probes: Probes, reply: Responder<GetReadVersion>) -> Reader {
-        let waiting = self.admission_queues.readers() + self.readers.read(|it| it.waiting.len());
+    pub(super) fn reader(
+        &self,
+        request: GetReadVersion,
+        reply: Responder<GetReadVersion>,
+    ) -> Reader {
+        let GetReadVersion { probes, confirming, priority, .. } = request;
+        let waiting =
+            [&self.readers, &self.confirming_readers].map(|it| it.read(|it| it.waiting.len()));
+        let waiting = self.admission_queues.readers() + waiting.iter().sum::<usize>();
         let is_kept = waiting < WAITING_WITH_PROBES_MAX && probes.are_permitted();
         let probes = if is_kept { probes } else { Probes::default() };
         self.host.metrics.early_reads.add(probes.ranges.iter().count());
-        Reader { reply, probes, arrival: self.host.runtime.now() }
+        let arrival = self.host.runtime.now();
+        let load_percent = self.host.directives.read(|directives| directives.load_percent);
+        let is_invited = self.invitations.borrow_mut().on_request(arrival, load_percent)
+            && priority == Priority::Normal
+            // Only its own confirmations show a proxy that its network is full.
+            && self.network_load() == 0.0
+            && self.sequencer.address() == self.host.address();
+        Reader { reply, probes, arrival, is_confirming: confirming == Some(self.id()), is_invited }
     }
 
     pub(super) fn admit_reader(&self, reader: Reader) {
-        self.readers.update(|readers| readers.waiting.push(reader));
+        self.line(!reader.is_confirming).update(|readers| readers.waiting.push(reader));
     }
 
-    /// Asks now, for all who wait. The future answers them.
-    pub(super) fn serve_readers(self: &Rc<Self>) -> impl Future<Output = ()> + use<> {
-        let mut round = self.readers.update(|readers| {
+    /// The readers whose versions this proxy confirms, or the others.
+    fn line(&self, is_confirmed: bool) -> &Signal<Readers> {
+        if is_confirmed { &self.readers } else { &self.confirming_readers }
+    }
+
+    pub(super) async fn serve_confirming_readers(self: &Rc<Self>) -> Infallible {
+        loop {
+            self.confirming_readers.wait_until(Readers::can_begin_round).await;
+            self.tasks.spawn(self.serve_readers(None));
+        }
+    }
+
+    /// Asks now, for all who wait for the word of a `team` of logs, or all who do not. The future answers
+    /// them.
+    pub(super) fn serve_readers(
+        self: &Rc<Self>,
+        team: Option<usize>,
+    ) -> impl Future<Output = ()> + use<> {
+        let is_confirmed = team.is_some();
+        let mut round = self.line(is_confirmed).update(|readers| {
             readers.rounds_in_flight += 1;
             std::mem::take(&mut readers.waiting)
         });
         let (this, generation) = (self.clone(), self.id());
         let (acknowledged, began) = (self.watermark.get(), self.host.runtime.now());
         let watermark = self.sequencer.call(&GetWatermark { generation });
-        let team = self.team_in_turn();
-        let confirmations =
-            self.log_teams[team].iter().map(|log| log.call(&ConfirmUnsealed { generation }));
-        let confirmations = confirmations.collect();
+        let confirmations = team.map(|team| {
+            let logs = self.log_teams[team].iter();
+            (team, logs.map(|log| log.call(&ConfirmUnsealed { generation })).collect())
+        });
         let proving = self.prove(&mut round);
         async move {
             let metrics = &this.host.metrics;
             let watermark =
                 this.expect(&this.sequencer, "sequencer", SEQUENCER_TIMEOUTS, watermark);
-            let confirmed = try_join(watermark, this.await_confirmations(team, confirmations));
+            let confirmed = try_join(watermark, async {
+                let Some((team, replies)) = confirmations else { return Ok(()) };
+                Box::pin(this.await_confirmations(team, replies)).await
+            });
             let confirmed = this.host.timed(&metrics.stages.read_version, confirmed);
             let version = match this.unless_failed(confirmed).await {
                 Ok((watermark, ())) => {
@@ -95,9 +135,12 @@ impl Proxy {
                 }
                 Err(Failed) => Err(Refusal::Unavailable),
             };
-            this.last_confirmation.set(this.host.runtime.now() - began);
+            let time = this.host.runtime.now() - began;
+            if is_confirmed {
+                this.last_confirmation.set(time);
+            }
             metrics.read_versions.add(round.len());
-            let wait = this.last_confirmation.get().clamp(PROOF_WAIT.0, PROOF_WAIT.1);
+            let wait = time.clamp(PROOF_WAIT.0, PROOF_WAIT.1);
             let mut proofs = vec![Proof::default(); round.len()];
             for (place, proof) in this.host.runtime.timeout(wait, proving).await.unwrap_or_default()
             {
@@ -105,9 +148,11 @@ impl Proxy {
             }
             for (reader, proof) in round.into_iter().zip(proofs) {
                 metrics.early_reads_proven.add(proof.unwritten.count_ones() as usize);
-                reader.reply.send(&version.clone().map(|version| Granted { version, proof }));
+                let granted =
+                    |version| Granted { version, proof, is_confirmed, invites: reader.is_invited };
+                reader.reply.send(&version.clone().map(granted));
             }
-            this.readers.update(|readers| readers.rounds_in_flight -= 1);
+            this.line(is_confirmed).update(|readers| readers.rounds_in_flight -= 1);
         }
     }
 

@@ -1,0 +1,24 @@
+# A read version in one round trip
+
+**As it stands:** a client that has had a read version in the last 100 ms asks three logs whether the generation is unsealed, while it asks the proxy.
+The proxy then answers without a round. It invites clients to that only while it shares the sequencer's node, and the cluster has CPU to spare.
+
+**The problem.** At 15,000 saves a second, 4.1 ms of a save's 9.0 went to its read version: the client's round, a trip to the proxy, the proxy's round, and a trip to the logs.
+Even at 2,000 a second a save took 7.6 ms, so no cheaper round could have reached 6.5.
+
+**Why it is safe.** The rule is as before: a generation's watermark, and the word of three logs of one team, both from after the transaction asked. The proxy already asked for both at once, and the model check lets them come in any order.
+Only who collects them changes. The proxy leaves out its own confirmation only if the request names its very generation, and says so in the answer.
+The mutant `read-client-unconfirmed` has the client use such an answer without the logs' word.
+
+**The gain, alone.** 16 nodes at 1 ms, in memory, on top of ee025381. One cluster had the invitations switched between steps of 4 s, one step each.
+
+| saves a second | who asks the logs | version, ms | save p50 | sync p50 | server cores | client cores |
+|---|---|---|---|---|---|---|
+| 2,000 | the proxy | 3.45 | 7.65 | 4.47 | 3.93 | 2.12 |
+| | the client | 1.81 | 5.41 | 2.76 | 3.92 | 2.30 |
+| 15,000 | the proxy | 4.09 | 9.01 | 5.15 | 6.22 | 5.31 |
+| | the client | 2.27 | 7.33 | 3.45 | 6.84 | 5.62 |
+
+It costs six messages for each of a client's rounds, where the proxy's four requests ride with its payloads. So invitations end under load, and with many clients.
+
+**Not built.** With the sequencer as a fifth member of the quorum, two logs would do. But a recovery would then have to seal three of the five.
