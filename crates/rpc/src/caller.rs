@@ -94,8 +94,7 @@ impl Rpc {
     }
 
     fn with(runtime: Runtime, cluster: ClusterId, loopback: Option<Loopback>) -> Self {
-        let (cluster_identity, protocols) =
-            (ClusterIdentity::new(cluster).into(), runtime.protocols());
+        let (cluster_identity, protocols) = (ClusterIdentity::new(cluster), runtime.protocols());
         let dialer = Dialer { runtime, cluster_identity, protocols, loopback };
         Self { dialer: Arc::new(dialer), peers: Arc::default() }
     }
