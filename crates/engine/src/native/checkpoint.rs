@@ -58,6 +58,11 @@ impl Checkpoint {
         }
     }
 
+    /// The first record of the journal that some partition needs.
+    pub fn first_needed(&self) -> Sequence {
+        self.partitions.iter().map(|it| it.replay_from).min().expect("there is one")
+    }
+
     pub fn read(folder: &dyn Folder, condition: Condition) -> Result<Option<Self>> {
         let first = Self::read_file(folder, NAME);
         if condition != Condition::Sound

@@ -3,18 +3,24 @@
 //! Value files have no keys, so a *lap* picks several victims and finds their live records by walking the index
 //! once. That leaves neighbouring rows side by side in the new file. A step reads, appends and syncs without the
 //! writer's lock, and takes it only to repoint the rows that have not changed meanwhile.
+//!
+//! A lap frees its victims only at its end. But each step counts as freeing its share, and the next waits until
+//! writes have made as much new garbage. So the disk gets an even load, and not a lap's worth at once.
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
+use std::sync::mpsc::Receiver;
 
-use parking_lot::Mutex;
-
+use super::change::Change;
 use super::flush::Merge;
 use super::index::Index;
-use super::leaf::{self, Entry};
+use super::leaf::{self, Cursor, Entry};
 use super::records::{Miss, Reach};
-use super::writer::{Change, Stream, Writer};
-use crate::values::{Appender, FileNumber, Pointer, Reads};
+use super::store::{Claim, Meanwhile, Store};
+use super::streams::{Stream, Synced};
+use super::upkeep::Upkeep;
+use super::writer::{Record, Writer};
+use crate::values::{FileNumber, Pointer, Reads};
 use crate::{Direction, KEY_END, Limit, Result, Rows};
 
 /// A lap begins once there is this much garbage for each live byte. More would save copying, but with the journal
@@ -25,8 +31,17 @@ const GARBAGE_SHARE_MAX_WHEN_SHORT: f64 = 0.05;
 /// A lap copies at most one in so many of the live bytes.
 const LAP_DIVISOR: u64 = 24;
 
-#[derive(Default)]
 pub struct Collector {
+    claim: Claim,
+    lap: Lap,
+}
+
+#[derive(Default)]
+struct Lap {
+    /// What its victims have for each live byte.
+    garbage_share: f64,
+    /// Whether the last step was put off. The next is not, so that a lap ends without writes too.
+    has_rested: bool,
     victims: BTreeSet<FileNumber>,
     /// No row or run before this key is in a victim.
     position: Vec<u8>,
@@ -44,32 +59,40 @@ struct Found {
 }
 
 impl Collector {
-    /// Says whether there was anything to do.
-    pub fn step(&mut self, index: &Index, writer: &Mutex<Writer>) -> Result<bool> {
-        let Some(step_bytes) = self.prepare(&mut writer.lock())? else { return Ok(false) };
+    pub fn new(claim: Claim) -> Self {
+        Self { claim, lap: Lap::default() }
+    }
+
+    /// Says whether a step was due.
+    pub fn step(&mut self, store: &Store, meanwhile: Meanwhile) -> Result<bool> {
+        let Some(step_bytes) = self.prepare(store)? else { return Ok(false) };
+        let (index, changes) = (&store.index, store.writer.lock().watch());
         let mut found = super::records::retry(|| self.search(index, step_bytes))?;
+        let mut moved_bytes = found.reads.bytes() as u64;
         if !found.pointers.is_empty() {
-            index.records.read(&found.reads, |slot, value| {
+            index.records.read(&std::mem::take(&mut found.reads), |slot, value| {
                 found.rows.value_mut(slot).copy_from_slice(value)
             })?;
-            let mut appender = writer.lock().lend_appender()?;
-            let moved = found.rows.iter().map(|(key, value)| appender.append(key, value));
-            let moved = moved
-                .collect::<std::io::Result<Vec<_>>>()
-                .and_then(|it| appender.sync().map(|_| it));
-            let mut writer = writer.lock();
-            writer.lent_file = None;
-            writer.repoint(&found, &moved?, appender)?;
+            let (moved, synced) = store.append(Stream::MovedValues, 0, |appends| {
+                let appender = appends.appender()?;
+                found.rows.iter().map(|(key, value)| Ok(appender.append(key, value)?)).collect()
+            })?;
+            meanwhile();
+            repoint(store, &found, moved, synced, changes)?;
         }
-        let mut writer = writer.lock();
-        let mut places = Vec::from_iter(found.partitions.iter().map(|start| index.place_of(start)));
-        places.dedup();
-        if !places.is_empty() {
-            writer.flush(&places, Merge::Whole, usize::MAX)?;
+        if !found.partitions.is_empty() {
+            let mut upkeep = Upkeep::begin(store, meanwhile);
+            let mut places = Vec::from_iter(found.partitions.iter().map(|it| index.place_of(it)));
+            places.dedup();
+            moved_bytes += places.iter().map(|it| upkeep.partition(*it).run_bytes()).sum::<u64>();
+            upkeep.flush(&places, Merge::Whole, usize::MAX)?;
         }
-        self.position = found.end;
-        if self.position == KEY_END {
-            for number in std::mem::take(&mut self.victims) {
+        let mut writer = store.writer.lock();
+        writer.collected_bytes += (moved_bytes as f64 * self.lap.garbage_share) as u64;
+        self.lap.position = found.end;
+        if self.lap.position == KEY_END {
+            writer.collected_bytes = 0;
+            for number in std::mem::take(&mut self.lap).victims {
                 let Some(file) = writer.files.remove(&number) else { continue };
                 assert!(!file.has_runs || file.live_bytes == 0, "the lap has missed a run");
                 writer.dead_files.insert(number, file.bytes);
@@ -78,40 +101,54 @@ impl Collector {
         Ok(true)
     }
 
-    /// Begins a lap if one is due, and says how much its next step may move.
-    fn prepare(&mut self, writer: &mut Writer) -> Result<Option<usize>> {
-        let may_collect = writer.failure.is_none() && writer.is_sound();
-        if may_collect && let Some(step_bytes) = self.step_within_room(writer)? {
-            return Ok(Some(step_bytes));
+    /// Begins a lap if one is due, and says how much its next step may move, if that is due.
+    fn prepare(&mut self, store: &Store) -> Result<Option<usize>> {
+        let may_collect = store.writer.lock().failure.is_none() && store.is_sound();
+        if may_collect && let Some(step_bytes) = self.step_within_room(store)? {
+            let (free_bytes, writer) = (store.folder.free_bytes()?, store.writer.lock());
+            let may_rest = writer.debt_bytes() == 0 && !writer.is_short_of_room(free_bytes);
+            self.lap.has_rested = may_rest && !self.lap.has_rested;
+            return Ok((!self.lap.has_rested).then_some(step_bytes));
         }
         // A lap is given up if its victims have died by themselves, or others have taken its room.
-        (writer.setting.claim)(0, 0)?;
-        *self = Self::default();
+        (self.claim)(0, 0)?;
+        self.lap = Lap::default();
         if may_collect {
-            self.victims = writer.choose_victims(writer.setting.folder.free_bytes()?);
-            writer.appenders.retain(|_, appender| !self.victims.contains(&appender.number));
+            let (free_bytes, mut writer) = (store.folder.free_bytes()?, store.writer.lock());
+            writer.collected_bytes = 0;
+            let victims = writer.choose_victims(free_bytes);
+            writer.streams.open.retain(|_, appender| !victims.contains(&appender.number));
+            let files = || victims.iter().map(|number| writer.files[number]);
+            let garbage_share = files().map(|it| it.bytes - it.live_bytes).sum::<u64>() as f64
+                / files().map(|it| it.live_bytes).sum::<u64>().max(1) as f64;
+            self.lap = Lap { garbage_share, victims, ..Lap::default() };
         }
-        self.step_within_room(writer)
+        self.step_within_room(store)
     }
 
-    fn step_within_room(&self, writer: &mut Writer) -> Result<Option<usize>> {
+    fn step_within_room(&mut self, store: &Store) -> Result<Option<usize>> {
+        if self.lap.victims.is_empty() {
+            return Ok(None);
+        }
+        let (free_bytes, writer) = (store.folder.free_bytes()?, store.writer.lock());
         let live_in = |number| writer.files.get(number).map_or(0, |file| file.live_bytes);
-        let (to_move, budget) = (self.victims.iter().map(live_in).sum::<u64>(), writer.budget());
+        let to_move = self.lap.victims.iter().map(live_in).sum::<u64>();
         if to_move == 0 {
             return Ok(None);
         }
-        let free_bytes = writer.setting.folder.free_bytes()?;
-        if !writer.is_short_of_room(free_bytes) {
-            return Ok((to_move < free_bytes / 4 * 3).then_some(budget.step_bytes()));
-        }
         let step_bytes = writer.collector_step_bytes(free_bytes);
-        Ok((writer.setting.claim)(to_move, step_bytes as u64)?.then_some(step_bytes))
+        if !writer.is_short_of_room(free_bytes) {
+            return Ok((to_move < free_bytes / 4 * 3).then_some(step_bytes));
+        }
+        drop(writer);
+        Ok((self.claim)(to_move, step_bytes as u64)?.then_some(step_bytes))
     }
 
     fn search(&self, index: &Index, step_bytes: usize) -> std::result::Result<Found, Miss> {
-        let mut found = Found { end: self.position.clone(), ..Found::default() };
+        let mut found = Found { end: self.lap.position.clone(), ..Found::default() };
         let limit = Limit { rows: usize::MAX, bytes: step_bytes };
-        let in_victim = |entry: Entry| entry.pointer().filter(|it| self.victims.contains(&it.file));
+        let in_victim =
+            |entry: Entry| entry.pointer().filter(|it| self.lap.victims.contains(&it.file));
         let (mut rewritten_bytes, mut searched_bytes) = (0, 0);
         while found.end != KEY_END
             && !found.rows.is_limited()
@@ -120,7 +157,7 @@ impl Collector {
             let partition = index.partition_of(&found.end);
             let start = std::mem::replace(&mut found.end, partition.range.end.clone());
             searched_bytes += partition.run_bytes() as usize;
-            if partition.runs.iter().any(|run| self.victims.contains(&run.directory.file)) {
+            if partition.runs.iter().any(|run| self.lap.victims.contains(&run.directory.file)) {
                 found.partitions.push(partition.range.start.clone());
                 rewritten_bytes += partition.run_bytes() as usize;
             }
@@ -153,7 +190,8 @@ impl Collector {
 impl Writer {
     /// The garbage beyond what is tolerated.
     pub fn debt_bytes(&self) -> u64 {
-        self.garbage_beyond(GARBAGE_SHARE_MAX, self.budget().file_bytes(0))
+        self.garbage_beyond(GARBAGE_SHARE_MAX, self.budget.file_bytes(0))
+            .saturating_sub(self.collected_bytes)
     }
 
     fn garbage_beyond(&self, share: f64, bytes_min: u64) -> u64 {
@@ -165,18 +203,17 @@ impl Writer {
     /// On a full disk, steps are small beside its reserve.
     fn collector_step_bytes(&self, free_bytes: u64) -> usize {
         let (usual, small) =
-            (self.budget().step_bytes(), self.budget().disk_reserve_bytes as usize / 64);
+            (self.budget.step_bytes(), self.budget.disk_reserve_bytes as usize / 64);
         if self.is_short_of_room(free_bytes) { small.clamp(1, usual) } else { usual }
     }
 
     fn choose_victims(&self, free_bytes: u64) -> BTreeSet<FileNumber> {
         let debt_bytes = match self.is_short_of_room(free_bytes) {
             true => {
-                self.garbage_beyond(GARBAGE_SHARE_MAX_WHEN_SHORT, self.budget().file_bytes(0) / 16)
+                self.garbage_beyond(GARBAGE_SHARE_MAX_WHEN_SHORT, self.budget.file_bytes(0) / 16)
             }
             false => self.debt_bytes(),
         };
-        let is_open = |number| self.appenders.values().any(|it| it.number == number);
         // Each step pads what it has copied. A victim must have more garbage than that, or laps would never end.
         let padding = |number, live_bytes: u64| {
             let sector = self.index.records.files.get(number).map_or(0, |it| it.file.alignment());
@@ -185,7 +222,8 @@ impl Writer {
         };
         let mut files = Vec::from_iter(self.files.iter().filter(|&(&number, file)| {
             debt_bytes > 0
-                && (file.live_bytes > 0 || is_open(number))
+                && !self.streams.is_lent(number)
+                && (file.live_bytes > 0 || self.streams.is_growing(number))
                 && file.bytes - file.live_bytes
                     > (file.bytes / 24).max(padding(number, file.live_bytes))
         }));
@@ -197,7 +235,7 @@ impl Writer {
             let room = match victims.is_empty() {
                 true => free_bytes / 4 * 3,
                 false => {
-                    lap_bytes.min(free_bytes.saturating_sub(self.budget().disk_reserve_bytes) / 4)
+                    lap_bytes.min(free_bytes.saturating_sub(self.budget.disk_reserve_bytes) / 4)
                 }
             };
             if moved_bytes + file.live_bytes <= room {
@@ -209,24 +247,34 @@ impl Writer {
         }
         victims
     }
+}
 
-    fn lend_appender(&mut self) -> Result<Appender> {
-        self.take_appender(Stream::MovedValues)
-            .inspect(|appender| self.lent_file = Some(appender.number))
-    }
-
-    fn repoint(&mut self, found: &Found, moved: &[Pointer], appender: Appender) -> Result<()> {
-        self.failure.clone().map_or(Ok(()), Err)?;
-        let (file, mut rows) = (self.return_appender(Stream::MovedValues, appender), Vec::new());
-        let records = &self.index.records;
-        for ((key, _), (&old, &new)) in found.rows.iter().zip(found.pointers.iter().zip(moved)) {
-            if self.index.partition_of(key).get(key, records, Reach::Disk, |it| it.pointer())?
-                == Some(old)
-            {
-                records.files.cache().relocate(old, new);
-                rows.push((key, Entry::Pointer(new)));
-            }
+/// Points the rows to their `moved` values, except those that have changed since they were found.
+fn repoint(
+    store: &Store,
+    found: &Found,
+    moved: Vec<Pointer>,
+    synced: Synced,
+    changes: Receiver<Record>,
+) -> Result<()> {
+    let keys = found.rows.iter().map(|(key, _)| key);
+    let (mut moves, mut buffer) =
+        (Vec::from_iter(keys.zip(found.pointers.iter().zip(moved))), vec![]);
+    store.with_journal(|journal| {
+        for (_, record) in changes.try_iter() {
+            let (change, rows) = Change::decode(&record);
+            let mut written = Cursor::new(rows, &[], &mut buffer);
+            moves.retain(|&(key, _)| {
+                while written.row().is_some_and(|row| row.0 < key) {
+                    written.advance();
+                }
+                written.row().is_none_or(|row| row.0 != key) && !change.clears_key(key)
+            });
         }
-        self.commit(&Change { file: Some(file), ..Change::default() }, &rows)
-    }
+        let rows = Vec::from_iter(moves.into_iter().map(|(key, (&old, new))| {
+            store.index.records.files.cache().relocate(old, new);
+            (key, Entry::Pointer(new))
+        }));
+        store.commit(journal, &Change { file: synced.file(), ..Change::default() }, &rows, synced)
+    })
 }

@@ -6,9 +6,11 @@
 use std::io;
 use std::path::Path;
 
+use super::budget::Budget;
 use super::checkpoint::{self, Checkpoint};
 use super::leaf::{self, Decoded, Entry};
-use super::store::Setting;
+use super::store::{Setting, Store};
+use super::upkeep::Upkeep;
 use super::usage::FileUsage;
 use super::writer::Writer;
 use crate::files::{Access, Folder};
@@ -26,18 +28,20 @@ pub fn convert(path: &Path, setting: Setting) -> Result<()> {
     // The old index is compressed, so the new one is seldom smaller.
     let tables = setting.folder.list()?.into_iter().filter(|name| name.ends_with(".sst"));
     let lengths = tables.map(|name| setting.folder.open(&name, Access::Read)?.len());
-    check_room(&setting, lengths.sum::<io::Result<u64>>()?)?;
+    check_room(&*setting.folder, setting.budget, lengths.sum::<io::Result<u64>>()?)?;
     let old = Export::open(path, setting.budget.memory_bytes / 8)?;
     let mut writer =
-        Writer::at(Checkpoint { metadata: old.metadata()?, ..Checkpoint::blank() }, setting)?;
+        Writer::at(Checkpoint { metadata: old.metadata()?, ..Checkpoint::blank() }, &setting)?;
     let lengths = writer.index.records.files.list()?.into_iter();
     writer.files.extend(
         lengths.map(|(number, bytes)| (number, FileUsage { bytes, ..FileUsage::default() })),
     );
     let first_new = writer.next_file;
+    let store = Store::new(writer, setting);
+    let mut writer = Upkeep::begin(&store, &|| {});
     let outcome = copy(&old, &mut writer);
     // Half an index is of no use, and others share the disk.
-    if outcome == Err(EngineError::DiskFull) && is_due(&*writer.setting.folder)? {
+    if outcome == Err(EngineError::DiskFull) && is_due(&*store.folder)? {
         for (&number, _) in writer.files.range(first_new..) {
             writer.index.records.files.remove(number)?;
         }
@@ -45,18 +49,19 @@ pub fn convert(path: &Path, setting: Setting) -> Result<()> {
     outcome
 }
 
-fn check_room(setting: &Setting, bytes: u64) -> Result<()> {
-    let has_room = setting.folder.free_bytes()? >= bytes + setting.budget.disk_reserve_bytes;
+fn check_room(folder: &dyn Folder, budget: Budget, bytes: u64) -> Result<()> {
+    let has_room = folder.free_bytes()? >= bytes + budget.disk_reserve_bytes;
     if has_room { Ok(()) } else { Err(EngineError::DiskFull) }
 }
 
-fn copy(old: &Export, writer: &mut Writer) -> Result<()> {
-    let step_bytes = writer.budget().step_bytes();
+fn copy(old: &Export, writer: &mut Upkeep) -> Result<()> {
+    let step_bytes = writer.budget.step_bytes();
     let (mut rows, mut previous, mut decoded) = (Vec::new(), Vec::new(), Decoded::default());
     let mut add = |rows: &[u8]| {
-        check_room(&writer.setting, rows.len() as u64)?;
+        check_room(&*writer.store.folder, writer.budget, rows.len() as u64)?;
         writer.apply(0, &[], &Vec::from_iter(decoded.rows(rows, &[]..KEY_END)), |_| true);
-        while writer.flush_before(1)? || writer.shrink_layers()? {}
+        let limit = writer.memory_limit();
+        while writer.flush_before(1)? || writer.shrink_layers(limit)? {}
         Result::Ok(())
     };
     old.visit(|key, value| {

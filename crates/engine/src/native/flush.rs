@@ -1,18 +1,22 @@
 //! Moving partitions between memory and the disk: flushing, splitting, paging out and loading.
+//!
+//! A flush or a load works on a partition as it was when the writer's lock was let go. The result is then given
+//! the changes that came meanwhile, before it takes that partition's place.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
+use std::sync::mpsc::Receiver;
 
+use super::change::{Change, Prepared, Unflushed, rows_in};
 use super::layer::Layer;
 use super::leaf::{self, Decoded, Tombstones};
 use super::partition::Partition;
-use super::records::Records;
 use super::run::Run;
+use super::store::Store;
+use super::streams::{Appends, Stream};
+use super::upkeep::Upkeep;
 use super::usage::Tally;
-use super::writer::{Stream, Unflushed, Writer};
-use crate::Result;
-use crate::files::File;
-use crate::values::Appender;
+use super::writer::{Record, Writer};
+use crate::{KEY_END, Result};
 
 /// The most runs that a read has to look at.
 const RUNS_MAX: usize = 6;
@@ -23,152 +27,103 @@ const LEAF_BYTES_MIN: usize = 700;
 pub enum Merge {
     AsNeeded,
     Whole,
+    /// For a resident partition, which a write may change again before it could be paged out by itself.
+    AndPageOut,
 }
 
-/// What takes a partition's place, once its new runs are synced.
-struct Flushed {
+/// What is to take a partition's place.
+struct Successor {
     place: usize,
-    partitions: Vec<Arc<Partition>>,
+    parts: Vec<(Partition, Unflushed)>,
+    /// The change of the live bytes, from what the runs of the old partition point to.
     tally: Tally,
 }
 
-/// The sync of a flush. Only a checkpoint needs it, so it usually happens without the writer's lock.
-pub struct RunSync {
-    file: Arc<dyn File>,
-    outcome: OnceLock<Result<()>>,
-}
-
-impl RunSync {
-    /// Syncs, or waits for the thread that does.
-    pub fn finish(&self, records: &Records) -> Result<()> {
-        let fail = |error: std::io::Error| records.failed_sync.get_or_init(|| error.into()).clone();
-        self.outcome.get_or_init(|| self.file.sync().map_err(fail)).clone()
-    }
-
-    pub fn has_succeeded(&self) -> bool {
-        self.outcome.get() == Some(&Ok(()))
-    }
-}
-
-impl Writer {
-    pub fn sync_runs(&mut self) -> Result<()> {
-        let synced = self.run_syncs.iter().try_for_each(|it| it.finish(&self.index.records));
-        synced.map_err(|error| self.failure.insert(error).clone())?;
-        self.run_syncs.clear();
-        Ok(())
-    }
-
+impl Upkeep<'_> {
     /// Flushes the first of the partitions at `places`, as many as make up `bytes_max`. Places change.
     pub fn flush(&mut self, places: &[usize], merge: Merge, bytes_max: usize) -> Result<()> {
-        let (mut appender, mut flushed, mut bytes) = (None, Vec::new(), 0);
-        for &place in places {
-            flushed.push(self.write_runs(place, merge, &mut appender, &mut bytes)?);
-            if bytes >= bytes_max {
-                break;
+        let mut layer_bytes = 0;
+        let sources = Vec::from_iter(places.iter().map_while(|&place| {
+            let old = Some(self.partition(place)).filter(|_| layer_bytes <= bytes_max)?;
+            layer_bytes += old.layer.bytes();
+            Some((place, old, self.unflushed[place].tally.clone()))
+        }));
+        let mut flush = Flush {
+            store: self.store,
+            merge,
+            partition_bytes: self.budget.partition_bytes(),
+            keeps_cached: self.memory.paged_out > 0,
+            work_bytes: 0,
+        };
+        let write = |appends: &mut Appends| {
+            let mut successors = Vec::new();
+            for (place, old, mut tally) in sources {
+                let parts = flush.write_runs(&old, &mut tally, appends)?;
+                let parts = parts.into_iter().map(|it| (it, Unflushed::default())).collect();
+                successors.push(Successor { place, parts, tally });
+                if flush.work_bytes >= bytes_max {
+                    break;
+                }
             }
-        }
-        if let Some(mut appender) = appender {
-            let sync = RunSync { file: appender.write_out()?, outcome: OnceLock::new() };
-            self.run_syncs.push(sync.into());
-            self.return_appender(Stream::Runs, appender);
-        }
-        flushed.sort_by_key(|it| it.place);
-        for Flushed { place, partitions, tally } in flushed.into_iter().rev() {
-            tally.apply(&mut self.files, 1);
-            let fresh = Vec::from_iter(partitions.iter().map(|_| Unflushed::default()));
-            self.replace(place..place + 1, partitions, |all| {
-                drop(all.splice(place..=place, fresh))
-            });
-        }
+            Ok(successors)
+        };
+        let changes = self.watch();
+        let (successors, synced) = self.unlocked(|store| store.append(Stream::Runs, 0, write))?;
+        self.take_back(synced);
+        self.succeed(successors, changes);
         if !self.is_replaying {
             self.join_empty_partitions();
         }
         Ok(())
     }
 
+    pub fn load(&mut self, place: usize) -> Result<()> {
+        let (old, mut own) = (self.partition(place), self.unflushed[place].clone());
+        let changes = self.watch();
+        let layer = self.unlocked(|store| {
+            old.merge(0, &store.index.records, &mut |entry| own.tally.count(entry, -1))
+        })?;
+        let (new, tally) =
+            (Partition { layer, is_resident: true, ..(*old).clone() }, own.tally.clone());
+        self.succeed(vec![Successor { place, parts: vec![(new, own)], tally }], changes);
+        Ok(())
+    }
+}
+
+impl Writer {
     /// Frees the layer of a resident partition that has been flushed.
     pub fn page_out(&mut self, place: usize) {
         let (old, unflushed) = (self.partition(place), &self.unflushed[place]);
         assert!(unflushed.since.is_none(), "the runs lack some changes");
         unflushed.tally.apply(&mut self.files, -1);
-        self.replace(
-            place..place + 1,
-            vec![Partition::new(old.range.clone(), old.runs.clone()).into()],
-            |all| all[place] = Unflushed::default(),
-        );
+        let new = Partition::new(old.range.clone(), old.runs.clone());
+        self.replace(place..place + 1, vec![(new, Unflushed::default())]);
     }
 
-    pub fn load(&mut self, place: usize) -> Result<()> {
-        let (old, mut tally) = (self.partition(place), Tally::default());
-        let layer = old.merge(0, &self.index.records, &mut |entry| tally.count(entry, -1))?;
-        tally.apply(&mut self.files, 1);
-        self.replace(
-            place..place + 1,
-            vec![Partition { layer, is_resident: true, ..(*old).clone() }.into()],
-            |all| all[place].tally.absorb(&tally),
-        );
-        Ok(())
-    }
-
-    /// Adds the bytes that it has read or written to `work_bytes`.
-    fn write_runs(
-        &mut self,
-        place: usize,
-        merge: Merge,
-        appender: &mut Option<Appender>,
-        work_bytes: &mut usize,
-    ) -> Result<Flushed> {
-        let (old, mut tally) = (self.partition(place), Tally::default());
-        let (kept, cleared_rows) = if old.is_resident || merge == Merge::Whole {
-            (0, 0)
-        } else if self.is_sound() {
-            let cleared_rows = old.cleared_rows(&self.index.records)?;
-            (runs_to_keep(&old, cleared_rows), cleared_rows)
-        } else {
-            (old.runs.len(), 0)
-        };
-        let layer = match old.is_resident {
-            true => old.layer.clone(),
-            false => old.merge(kept, &self.index.records, &mut |entry| tally.count(entry, -1))?,
-        };
-        let merged = &old.runs[kept..];
-        merged.iter().for_each(|run| tally.add(run.directory.file, -(run.bytes as i64)));
-        *work_bytes += layer.bytes().max(merged.iter().map(|run| run.bytes as usize).sum());
-        let (mut parts, tombstones) = match kept {
-            0 => (
-                split(&old, packed(&old, layer), self.budget().partition_bytes()),
-                Tombstones::Drop,
-            ),
-            _ => (
-                vec![Partition {
-                    layer,
-                    ..Partition::new(old.range.clone(), old.runs[..kept].into())
-                }],
-                Tombstones::Keep,
-            ),
-        };
-        let heat = old.heat.load(Relaxed) / parts.len() as u64;
-        for part in parts.iter_mut().filter(|part| part.layer.bytes() > 0) {
-            let appender = match appender {
-                Some(appender) => appender,
-                None => appender.insert(self.take_appender(Stream::Runs)?),
-            };
-            if self.memory.paged_out > 0 {
-                appender.keep_cached();
-            }
-            let mut run = Run::write(&part.layer, tombstones, appender)?;
-            if kept > 0 {
-                let before = merged.iter().map(|run| run.deleted_rows).sum();
-                run.deleted_rows = run.deleted_rows.max(before) + cleared_rows;
-            }
-            tally.add(run.directory.file, run.bytes as i64);
-            part.runs.push(run);
-            part.heat.store(heat, Relaxed);
-            if !old.is_resident {
-                (part.layer, part.is_resident) = (Layer::new(part.range()), false);
+    fn succeed(&mut self, mut successors: Vec<Successor>, changes: Receiver<Record>) {
+        let (cache, mut decoded) = (self.index.records.files.cache(), Decoded::default());
+        for (sequence, record) in changes.try_iter() {
+            let (change, rows) = Change::decode(&record);
+            let rows = Vec::from_iter(decoded.rows(rows, &[]..KEY_END));
+            for Successor { parts, tally, .. } in &mut successors {
+                for (part, unflushed) in parts {
+                    let rows = rows_in(&rows, part.range());
+                    let clears = change.clears.iter().map(|&(start, end)| Some(start..end));
+                    for clear in [None].into_iter().chain(clears) {
+                        if let Some(mut prepared) = Prepared::new(part, rows, clear, cache) {
+                            prepared.install(sequence, part, unflushed);
+                            tally.absorb(&prepared.tally, 1);
+                        }
+                    }
+                }
             }
         }
-        Ok(Flushed { place, partitions: parts.into_iter().map(Arc::new).collect(), tally })
+        successors.sort_by_key(|it| it.place);
+        for Successor { place, parts, mut tally } in successors.into_iter().rev() {
+            tally.absorb(&self.unflushed[place].tally, -1);
+            tally.apply(&mut self.files, 1);
+            self.replace(place..place + 1, parts);
+        }
     }
 
     /// Gives the range of each empty partition to the one before. If that replays older changes of the range, they
@@ -181,25 +136,75 @@ impl Writer {
                 let mut joined = (*self.partition(place - 1)).clone();
                 joined.range.end = self.partition(place).range.end.clone();
                 joined.layer = joined.layer.for_range(joined.range());
-                self.replace(place - 1..place + 1, vec![joined.into()], |all| {
-                    drop(all.remove(place))
-                });
+                let unflushed = self.unflushed[place - 1].clone();
+                self.replace(place - 1..place + 1, vec![(joined, unflushed)]);
             }
         }
     }
+}
 
-    /// `adjust` makes the writer's list of [`Unflushed`] match.
-    pub fn replace(
+/// The part of a flush that runs without the writer's lock.
+struct Flush<'a> {
+    store: &'a Store,
+    merge: Merge,
+    partition_bytes: usize,
+    keeps_cached: bool,
+    /// How much it has read or written.
+    work_bytes: usize,
+}
+
+impl Flush<'_> {
+    fn write_runs(
         &mut self,
-        places: std::ops::Range<usize>,
-        new: Vec<Arc<Partition>>,
-        adjust: impl FnOnce(&mut Vec<Unflushed>),
-    ) {
-        self.change(places.clone(), |writer| {
-            adjust(&mut writer.unflushed);
-            let _freed_without_the_lock =
-                Vec::from_iter(writer.index.partitions.write().splice(places, new));
-        });
+        old: &Partition,
+        tally: &mut Tally,
+        appends: &mut Appends,
+    ) -> Result<Vec<Partition>> {
+        let records = &self.store.index.records;
+        let (kept, cleared_rows) = if old.is_resident || self.merge == Merge::Whole {
+            (0, 0)
+        } else if self.store.is_sound() {
+            let cleared_rows = old.cleared_rows(records)?;
+            (runs_to_keep(old, cleared_rows), cleared_rows)
+        } else {
+            (old.runs.len(), 0)
+        };
+        let layer = match old.is_resident {
+            true => old.layer.clone(),
+            false => old.merge(kept, records, &mut |entry| tally.count(entry, -1))?,
+        };
+        let merged = &old.runs[kept..];
+        merged.iter().for_each(|run| tally.add(run.directory.file, -(run.bytes as i64)));
+        self.work_bytes += layer.bytes().max(merged.iter().map(|run| run.bytes as usize).sum());
+        let (mut parts, tombstones) = match kept {
+            0 => (split(old, packed(old, layer), self.partition_bytes), Tombstones::Drop),
+            _ => (
+                vec![Partition {
+                    layer,
+                    ..Partition::new(old.range.clone(), old.runs[..kept].into())
+                }],
+                Tombstones::Keep,
+            ),
+        };
+        let heat = old.heat.load(Relaxed) / parts.len() as u64;
+        for part in parts.iter_mut().filter(|part| part.layer.bytes() > 0) {
+            let appender = appends.appender()?;
+            if self.keeps_cached {
+                appender.keep_cached();
+            }
+            let mut run = Run::write(&part.layer, tombstones, appender)?;
+            if kept > 0 {
+                let before = merged.iter().map(|run| run.deleted_rows).sum();
+                run.deleted_rows = run.deleted_rows.max(before) + cleared_rows;
+            }
+            tally.add(run.directory.file, run.bytes as i64);
+            part.runs.push(run);
+            part.heat.store(heat, Relaxed);
+            if !old.is_resident || self.merge == Merge::AndPageOut {
+                (part.layer, part.is_resident) = (Layer::new(part.range()), false);
+            }
+        }
+        Ok(parts)
     }
 }
 

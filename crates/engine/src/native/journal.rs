@@ -14,33 +14,32 @@
 //!
 //! Only a quarantined store repairs a record, so that a live one reports the damage. Early records have no parity.
 
-use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use twox_hash::XxHash3_64;
 
+use super::journal_extent::{Extent, Segment};
 use super::parity;
 use super::records::Diagnose;
 use super::store::Condition;
 use crate::files::{Access, BLOCK_BYTES, File, Folder};
+use crate::values::{Buffer, Removed};
 use crate::{EngineError, Result};
 
 pub const SUFFIX: &str = ".journal";
 pub const MARK: &str = "SYNCED";
+/// The journal is dropped in this many steps.
+pub const SEGMENTS: u64 = 8;
 const HEADER_BYTES: usize = 32;
 
 pub type Sequence = u64;
 
 pub struct Journal {
     folder: Arc<dyn Folder>,
-    /// The length of each segment, by its first record.
-    segments: BTreeMap<Sequence, u64>,
-    /// What replaying each segment takes in memory beyond its length. The journal's bound counts both.
-    overheads: BTreeMap<Sequence, u64>,
+    pub extent: Extent,
     /// The last segment, if it takes more records.
     open: Option<Arc<dyn File>>,
-    last: Sequence,
     synced: Sequence,
     marked: Sequence,
     /// Where in the last segment the records begin that were replayed, but may not be durable.
@@ -49,48 +48,8 @@ pub struct Journal {
 
 impl Journal {
     pub fn new(folder: Arc<dyn Folder>) -> Self {
-        let (segments, overheads) = Default::default();
-        Self {
-            folder,
-            segments,
-            overheads,
-            open: None,
-            last: 0,
-            synced: 0,
-            marked: 0,
-            doubtful_offset: None,
-        }
-    }
-
-    pub fn last(&self) -> Sequence {
-        self.last
-    }
-
-    pub fn bytes(&self) -> u64 {
-        self.segments.values().chain(self.overheads.values()).sum()
-    }
-
-    /// Counts the overhead of the record that was just appended.
-    pub fn charge(&mut self, overhead_bytes: u64) {
-        let (first, _) = self.segments.last_key_value().expect("it has the record");
-        *self.overheads.entry(*first).or_default() += overhead_bytes;
-    }
-
-    /// The first record that stays if old segments are dropped until `bytes_max` are left.
-    pub fn first_within(&self, bytes_max: u64) -> Sequence {
-        let mut total = 0;
-        let kept = self.segments.iter().rev().take_while(|(first, bytes)| {
-            total += **bytes + self.overheads.get(first).unwrap_or(&0);
-            total <= bytes_max
-        });
-        kept.last().map_or(self.last + 1, |(first, _)| *first)
-    }
-
-    /// The segments that have no record from `needed` on, and their lengths.
-    pub fn segments_before(&self, needed: Sequence) -> impl Iterator<Item = (Sequence, u64)> {
-        let ends = self.segments.keys().copied().skip(1).chain([self.last + 1]);
-        let old = self.segments.iter().zip(ends).take_while(move |(_, end)| *end <= needed);
-        old.map(|((first, bytes), _)| (*first, *bytes))
+        let extent = Extent::default();
+        Self { folder, extent, open: None, synced: 0, marked: 0, doubtful_offset: None }
     }
 
     /// Applies the records from `first` on, which must reach `durable` at least. It changes no file.
@@ -106,24 +65,28 @@ impl Journal {
     ) -> Result<Option<EngineError>> {
         for name in self.folder.list()? {
             if let Some(Ok(first)) = name.strip_suffix(SUFFIX).map(str::parse) {
-                self.segments.insert(first, self.folder.open(&name, Access::Read)?.len()?);
+                let file_bytes = self.folder.open(&name, Access::Read)?.len()?;
+                self.extent.segments.insert(first, Segment { file_bytes, overhead_bytes: 0 });
             }
         }
-        (self.last, self.marked) = (first - 1, self.read_mark().unwrap_or(0));
+        (self.extent.last, self.marked) = (first - 1, self.read_mark().unwrap_or(0));
         let mut durable = durable.max(self.marked);
-        let oldest = self.segments.range(..=first).next_back().map_or(first, |it| *it.0);
+        let oldest = self.extent.segments.range(..=first).next_back().map_or(first, |it| *it.0);
         let mut record = Vec::new();
-        for (&start, &bytes) in self.segments.range(oldest..) {
-            if start > self.last + 1 {
+        for (&start, &Segment { file_bytes: bytes, .. }) in
+            self.extent.segments.clone().range(oldest..)
+        {
+            if start > self.extent.last + 1 {
                 if start - 1 > dispensable {
                     durable = durable.max(start - 1);
                     break;
                 }
-                self.last = start - 1;
-                apply(self.last, None)?;
+                self.extent.last = start - 1;
+                apply(self.extent.last, None)?;
             }
             let (file, mut offset) = (self.folder.open(&segment_name(start), Access::Read)?, 0);
-            let end = self.segments.range(start + 1..).next().map_or(Sequence::MAX, |it| *it.0);
+            let end =
+                self.extent.segments.range(start + 1..).next().map_or(Sequence::MAX, |it| *it.0);
             self.doubtful_offset = None;
             for sequence in start..end {
                 let mut length = None;
@@ -143,21 +106,21 @@ impl Journal {
                 if sequence > durable {
                     self.doubtful_offset.get_or_insert(offset);
                 }
-                if sequence > self.last {
-                    *self.overheads.entry(start).or_default() +=
+                if sequence > self.extent.last {
+                    self.extent.segments.entry(start).or_default().overhead_bytes +=
                         apply(sequence, Some(&record[HEADER_BYTES..]))?;
-                    self.last = sequence;
+                    self.extent.last = sequence;
                 }
                 offset += length;
             }
         }
-        let loss = (self.last.max(dispensable) < durable).then(|| self.loss_of(durable));
+        let loss = (self.extent.last.max(dispensable) < durable).then(|| self.loss_of(durable));
         if let Some(loss) = loss.clone().filter(|_| condition != Condition::SetAside) {
             return Err(loss);
         }
-        if self.last < durable.min(dispensable) {
-            self.last = durable.min(dispensable);
-            apply(self.last, None)?;
+        if self.extent.last < durable.min(dispensable) {
+            self.extent.last = durable.min(dispensable);
+            apply(self.extent.last, None)?;
         }
         Ok(loss)
     }
@@ -165,8 +128,8 @@ impl Journal {
     /// Makes what was replayed durable. After a failed sync the kernel may show bytes that it will never write, so
     /// they are written again.
     pub fn settle(&mut self) -> io::Result<()> {
-        if let Some((start, (&first, &end))) =
-            self.doubtful_offset.zip(self.segments.last_key_value())
+        if let Some((start, (&first, &Segment { file_bytes: end, .. }))) =
+            self.doubtful_offset.zip(self.extent.segments.last_key_value())
         {
             let (file, mut buffer) =
                 (self.folder.open(&segment_name(first), Access::Write)?, vec![0; 1 << 18]);
@@ -188,46 +151,53 @@ impl Journal {
     pub fn append(
         &mut self,
         segment_bytes: u64,
-        encode: impl FnOnce(&mut Vec<u8>),
+        payload: &[u8],
+        overhead_bytes: u64,
     ) -> io::Result<()> {
-        let sequence = self.last + 1;
-        if self.open.is_none() || self.segments.values().next_back() >= Some(&segment_bytes) {
+        let sequence = self.extent.last + 1;
+        let last = self.extent.segments.values().next_back().filter(|_| self.open.is_some());
+        if last.is_none_or(|it| it.file_bytes >= segment_bytes) {
             self.sync()?;
             // A crash has left it without a whole record.
-            if self.segments.contains_key(&sequence) {
+            if self.extent.segments.contains_key(&sequence) {
                 self.folder.remove(&segment_name(sequence))?;
             }
-            self.open = Some(self.folder.create(&segment_name(sequence))?);
-            self.segments.insert(sequence, 0);
+            // Through the kernel's cache, a whole segment would reach the disk at once, at its sync.
+            self.open.insert(self.folder.create(&segment_name(sequence))?).set_direct(true);
+            self.extent.segments.insert(sequence, Segment::default());
             self.folder.sync()?;
         }
-        let (file, offset) =
-            self.open.as_ref().zip(self.segments.values_mut().next_back()).expect("it is open");
-        let mut record = vec![0; HEADER_BYTES];
-        encode(&mut record);
-        let padded = parity::protected_bytes(record.len(), sector_bytes(&**file));
-        let fields = [sequence, (record.len() - HEADER_BYTES) as u64, padded as u64];
+        let (file, segment) = self
+            .open
+            .as_ref()
+            .zip(self.extent.segments.values_mut().next_back())
+            .expect("it is open");
+        let (bytes, sector_bytes) = (HEADER_BYTES + payload.len(), sector_bytes(&**file));
+        let mut record = Buffer::new(parity::protected_bytes(bytes, sector_bytes), sector_bytes);
+        let fields = [sequence, payload.len() as u64, record.len() as u64];
         record[8..HEADER_BYTES].copy_from_slice(fields.map(u64::to_le_bytes).as_flattened());
-        let checksum = XxHash3_64::oneshot(&record[8..]);
+        record[HEADER_BYTES..bytes].copy_from_slice(payload);
+        let checksum = XxHash3_64::oneshot(&record[8..bytes]);
         record[..8].copy_from_slice(&checksum.to_le_bytes());
-        parity::protect(&mut record, sector_bytes(&**file));
-        file.write_all_at(&record, *offset)?;
-        *offset += padded as u64;
-        self.last = sequence;
+        parity::protect(&mut record, sector_bytes);
+        file.write_all_at(&record, segment.file_bytes)?;
+        segment.file_bytes += record.len() as u64;
+        segment.overhead_bytes += overhead_bytes;
+        self.extent.last = sequence;
         Ok(())
     }
 
     pub fn sync(&mut self) -> io::Result<()> {
-        if let Some(file) = self.open.as_ref().filter(|_| self.synced < self.last) {
+        if let Some(file) = self.open.as_ref().filter(|_| self.synced < self.extent.last) {
             file.sync()?;
         }
-        self.synced = self.last;
+        self.synced = self.extent.last;
         Ok(())
     }
 
     pub fn make_durable(&mut self) -> io::Result<()> {
         self.sync()?;
-        if self.marked == self.last {
+        if self.marked == self.extent.last {
             return Ok(());
         }
         // A mark that could not be read may be in a bad sector.
@@ -235,22 +205,21 @@ impl Journal {
             0 => recreate(&*self.folder, MARK)?,
             _ => self.folder.open(MARK, Access::Write)?,
         };
-        let fields = [self.last, XxHash3_64::oneshot(&self.last.to_le_bytes())];
+        let fields = [self.extent.last, XxHash3_64::oneshot(&self.extent.last.to_le_bytes())];
         file.write_all_at(fields.map(u64::to_le_bytes).as_flattened(), 0)?;
         file.sync()?;
         if self.marked == 0 {
             self.folder.sync()?;
         }
-        self.marked = self.last;
+        self.marked = self.extent.last;
         Ok(())
     }
 
-    pub fn drop_before(&mut self, needed: Sequence) -> io::Result<()> {
-        for (first, _) in Vec::from_iter(self.segments_before(needed)) {
-            self.folder.remove(&segment_name(first))?;
-            self.segments.remove(&first);
-            self.overheads.remove(&first);
-            self.open.take_if(|_| self.segments.is_empty());
+    pub fn drop_before(&mut self, needed: Sequence, free: impl Fn(Removed)) -> io::Result<()> {
+        for first in self.extent.segments_before(needed) {
+            free(Removed::from(&*self.folder, &segment_name(first))?);
+            self.extent.segments.remove(&first);
+            self.open.take_if(|_| self.extent.segments.is_empty());
         }
         Ok(())
     }
@@ -267,7 +236,7 @@ impl Journal {
     }
 
     fn loss_of(&self, durable: Sequence) -> EngineError {
-        let last = self.last;
+        let last = self.extent.last;
         EngineError::Corrupt(format!(
             "the journal ends at record {last}, but record {durable} was durable"
         ))

@@ -1,7 +1,8 @@
 //! Running totals of what the partitions take in memory, so that a write looks only at those that it changes.
 
+use super::change::Unflushed;
 use super::partition::Partition;
-use super::writer::{Unflushed, Writer};
+use super::writer::Writer;
 
 /// What a partition takes in memory, beside its bounds and its layer.
 const PARTITION_OVERHEAD_BYTES: usize = 400;
@@ -58,7 +59,7 @@ impl Writer {
 
     /// The bound on [`Memory::used`].
     pub fn memory_limit(&self) -> usize {
-        let limit = self.budget().layer_bytes_max(self.memory.used + self.memory.paged_out);
+        let limit = self.budget.layer_bytes_max(self.memory.used + self.memory.paged_out);
         // A store that is far too large for its memory must still be able to buffer writes.
         limit.max(self.memory.fixed + limit / 4)
     }
@@ -69,7 +70,7 @@ impl Writer {
 
     /// Whether it is due to be split.
     pub fn is_large(&self, Partition { layer, .. }: &Partition) -> bool {
-        layer.bytes() >= 2 * self.budget().partition_bytes() && layer.leaves().len() >= 4
+        layer.bytes() >= 2 * self.budget.partition_bytes() && layer.leaves().len() >= 4
     }
 }
 

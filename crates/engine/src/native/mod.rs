@@ -6,8 +6,8 @@
 //!
 //! ```text
 //!  threads ─▶ store ─▶ index ─▶ partition ─▶ layer (memory), run (disk) ─▶ leaf
-//!               ├────▶ writer ─▶ journal, checkpoint, usage
-//!               │        └ upkeep: which partitions to flush, load or page out ─▶ flush
+//!               ├────▶ streams (value files), journal, writer ─▶ change, usage
+//!               ├────▶ upkeep: which partitions to flush, load or page out ─▶ flush, checkpoint
 //!               └────▶ collector: empties files that are mostly garbage
 //! ```
 //!
@@ -23,6 +23,7 @@
 )]
 
 mod budget;
+mod change;
 mod checkpoint;
 mod collector;
 #[cfg(feature = "rocksdb")]
@@ -32,6 +33,7 @@ mod engine;
 mod flush;
 mod index;
 mod journal;
+mod journal_extent;
 mod layer;
 mod leaf;
 mod memory;
@@ -41,6 +43,7 @@ mod records;
 mod recovery;
 mod run;
 mod store;
+mod streams;
 #[cfg(feature = "rocksdb")]
 mod threads;
 mod twin;

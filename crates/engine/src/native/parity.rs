@@ -12,10 +12,9 @@ pub fn protected_bytes(bytes: usize, sector_bytes: usize) -> usize {
     (bytes + LOCATOR_BYTES).next_multiple_of(sector_bytes) + sector_bytes
 }
 
-pub fn protect(record: &mut Vec<u8>, sector_bytes: usize) {
-    let bytes = protected_bytes(record.len(), sector_bytes);
-    record.resize(bytes, 0);
-    let (data, parity) = record.split_at_mut(bytes - sector_bytes);
+/// `record` has been padded with zeros to its [`protected_bytes`].
+pub fn protect(record: &mut [u8], sector_bytes: usize) {
+    let (data, parity) = record.split_at_mut(record.len() - sector_bytes);
     let locator = locator_of(data, sector_bytes);
     *data.last_chunk_mut().expect("it has a sector") = locator.to_le_bytes();
     data.chunks(sector_bytes).for_each(|sector| xor(parity, sector));

@@ -1,6 +1,6 @@
 //! Reading the records of value files: large values, and the leaves and directories of runs.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use super::run::RECORD_KEY;
 use crate::values::{FileNumber, Pointer, Reads, ValueFiles};
@@ -55,8 +55,6 @@ pub fn retry<T>(mut attempt: impl FnMut() -> Attempt<T>) -> Result<T> {
 pub struct Records {
     pub files: ValueFiles,
     pub diagnose: Diagnose,
-    /// Runs are in use before their sync. If that fails they may read back wrong, which is no damage to the store.
-    pub failed_sync: OnceLock<EngineError>,
 }
 
 impl Records {
@@ -77,8 +75,7 @@ impl Records {
     }
 
     pub fn read(&self, reads: &Reads, mut deliver: impl FnMut(usize, &[u8])) -> Attempt<()> {
-        (self.diagnose)(&mut || reads.clone().run(&mut deliver))
-            .map_err(|error| Miss::Failed(self.failed_sync.get().cloned().unwrap_or(error)))
+        (self.diagnose)(&mut || reads.clone().run(&mut deliver)).map_err(Miss::Failed)
     }
 
     /// Shows `take` a leaf or a directory. It must not use the cache.

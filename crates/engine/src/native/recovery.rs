@@ -4,18 +4,22 @@
 //! If the changes do not fit in memory, the first pass only checks the rest. A second applies it, and flushes.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
+use super::change::{Change, Unflushed};
 use super::checkpoint::{self, Checkpoint};
 use super::index::Index;
 use super::journal::{self, Journal, Sequence};
+use super::journal_extent::Extent;
 use super::leaf::Decoded;
 use super::memory::Memory;
 use super::partition::Partition;
 use super::records::Records;
 use super::run::Run;
-use super::store::{Condition, Setting};
-use super::writer::{Change, Unflushed, Writer};
+use super::store::{Condition, Setting, Store};
+use super::streams::Streams;
+use super::upkeep::Upkeep;
+use super::writer::Writer;
 use crate::values::{self, ValueFiles};
 use crate::{EngineError, KEY_END, Result};
 
@@ -36,21 +40,17 @@ impl Replay {
             starts[starts.partition_point(|(end, _)| end <= start)].1 <= sequence
         };
         self.next = sequence + 1;
-        if let Some((change, rows)) = record.map(decode) {
+        if let Some((change, rows)) = record.map(Change::decode) {
             let rows = Vec::from_iter(self.decoded.rows(rows, &[]..KEY_END));
             return writer.apply(sequence, &change.clears, &rows, is_due);
         }
         for place in (0..writer.unflushed.len()).filter(|it| is_due(*it)) {
             let old = writer.partition(place);
             let runs = [&old.runs[..], &[Run::lost()]].concat();
-            let new = Partition::new(old.range.clone(), runs).into();
-            writer.replace(place..place + 1, vec![new], |_| {});
+            let new = (Partition::new(old.range.clone(), runs), writer.unflushed[place].clone());
+            writer.replace(place..place + 1, vec![new]);
         }
     }
-}
-
-fn decode(record: &[u8]) -> (Change<'_>, &[u8]) {
-    postcard::take_from_bytes(record).expect("a malformed record")
 }
 
 fn has_found_room(outcome: Result<()>) -> Result<bool> {
@@ -60,9 +60,16 @@ fn has_found_room(outcome: Result<()>) -> Result<bool> {
     }
 }
 
-impl Writer {
-    /// Changes no file until the store has passed all checks.
-    pub fn recover(setting: Setting) -> Result<Self> {
+impl Store {
+    /// Returns the metadata too. It changes no file until the store has passed all checks.
+    pub fn open(setting: Setting) -> Result<(Self, Option<Vec<u8>>)> {
+        let mut store = Self::recover(setting)?;
+        store.writer.get_mut().fit_caches();
+        let metadata = store.writer.get_mut().metadata.clone();
+        Ok((store, metadata))
+    }
+
+    fn recover(setting: Setting) -> Result<Self> {
         let mut stored = None;
         (setting.diagnose)(&mut || {
             Checkpoint::read(&*setting.folder, setting.condition).map(|read| stored = read)
@@ -81,21 +88,20 @@ impl Writer {
                     checkpoint::NAME
                 )));
             }
-            return Self::at(Checkpoint::blank(), setting);
+            return Ok(Self::new(Writer::at(Checkpoint::blank(), &setting)?, setting));
         };
         let starts = checkpoint.partitions.iter().map(|it| (it.end.clone(), it.replay_from));
-        let starts = Vec::from_iter(starts);
-        let first = starts.iter().map(|it| it.1).min().expect("there is one");
+        let (starts, first) = (Vec::from_iter(starts), checkpoint.first_needed());
         let mut replay = Replay { starts, next: first, decoded: Decoded::default() };
         let (checkpointed, diagnose) = (checkpoint.sequence, setting.diagnose.clone());
-        let (folder, reading) = (setting.folder.clone(), (&diagnose, setting.condition));
-        let (mut writer, mut journal) =
-            (Self::at(checkpoint, setting)?, Journal::new(folder.clone()));
+        let reading = (&diagnose, setting.condition);
+        let mut store = Self::new(Writer::at(checkpoint, &setting)?, setting);
         // A later record may have changed any row, and the metadata.
-        let dispensable = if writer.is_sound() { 0 } else { checkpointed };
+        let dispensable = if store.is_sound() { 0 } else { checkpointed };
+        let (writer, journal) = (store.writer.get_mut(), store.journal.get_mut());
         let loss =
             journal.replay(first, checkpointed, dispensable, reading, |sequence, record| {
-                let change = record.map(|it| decode(it).0).unwrap_or_default();
+                let change = record.map(|it| Change::decode(it).0).unwrap_or_default();
                 if sequence > checkpointed {
                     change.metadata.inspect(|metadata| writer.metadata = Some(metadata.to_vec()));
                     if let Some((number, bytes)) = change.file {
@@ -105,44 +111,81 @@ impl Writer {
                 }
                 writer.is_replaying |= !writer.fits_in_memory();
                 if !writer.is_replaying {
-                    replay.apply(&mut writer, sequence, record);
+                    replay.apply(writer, sequence, record);
                 }
                 Ok(change.overhead_bytes())
             })?;
-        (writer.journal, writer.has_checkpoint) = (journal, true);
-        writer.settle()?;
-        if writer.is_replaying {
-            let (first, last, mut has_room) = (replay.next, writer.journal.last(), true);
-            Journal::new(folder).replay(
-                first,
-                last,
-                dispensable,
-                reading,
-                |sequence, record| {
-                    has_room = has_room && writer.shrink_for_replay()?;
-                    if sequence <= last {
-                        replay.apply(&mut writer, sequence, record);
-                    }
-                    Ok(0)
-                },
-            )?;
-            writer.is_replaying = false;
-            has_found_room(writer.empty_journal())?;
+        (writer.journal, writer.has_checkpoint) = (journal.extent.clone(), true);
+        let (needs_second_pass, last) = (writer.is_replaying, writer.journal.last);
+        store.settle()?;
+        if needs_second_pass {
+            let (mut again, mut has_room) = (Journal::new(store.folder.clone()), true);
+            again.replay(replay.next, last, dispensable, reading, |sequence, record| {
+                has_room = has_room && store.shrink_for_replay()?;
+                if sequence <= last {
+                    replay.apply(store.writer.get_mut(), sequence, record);
+                }
+                Ok(0)
+            })?;
+            store.writer.get_mut().is_replaying = false;
+            has_found_room(store.empty_journal())?;
         }
-        if loss.is_some() {
-            writer.failure = loss;
-            return Ok(writer);
-        }
-        match writer.journal.make_durable().map_err(EngineError::from) {
+        store.writer.get_mut().failure = loss;
+        match store.make_durable() {
             // What is there stays readable.
-            Err(full @ EngineError::DiskFull) => writer.failure = Some(full),
-            outcome => outcome?,
+            Ok(()) | Err(EngineError::DiskFull | EngineError::Corrupt(_)) => Ok(store),
+            Err(error) => Err(error),
         }
-        Ok(writer)
     }
 
+    /// Says whether there was room. It may use the disk's reserve, since the journal that then goes is as large as
+    /// the runs. Without room, the live store takes the memory, as it did when it wrote the journal. Any other has
+    /// a smaller share than then, and does not open.
+    fn shrink_for_replay(&self) -> Result<bool> {
+        let mut upkeep = Upkeep::begin(self, &|| {});
+        let mut shrink = || loop {
+            let (step_bytes, limit) = (upkeep.budget.step_bytes() as u64, upkeep.memory_limit());
+            if !upkeep.fits_in_memory() && self.folder.free_bytes()? < 4 * step_bytes {
+                return Err(EngineError::DiskFull);
+            } else if !upkeep.shrink_layers(limit)? {
+                return Ok(());
+            }
+        };
+        let outcome = shrink();
+        if self.is_sound() { has_found_room(outcome) } else { outcome.map(|()| true) }
+    }
+
+    fn empty_journal(&self) -> Result<()> {
+        let mut upkeep = Upkeep::begin(self, &|| {});
+        upkeep.checkpoint()?;
+        while upkeep.flush_before(Sequence::MAX)? {}
+        upkeep.checkpoint()
+    }
+
+    /// Checks the value files, removes what a crash has left over, and makes what was found durable.
+    fn settle(&self) -> Result<()> {
+        let (values, files) = (&self.index.records.files, self.writer.lock().files.clone());
+        let lengths = values.list()?;
+        let short = files.iter().find(|(number, file)| lengths.get(number) < Some(&file.bytes));
+        if let Some((number, _)) = short.filter(|_| self.is_sound()) {
+            return Err(EngineError::Corrupt(format!("value file {number} is missing or short")));
+        }
+        // The process may have ended between renaming a checkpoint and syncing the folder.
+        self.folder.sync()?;
+        for (&number, &bytes) in lengths.iter().filter(|_| self.is_sound()) {
+            match files.get(&number) {
+                None => drop(values.remove(number)?),
+                Some(file) if file.bytes < bytes => values.truncate(number, file.bytes)?,
+                Some(_) => {}
+            }
+        }
+        Ok(self.journal.lock().settle()?)
+    }
+}
+
+impl Writer {
     /// The store as it is at `checkpoint`, before any replay.
-    pub fn at(checkpoint: Checkpoint, setting: Setting) -> Result<Self> {
+    pub fn at(checkpoint: Checkpoint, setting: &Setting) -> Result<Self> {
         let files = ValueFiles::open(setting.folder.clone())?;
         let next_file =
             files.list()?.keys().map(|number| number + 1).fold(checkpoint.next_file, u64::max);
@@ -151,72 +194,26 @@ impl Writer {
             let range = std::mem::replace(&mut start, stored.end.clone())..stored.end;
             partitions.push(Arc::new(Partition::new(range, stored.runs)));
         }
-        let records =
-            Records { files, diagnose: setting.diagnose.clone(), failed_sync: OnceLock::new() };
+        let records = Records { files, diagnose: setting.diagnose.clone() };
         let mut writer = Self {
             memory: Memory::default(),
             may_have_large: false,
-            tended: 0,
-            surveyed: 0,
-            run_syncs: Vec::new(),
+            watchers: Vec::new(),
             unflushed: partitions.iter().map(|_| Unflushed::default()).collect(),
             index: Arc::new(Index { partitions: partitions.into(), records }),
-            journal: Journal::new(setting.folder.clone()),
+            journal: Extent::default(),
             files: checkpoint.files,
-            appenders: BTreeMap::new(),
-            lent_file: None,
+            streams: Streams::default(),
+            collected_bytes: 0,
             dead_files: BTreeMap::new(),
             next_file,
             metadata: checkpoint.metadata,
             has_checkpoint: false,
             is_replaying: false,
             failure: None,
-            setting,
+            budget: setting.budget,
         };
         writer.memory = writer.memory_of(0..writer.unflushed.len());
         Ok(writer)
-    }
-
-    /// Says whether there was room. It may use the disk's reserve, since the journal that then goes is as large as
-    /// the runs. Without room, the live store takes the memory, as it did when it wrote the journal. Any other has
-    /// a smaller share than then, and does not open.
-    fn shrink_for_replay(&mut self) -> Result<bool> {
-        let mut shrink = || loop {
-            let step_bytes = self.budget().step_bytes() as u64;
-            if !self.fits_in_memory() && self.setting.folder.free_bytes()? < 4 * step_bytes {
-                return Err(EngineError::DiskFull);
-            } else if !self.shrink_layers()? {
-                return Ok(());
-            }
-        };
-        let outcome = shrink();
-        if self.is_sound() { has_found_room(outcome) } else { outcome.map(|()| true) }
-    }
-
-    fn empty_journal(&mut self) -> Result<()> {
-        self.checkpoint()?;
-        while self.flush_before(self.journal.last() + 1)? {}
-        self.checkpoint()
-    }
-
-    /// Checks the value files, removes what a crash has left over, and makes what was found durable.
-    fn settle(&mut self) -> Result<()> {
-        let values = &self.index.records.files;
-        let lengths = values.list()?;
-        let short =
-            self.files.iter().find(|(number, file)| lengths.get(number) < Some(&file.bytes));
-        if let Some((number, _)) = short.filter(|_| self.is_sound()) {
-            return Err(EngineError::Corrupt(format!("value file {number} is missing or short")));
-        }
-        // The process may have ended between renaming a checkpoint and syncing the folder.
-        self.setting.folder.sync()?;
-        for (&number, &bytes) in lengths.iter().filter(|_| self.is_sound()) {
-            match self.files.get(&number) {
-                None => drop(values.remove(number)?),
-                Some(file) if file.bytes < bytes => values.truncate(number, file.bytes)?,
-                Some(_) => {}
-            }
-        }
-        Ok(self.journal.settle()?)
     }
 }

@@ -1,4 +1,7 @@
 //! One open store, with calls that block. Its owner decides on which threads they run, and when.
+//!
+//! Writes, upkeep and the collector each wait for the disk by themselves. They take the locks in the order of
+//! [`Store`]'s fields, and hold the writer's across no I/O.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -6,16 +9,31 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::budget::Budget;
+use super::change::Change;
 use super::collector::Collector;
 use super::index::Index;
+use super::journal::{self, Journal};
+use super::leaf::{Entry, Row};
 use super::records::Diagnose;
+use super::streams::{Stream, Synced};
+use super::upkeep::{Progress, Upkeep};
 use super::writer::Writer;
 use crate::files::Folder;
 use crate::values::Removed;
 use crate::{Batch, EngineError, Result};
 
+/// A value of this size goes to a value file, and a smaller one stays in its leaf.
+const SEPARATE_BYTES_MIN: usize = 256;
 /// Once the collector's debt is this fraction of the live bytes, writes wait for it.
 const DEBT_DIVISOR: u64 = 8;
+
+/// Runs whenever a step has waited for the disk. The simulator has no threads, so this is when its writes race.
+pub type Meanwhile<'a> = &'a dyn Fn();
+/// Sets aside room for what the collector has left to move, less its next step, and says whether it could.
+/// Stores that share a full disk would otherwise each take what the others need to finish.
+pub type Claim = Box<dyn FnMut(u64, u64) -> Result<bool> + Send>;
+/// Gives a removed file's space back to the disk.
+pub type Free = Box<dyn Fn(Removed) + Send + Sync>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Condition {
@@ -32,73 +50,129 @@ pub struct Setting {
     pub budget: Budget,
     pub condition: Condition,
     pub diagnose: Diagnose,
-    /// Sets aside room for what the collector has left to move, less its next step, and says whether it could.
-    /// Stores that share a full disk would otherwise each take what the others need to finish.
-    pub claim: Box<dyn FnMut(u64, u64) -> Result<bool> + Send>,
-    /// Gives a removed file's space back to the disk.
-    pub free: Box<dyn Fn(Removed) + Send>,
+    pub claim: Claim,
+    pub free: Free,
 }
 
 pub struct Store {
     pub index: Arc<Index>,
-    writer: Mutex<Writer>,
-    /// Locked before the writer.
-    collector: Mutex<Collector>,
+    pub folder: Arc<dyn Folder>,
+    pub condition: Condition,
+    pub free: Free,
     debt_bytes: AtomicU64,
+    collector: Mutex<Collector>,
+    /// Its holder alone changes the list of partitions, and their runs.
+    pub upkeep: Mutex<Progress>,
+    /// Its holder alone changes rows.
+    pub journal: Mutex<Journal>,
+    pub writer: Mutex<Writer>,
 }
 
 impl Store {
-    /// Returns the metadata too.
-    pub fn open(setting: Setting) -> Result<(Self, Option<Vec<u8>>)> {
-        let writer = Writer::recover(setting)?;
-        writer.fit_caches();
-        let (index, metadata) = (writer.index.clone(), writer.metadata.clone());
-        Ok((
-            Self {
-                index,
-                writer: writer.into(),
-                collector: Mutex::default(),
-                debt_bytes: 0.into(),
-            },
-            metadata,
-        ))
+    pub fn new(writer: Writer, setting: Setting) -> Self {
+        let Setting { folder, condition, claim, free, .. } = setting;
+        Self {
+            index: writer.index.clone(),
+            journal: Journal::new(folder.clone()).into(),
+            folder,
+            condition,
+            free,
+            debt_bytes: 0.into(),
+            collector: Collector::new(claim).into(),
+            upkeep: Mutex::default(),
+            writer: writer.into(),
+        }
+    }
+
+    pub fn is_sound(&self) -> bool {
+        self.condition == Condition::Sound
     }
 
     pub fn write(&self, batch: &dyn Batch, metadata: &[u8]) -> Result<()> {
-        let steps_owed = self.with_writer(|writer| {
-            let debt_max =
-                (writer.live_bytes() / DEBT_DIVISOR).max(4 * writer.budget().file_bytes(0));
-            let steps = 2 * batch.bytes().div_ceil(writer.budget().step_bytes());
-            Ok(if writer.debt_bytes() > debt_max { steps } else { 0 })
-        })?;
-        _ = (0..steps_owed).all(|_| self.collect());
-        self.with_writer(|writer| writer.write(batch, metadata))
-            .inspect_err(|error| self.stop(error))
+        self.make_room(batch).inspect_err(|error| self.stop(error))?;
+        self.write_at_once(batch, metadata)
+    }
+
+    /// Waits for the collector and for upkeep, if they have fallen behind.
+    fn make_room(&self, batch: &dyn Batch) -> Result<()> {
+        let writer = self.writer.lock();
+        writer.check()?;
+        let debt_max = (writer.live_bytes() / DEBT_DIVISOR).max(4 * writer.budget.file_bytes(0));
+        let steps = 2 * batch.bytes().div_ceil(writer.budget.step_bytes());
+        let steps_owed = if writer.debt_bytes() > debt_max { steps } else { 0 };
+        drop(writer);
+        _ = (0..steps_owed).all(|_| self.collect(&|| {}));
+        while !self.writer.lock().is_within_bounds() {
+            match Upkeep::begin(self, &|| {}).make_room() {
+                Ok(true) => {}
+                Ok(false) => break,
+                // A write that only deletes is how a full disk gets room again.
+                Err(EngineError::DiskFull) if batch.rows().all(|row| row.1.is_none()) => break,
+                Err(error) => return Err(error),
+            }
+        }
+        if self.writer.lock().has_checkpoint { Ok(()) } else { Err(EngineError::DiskFull) }
+    }
+
+    pub fn write_at_once(&self, batch: &dyn Batch, metadata: &[u8]) -> Result<()> {
+        let entries =
+            batch.rows().map(|(key, value)| (key, value.map_or(Entry::Deleted, Entry::Inline)));
+        let mut rows = Vec::from_iter(entries);
+        let appended = self.append(Stream::NewValues, batch.bytes() as u64, |appends| {
+            for (key, entry) in &mut rows {
+                if let Entry::Inline(value) = *entry
+                    && value.len() >= SEPARATE_BYTES_MIN
+                {
+                    let pointer = appends.appender()?.append(key, value)?;
+                    self.index.records.files.cache().insert(pointer, value);
+                    *entry = Entry::Pointer(pointer);
+                }
+            }
+            Ok(())
+        });
+        let ((), synced) = appended.inspect_err(|error| self.stop(error))?;
+        let clears = batch.clears().map(|clear| (clear.start, clear.end)).collect();
+        let change = Change { metadata: Some(metadata), file: synced.file(), clears };
+        self.with_journal(|journal| self.commit(journal, &change, &rows, synced))
+    }
+
+    pub fn commit(
+        &self,
+        journal: &mut Journal,
+        change: &Change,
+        rows: &[Row],
+        synced: Synced,
+    ) -> Result<()> {
+        let record = Arc::new(change.encode(rows));
+        let segment_bytes = self.writer.lock().journal_bytes_max() / journal::SEGMENTS;
+        journal.append(segment_bytes, &record, change.overhead_bytes())?;
+        let (mut writer, sequence) = (self.writer.lock(), journal.extent.last);
+        writer.journal.clone_from(&journal.extent);
+        writer.take_back(synced);
+        writer.apply(sequence, &change.clears, rows, |_| true);
+        change.metadata.inspect(|metadata| writer.metadata = Some(metadata.to_vec()));
+        writer.watchers.retain(|watcher| watcher.send((sequence, record.clone())).is_ok());
+        writer.fit_caches();
+        self.debt_bytes.store(writer.debt_bytes(), Relaxed);
+        Ok(())
     }
 
     pub fn make_durable(&self) -> Result<()> {
-        self.with_writer(|writer| {
-            let synced = writer.journal.make_durable();
-            writer.stop_unless(synced)
-        })
+        self.with_journal(|journal| Ok(journal.make_durable()?))
     }
 
     /// Does a step of the index's upkeep, and says whether there was any.
-    pub fn tend(&self) -> bool {
-        let has_worked = self.after_step(self.with_writer(Writer::tend));
-        let syncs = self.with_writer(|writer| {
-            writer.run_syncs.retain(|sync| !sync.has_succeeded());
-            Ok(writer.run_syncs.clone())
-        });
-        let synced = syncs.iter().flatten().try_for_each(|sync| sync.finish(&self.index.records));
-        synced.inspect_err(|error| self.stop(error)).is_ok() && has_worked
+    pub fn tend(&self, meanwhile: Meanwhile) -> bool {
+        let outcome = Upkeep::begin(self, meanwhile).tend();
+        self.after_step(outcome)
     }
 
-    /// Does a step of collecting garbage, and says whether there was any.
-    pub fn collect(&self) -> bool {
+    /// Does a step of collecting garbage, and says whether one was due.
+    pub fn collect(&self, meanwhile: Meanwhile) -> bool {
         let mut collector = self.collector.lock();
-        let outcome = collector.step(&self.index, &self.writer);
+        let outcome = collector.step(self, meanwhile);
         MutexGuard::unlock_fair(collector);
+        self.debt_bytes.store(self.writer.lock().debt_bytes(), Relaxed);
         self.after_step(outcome)
     }
 
@@ -107,15 +181,14 @@ impl Store {
     }
 
     pub fn set_budget(&self, budget: Budget) {
-        self.writer.lock().setting.budget = budget;
+        self.writer.lock().budget = budget;
     }
 
-    fn with_writer<T>(&self, work: impl FnOnce(&mut Writer) -> Result<T>) -> Result<T> {
-        let mut writer = self.writer.lock();
-        let outcome = writer.failure.clone().map_or_else(|| work(&mut writer), Err);
-        self.debt_bytes.store(writer.debt_bytes(), Relaxed);
-        MutexGuard::unlock_fair(writer);
-        outcome
+    /// A journal that has failed may have a hole, so nothing more is done with it.
+    pub fn with_journal(&self, work: impl FnOnce(&mut Journal) -> Result<()>) -> Result<()> {
+        let mut journal = self.journal.lock();
+        self.writer.lock().check()?;
+        work(&mut journal).inspect_err(|error| self.stop(error))
     }
 
     /// A step that finds the disk full is tried again later. The next write reports any other failure.

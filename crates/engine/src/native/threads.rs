@@ -18,7 +18,7 @@ use super::budget::Budget;
 use super::conversion;
 use super::index::{Get, Query, Scan};
 use super::records::{Diagnose, Reach, retry};
-use super::store::{Condition, Setting, Store};
+use super::store::{Condition, Meanwhile, Setting, Store};
 use crate::custody::folders::create_store;
 use crate::files::RealFolder;
 use crate::pool::Pool;
@@ -280,13 +280,14 @@ impl Running {
     fn start(store: Store) -> std::io::Result<Self> {
         let mut running =
             Self { store: store.into(), must_stop: Arc::default(), threads: Vec::new() };
-        for (name, step) in
-            [("engine-tend", Store::tend as fn(&Store) -> bool), ("engine-collect", Store::collect)]
-        {
+        for (name, step) in [
+            ("engine-tend", Store::tend as fn(&Store, Meanwhile) -> bool),
+            ("engine-collect", Store::collect),
+        ] {
             let (store, must_stop) = (running.store.clone(), running.must_stop.clone());
             running.threads.push(thread::Builder::new().name(name.into()).spawn(move || {
                 while !must_stop.load(Relaxed) {
-                    if !step(&store) {
+                    if !step(&store, &|| {}) {
                         thread::park_timeout(IDLE_POLL);
                     }
                 }

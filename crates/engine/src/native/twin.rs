@@ -3,6 +3,7 @@
 //! It has a few kilobytes of memory, and a disk of its own that fails in the middle of writes, flushes, checkpoints
 //! and recoveries. After a failure it opens again and repeats the writes that were lost, as a storage server does.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::ops::Range;
@@ -12,7 +13,7 @@ use fastrand::Rng;
 
 use super::budget::Budget;
 use super::index::{Get, Scan};
-use super::store::{Condition, Setting, Store};
+use super::store::{Condition, Meanwhile, Setting, Store};
 use crate::files::MemoryFolder;
 use crate::{Cached, Direction, EngineError, KEY_END, Limit, Result, Rows, SimpleBatch};
 
@@ -32,13 +33,19 @@ impl Twin {
         Self { folder, store, random, durable: 0, unsynced: Vec::new() }
     }
 
+    /// The write follows a few steps of upkeep and the collector, or comes in the middle of one.
     pub fn write(&mut self, batch: SimpleBatch) {
         self.unsynced.push(batch);
         self.arm(30);
-        self.finish(self.unsynced.len() - 1, |_| Ok(()));
+        let (store, batch) = (&self.store, self.unsynced.last().expect("it was just added"));
+        let (number, outcome) = (self.durable + self.unsynced.len(), OnceCell::new());
+        let race = || _ = outcome.get_or_init(|| store.write_at_once(batch, &number.to_le_bytes()));
         for _ in 0..self.random.u8(..4) {
-            _ = if self.random.bool() { self.store.tend() } else { self.store.collect() };
+            let meanwhile: Meanwhile = if self.random.bool() { &race } else { &|| {} };
+            _ = if self.random.bool() { store.tend(meanwhile) } else { store.collect(meanwhile) };
         }
+        let is_due = outcome.into_inner() != Some(Ok(()));
+        self.finish(self.unsynced.len() - usize::from(is_due), |_| Ok(()));
     }
 
     pub fn make_durable(&mut self) {

@@ -1,14 +1,20 @@
 //! Choosing which partitions to flush, page out or load, so that memory and the journal stay within their bounds.
 //!
-//! [`Writer::tend`] works ahead of need, a step at a time. A write waits only for [`Writer::make_room`].
+//! [`Upkeep::tend`] works ahead of need, a step at a time. A write waits only for [`Upkeep::make_room`].
 
 use std::cmp::Reverse;
+use std::ops::{Deref, DerefMut};
 use std::sync::atomic::Ordering::Relaxed;
 
+use parking_lot::MutexGuard;
+
+use super::change::Unflushed;
 use super::flush::Merge;
+use super::journal::{SEGMENTS, Sequence};
 use super::memory::{Memory, loaded_bytes};
 use super::partition::Partition;
-use super::writer::{JOURNAL_SEGMENTS, Unflushed, Writer};
+use super::store::{Meanwhile, Store};
+use super::writer::Writer;
 use crate::Result;
 
 /// Loading so many bytes costs about what one read of a paged-out partition does.
@@ -17,60 +23,55 @@ const BYTES_LOADED_FOR_A_READ: usize = 2048;
 const HEAT_MEAN_MAX: u64 = 2048;
 /// A write pays for a look at so many partitions. So a large store is surveyed only once in several writes.
 const SURVEYED_FOR_A_WRITE: usize = 256;
+/// Spare files are given back once so many steps have found no work since the last file was begun.
+const IDLE_STEPS_WITH_SPARES: u32 = 16;
+
+/// What upkeep remembers between its steps.
+#[derive(Default)]
+pub struct Progress {
+    /// The journal's last record at the last step, and at the last that found nothing to do anywhere.
+    tended: Sequence,
+    surveyed: Sequence,
+    /// The number for the next file, and how many steps have found no work since it changed.
+    next_file: u64,
+    idle_steps: u32,
+}
+
+/// One step, which has the writer's lock except while it waits for the disk.
+pub struct Upkeep<'a> {
+    pub store: &'a Store,
+    meanwhile: Meanwhile<'a>,
+    writer: MutexGuard<'a, Writer>,
+    progress: MutexGuard<'a, Progress>,
+}
+
+impl Deref for Upkeep<'_> {
+    type Target = Writer;
+
+    fn deref(&self) -> &Writer {
+        &self.writer
+    }
+}
+
+impl DerefMut for Upkeep<'_> {
+    fn deref_mut(&mut self) -> &mut Writer {
+        &mut self.writer
+    }
+}
 
 impl Writer {
-    pub fn make_room(&mut self) -> Result<()> {
-        while self.shrink_layers()?
-            || self.shorten_journal(self.journal_bytes_for_a_write()?)?
-            || self.split_large()?
-        {}
-        Ok(())
-    }
-
-    /// Does one step of upkeep, and says whether there was any.
-    pub fn tend(&mut self) -> Result<bool> {
-        if !self.is_sound() {
-            return Ok(false);
-        }
-        let free_bytes = self.setting.folder.free_bytes()?;
-        let has_room = self.has_room_to_flush(free_bytes);
-        let journal_bytes = self.journal_bytes_max() / JOURNAL_SEGMENTS * (JOURNAL_SEGMENTS - 1);
-        let reserve_bytes = self.budget().disk_reserve_bytes;
-        let journal_bytes = if free_bytes < reserve_bytes {
-            journal_bytes.min(reserve_bytes / 16)
-        } else {
-            journal_bytes
-        };
-        let may_survey = self.is_survey_due() || self.is_short_of_room(free_bytes);
-        let has_worked = self.remove_dead_files(free_bytes)?
-            || (may_survey && self.drop_cleared_rows(free_bytes)?)
-            || (has_room
-                && (self.shrink_layers()?
-                    || self.shorten_journal(journal_bytes)?
-                    || self.split_large()?))
-            || (may_survey && self.load_hottest(has_room)?);
-        if may_survey && !has_worked {
-            self.surveyed = self.journal.last();
-        }
-        self.fit_caches();
-        Ok(has_worked)
-    }
-
-    /// Whether to look at every partition: if no write has come since the last step, or enough have to pay for it.
-    fn is_survey_due(&mut self) -> bool {
-        let (last, count) = (self.journal.last(), self.unflushed.len());
-        if cfg!(test) {
-            assert_eq!(self.memory, self.memory_of(0..count), "a change was not counted");
-        }
-        std::mem::replace(&mut self.tended, last) == last
-            || (last - self.surveyed) as usize * SURVEYED_FOR_A_WRITE >= count
+    pub fn is_within_bounds(&self) -> bool {
+        self.has_checkpoint
+            && self.fits_in_memory()
+            && self.journal.bytes() <= self.journal_bytes_max()
+            && !self.may_have_large
     }
 
     /// Gives the cache the memory that the layers leave.
     pub fn fit_caches(&self) {
         let files = &self.index.records.files;
-        files.cache().set_capacity(self.budget().kept_bytes().saturating_sub(self.memory.used));
-        let is_direct = self.live_bytes() > self.budget().buffered_value_bytes_max();
+        files.cache().set_capacity(self.budget.kept_bytes().saturating_sub(self.memory.used));
+        let is_direct = self.live_bytes() > self.budget.buffered_value_bytes_max();
         if is_direct != files.is_direct() {
             files.set_direct(is_direct);
             self.files.keys().for_each(|number| self.choose_access(*number));
@@ -79,25 +80,145 @@ impl Writer {
 
     /// A flush leaves garbage, and the collector needs room to free that.
     pub fn has_room_to_flush(&self, free_bytes: u64) -> bool {
-        free_bytes > 4 * self.budget().step_bytes() as u64 + self.budget().disk_reserve_bytes / 2
-    }
-
-    /// On a full disk the journal may pass its bound, since shortening it first takes more room than it frees.
-    fn journal_bytes_for_a_write(&self) -> Result<u64> {
-        let bound = self.journal_bytes_max();
-        let must_wait = self.journal.bytes() > bound
-            && !self.has_room_to_flush(self.setting.folder.free_bytes()?);
-        Ok(if must_wait { 2 * bound } else { bound })
+        free_bytes > 4 * self.budget.step_bytes() as u64 + self.budget.disk_reserve_bytes / 2
     }
 
     pub fn is_short_of_room(&self, free_bytes: u64) -> bool {
-        free_bytes < 2 * self.budget().disk_reserve_bytes
+        free_bytes < 2 * self.budget.disk_reserve_bytes
+    }
+}
+
+impl<'a> Upkeep<'a> {
+    pub fn begin(store: &'a Store, meanwhile: Meanwhile<'a>) -> Self {
+        let progress = store.upkeep.lock();
+        Self { store, meanwhile, writer: store.writer.lock(), progress }
+    }
+
+    pub fn unlocked<T>(&mut self, wait: impl FnOnce(&Store) -> T) -> T {
+        MutexGuard::unlocked_fair(&mut self.writer, || {
+            let outcome = wait(self.store);
+            (self.meanwhile)();
+            outcome
+        })
+    }
+
+    /// Does one step that a write must wait for, and says whether there was any.
+    pub fn make_room(&mut self) -> Result<bool> {
+        self.check()?;
+        if !self.has_checkpoint {
+            return self.checkpoint().map(|()| true);
+        }
+        // On a full disk the journal may pass its bound, since shortening it first takes more room than it frees.
+        let has_room = self.has_room_to_flush(self.store.folder.free_bytes()?);
+        let journal_bytes = self.journal_bytes_max() * if has_room { 1 } else { 2 };
+        Ok(self.shrink_layers(self.memory_limit())?
+            || self.shorten_journal(journal_bytes)?
+            || self.split_large()?)
+    }
+
+    /// Does one step of upkeep, and says whether there was any.
+    pub fn tend(&mut self) -> Result<bool> {
+        if !self.store.is_sound() || self.failure.is_some() {
+            return Ok(false);
+        }
+        let free_bytes = self.store.folder.free_bytes()?;
+        let (has_room, is_short) =
+            (self.has_room_to_flush(free_bytes), self.is_short_of_room(free_bytes));
+        let journal_bytes = self.journal_bytes_max() / SEGMENTS * (SEGMENTS - 1);
+        let reserve_bytes = self.budget.disk_reserve_bytes;
+        let journal_bytes = if free_bytes < reserve_bytes {
+            journal_bytes.min(reserve_bytes / 16)
+        } else {
+            journal_bytes
+        };
+        let may_survey = self.is_survey_due() || is_short;
+        let has_worked = self.remove_dead_files(free_bytes)?
+            || self.remove_a_spare(is_short)?
+            || (may_survey && self.drop_cleared_rows(free_bytes)?)
+            || (has_room
+                && (self.shrink_layers(self.memory_limit() / 32 * 31)?
+                    || self.shorten_journal(journal_bytes)?
+                    || self.split_large()?
+                    || (may_survey && !is_short && self.flush_ahead()?)))
+            || (may_survey && self.load_hottest(has_room)?);
+        if may_survey && !has_worked {
+            self.progress.surveyed = self.journal.last;
+        }
+        self.progress.idle_steps = self.progress.idle_steps.saturating_add((!has_worked).into());
+        self.fit_caches();
+        Ok(has_worked)
+    }
+
+    /// Makes the flushes so far durable, and gives up the files that they have made needless.
+    pub fn checkpoint(&mut self) -> Result<()> {
+        let checkpoint = self.draft_checkpoint();
+        let dead = Vec::from_iter(self.dead_files.keys().copied());
+        self.unlocked(|store| {
+            store.with_journal(|journal| Ok(journal.sync()?))?;
+            checkpoint.write(&*store.folder)?;
+            let mut journal = store.journal.lock();
+            let dropped = journal.drop_before(checkpoint.first_needed(), &store.free);
+            store.writer.lock().journal.clone_from(&journal.extent);
+            Result::Ok(dropped?)
+        })?;
+        self.has_checkpoint = true;
+        for number in dead {
+            self.dead_files.remove(&number);
+            self.writer.streams.spares.push_back(self.store.index.records.files.retire(number));
+        }
+        Ok(())
+    }
+
+    /// Whether to look at every partition: if no write has come since the last step, or enough have to pay for it.
+    fn is_survey_due(&mut self) -> bool {
+        let (last, count) = (self.journal.last, self.unflushed.len());
+        if cfg!(test) {
+            assert_eq!(self.memory, self.memory_of(0..count), "a change was not counted");
+        }
+        std::mem::replace(&mut self.progress.tended, last) == last
+            || (last - self.progress.surveyed) as usize * SURVEYED_FOR_A_WRITE >= count
+    }
+
+    /// Writes at random change every partition, so all would fall due together at the journal's bound. This
+    /// flushes the oldest as late as lets the rest follow at an even rate, which keeps step with the writes.
+    fn flush_ahead(&mut self) -> Result<bool> {
+        let due_bytes = self.journal_bytes_max() / SEGMENTS * (SEGMENTS - 2);
+        let oldest = self.ranked(|_, unflushed| unflushed.since);
+        let work = |place: &usize| self.index.partitions.read()[*place].layer.bytes() as f64;
+        let rate = (1.25 * oldest.iter().map(work).sum::<f64>() / due_bytes as f64).max(1.0);
+        let mut work_before = 0.0;
+        let late = oldest.iter().position(|place| {
+            let since = self.unflushed[*place].since.expect("it has a rank");
+            let left_bytes = due_bytes as f64 - self.journal.bytes_from(since) as f64;
+            let is_late = work_before > rate * left_bytes;
+            work_before += work(place);
+            is_late
+        });
+        match late.and_then(|rank| self.unflushed[oldest[rank]].since) {
+            Some(since) => self.flush_before(since + 1),
+            None => Ok(false),
+        }
+    }
+
+    /// Keeps about as many as a lap of the collector frees, while files are being filled and there is room.
+    fn remove_a_spare(&mut self, is_short: bool) -> Result<bool> {
+        if std::mem::replace(&mut self.progress.next_file, self.writer.next_file) != self.next_file
+        {
+            self.progress.idle_steps = 0;
+        }
+        let is_wanted = !is_short && self.progress.idle_steps < IDLE_STEPS_WITH_SPARES;
+        if is_wanted && self.streams.spares.len() <= self.files.len() / 12 {
+            return Ok(false);
+        }
+        let Some(spare) = self.streams.spares.pop_back() else { return Ok(false) };
+        self.unlocked(|store| store.index.records.files.remove_retired(spare).map(&store.free))?;
+        Ok(true)
     }
 
     /// Flushes the largest deltas, or pages out the coldest resident partition while those are too small to be
     /// worth a write.
-    pub fn shrink_layers(&mut self) -> Result<bool> {
-        let (Memory { used, deltas, .. }, limit) = (self.memory, self.memory_limit());
+    pub fn shrink_layers(&mut self, limit: usize) -> Result<bool> {
+        let Memory { used, deltas, .. } = self.memory;
         if used <= limit {
             return Ok(false);
         }
@@ -133,12 +254,10 @@ impl Writer {
     }
 
     fn remove_dead_files(&mut self, free_bytes: u64) -> Result<bool> {
-        let open =
-            Vec::from_iter(self.appenders.values().map(|it| it.number).chain(self.lent_file));
-        let dead = self
-            .files
-            .extract_if(.., |number, file| file.live_bytes == 0 && !open.contains(number));
-        self.dead_files.extend(dead.map(|(number, file)| (number, file.bytes)));
+        let Writer { files, streams, dead_files, .. } = &mut *self.writer;
+        let dead =
+            files.extract_if(.., |number, it| it.live_bytes == 0 && !streams.is_growing(*number));
+        dead_files.extend(dead.map(|(number, file)| (number, file.bytes)));
         // A checkpoint costs about a hundred bytes for each partition, and should free far more.
         let is_due = !self.dead_files.is_empty()
             && (self.is_short_of_room(free_bytes)
@@ -153,7 +272,7 @@ impl Writer {
     /// where no more writes come, a little garbage is enough.
     fn drop_cleared_rows(&mut self, free_bytes: u64) -> Result<bool> {
         let is_short = self.is_short_of_room(free_bytes);
-        let slack = self.budget().partition_bytes() as u64 / 4;
+        let slack = self.budget.partition_bytes() as u64 / 4;
         let places = self.ranked(|it, unflushed| {
             let (layer_bytes, clears) = (it.layer.bytes() as u64, it.layer.clears());
             let left_bytes = if it.is_resident {
@@ -175,11 +294,7 @@ impl Writer {
         };
         let places = Vec::from_iter(places.into_iter().filter(is_stale));
         if !places.is_empty() {
-            self.flush(
-                &places,
-                Merge::Whole,
-                if is_short { 0 } else { self.budget().step_bytes() },
-            )?;
+            self.flush(&places, Merge::Whole, if is_short { 0 } else { self.budget.step_bytes() })?;
         }
         Ok(!places.is_empty())
     }
@@ -188,7 +303,7 @@ impl Writer {
     fn load_hottest(&mut self, may_evict: bool) -> Result<bool> {
         self.cool();
         let (Memory { used, paged_out, .. }, limit) = (self.memory, self.memory_limit());
-        let room = (limit - limit / 32).saturating_sub(used);
+        let room = (limit - limit / 16).saturating_sub(used);
         let hottest = self.ranked(|it, _| {
             let (heat, bytes) = (it.heat.load(Relaxed), loaded_bytes(it));
             let is_earned = heat > (bytes / BYTES_LOADED_FOR_A_READ) as u64 && bytes < limit / 4;
@@ -207,11 +322,11 @@ impl Writer {
         }
     }
 
-    /// Pages out the first of `places`, or flushes it so that the next step can.
+    /// Pages out the first of `places`.
     fn evict(&mut self, places: &[usize]) -> Result<bool> {
         match places.first() {
             Some(&place) if self.unflushed[place].since.is_none() => self.page_out(place),
-            Some(&place) => _ = self.flush_some(&[place])?,
+            Some(&place) => self.flush(&[place], Merge::AndPageOut, 0)?,
             None => return Ok(false),
         }
         Ok(true)
@@ -226,7 +341,7 @@ impl Writer {
 
     fn flush_some(&mut self, places: &[usize]) -> Result<bool> {
         if !places.is_empty() {
-            self.flush(places, Merge::AsNeeded, self.budget().step_bytes())?;
+            self.flush(places, Merge::AsNeeded, self.budget.step_bytes())?;
         }
         Ok(!places.is_empty())
     }

@@ -21,7 +21,7 @@ pub struct FileUsage {
 }
 
 /// Changes of the live bytes, by file.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Tally(FxHashMap<FileNumber, i64>);
 
 impl Tally {
@@ -36,8 +36,8 @@ impl Tally {
         }
     }
 
-    pub fn absorb(&mut self, other: &Self) {
-        other.0.iter().for_each(|(file, bytes)| self.add(*file, *bytes));
+    pub fn absorb(&mut self, other: &Self, sign: i64) {
+        other.0.iter().for_each(|(file, bytes)| self.add(*file, sign * bytes));
     }
 
     /// A row that is hidden may point to a file that has gone, which is ignored.

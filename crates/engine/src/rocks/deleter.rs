@@ -66,7 +66,7 @@ impl Deleter {
     }
 
     pub fn free_value_file(&self, Removed { writable, readers }: Removed) {
-        _ = self.jobs.try_send(Some(Job::new(writable, Arc::downgrade(&readers))));
+        _ = self.jobs.try_send(Some(Job::new(writable, readers)));
     }
 }
 

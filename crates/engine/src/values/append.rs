@@ -18,23 +18,39 @@ pub struct Appender {
     block_bytes: usize,
     written_bytes: u64,
     synced_bytes: u64,
+    /// The length that the file had before it was reused.
+    earlier_bytes: u64,
     buffer: Buffer,
     buffered_bytes: usize,
 }
 
 #[allow(clippy::len_without_is_empty, reason = "it is the length of a file")]
 impl Appender {
-    pub(super) fn new(number: FileNumber, file: Arc<dyn File>, block_bytes: usize) -> Self {
+    pub(super) fn new(
+        number: FileNumber,
+        file: Arc<dyn File>,
+        block_bytes: usize,
+    ) -> io::Result<Self> {
         let buffer = Buffer::new(WRITE_BYTES.next_multiple_of(block_bytes), block_bytes);
-        Self {
+        Ok(Self {
             number,
+            earlier_bytes: file.len()?,
             file,
             block_bytes,
             written_bytes: 0,
             synced_bytes: 0,
             buffer,
             buffered_bytes: 0,
-        }
+        })
+    }
+
+    pub fn has_unused_blocks(&self) -> bool {
+        self.earlier_bytes > self.len()
+    }
+
+    /// Gives back what a reused file has beyond its records.
+    pub fn finish(self) -> io::Result<()> {
+        if self.has_unused_blocks() { self.file.set_len(self.len()) } else { Ok(()) }
     }
 
     /// Leaves what it writes from now on in the kernel's cache.

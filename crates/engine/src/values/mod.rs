@@ -24,8 +24,8 @@ mod wave;
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::{Deref, DerefMut, Range};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
 pub use append::Appender;
 pub use cache::Cache;
@@ -106,12 +106,28 @@ impl ValueFiles {
 
     /// Makes a new file, whose name is durable. No number may be used twice while the files are open.
     pub fn create(&self, number: FileNumber) -> io::Result<Appender> {
-        let file = self.folder.create(&file_name(number))?;
+        self.create_from(number, None)
+    }
+
+    /// Takes the blocks of `spare`, unless a reader or another link still needs them. Its old records fail their
+    /// checks under the new number.
+    pub fn create_from(&self, number: FileNumber, spare: Option<Retired>) -> io::Result<Appender> {
+        let mut reused = None;
+        if let Some(spare) = spare {
+            let file = self.folder.open(&file_name(spare.number), Access::Write)?;
+            if spare.readers.strong_count() == 0 && file.links()? == 1 {
+                self.folder.rename(&file_name(spare.number), &file_name(number))?;
+                reused = Some(file);
+            } else {
+                self.remove_retired(spare)?;
+            }
+        }
+        let file = reused.map_or_else(|| self.folder.create(&file_name(number)), Ok)?;
         file.set_direct(true);
         self.folder.sync()?;
         self.add(number)?;
         let block_bytes = file.alignment().max(BLOCK_BYTES);
-        Ok(Appender::new(number, file, block_bytes))
+        Appender::new(number, file, block_bytes)
     }
 
     /// Leaves a file alone that has another link, as it has while it is set aside.
@@ -123,10 +139,16 @@ impl ValueFiles {
     /// Removes a file. Its space is freed once the result has been dropped, and its last reader has
     /// finished.
     pub fn remove(&self, number: FileNumber) -> io::Result<Removed> {
-        let writable = self.folder.open(&file_name(number), Access::Write)?;
-        self.folder.remove(&file_name(number))?;
+        self.remove_retired(self.retire(number))
+    }
+
+    pub fn retire(&self, number: FileNumber) -> Retired {
         let readers = self.open.write().remove(&number).expect("the file is open");
-        Ok(Removed { writable, readers })
+        Retired { number, readers: Arc::downgrade(&readers) }
+    }
+
+    pub fn remove_retired(&self, Retired { number, readers }: Retired) -> io::Result<Removed> {
+        Ok(Removed { readers, ..Removed::from(&*self.folder, &file_name(number))? })
     }
 
     pub fn set_direct(&self, is_direct: bool) {
@@ -157,18 +179,31 @@ pub fn file_name(number: FileNumber) -> String {
 pub struct Removed {
     pub writable: Arc<dyn File>,
     /// Shared with the reads that are still under way.
-    pub readers: Arc<ValueFile>,
+    pub readers: Weak<ValueFile>,
+}
+
+impl Removed {
+    pub fn from(folder: &dyn Folder, name: &str) -> io::Result<Self> {
+        let writable = folder.open(name, Access::Write)?;
+        folder.remove(name).map(|()| Self { writable, readers: Weak::new() })
+    }
+}
+
+/// A file that still has its name, but gets no new reader.
+pub struct Retired {
+    number: FileNumber,
+    readers: Weak<ValueFile>,
 }
 
 /// Memory that direct I/O can use.
 #[derive(Default)]
-struct Buffer {
+pub(crate) struct Buffer {
     memory: Vec<u8>,
     aligned: Range<usize>,
 }
 
 impl Buffer {
-    fn new(bytes: usize, alignment: usize) -> Self {
+    pub fn new(bytes: usize, alignment: usize) -> Self {
         let memory = vec![0; bytes + alignment];
         let start = memory.as_ptr().align_offset(alignment);
         Self { memory, aligned: start..start + bytes }

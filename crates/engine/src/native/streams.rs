@@ -1,0 +1,130 @@
+//! The value files that are growing. Each belongs to one stream, whose thread appends without the writer's lock.
+//!
+//! A new file takes the blocks of a dead one where it can. That spares the file system an allocation for each
+//! write, and the device a discard.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::store::Store;
+use super::writer::Writer;
+use crate::Result;
+use crate::values::{Appender, FileNumber, Retired};
+
+/// Each kind of record has files of its own, since they become garbage at different rates.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stream {
+    NewValues,
+    MovedValues,
+    Runs,
+}
+
+#[derive(Default)]
+pub struct Streams {
+    /// Between two appends.
+    pub open: BTreeMap<Stream, Appender>,
+    /// During an append, whose records do not count as live yet.
+    lent: BTreeMap<Stream, FileNumber>,
+    /// Files that no checkpoint names, oldest first.
+    pub spares: VecDeque<Retired>,
+}
+
+impl Streams {
+    pub fn is_lent(&self, number: FileNumber) -> bool {
+        self.lent.values().any(|it| *it == number)
+    }
+
+    pub fn is_growing(&self, number: FileNumber) -> bool {
+        self.is_lent(number) || self.open.values().any(|it| it.number == number)
+    }
+}
+
+/// The appends of one write, or one step of upkeep or of the collector.
+pub struct Appends<'a> {
+    store: &'a Store,
+    stream: Stream,
+    expected_bytes: u64,
+    appender: Option<Appender>,
+}
+
+/// What has been appended is durable. [`Writer::take_back`] must get this before the index points there.
+#[must_use]
+pub struct Synced(Stream, Option<Appender>);
+
+impl Synced {
+    pub fn file(&self) -> Option<(FileNumber, u64)> {
+        self.1.as_ref().map(|appender| (appender.number, appender.len()))
+    }
+}
+
+impl Store {
+    /// Syncs what `fill` appends. After a failure nothing more is written to that file.
+    pub fn append<T>(
+        &self,
+        stream: Stream,
+        expected_bytes: u64,
+        fill: impl FnOnce(&mut Appends) -> Result<T>,
+    ) -> Result<(T, Synced)> {
+        let mut appends = Appends { store: self, stream, expected_bytes, appender: None };
+        let outcome = fill(&mut appends).and_then(|filled| {
+            appends.appender.as_mut().map(Appender::sync).transpose()?;
+            Ok((filled, Synced(stream, appends.appender)))
+        });
+        outcome.inspect_err(|_| _ = self.writer.lock().streams.lent.remove(&stream))
+    }
+}
+
+impl Appends<'_> {
+    pub fn appender(&mut self) -> Result<&mut Appender> {
+        if self.appender.is_none() {
+            self.appender = Some(self.borrow()?);
+        }
+        Ok(self.appender.as_mut().expect("there is one by now"))
+    }
+
+    fn borrow(&self) -> Result<Appender> {
+        let mut writer = self.store.writer.lock();
+        // A file that is too long may not be collectable on a full disk.
+        let room = writer.file_bytes().saturating_sub(self.expected_bytes);
+        let open = writer.streams.open.remove(&self.stream);
+        if let Some(open) = &open {
+            writer.streams.lent.insert(self.stream, open.number);
+        }
+        let full = match open {
+            Some(open) if open.len() < room => return Ok(open),
+            full => full,
+        };
+        let (number, spare) = (writer.next_file, writer.streams.spares.pop_front());
+        writer.next_file += 1;
+        drop(writer);
+        full.map(Appender::finish).transpose()?;
+        let appender = self.store.index.records.files.create_from(number, spare)?;
+        let mut writer = self.store.writer.lock();
+        writer.streams.lent.insert(self.stream, number);
+        writer.files.entry(number).or_default().has_runs = self.stream == Stream::Runs;
+        writer.choose_access(number);
+        Ok(appender)
+    }
+}
+
+impl Writer {
+    pub fn take_back(&mut self, Synced(stream, appender): Synced) {
+        let Some(appender) = appender else { return };
+        self.streams.lent.remove(&stream);
+        let file = self.files.get_mut(&appender.number).expect("a file that is lent is not dead");
+        file.bytes = appender.len();
+        if appender.len() < self.file_bytes() || appender.has_unused_blocks() {
+            self.streams.open.insert(stream, appender);
+        }
+    }
+
+    /// Runs are always read through the kernel's cache, where memory that the machine has to spare does most good.
+    pub fn choose_access(&self, number: FileNumber) {
+        if self.files[&number].has_runs {
+            self.index.records.files.get(number).inspect(|open| open.file.set_direct(false));
+        }
+    }
+
+    fn file_bytes(&self) -> u64 {
+        self.budget.file_bytes(self.live_bytes())
+    }
+}
