@@ -135,6 +135,12 @@ impl File for MemoryFile {
         )
     }
 
+    /// The kernel has two sectors in three.
+    fn read_cached_at(&self, target: &mut [u8], offset: u64) -> bool {
+        !(offset / SECTOR_BYTES as u64).is_multiple_of(3)
+            && self.read_exact_at(target, offset).is_ok()
+    }
+
     /// A write that fails is half done.
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         let (outcome, contents) = (self.fuse.burn(), &mut self.bytes.lock().current);

@@ -80,6 +80,11 @@ pub trait File: Send + Sync {
         Ok(())
     }
 
+    /// Fills `target` if the kernel has those bytes in its cache, and says whether it has. It never waits for the disk.
+    fn read_cached_at(&self, _target: &mut [u8], _offset: u64) -> bool {
+        false
+    }
+
     /// Whether this handle bypasses the kernel's cache, where the file system allows that. The memory, offset and
     /// length of each direct request must be multiples of [`Self::alignment`].
     fn set_direct(&self, _is_direct: bool) {}

@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags};
+use rustix::io::ReadWriteFlags;
 
 use super::{Access, BLOCK_BYTES, File, Folder};
 
@@ -70,6 +71,11 @@ impl File for fs::File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
+    }
+
+    fn read_cached_at(&self, target: &mut [u8], offset: u64) -> bool {
+        let (bytes, flags) = (target.len(), ReadWriteFlags::NOWAIT);
+        rustix::io::preadv2(self, &mut [io::IoSliceMut::new(target)], offset, flags) == Ok(bytes)
     }
 
     /// A file system that has no direct I/O refuses, and then the kernel's cache is used.

@@ -52,7 +52,7 @@ impl Upkeep<'_> {
             store: self.store,
             merge,
             partition_bytes: self.budget.partition_bytes(),
-            keeps_cached: self.memory.paged_out > 0,
+            keeps_cached: self.memory.used + self.memory.paged_out > self.memory_limit() / 2,
             work_bytes: 0,
         };
         let write = |appends: &mut Appends| {
@@ -148,6 +148,7 @@ struct Flush<'a> {
     store: &'a Store,
     merge: Merge,
     partition_bytes: usize,
+    /// Whether the index may come to be paged out, and so is worth keeping in the kernel's cache.
     keeps_cached: bool,
     /// How much it has read or written.
     work_bytes: usize,

@@ -35,6 +35,8 @@ pub struct Scan(pub Range<Vec<u8>>, pub Direction, pub Limit);
 
 /// A search on the event loop gives way to a thread once it has gathered this much.
 const INLINE_BYTES_MAX: usize = 1 << 20;
+/// What a short scan of a paged-out partition costs, since it merges leaves.
+const GETS_IN_A_SCAN: u64 = 4;
 
 impl Query for Get {
     type Answer = Vec<Option<Vec<u8>>>;
@@ -191,7 +193,7 @@ impl Index {
         mut take: impl FnMut(&[u8]),
     ) -> Attempt<Option<crate::values::Pointer>> {
         let partition = self.partition_of(key);
-        partition.warm();
+        partition.warm(1);
         let pointer = partition.get(key, &self.records, reach, |entry| {
             if let Entry::Inline(value) = entry {
                 take(value);
@@ -227,7 +229,7 @@ impl Index {
                         .clone()
                 }
             };
-            partition.warm();
+            partition.warm(GETS_IN_A_SCAN);
             if partition.scan(rest, direction, &self.records, reach, &mut visit)?.is_break() {
                 return Ok(());
             }

@@ -115,10 +115,10 @@ impl Partition {
         })
     }
 
-    /// Counts a read. Racing readers may lose a count, which is cheaper than an atomic addition.
+    /// Counts so many reads. Racing readers may lose a count, which is cheaper than an atomic addition.
     #[inline]
-    pub fn warm(&self) {
-        self.heat.store(self.heat.load(Relaxed) + 1, Relaxed);
+    pub fn warm(&self, reads: u64) {
+        self.heat.store(self.heat.load(Relaxed) + reads, Relaxed);
     }
 
     /// Merges the layer of a paged-out partition with all runs but the `kept` oldest.

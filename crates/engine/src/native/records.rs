@@ -1,10 +1,18 @@
 //! Reading the records of value files: large values, and the leaves and directories of runs.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use super::run::RECORD_KEY;
 use crate::values::{FileNumber, Pointer, Reads, ValueFiles};
 use crate::{EngineError, Result};
+
+/// A read of more pages leaves the event loop, although the kernel has them.
+const INLINE_PAGES_MAX: usize = 8;
+
+thread_local! {
+    static BUFFER: Cell<Vec<u8>> = Cell::default();
+}
 
 /// Runs a read, perhaps several times, and decides whether its failure is damage.
 pub type Diagnose = Arc<dyn Fn(&mut dyn FnMut() -> Result<()>) -> Result<()> + Send + Sync>;
@@ -12,6 +20,7 @@ pub type Diagnose = Arc<dyn Fn(&mut dyn FnMut() -> Result<()>) -> Result<()> + S
 /// How far a read may go for the parts of the index that are paged out.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Reach {
+    /// Ours, and the kernel's for a few pages.
     Cache,
     /// The disk too, and what it gives is cached.
     Disk,
@@ -85,11 +94,19 @@ impl Records {
         reach: Reach,
         mut take: impl FnMut(&[u8]) -> T,
     ) -> Attempt<T> {
-        match self.files.cache().get(page, &mut take) {
+        match self.files.cache().get(page, &mut take).or_else(|| self.ask_kernel(page, &mut take)) {
             Some(taken) => Ok(taken),
             None if reach == Reach::Cache => Err(Miss::Cold),
             None => Ok(take(&self.pages(&[page], reach)?[0])),
         }
+    }
+
+    fn ask_kernel<T>(&self, pointer: Pointer, take: impl FnOnce(&[u8]) -> T) -> Option<T> {
+        let mut buffer = BUFFER.take();
+        let page = self.files.read_cached(RECORD_KEY, pointer, &mut buffer);
+        let taken = page.inspect(|page| self.files.cache().offer(pointer, page)).map(take);
+        BUFFER.set(buffer);
+        taken
     }
 
     pub fn pages(&self, pointers: &[Pointer], reach: Reach) -> Attempt<Vec<Arc<[u8]>>> {
@@ -98,6 +115,9 @@ impl Records {
         for (slot, &pointer) in pointers.iter().enumerate() {
             if reach != Reach::Bulk {
                 pages[slot] = cache.get(pointer, |page| page.into());
+                if pages[slot].is_none() && pointers.len() <= INLINE_PAGES_MAX {
+                    pages[slot] = self.ask_kernel(pointer, |page| page.into());
+                }
             }
             match pages[slot] {
                 Some(_) => {}

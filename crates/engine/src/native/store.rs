@@ -124,7 +124,9 @@ impl Store {
                     && value.len() >= SEPARATE_BYTES_MIN
                 {
                     let pointer = appends.appender()?.append(key, value)?;
-                    self.index.records.files.cache().insert(pointer, value);
+                    self.index.records.files.cache().insert_written(pointer, value, || {
+                        self.index.partition_of(key).layer.get(key)?.pointer()
+                    });
                     *entry = Entry::Pointer(pointer);
                 }
             }

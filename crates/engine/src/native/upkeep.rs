@@ -72,10 +72,7 @@ impl Writer {
         let files = &self.index.records.files;
         files.cache().set_capacity(self.budget.kept_bytes().saturating_sub(self.memory.used));
         let is_direct = self.live_bytes() > self.budget.buffered_value_bytes_max();
-        if is_direct != files.is_direct() {
-            files.set_direct(is_direct);
-            self.files.keys().for_each(|number| self.choose_access(*number));
-        }
+        files.set_direct_except(is_direct, |it| self.files.get(&it).is_some_and(|it| it.has_runs));
     }
 
     /// A flush leaves garbage, and the collector needs room to free that.

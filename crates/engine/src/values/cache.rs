@@ -22,11 +22,14 @@ const COUNT_MAX: u8 = 4;
 const PASSED_MAX: usize = 64;
 /// No value may take more than this fraction of the cache.
 const VALUE_DIVISOR: usize = 8;
+/// A prime, so that it does not fall in step with the pages of a read.
+const OFFERS_FOR_EACH_TAKEN: usize = 13;
 
 #[derive(Default)]
 pub struct Cache {
     entries: Mutex<Entries>,
     capacity: AtomicUsize,
+    offers: AtomicUsize,
 }
 
 pub struct Entries {
@@ -70,6 +73,34 @@ impl Cache {
             while entries.evict_above(capacity - cost(pointer)) {}
             entries.insert(pointer, entry);
         }
+    }
+
+    /// For what is cheap to read again. A full cache takes only some, among which the busy ones soon are.
+    pub fn offer(&self, pointer: Pointer, value: &[u8]) {
+        if self.offers.fetch_add(1, Relaxed).is_multiple_of(OFFERS_FOR_EACH_TAKEN)
+            || self.has_room_for(pointer)
+        {
+            self.insert(pointer, value);
+        }
+    }
+
+    /// For a value that has just been written. Many are never read here, since other replicas serve their keys. So
+    /// a full cache takes one only in place of the `replaced` value.
+    pub fn insert_written(
+        &self,
+        pointer: Pointer,
+        value: &[u8],
+        replaced: impl FnOnce() -> Option<Pointer>,
+    ) {
+        if self.has_room_for(pointer)
+            || replaced().is_some_and(|it| self.lock().remove(it).is_some())
+        {
+            self.insert(pointer, value);
+        }
+    }
+
+    fn has_room_for(&self, pointer: Pointer) -> bool {
+        self.bytes() + cost(pointer) <= self.capacity.load(Relaxed)
     }
 
     /// Frees a value that has been replaced, which would otherwise stay until it is evicted.

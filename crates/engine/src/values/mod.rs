@@ -99,6 +99,19 @@ impl ValueFiles {
         self.open.read().get(&number).cloned()
     }
 
+    /// The value at `pointer`, if the kernel's cache has it intact.
+    pub fn read_cached<'a>(
+        &self,
+        key: &[u8],
+        pointer: Pointer,
+        buffer: &'a mut Vec<u8>,
+    ) -> Option<&'a [u8]> {
+        buffer.resize(pointer.record_bytes() as usize, 0);
+        self.get(pointer.file).filter(|it| it.file.read_cached_at(buffer, pointer.offset))?;
+        let (value, checksum) = buffer.split_at(pointer.bytes);
+        (checksum == pointer.checksum(hash_key(key), value)).then_some(value)
+    }
+
     /// The files, with the length of each.
     pub fn list(&self) -> io::Result<BTreeMap<FileNumber, u64>> {
         self.open.read().iter().map(|(number, it)| Ok((*number, it.file.len()?))).collect()
@@ -152,8 +165,14 @@ impl ValueFiles {
     }
 
     pub fn set_direct(&self, is_direct: bool) {
+        self.set_direct_except(is_direct, |_| false);
+    }
+
+    pub fn set_direct_except(&self, is_direct: bool, is_exempt: impl Fn(FileNumber) -> bool) {
         if self.is_direct.swap(is_direct, Relaxed) != is_direct {
-            self.open.read().values().for_each(|open| open.file.set_direct(is_direct));
+            for (_, open) in self.open.read().iter().filter(|(number, _)| !is_exempt(**number)) {
+                open.file.set_direct(is_direct);
+            }
         }
     }
 
