@@ -8,13 +8,11 @@
 //! It is driven from an event loop, so nothing here blocks. Each kind of read comes in two forms:
 //! a `_cached` one that answers inline or reports [`Cached::Cold`], and one that awaits the disk.
 //!
-//! `RocksEngine` (feature `rocksdb`) is the real one, and [`ModelDisk`] gives the simulator's.
+//! `NativeEngine` (feature `rocksdb`, with which it converts old stores) is the real one, and [`ModelDisk`] gives the simulator's.
 //! An engine knows only its own store: [`Custody`] keeps a node's stores apart, and moves or erases them.
 
 mod custody;
 pub mod files;
-#[cfg(feature = "rocksdb")]
-mod leaf;
 mod model;
 mod native;
 mod pool;
@@ -22,6 +20,8 @@ mod pool;
 mod rocks;
 mod rows;
 pub mod values;
+#[cfg(feature = "rocksdb")]
+mod volume;
 
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
@@ -34,16 +34,13 @@ pub use custody::{Custody, Header, Listing, Place};
 pub use model::{Fault, Immediate, ModelDisk, Operation, Timing};
 #[cfg(feature = "rocksdb")]
 pub use native::NativeEngine;
-#[cfg(feature = "rocksdb")]
-pub use rocks::{Footprint, RocksEngine};
 pub use rows::{Rows, SimpleBatch};
 
 /// All keys given to an engine are below this one, and all ranges end at or before it.
 pub const KEY_END: &[u8] = b"\xff\xff\xff";
 
-/// Each store of the native engine has this file, and RocksDB's engine refuses a store that has it.
-const NATIVE_ROOT_FILE: &str = "CHECKPOINT";
-const NATIVE_LAYOUT: u8 = 3;
+/// The layout of the stores that this release writes. Layouts 1 and 2 were RocksDB's.
+const LAYOUT: u8 = 3;
 
 /// Sorted by what the owner should do next.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -188,11 +185,6 @@ pub trait Engine {
     /// Lets the engine cache rows in so much memory, beyond what it was made with. The amount may change at
     /// any time, and holds from the next `open` or `write` at the latest.
     fn set_cache_bytes(&self, _bytes: usize) {}
-
-    /// The disk space that it will need for a while, to merge what it has been given.
-    fn promised_bytes(&self) -> u64 {
-        0
-    }
 
     /// The garbage that it should have collected by now.
     fn debt_bytes(&self) -> u64 {

@@ -19,13 +19,11 @@ use super::store::Condition;
 use super::usage::FileUsage;
 use crate::files::{Access, Folder};
 use crate::values::FileNumber;
-use crate::{EngineError, Result};
+use crate::{EngineError, LAYOUT, Result};
 
-pub const NAME: &str = crate::NATIVE_ROOT_FILE;
+pub const NAME: &str = "CHECKPOINT";
 pub const COPY_NAME: &str = "CHECKPOINT.copy";
 const DRAFT_NAME: &str = "CHECKPOINT.new";
-/// Layouts 1 and 2 were RocksDB's.
-const LAYOUT: u8 = crate::NATIVE_LAYOUT;
 
 #[derive(Serialize, Deserialize)]
 pub struct Checkpoint {
@@ -61,6 +59,13 @@ impl Checkpoint {
     /// The first record of the journal that some partition needs.
     pub fn first_needed(&self) -> Sequence {
         self.partitions.iter().map(|it| it.replay_from).min().expect("there is one")
+    }
+
+    /// No partition before this key needs the [old index](super::old_index).
+    pub fn converted_before(&self) -> &[u8] {
+        let converted =
+            self.partitions.iter().take_while(|it| !it.runs.iter().any(Run::is_old_index));
+        converted.last().map_or(&[], |it| &it.end)
     }
 
     pub fn read(folder: &dyn Folder, condition: Condition) -> Result<Option<Self>> {

@@ -103,7 +103,8 @@ impl Collector {
 
     /// Begins a lap if one is due, and says how much its next step may move, if that is due.
     fn prepare(&mut self, store: &Store) -> Result<Option<usize>> {
-        let may_collect = store.writer.lock().failure.is_none() && store.is_sound();
+        let is_writable = |writer: &Writer| writer.has_checkpoint && writer.failure.is_none();
+        let may_collect = store.is_sound() && is_writable(&store.writer.lock());
         if may_collect && let Some(step_bytes) = self.step_within_room(store)? {
             let (free_bytes, writer) = (store.folder.free_bytes()?, store.writer.lock());
             let may_rest = writer.debt_bytes() == 0 && !writer.is_short_of_room(free_bytes);

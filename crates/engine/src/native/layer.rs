@@ -10,7 +10,7 @@ use super::leaf::{self, Cursor, Decoded, Editor, Entry, Row, Tombstones};
 use crate::Direction;
 
 /// A search walks half a leaf, and a change copies a whole one.
-const LEAF_BYTES_MAX: usize = 2048;
+pub const LEAF_BYTES_MAX: usize = 2048;
 /// A leaf's place in the list, and its reference counts.
 const LEAF_OVERHEAD_BYTES: usize = 64;
 pub const CLEAR_OVERHEAD_BYTES: usize = 80;

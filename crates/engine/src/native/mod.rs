@@ -28,8 +28,6 @@ mod checkpoint;
 mod collector;
 #[cfg(feature = "rocksdb")]
 mod conversion;
-#[cfg(feature = "rocksdb")]
-mod engine;
 mod flush;
 mod index;
 mod journal;
@@ -37,6 +35,7 @@ mod journal_extent;
 mod layer;
 mod leaf;
 mod memory;
+mod old_index;
 mod parity;
 mod partition;
 mod records;
@@ -52,5 +51,5 @@ mod usage;
 mod writer;
 
 #[cfg(feature = "rocksdb")]
-pub use engine::NativeEngine;
+pub use threads::NativeEngine;
 pub use twin::Twin;

@@ -58,6 +58,12 @@ impl Partition {
             None => {}
         }
         for run in self.runs.iter().rev() {
+            if run.is_old_index() {
+                let only = &mut (key.into()..[key, &[0]].concat());
+                let leaves = records.old_leaves(only, (Direction::Forward, 1), reach)?;
+                let found = leaves.first().and_then(|it| leaf::get(it, key));
+                return Ok(take(found.unwrap_or(Entry::Deleted)));
+            }
             let (leaf, is_cleared) = records.with_page(run.directory, reach, |record| {
                 let directory = Directory::new(record);
                 (directory.leaf_of(key), directory.clears_key(key))
@@ -92,10 +98,11 @@ impl Partition {
         let directories = self.directories(0, records, reach)?;
         let (mut rest, mut leaves) = (range.start.to_vec()..range.end.to_vec(), 1);
         while !rest.is_empty() {
-            let window = self.window(&directories, rest.clone(), direction, leaves);
+            let mut window = self.window(&directories, rest.clone(), direction, leaves);
+            let old = self.old_leaves(&mut window, (direction, leaves), records, reach)?;
             let keys = borrowed(&window);
             let merged =
-                self.merge_range(&directories, keys.clone(), records, reach, &mut |_| {})?;
+                self.merge_range(old, &directories, keys.clone(), records, reach, &mut |_| {})?;
             if merged.scan(keys, direction, visit).is_break() {
                 return Ok(ControlFlow::Break(()));
             }
@@ -133,7 +140,9 @@ impl Partition {
             return Ok(self.layer.clone());
         }
         let directories = self.directories(kept, records, Reach::Bulk)?;
-        self.merge_range(&directories, self.range(), records, Reach::Bulk, on_dropped)
+        let (range, all) = (&mut self.range.clone(), (Direction::Forward, usize::MAX));
+        let old = if kept == 0 { self.old_leaves(range, all, records, Reach::Bulk)? } else { None };
+        self.merge_range(old, &directories, self.range(), records, Reach::Bulk, on_dropped)
     }
 
     /// Estimates how many rows of the oldest run the layer's clears hide, by the fences that they cover.
@@ -158,7 +167,22 @@ impl Partition {
         records: &Records,
         reach: Reach,
     ) -> Attempt<Vec<Arc<[u8]>>> {
-        records.pages(&Vec::from_iter(self.runs[first..].iter().map(|run| run.directory)), reach)
+        let runs = self.runs[first..].iter().filter(|run| !run.is_old_index());
+        records.pages(&Vec::from_iter(runs.map(|run| run.directory)), reach)
+    }
+
+    pub fn needs_old_index(&self) -> bool {
+        self.runs.first().is_some_and(Run::is_old_index)
+    }
+
+    fn old_leaves(
+        &self,
+        range: &mut KeyRange,
+        window: (Direction, usize),
+        records: &Records,
+        reach: Reach,
+    ) -> Attempt<Option<Vec<Arc<[u8]>>>> {
+        self.needs_old_index().then(|| records.old_leaves(range, window, reach)).transpose()
     }
 
     /// The first part of `range`, in which neither the oldest run nor the layer has much over so many `leaves`.
@@ -169,7 +193,8 @@ impl Partition {
         direction: Direction,
         leaves: usize,
     ) -> KeyRange {
-        let (oldest, mut bound) = (Directory::new(&directories[0]), None);
+        let oldest = directories.first().map(|it| Directory::new(it)).unwrap_or_default();
+        let mut bound = None;
         let mut to_skip = Some(leaves - 1);
         if direction == Direction::Reverse {
             let mut inside = 0usize;
@@ -204,16 +229,19 @@ impl Partition {
         range
     }
 
-    /// Applies the newest runs, whose `directories` are given, and then the layer. The result is right only in `range`.
+    /// Applies the leaves of the `old` index, the newest runs, whose `directories` are given, and then the layer.
+    /// The result is right only in `range`.
     fn merge_range(
         &self,
+        old: Option<Vec<Arc<[u8]>>>,
         directories: &[Arc<[u8]>],
         range: Range<&[u8]>,
         records: &Records,
         reach: Reach,
         on_dropped: &mut impl FnMut(Entry),
     ) -> Attempt<Layer> {
-        let is_whole = directories.len() == self.runs.len();
+        let old_runs = usize::from(old.is_some());
+        let is_whole = old_runs + directories.len() == self.runs.len();
         let tombstones = if is_whole { Tombstones::Drop } else { Tombstones::Keep };
         let (mut merged, mut decoded) = (Layer::new(self.range()), Decoded::default());
         let mut apply =
@@ -230,7 +258,8 @@ impl Partition {
                     merged.install(&mut merged.merging(&rows, tombstones, on_dropped));
                 }
             };
-        for (age, record) in directories.iter().enumerate() {
+        old.into_iter().flatten().for_each(|leaf| merged.push(leaf));
+        for (age, record) in (old_runs..).zip(directories) {
             let directory = Directory::new(record);
             let leaves = records.pages(&directory.leaves_in(range.clone()), reach)?;
             if age == 0 {

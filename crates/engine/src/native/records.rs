@@ -3,6 +3,9 @@
 use std::cell::Cell;
 use std::sync::Arc;
 
+use parking_lot::RwLock;
+
+use super::old_index::Unconverted;
 use super::run::RECORD_KEY;
 use crate::values::{FileNumber, Pointer, Reads, ValueFiles};
 use crate::{EngineError, Result};
@@ -64,6 +67,7 @@ pub fn retry<T>(mut attempt: impl FnMut() -> Attempt<T>) -> Result<T> {
 pub struct Records {
     pub files: ValueFiles,
     pub diagnose: Diagnose,
+    pub unconverted: RwLock<Unconverted>,
 }
 
 impl Records {

@@ -13,6 +13,7 @@ use super::journal::{self, Journal, Sequence};
 use super::journal_extent::Extent;
 use super::leaf::Decoded;
 use super::memory::Memory;
+use super::old_index::OldIndex;
 use super::partition::Partition;
 use super::records::Records;
 use super::run::Run;
@@ -53,7 +54,7 @@ impl Replay {
     }
 }
 
-fn has_found_room(outcome: Result<()>) -> Result<bool> {
+pub fn has_found_room(outcome: Result<()>) -> Result<bool> {
     match outcome {
         Err(EngineError::DiskFull) => Ok(false),
         outcome => outcome.map(|()| true),
@@ -61,15 +62,8 @@ fn has_found_room(outcome: Result<()>) -> Result<bool> {
 }
 
 impl Store {
-    /// Returns the metadata too. It changes no file until the store has passed all checks.
-    pub fn open(setting: Setting) -> Result<(Self, Option<Vec<u8>>)> {
-        let mut store = Self::recover(setting)?;
-        store.writer.get_mut().fit_caches();
-        let metadata = store.writer.get_mut().metadata.clone();
-        Ok((store, metadata))
-    }
-
-    fn recover(setting: Setting) -> Result<Self> {
+    /// Changes no file until the store has passed all checks.
+    pub fn open(setting: Setting, old: Option<Box<dyn OldIndex>>) -> Result<Self> {
         let mut stored = None;
         (setting.diagnose)(&mut || {
             Checkpoint::read(&*setting.folder, setting.condition).map(|read| stored = read)
@@ -88,14 +82,14 @@ impl Store {
                     checkpoint::NAME
                 )));
             }
-            return Ok(Self::new(Writer::at(Checkpoint::blank(), &setting)?, setting));
+            return Ok(Self::new(Writer::at(Checkpoint::blank(), &setting, old)?, setting));
         };
         let starts = checkpoint.partitions.iter().map(|it| (it.end.clone(), it.replay_from));
         let (starts, first) = (Vec::from_iter(starts), checkpoint.first_needed());
         let mut replay = Replay { starts, next: first, decoded: Decoded::default() };
         let (checkpointed, diagnose) = (checkpoint.sequence, setting.diagnose.clone());
         let reading = (&diagnose, setting.condition);
-        let mut store = Self::new(Writer::at(checkpoint, &setting)?, setting);
+        let mut store = Self::new(Writer::at(checkpoint, &setting, old)?, setting);
         // A later record may have changed any row, and the metadata.
         let dispensable = if store.is_sound() { 0 } else { checkpointed };
         let (writer, journal) = (store.writer.get_mut(), store.journal.get_mut());
@@ -130,6 +124,7 @@ impl Store {
             store.writer.get_mut().is_replaying = false;
             has_found_room(store.empty_journal())?;
         }
+        store.writer.get_mut().fit_caches();
         store.writer.get_mut().failure = loss;
         match store.make_durable() {
             // What is there stays readable.
@@ -163,12 +158,11 @@ impl Store {
     }
 
     /// Checks the value files, removes what a crash has left over, and makes what was found durable.
-    fn settle(&self) -> Result<()> {
+    pub fn settle(&self) -> Result<()> {
         let (values, files) = (&self.index.records.files, self.writer.lock().files.clone());
         let lengths = values.list()?;
-        let short = files.iter().find(|(number, file)| lengths.get(number) < Some(&file.bytes));
-        if let Some((number, _)) = short.filter(|_| self.is_sound()) {
-            return Err(EngineError::Corrupt(format!("value file {number} is missing or short")));
+        if self.is_sound() {
+            values.check_lengths(files.iter().map(|(number, file)| (*number, file.bytes)))?;
         }
         // The process may have ended between renaming a checkpoint and syncing the folder.
         self.folder.sync()?;
@@ -185,7 +179,11 @@ impl Store {
 
 impl Writer {
     /// The store as it is at `checkpoint`, before any replay.
-    pub fn at(checkpoint: Checkpoint, setting: &Setting) -> Result<Self> {
+    pub fn at(
+        checkpoint: Checkpoint,
+        setting: &Setting,
+        old: Option<Box<dyn OldIndex>>,
+    ) -> Result<Self> {
         let files = ValueFiles::open(setting.folder.clone())?;
         let next_file =
             files.list()?.keys().map(|number| number + 1).fold(checkpoint.next_file, u64::max);
@@ -194,7 +192,9 @@ impl Writer {
             let range = std::mem::replace(&mut start, stored.end.clone())..stored.end;
             partitions.push(Arc::new(Partition::new(range, stored.runs)));
         }
-        let records = Records { files, diagnose: setting.diagnose.clone() };
+        let records =
+            Records { files, diagnose: setting.diagnose.clone(), unconverted: Default::default() };
+        records.unconverted.write().index = old;
         let mut writer = Self {
             memory: Memory::default(),
             may_have_large: false,

@@ -16,7 +16,7 @@ use twox_hash::XxHash3_64;
 
 use super::layer::{KeyRange, Layer};
 use super::leaf::{self, Cursor, Entry, Tombstones};
-use crate::values::{Appender, Pointer};
+use crate::values::{Appender, FileNumber, Pointer};
 
 /// Seeds the checksums of leaves and directories. No row has this key.
 pub const RECORD_KEY: &[u8] = crate::KEY_END;
@@ -41,6 +41,16 @@ impl Run {
     pub fn lost() -> Self {
         let directory = Pointer { file: 0, offset: 0, bytes: 0 };
         Self { directory, bytes: 0, rows: 1, deleted_rows: 0, value_bytes: 0 }
+    }
+
+    /// Stands for a partition's rows in the [old index](super::old_index) that has this `fingerprint`.
+    pub fn old_index(fingerprint: u64) -> Self {
+        let directory = Pointer { file: FileNumber::MAX, offset: fingerprint, bytes: 0 };
+        Self { directory, rows: 0, ..Self::lost() }
+    }
+
+    pub fn is_old_index(&self) -> bool {
+        self.directory.file == FileNumber::MAX
     }
 
     pub fn write(layer: &Layer, tombstones: Tombstones, file: &mut Appender) -> io::Result<Self> {
@@ -88,7 +98,7 @@ fn probes(hash: u64, filter_bytes: usize) -> impl Iterator<Item = (usize, u8)> {
     })
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Directory<'a> {
     clears: &'a [u8],
     fences: &'a [u8],

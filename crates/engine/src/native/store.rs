@@ -70,6 +70,7 @@ pub struct Store {
 
 impl Store {
     pub fn new(writer: Writer, setting: Setting) -> Self {
+        writer.fit_caches();
         let Setting { folder, condition, claim, free, .. } = setting;
         Self {
             index: writer.index.clone(),
@@ -183,7 +184,13 @@ impl Store {
     }
 
     pub fn set_budget(&self, budget: Budget) {
-        self.writer.lock().budget = budget;
+        let mut writer = self.writer.lock();
+        writer.budget = budget;
+        writer.fit_caches();
+    }
+
+    pub fn metadata(&self) -> Option<Vec<u8>> {
+        self.writer.lock().metadata.clone()
     }
 
     /// A journal that has failed may have a hole, so nothing more is done with it.

@@ -19,19 +19,22 @@ use super::conversion;
 use super::index::{Get, Query, Scan};
 use super::records::{Diagnose, Reach, retry};
 use super::store::{Condition, Meanwhile, Setting, Store};
-use crate::custody::folders::create_store;
+use crate::custody::folders::{create_store, path_of};
 use crate::files::RealFolder;
 use crate::pool::Pool;
-use crate::rocks::{claim::claimant, deleter::Deleter, sectors};
 use crate::values::Reader;
-use crate::{Batch, Cached, Direction, Engine, EngineError, Limit, Pending, Result, Rows, Visitor};
+use crate::volume::{claim::claimant, deleter::Deleter, sectors};
+use crate::{
+    Batch, Cached, Direction, Engine, EngineError, Folders, Limit, Pending, Place, Result, Rows,
+    Visitor,
+};
 
 const READER_THREADS_MAX: usize = 8;
 /// How soon the background threads notice what no write tells them of: hot partitions, and room on the disk.
 const IDLE_POLL: Duration = Duration::from_millis(250);
 
 #[derive(Clone)]
-pub struct Threads {
+pub struct NativeEngine {
     slot: Arc<Slot>,
     values: Reader,
     /// In bytes. A read that gets none drops what it has found, and waits to search again on a thread.
@@ -49,7 +52,6 @@ struct Slot {
     own_budget: Budget,
     /// See [`Engine::set_cache_bytes`].
     lent_bytes: AtomicUsize,
-    is_unconverted: AtomicBool,
     /// Locked for writing only to open and close.
     open: RwLock<Option<Running>>,
 }
@@ -60,9 +62,12 @@ struct Running {
     threads: Vec<JoinHandle<()>>,
 }
 
-impl Threads {
-    /// A closed engine for the live store at `path`.
-    pub fn new(path: PathBuf, budget: Budget) -> Self {
+impl NativeEngine {
+    /// A closed engine that keeps the live store of `folder`, and uses about `memory_bytes`. With less than
+    /// `disk_reserve_bytes` free, the node's cluster refuses commits.
+    pub fn new(folder: impl Into<PathBuf>, memory_bytes: usize, disk_reserve_bytes: u64) -> Self {
+        let (path, budget) =
+            (path_of(&folder.into(), Place::Live), Budget { memory_bytes, disk_reserve_bytes });
         Self {
             slot: Slot::new(path, Condition::Sound, budget),
             values: Reader::default(),
@@ -73,18 +78,22 @@ impl Threads {
         }
     }
 
-    /// A closed engine for the quarantined store at `path`, on the same pools.
-    pub fn damaged(&self, path: PathBuf, condition: Condition, budget: Budget) -> Self {
-        Self { slot: Slot::new(path, condition, budget), ..self.clone() }
-    }
-
-    /// Whether the last opening has left the store with RocksDB's index.
-    pub fn is_unconverted(&self) -> bool {
-        self.slot.is_unconverted.load(Relaxed)
-    }
-
-    pub fn lent_bytes(&self) -> usize {
-        self.slot.lent_bytes.load(Relaxed)
+    /// The custody of all stores in this engine's folder. The damaged ones share its threads, and together get a
+    /// quarter as much memory.
+    pub fn into_custody(self) -> Folders {
+        let root = self.slot.path.parent().expect("a store is in a folder of stores").into();
+        let (live, budget) = (Rc::new(self.clone()), self.slot.own_budget);
+        let damaged = move |path: PathBuf, sharers: usize| -> Rc<dyn Engine> {
+            let condition = match path.file_name().and_then(|name| Place::parse(name.to_str()?)) {
+                Some(Place::Kept(_)) => Condition::SetAside,
+                _ => Condition::Damaged,
+            };
+            // A third of the share is for an appender's buffer and a record, which do not shrink with the budget.
+            let budget =
+                Budget { memory_bytes: budget.memory_bytes / 4 / sharers / 3 * 2, ..budget };
+            Rc::new(Self { slot: Slot::new(path, condition, budget), ..self.clone() })
+        };
+        Folders::new(root, live, Box::new(damaged))
     }
 
     fn read<Q: Query>(&self, pool: &Rc<Pool>, query: Q) -> Pending<Q::Answer> {
@@ -126,7 +135,7 @@ impl Threads {
     }
 }
 
-impl Engine for Threads {
+impl Engine for NativeEngine {
     fn open(&self) -> Pending<Option<Vec<u8>>> {
         self.change(Slot::open)
     }
@@ -214,30 +223,18 @@ impl Slot {
             condition,
             own_budget: budget,
             lent_bytes: 0.into(),
-            is_unconverted: false.into(),
             open: RwLock::default(),
         })
     }
 
     fn open(&self) -> Result<Option<Vec<u8>>> {
-        let (mut open, folder) = (self.open.write(), RealFolder::new(&self.path));
+        let mut open = self.open.write();
         *open = None;
-        self.is_unconverted.store(false, Relaxed);
         if self.condition == Condition::Sound {
             create_store(&self.path)?;
-            if conversion::is_due(&*folder)? {
-                let converted = sectors::read(&self.path, || match conversion::is_due(&*folder)? {
-                    true => conversion::convert(&self.path, self.setting()?),
-                    false => Ok(()),
-                });
-                self.is_unconverted.store(conversion::is_due(&*folder)?, Relaxed);
-                converted?;
-            }
         }
-        let (store, metadata) = Store::open(self.setting()?)?;
-        if self.condition == Condition::Sound {
-            conversion::remove_old_index(&*folder)?;
-        }
+        let store = conversion::open(&self.path, self.setting()?)?;
+        let metadata = store.metadata();
         *open = Some(Running::start(store)?);
         Ok(metadata)
     }
@@ -261,7 +258,7 @@ impl Slot {
             condition: self.condition,
             diagnose,
             claim: Box::new(claimant(self.path.clone(), self.own_budget.disk_reserve_bytes)),
-            free: Box::new(move |removed| deleter.free_value_file(removed)),
+            free: Box::new(move |removed| deleter.free(removed)),
         })
     }
 

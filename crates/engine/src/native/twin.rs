@@ -151,14 +151,18 @@ impl Twin {
 /// Returns the number of the last write too.
 fn open(folder: &Arc<MemoryFolder>, random: &mut Rng) -> Result<(Store, usize)> {
     let disk_reserve_bytes = if random.u8(..4) == 0 { 1 << 40 } else { 0 };
-    let (store, metadata) = Store::open(Setting {
-        folder: folder.clone(),
-        budget: Budget { memory_bytes: 8 << random.u8(10..18), disk_reserve_bytes },
-        condition: Condition::Sound,
-        diagnose: Arc::new(|read| read()),
-        claim: Box::new(|_, _| Ok(true)),
-        free: Box::new(drop),
-    })?;
+    let store = Store::open(
+        Setting {
+            folder: folder.clone(),
+            budget: Budget { memory_bytes: 8 << random.u8(10..18), disk_reserve_bytes },
+            condition: Condition::Sound,
+            diagnose: Arc::new(|read| read()),
+            claim: Box::new(|_, _| Ok(true)),
+            free: Box::new(drop),
+        },
+        None,
+    )?;
+    let metadata = store.metadata();
     Ok((
         store,
         metadata.map_or(0, |it| usize::from_le_bytes(it.try_into().expect("it is a number"))),

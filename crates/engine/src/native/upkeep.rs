@@ -25,6 +25,8 @@ const HEAT_MEAN_MAX: u64 = 2048;
 const SURVEYED_FOR_A_WRITE: usize = 256;
 /// Spare files are given back once so many steps have found no work since the last file was begun.
 const IDLE_STEPS_WITH_SPARES: u32 = 16;
+/// The old index is released only at a checkpoint.
+const CONVERSION_STEPS_IN_A_CHECKPOINT: u32 = 16;
 
 /// What upkeep remembers between its steps.
 #[derive(Default)]
@@ -35,6 +37,7 @@ pub struct Progress {
     /// The number for the next file, and how many steps have found no work since it changed.
     next_file: u64,
     idle_steps: u32,
+    conversion_steps: u32,
 }
 
 /// One step, which has the writer's lock except while it waits for the disk.
@@ -137,6 +140,7 @@ impl<'a> Upkeep<'a> {
                     || self.shorten_journal(journal_bytes)?
                     || self.split_large()?
                     || (may_survey && !is_short && self.flush_ahead()?)))
+            || (may_survey && self.convert(free_bytes)?)
             || (may_survey && self.load_hottest(has_room)?);
         if may_survey && !has_worked {
             self.progress.surveyed = self.journal.last;
@@ -153,6 +157,10 @@ impl<'a> Upkeep<'a> {
         self.unlocked(|store| {
             store.with_journal(|journal| Ok(journal.sync()?))?;
             checkpoint.write(&*store.folder)?;
+            if store.is_sound() {
+                let mut old = store.index.records.unconverted.write();
+                old.release_before(checkpoint.converted_before())?;
+            }
             let mut journal = store.journal.lock();
             let dropped = journal.drop_before(checkpoint.first_needed(), &store.free);
             store.writer.lock().journal.clone_from(&journal.extent);
@@ -164,6 +172,32 @@ impl<'a> Upkeep<'a> {
             self.writer.streams.spares.push_back(self.store.index.records.files.retire(number));
         }
         Ok(())
+    }
+
+    /// Rewrites the next partitions that need the [old index](super::old_index), if the disk has room beside its
+    /// reserve for the whole conversion. Says whether it has done anything.
+    pub fn convert(&mut self, free_bytes: u64) -> Result<bool> {
+        let old = self.store.index.records.unconverted.read();
+        let Some(releasable) = old.index.as_ref().map(|it| it.releasable_bytes()) else {
+            return Ok(false);
+        };
+        drop(old);
+        let places = self.ranked(|it, _| it.needs_old_index().then_some(()));
+        let bytes = places.iter().map(|it| loaded_bytes(&self.partition(*it)) as u64).sum::<u64>();
+        let spare_bytes = free_bytes.saturating_sub(self.budget.disk_reserve_bytes / 2);
+        let has_room =
+            self.has_room_to_flush(spare_bytes.saturating_sub(bytes.saturating_sub(releasable)));
+        let steps = &mut self.progress.conversion_steps;
+        if has_room && !places.is_empty() && *steps < CONVERSION_STEPS_IN_A_CHECKPOINT {
+            *steps += 1;
+            self.flush(&places, Merge::Whole, self.budget.step_bytes())?;
+        } else if places.is_empty() || *steps > 0 {
+            *steps = 0;
+            self.checkpoint()?;
+        } else {
+            return Ok(false);
+        }
+        Ok(true)
     }
 
     /// Whether to look at every partition: if no write has come since the last step, or enough have to pay for it.

@@ -1,6 +1,6 @@
-//! Looking at a store, without changing it, before it is opened for writing.
+//! Looking at a store, without changing it, before it is converted.
 //!
-//! Opening deletes every table and value that the index does not know of, which is right after a
+//! That deletes every table and value that the index does not know of, which is right after a
 //! crash. But RocksDB takes a MANIFEST that is cut short, or has a bad length, for one that a crash
 //! has torn. It then comes back at some earlier write, and all that is later looks like leftovers.
 //!
@@ -17,18 +17,14 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use rust_rocksdb::DB;
 use twox_hash::XxHash3_64;
 
-use super::budget::Budget;
-use super::index::{self, LAYOUT, LAYOUT_KEY, METADATA_KEY};
+use super::layout::{self, LAYOUT, LAYOUT_KEY, METADATA_KEY};
 use super::manifest;
-use super::usage::Usage;
-use crate::files::RealFolder;
-use crate::values::{self, ValueFiles};
+use crate::values;
 use crate::{EngineError, Result};
 
 const CURRENT: &str = "CURRENT";
@@ -36,11 +32,8 @@ const DURABLE: &str = "DURABLE";
 /// A folder in the store that holds, for a moment, the index as it would be with an earlier MANIFEST.
 const TRIAL: &str = "trial";
 
-/// Whether there is no store in `folder` yet, or only the beginnings of one. It refuses the native engine's.
+/// Whether there is no store in `folder` yet, or only the beginnings of one.
 pub(super) fn is_blank(folder: &Path) -> Result<bool> {
-    if folder.join(crate::NATIVE_ROOT_FILE).try_exists()? {
-        return Err(EngineError::UnknownLayout { found: crate::NATIVE_LAYOUT, known: LAYOUT });
-    }
     let has_current = folder.join(CURRENT).try_exists()?;
     // A power cut can keep the first `CURRENT` and lose the MANIFEST that it names.
     if has_current && (folder.join(DURABLE).try_exists()? || !manifests(folder)?.is_empty()) {
@@ -55,17 +48,9 @@ pub(super) fn is_blank(folder: &Path) -> Result<bool> {
     Ok(true)
 }
 
-/// RocksDB begins a store only in a folder without `CURRENT`. It syncs the folder before it makes a MANIFEST.
-pub(super) fn clear_beginnings(folder: &Path) -> Result<()> {
-    if folder.join(CURRENT).try_exists()? {
-        fs::remove_file(folder.join(CURRENT))?;
-    }
-    Ok(())
-}
-
 /// Takes back a change of the MANIFEST that a power cut has left half done, if that loses nothing durable.
 /// Otherwise the store is corrupt, and stays as it is.
-pub(super) fn undo_torn_change(folder: &Path, budget: Budget) -> Result<()> {
+pub(super) fn undo_torn_change(folder: &Path, cache_bytes: usize) -> Result<()> {
     let trial = folder.join(TRIAL);
     _ = fs::remove_dir_all(&trial);
     // Opening the index reports what cannot be read.
@@ -89,7 +74,7 @@ pub(super) fn undo_torn_change(folder: &Path, budget: Budget) -> Result<()> {
                 fs::hard_link(path, trial.join(file))?;
             }
         }
-        drop(open_index(&trial, budget)?);
+        drop(open_index(&trial, cache_bytes)?);
         if let Some(hole) = hole {
             // This needs no sync. If it is lost, it is done again.
             File::options().write(true).open(folder.join(&name))?.set_len(hole as u64)?;
@@ -118,24 +103,21 @@ fn manifest_name(folder: &Path) -> io::Result<String> {
 }
 
 /// Opens the index for reading, unless it is another release's, or has lost durable changes.
-pub(super) fn open_index(folder: &Path, budget: Budget) -> Result<DB> {
-    let mut options = index::options(budget);
-    // With no limit, RocksDB may pick a special read path that we never exercise.
-    options.set_max_open_files(i32::MAX);
-    let db = DB::open_for_read_only(&options, folder, false)?;
+pub(super) fn open_index(folder: &Path, cache_bytes: usize) -> Result<DB> {
+    let db = DB::open_for_read_only(&layout::options(cache_bytes), folder, false)?;
     let found = match db.get(LAYOUT_KEY)? {
         Some(layout) => layout.first().copied().unwrap_or(0),
         None if db.get(METADATA_KEY)?.is_some() => 1,
         None => LAYOUT,
     };
     if found != LAYOUT {
-        return Err(EngineError::UnknownLayout { found, known: LAYOUT });
+        return Err(EngineError::UnknownLayout { found, known: crate::LAYOUT });
     }
     if !is_vouched_for(folder) {
         check_manifest(folder)?;
     }
     let Some((durable, _)) = read_durable(folder) else { return Ok(db) };
-    let count = index::count_of_changes(&db)?;
+    let count = layout::count_of_changes(&db)?;
     if count < durable {
         let loss = format!("the index ends at change {count}, but change {durable} was durable");
         return Err(EngineError::Corrupt(loss));
@@ -154,22 +136,9 @@ fn check_manifest(folder: &Path) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn check_value_files(db: &DB, folder: &Path) -> Result<()> {
-    let lengths = ValueFiles::open(RealFolder::new(folder))?.list()?;
-    for (number, file) in Usage::load_files(db)? {
-        if lengths.get(&number).is_none_or(|bytes| *bytes < file.bytes) {
-            return Err(EngineError::Corrupt(format!("value file {number} is missing or short")));
-        }
-    }
-    Ok(())
-}
-
-/// Notes that the index is durable through `count` changes, if the disk allows.
-pub(super) fn note_durable(folder: &Path, count: u64) {
-    let current = hash_of_current(folder).unwrap_or(0);
-    let bytes = [count, XxHash3_64::oneshot(&count.to_le_bytes()), current].map(u64::to_le_bytes);
-    let file = File::options().write(true).create(true).truncate(false).open(folder.join(DURABLE));
-    _ = file.and_then(|file| file.write_all_at(bytes.as_flattened(), 0).and(file.sync_data()));
+/// A checkpoint is about to rely on the MANIFEST as it is now.
+pub(super) fn sync_manifest(folder: &Path) -> io::Result<()> {
+    File::open(folder.join(manifest_name(folder)?))?.sync_all()
 }
 
 /// The count, and the hash of `CURRENT`.

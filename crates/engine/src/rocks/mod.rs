@@ -1,265 +1,161 @@
-//! The real engine: RocksDB as an index, with large values in files of their own.
+//! Reading the index of a store of layout 2, which RocksDB wrote, so that the store can be converted.
 //!
-//! A log-structured tree rewrites each byte five to ten times, and most bytes are in large values.
-//! Without those it is a fifteenth of Quillbox's size. As much of it as fits is [`resident`] in memory, and a cold
-//! read of that costs one request to the disk.
-//!
-//! ```text
-//!  this module ─▶ slot ─▶ store ─▶ reads ─────────────────────────┬─▶ resident ─▶ index (RocksDB)
-//!                           └────▶ collector ─▶ mover ─▶ writer ──┴─▶ values
-//!                                  (when)       (a step)  ├ usage: how much of each file is live
-//!                                                         └ sweep: which files to empty
-//! ```
-//!
-//! [`writer`] has the rules that make a crash safe, [`inspection`] and [`sectors`] find damage, and
-//! [`room`] and [`turn`] keep collectors from filling the disk.
+//! [`layout`] has its rows, [`inspection`] finds damage, and [`set_aside`] keeps what a damaged index may have lost.
 
-mod appends;
-mod budget;
-pub(crate) mod claim;
-mod collector;
-mod compactions;
-pub(crate) mod deleter;
-pub(crate) mod export;
-mod footprint;
-mod index;
 mod inspection;
+mod layout;
 mod manifest;
-mod mover;
-mod reads;
-mod resident;
-mod room;
-pub(crate) mod sectors;
 mod set_aside;
-mod slot;
-mod store;
-mod sweep;
-mod turn;
-mod usage;
-mod writer;
 
-use std::cell::RefCell;
-use std::ops::Range;
-use std::path::PathBuf;
-use std::rc::Rc;
-use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::fs;
+use std::io;
+use std::ops::{ControlFlow, Range};
+use std::path::{Path, PathBuf};
 
-use rust_rocksdb::ErrorKind;
-use tokio::sync::Semaphore;
+use rust_rocksdb::{DB, ErrorKind, LiveFile};
 
-use self::budget::Budget;
-pub use self::footprint::Footprint;
-use self::reads::{Answer, Located};
-use self::resident::{Cursor, Purpose};
-use self::slot::Slot;
-use self::store::{Disk, Store};
-use crate::custody::folders::path_of;
-use crate::pool::Pool;
-use crate::values::Reader;
-use crate::{
-    Batch, Cached, Direction, Engine, EngineError, Folders, Limit, Pending, Place, Result, Rows,
-    Visitor,
-};
+use self::layout::{METADATA_KEY, Value, ValueFileLengths};
+use crate::files::{Folder, RealFolder};
+use crate::values::ValueFiles;
+use crate::{Direction, EngineError, Result};
 
-pub struct RocksEngine {
-    own: Arc<Slot>,
-    readers: Arc<Pool>,
-    urgent_readers: Arc<Pool>,
-    /// One thread, so that opening waits for a write that its caller has given up on.
-    writer: Arc<Pool>,
-    value_reader: Reader,
-    /// See [`Budget::answer_bytes`]. A read that finds no room drops its answer, and waits in order.
-    answer_room: Arc<Semaphore>,
-    cursor: RefCell<Cursor>,
+pub struct Index {
+    db: DB,
+    folder: PathBuf,
+    /// The tables that only a search for their own keys opens.
+    sorted_tables: Vec<LiveFile>,
+    has_released: bool,
 }
 
-impl RocksEngine {
-    /// A closed engine that keeps the live store of `folder`, and uses about `memory_bytes`. It takes the
-    /// disk's reserve to be half as much.
-    pub fn new(folder: impl Into<PathBuf>, memory_bytes: usize) -> Self {
-        Self::for_node(folder, memory_bytes, memory_bytes as u64 / 2, || {})
-    }
-
-    /// With less than `disk_reserve_bytes` free, the node's cluster refuses commits.
-    ///
-    /// RocksDB's own threads never end. They call `tidy` after each job, which can have the
-    /// allocator take back what it keeps for them.
-    pub fn for_node(
-        folder: impl Into<PathBuf>,
-        memory_bytes: usize,
-        disk_reserve_bytes: u64,
-        tidy: fn(),
-    ) -> Self {
-        let budget = Budget { memory_bytes, disk_reserve_bytes };
-        Self {
-            own: Arc::new(Slot::live(path_of(&folder.into(), Place::Live), budget, tidy)),
-            readers: Arc::new(Pool::new("engine-read", budget.reader_threads())),
-            urgent_readers: Arc::new(Pool::new("engine-urgent", budget.reader_threads())),
-            writer: Arc::new(Pool::new("engine-write", 1)),
-            value_reader: Reader::default(),
-            answer_room: Semaphore::new(budget.answer_bytes()).into(),
-            cursor: RefCell::default(),
+impl Index {
+    /// Opens the index after checking that it has lost nothing durable. `None` if the store was never begun.
+    pub fn inspect(folder: &Path, cache_bytes: usize) -> Result<Option<Self>> {
+        if inspection::is_blank(folder)? {
+            return Ok(None);
         }
+        inspection::undo_torn_change(folder, cache_bytes)?;
+        let db = inspection::open_index(folder, cache_bytes)?;
+        inspection::sync_manifest(folder)?;
+        Self::new(db, folder).map(Some)
     }
 
-    /// The custody of all stores in this engine's folder. Their engines share its threads.
-    pub fn into_custody(self) -> Folders {
-        let root = self.own.path.parent().expect("a store is in a folder of stores").into();
-        let live = Rc::new(self);
-        let damaged = move |live: &Self, path, sharers| Self {
-            own: Arc::new(live.own.damaged(path, sharers)),
-            readers: live.readers.clone(),
-            urgent_readers: live.urgent_readers.clone(),
-            writer: live.writer.clone(),
-            value_reader: live.value_reader.clone(),
-            answer_room: live.answer_room.clone(),
-            cursor: RefCell::default(),
-        };
-        Folders::new(
-            root,
-            live.clone(),
-            Box::new(move |path, sharers| Rc::new(damaged(&live, path, sharers))),
-        )
+    /// Opens an index that has passed its inspection, and of which some tables may have been released since.
+    pub fn reopen(folder: &Path, cache_bytes: usize) -> Result<Self> {
+        let mut options = layout::options(cache_bytes);
+        options.set_paranoid_checks(false);
+        Self::new(DB::open_for_read_only(&options, folder, false)?, folder)
     }
 
-    pub fn footprint(&self) -> Pending<Footprint> {
-        self.run(&self.readers, |store| Footprint::of(store.disk()))
+    fn new(db: DB, folder: &Path) -> Result<Self> {
+        let mut sorted_tables = db.live_files()?;
+        sorted_tables.retain(|table| table.level > 0);
+        let is_released =
+            |it: &mut LiveFile| path_of(folder, it).metadata().is_ok_and(|it| it.len() == 0);
+        let has_released = sorted_tables.extract_if(.., is_released).count() > 0;
+        Ok(Self { db, folder: folder.into(), sorted_tables, has_released })
     }
 
-    fn run<T: Send + 'static>(
+    /// Changes if its MANIFEST loses a table.
+    pub fn fingerprint(&self) -> Result<u64> {
+        let hash = |table: &LiveFile| twox_hash::XxHash3_64::oneshot(table.name.as_bytes());
+        Ok(self.db.live_files()?.iter().map(hash).fold(0, u64::wrapping_add))
+    }
+
+    pub fn metadata(&self) -> Result<Option<Vec<u8>>> {
+        Ok(self.db.get(METADATA_KEY)?)
+    }
+
+    /// Fails if a file is shorter on the disk.
+    pub fn value_files(&self) -> Result<ValueFileLengths> {
+        let known = layout::value_files(&self.db)?;
+        ValueFiles::open(RealFolder::new(&self.folder))?.check_lengths(known.clone())?;
+        Ok(known)
+    }
+
+    pub fn scan(
         &self,
-        pool: &Pool,
-        job: impl FnOnce(&Store) -> Result<T> + Send + 'static,
-    ) -> Pending<T> {
-        let slot = self.own.clone();
-        pool.run(move || slot.run(job))
-    }
-
-    fn run_inline<T>(&self, job: impl FnOnce(&Disk, &mut Cursor) -> Result<T>) -> Result<T> {
-        self.if_open(|store| job(store.disk(), &mut self.cursor.borrow_mut()))
-            .unwrap_or(Err(EngineError::Closed))
-    }
-
-    fn if_open<T>(&self, look: impl FnOnce(&Store) -> T) -> Option<T> {
-        self.own.store.try_read()?.as_ref().map(look)
-    }
-
-    /// Reads the values that the event loop has `located`. Otherwise a thread runs `whole_read`, as it does
-    /// after an error of the disk, to tell whether that is a bad sector.
-    fn finish_read<T: Answer>(
-        &self,
-        located: Result<Option<Located<T>>>,
-        whole_read: impl FnOnce(&Store) -> Result<T> + Send + 'static,
-    ) -> Pending<T> {
-        let Ok(Some(Located { mut answer, reads, bytes, .. })) = located else {
-            return self.run(&self.readers, whole_read);
-        };
-        if reads.is_empty() {
-            return Box::pin(async { Ok(answer) });
+        range: Range<&[u8]>,
+        direction: Direction,
+        mut visit: impl FnMut(&[u8], Value) -> ControlFlow<()>,
+    ) -> Result<()> {
+        let mut visit = |key: &[u8], stored: &[u8]| Ok(visit(key, layout::decode(stored)?));
+        if range.end.strip_suffix(&[0]) == Some(range.start) {
+            // A get passes by the bad blocks of tables whose filters lack the key.
+            return self
+                .db
+                .get(range.start)?
+                .iter()
+                .try_for_each(|it| visit(range.start, it).map(drop));
+        } else if direction == Direction::Forward || !self.has_released {
+            return layout::scan(&self.db, range, direction, visit);
         }
-        let (reader, threads, own) =
-            (self.value_reader.clone(), self.readers.clone(), self.own.clone());
-        let bytes = bytes.min(own.budget.answer_bytes()) as u32;
-        let Ok(room) = self.answer_room.clone().try_acquire_many_owned(bytes) else {
-            let room = self.answer_room.clone().acquire_many_owned(bytes);
-            return Box::pin(async move {
-                let _room = room.await;
-                threads.run(move || own.run(whole_read)).await
-            });
+        // A cursor that goes backward looks one key beyond its range, where a table may have been released.
+        let mut rows = Vec::new();
+        layout::scan(&self.db, range, Direction::Forward, |key, stored| {
+            rows.push((key.to_vec(), stored.to_vec()));
+            Ok(ControlFlow::Continue(()))
+        })?;
+        while let Some((key, stored)) = rows.pop()
+            && visit(&key, &stored)?.is_continue()
+        {}
+        Ok(())
+    }
+
+    /// Sets aside what the index does not know of, if that may be more than the leftovers of a crash. Any other
+    /// unknown table is removed, since it may be what has filled the disk.
+    pub fn clear_away_unknown_files(&self) -> Result<()> {
+        if !inspection::is_vouched_for(&self.folder) {
+            set_aside::unknown_files(&self.db, &self.folder)?;
+        }
+        Ok(set_aside::unknown_tables(&self.db, &self.folder)?
+            .iter()
+            .try_for_each(fs::remove_file)?)
+    }
+
+    /// Each level has a table that stays until the conversion has passed all of it.
+    pub fn releasable_bytes(&self) -> u64 {
+        let levels = self.sorted_tables.iter().map(|table| table.level).max().unwrap_or(0);
+        let sizes = |level| {
+            self.sorted_tables.iter().filter(move |it| it.level == level).map(|it| it.size as u64)
         };
-        Box::pin(async move {
-            let _room = room;
-            match reader.run(reads, |slot, value| answer.fill(slot, value)).await {
-                Ok(()) => Ok(answer),
-                Err(_) => threads.run(move || own.run(whole_read)).await,
+        (1..=levels).map(|level| sizes(level).sum::<u64>() - sizes(level).max().unwrap_or(0)).sum()
+    }
+
+    /// Empties the tables that end before `key`. Removing one would free nothing while RocksDB has it open.
+    pub fn release_before(&mut self, key: &[u8]) -> Result<()> {
+        let is_passed =
+            |table: &mut LiveFile| table.end_key.as_deref().is_some_and(|end| end < key);
+        for table in self.sorted_tables.extract_if(.., is_passed) {
+            let file = fs::File::options().write(true).open(path_of(&self.folder, &table))?;
+            if crate::files::File::links(&file)? == 1 {
+                self.has_released = true;
+                file.set_len(0)?;
             }
-        })
+        }
+        Ok(())
+    }
+
+    pub fn remove(self) -> Result<()> {
+        drop(self.db);
+        Ok(remove_index(&*RealFolder::new(self.folder))?)
     }
 }
 
-impl Engine for RocksEngine {
-    fn open(&self) -> Pending<Option<Vec<u8>>> {
-        let slot = self.own.clone();
-        self.writer.run(move || slot.open())
-    }
-
-    fn close(&self) -> Pending<()> {
-        let slot = self.own.clone();
-        self.writer.run(move || {
-            slot.close();
-            Ok(())
+pub fn is_index_file(name: &str) -> bool {
+    ["CURRENT", "DURABLE", "IDENTITY", "LOCK", "LOG"].contains(&name)
+        || ["MANIFEST-", "OPTIONS-", "LOG.old."].iter().any(|start| name.starts_with(start))
+        || name.split_once('.').is_some_and(|(number, kind)| {
+            number.parse::<u64>().is_ok() && ["sst", "log", "dbtmp"].contains(&kind)
         })
-    }
+}
 
-    fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>> {
-        self.run_inline(|disk, cursor| disk.get_cached(key, cursor, value))
-    }
+/// Only for a store that was never begun, or whose durable checkpoint does not need the index.
+pub fn remove_index(folder: &dyn Folder) -> io::Result<()> {
+    folder.list()?.iter().filter(|name| is_index_file(name)).try_for_each(|it| folder.remove(it))
+}
 
-    fn get(&self, keys: Vec<Vec<u8>>) -> Pending<Vec<Option<Vec<u8>>>> {
-        let located = self.run_inline(|disk, cursor| disk.locate_keys(&keys, cursor));
-        self.finish_read(located, move |store| store.disk().get(&keys, Purpose::Read))
-    }
-
-    fn get_urgently(&self, keys: Vec<Vec<u8>>) -> Pending<Vec<Option<Vec<u8>>>> {
-        self.run(&self.urgent_readers, move |store| store.disk().get(&keys, Purpose::UrgentRead))
-    }
-
-    fn scan_cached(
-        &self,
-        range: Range<&[u8]>,
-        direction: Direction,
-        visit: Visitor,
-    ) -> Result<Cached<()>> {
-        self.run_inline(|disk, cursor| disk.scan_cached(range, direction, cursor, visit))
-    }
-
-    fn copy_cached(
-        &self,
-        range: Range<&[u8]>,
-        rows: &mut Rows,
-        limit: Limit,
-    ) -> Result<Cached<()>> {
-        let push = |key: &[u8], value: &[u8]| rows.push(key, value, limit);
-        self.run_inline(|disk, cursor| disk.scan_cached(range, Direction::Forward, cursor, push))
-    }
-
-    fn scan(&self, range: Range<&[u8]>, direction: Direction, limit: Limit) -> Pending<Rows> {
-        let located = self
-            .run_inline(|disk, cursor| disk.locate_rows(range.clone(), direction, limit, cursor));
-        let (begin, end) = (range.start.to_vec(), range.end.to_vec());
-        self.finish_read(located, move |store| store.disk().scan(&begin..&end, direction, limit))
-    }
-
-    fn scan_stored(
-        &self,
-        range: Range<&[u8]>,
-        direction: Direction,
-        limit: Limit,
-    ) -> Pending<Rows> {
-        let (begin, end) = (range.start.to_vec(), range.end.to_vec());
-        self.run(&self.readers, move |it| it.disk().scan_stored(&begin..&end, direction, limit))
-    }
-
-    fn write(&self, batch: Arc<dyn Batch>, metadata: Vec<u8>) -> Pending<()> {
-        self.run(&self.writer, move |store| store.write(&*batch, &metadata))
-    }
-
-    fn make_durable(&self) -> Pending<()> {
-        self.run(&self.writer, Store::make_durable)
-    }
-
-    fn set_cache_bytes(&self, bytes: usize) {
-        self.own.cache_bytes.store(bytes, Relaxed);
-    }
-
-    fn promised_bytes(&self) -> u64 {
-        self.if_open(|store| store.disk().promised_bytes.load(Relaxed)).unwrap_or(0)
-    }
-
-    fn debt_bytes(&self) -> u64 {
-        self.if_open(Store::debt_bytes).unwrap_or(0)
-    }
+fn path_of(folder: &Path, table: &LiveFile) -> PathBuf {
+    folder.join(table.name.trim_start_matches('/'))
 }
 
 impl From<rust_rocksdb::Error> for EngineError {

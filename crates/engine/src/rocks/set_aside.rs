@@ -12,11 +12,11 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rust_rocksdb::DB;
 
-use super::usage::Usage;
+use super::layout;
 use crate::Result;
 use crate::custody::folders;
 use crate::files::RealFolder;
@@ -25,11 +25,9 @@ use crate::values::{ValueFiles, file_name};
 /// The last bytes of a table.
 const TABLE_MAGIC: u64 = 0x88e2_41b7_85f4_cff7;
 
-/// Sets aside the tables of `store` that `index` does not know, and with `has_values` the values too.
-/// It only renames and links, so it needs no room for them.
-pub(super) fn unknown_files(index: &DB, store: &Path, has_values: bool) -> Result<()> {
+pub(super) fn unknown_tables(index: &DB, store: &Path) -> Result<Vec<PathBuf>> {
     let known = index.live_files()?.into_iter();
-    let known = BTreeSet::from_iter(known.map(|it| store.join(it.name.trim_start_matches('/'))));
+    let known = BTreeSet::from_iter(known.map(|it| super::path_of(store, &it)));
     let mut tables = Vec::new();
     for entry in fs::read_dir(store)? {
         let path = entry?.path();
@@ -37,28 +35,32 @@ pub(super) fn unknown_files(index: &DB, store: &Path, has_values: bool) -> Resul
             tables.push(path);
         }
     }
+    Ok(tables)
+}
+
+/// Sets aside the tables and values of `store` that `index` does not know. It only renames and links, so it needs no
+/// room for them.
+pub(super) fn unknown_files(index: &DB, store: &Path) -> Result<()> {
+    let tables = unknown_tables(index, store)?;
     if tables.iter().all(|table| is_whole(table).is_ok_and(|is_whole| !is_whole)) {
         return Ok(());
     }
     let folder = folders::create_leftovers(store)?;
     let there = |path: &Path| folder.join(path.file_name().expect("it is a file"));
-    if has_values {
-        let (known, values) =
-            (Usage::load_files(index)?, ValueFiles::open(RealFolder::new(store))?);
-        for (number, bytes) in values.list()? {
-            let path = store.join(file_name(number));
-            match known.get(&number) {
-                None => fs::rename(&path, there(&path))?,
-                // A file that has another link is never cut.
-                Some(file) if file.bytes < bytes => {
-                    let link = there(&path).with_added_extension("link");
-                    fs::hard_link(&path, &link).or_else(|_| fs::copy(&path, &link).map(drop))?;
-                }
-                Some(_) => {}
+    let (known, values) = (layout::value_files(index)?, ValueFiles::open(RealFolder::new(store))?);
+    for (number, bytes) in values.list()? {
+        let path = store.join(file_name(number));
+        match known.get(&number) {
+            None => fs::rename(&path, there(&path))?,
+            // A file that has another link is never cut.
+            Some(&durable_bytes) if durable_bytes < bytes => {
+                let link = there(&path).with_added_extension("link");
+                fs::hard_link(&path, &link).or_else(|_| fs::copy(&path, &link).map(drop))?;
             }
+            Some(_) => {}
         }
-        File::open(&folder)?.sync_all()?;
     }
+    File::open(&folder)?.sync_all()?;
     // The tables go last, since after a crash they are what brings us here again.
     tables.iter().try_for_each(|table| fs::rename(table, there(table)))?;
     Ok(File::open(&folder)?.sync_all()?)

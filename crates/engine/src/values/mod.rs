@@ -117,6 +117,20 @@ impl ValueFiles {
         self.open.read().iter().map(|(number, it)| Ok((*number, it.file.len()?))).collect()
     }
 
+    /// Fails if a file is missing, or shorter than it is `expected` to be.
+    pub fn check_lengths(
+        &self,
+        expected: impl IntoIterator<Item = (FileNumber, u64)>,
+    ) -> crate::Result<()> {
+        let lengths = self.list()?;
+        match expected.into_iter().find(|(number, bytes)| lengths.get(number) < Some(bytes)) {
+            Some((number, _)) => {
+                Err(crate::EngineError::Corrupt(format!("value file {number} is missing or short")))
+            }
+            None => Ok(()),
+        }
+    }
+
     /// Makes a new file, whose name is durable. No number may be used twice while the files are open.
     pub fn create(&self, number: FileNumber) -> io::Result<Appender> {
         self.create_from(number, None)

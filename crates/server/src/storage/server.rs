@@ -132,7 +132,7 @@ impl Server {
             write_backlog: self.persister.backlog(),
             debt_bytes: self.shared.engine.debt_bytes(),
             // Small rows need their room twice, once the engine comes to compact them.
-            unwritten_bytes: 2 * store.window.bytes() as u64 + self.shared.engine.promised_bytes(),
+            unwritten_bytes: 2 * store.window.bytes() as u64,
             reads_per_second,
             written_bytes_per_second,
             ..StorageReport::default()

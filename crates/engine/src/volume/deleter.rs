@@ -3,20 +3,14 @@
 //! A file system that discards what it frees can keep the device from all other work meanwhile, and
 //! so stall the commits of a log that shares it. So a file is kept open while it is deleted, which
 //! frees nothing, and is then shrunk in steps. It has no name by then, and so cannot be missed.
-//! RocksDB's own pacing of deletions cannot cut a file below 64 MB through its C interface.
 #![allow(clippy::disallowed_methods, reason = "it paces the real disk")]
 
-use std::ffi::OsStr;
-use std::fs;
 use std::io;
-use std::os::unix::ffi::OsStrExt;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Weak};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
-
-use rust_rocksdb::event_listener::{CompactionJobInfo, EventListener};
 
 use crate::files::File;
 use crate::values::{Removed, ValueFile};
@@ -30,7 +24,7 @@ const FILES_WAITING_MAX: usize = 256;
 const DELETION_TIMEOUT: Duration = Duration::from_secs(2);
 const DELETION_POLL: Duration = Duration::from_millis(10);
 
-pub(crate) struct Deleter {
+pub struct Deleter {
     jobs: SyncSender<Option<Job>>,
     is_closing: Arc<AtomicBool>,
     thread: Option<JoinHandle<()>>,
@@ -38,14 +32,9 @@ pub(crate) struct Deleter {
 
 struct Job {
     file: Arc<dyn File>,
-    /// The readers of a value file. A table has none, since RocksDB deletes it only when nothing
-    /// can read it.
     readers: Weak<ValueFile>,
     deadline: Instant,
 }
-
-/// Hands over each table that a compaction has used up.
-pub(crate) struct UsedTables(SyncSender<Option<Job>>);
 
 impl Deleter {
     pub fn start() -> io::Result<Self> {
@@ -61,11 +50,7 @@ impl Deleter {
         Ok(Self { jobs, is_closing, thread: Some(thread) })
     }
 
-    pub fn for_tables(&self) -> UsedTables {
-        UsedTables(self.jobs.clone())
-    }
-
-    pub fn free_value_file(&self, Removed { writable, readers }: Removed) {
+    pub fn free(&self, Removed { writable, readers }: Removed) {
         _ = self.jobs.try_send(Some(Job::new(writable, readers)));
     }
 }
@@ -75,17 +60,6 @@ impl Drop for Deleter {
         self.is_closing.store(true, Relaxed);
         _ = self.jobs.send(None);
         _ = self.thread.take().map(JoinHandle::join);
-    }
-}
-
-impl EventListener for UsedTables {
-    fn on_compaction_completed(&self, job: &CompactionJobInfo) {
-        let was_only_moved = |input: &&[u8]| job.output_files().any(|output| output == *input);
-        for path in job.input_files().filter(|input| !was_only_moved(input)) {
-            if let Ok(file) = fs::File::options().write(true).open(OsStr::from_bytes(path)) {
-                _ = self.0.try_send(Some(Job::new(Arc::new(file), Weak::new())));
-            }
-        }
     }
 }
 
@@ -119,7 +93,7 @@ mod tests {
     fn only_a_file_without_a_name_is_shrunk() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("table");
-        let file = Arc::new(fs::File::create(&path).unwrap());
+        let file = Arc::new(std::fs::File::create(&path).unwrap());
         file.set_len(3 * STEP_BYTES + 1).unwrap();
         let job = Job { file, readers: Weak::new(), deadline: Instant::now() };
         job.shrink(&false.into()).unwrap();

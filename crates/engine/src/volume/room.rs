@@ -5,8 +5,7 @@
 //!
 //! - A lap with many victims stays above the reserve. As room shrinks, it lets victims go.
 //! - One victim may use the reserve, but not its last quarter, which lets clears commit. A store
-//!   moves on only while it could finish, and those that share a disk take [turns](super::turn),
-//!   or make [claims](super::claim).
+//!   moves on only while it could finish, and those that share a disk make [claims](super::claim).
 //! - But a victim that needs only three quarters of that quarter, or of what is left of it, always
 //!   goes ahead. Otherwise a disk that is near that line could stay there after a large clear.
 #![allow(clippy::disallowed_types, reason = "real stores must not all draw the same")]
@@ -21,43 +20,23 @@ use crate::Result;
 pub(super) struct Room {
     free: u64,
     reserve: u64,
-    /// What the next compaction needs beside the reserve.
-    promised: u64,
     /// What must stay free while one file is emptied.
     kept: u64,
 }
 
 impl Room {
-    pub fn measure(folder: &Path, reserve: u64, promised: u64) -> Result<Self> {
+    pub fn measure(folder: &Path, reserve: u64) -> Result<Self> {
         let volume = rustix::fs::statvfs(folder).map_err(std::io::Error::from)?;
         let free = volume.f_bavail * volume.f_frsize;
-        Ok(Self { free, reserve, promised, kept: draw_kept(reserve) })
-    }
-
-    /// Whether commits are refused for want of room.
-    pub fn is_full(self) -> bool {
-        self.above_reserve() == 0
-    }
-
-    pub fn is_scarce(self) -> bool {
-        self.above_reserve() < self.reserve
-    }
-
-    pub fn above_reserve(self) -> u64 {
-        self.free.saturating_sub(self.reserve).saturating_sub(self.promised)
+        Ok(Self { free, reserve, kept: draw_kept(reserve) })
     }
 
     /// The most that may be left to move out of several victims.
     pub fn for_many_files(self) -> u64 {
-        self.above_reserve().max(self.free / 16)
+        self.free.saturating_sub(self.reserve).max(self.free / 16)
     }
 
-    /// The most that a step may move. It is small beside the amounts by which stores' limits differ.
-    pub fn for_one_step(self) -> usize {
-        if self.is_scarce() { (self.reserve / 64) as usize } else { usize::MAX }
-    }
-
-    /// The most that may be left to write to free one file. Stores that cannot take turns can
+    /// The most that may be left to write to free one file. Stores without claims can
     /// each take what the other needed to finish, so each draws its own limit, and one gets ahead.
     pub fn for_one_file(self) -> u64 {
         self.free.saturating_sub(self.kept).max(self.free.min(self.reserve / 4) / 4 * 3)
@@ -89,12 +68,12 @@ fn draw_kept(reserve: u64) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::rocks::{claim::Claim, turn::Turn};
+    use crate::volume::claim::Claim;
 
     const RESERVE: u64 = 32 << 20;
 
     fn room(free: u64) -> Room {
-        Room { free, reserve: RESERVE, promised: 0, kept: RESERVE / 16 * 5 }
+        Room { free, reserve: RESERVE, kept: RESERVE / 16 * 5 }
     }
 
     #[test]
@@ -104,18 +83,17 @@ mod tests {
 
     /// Two stores each empty a file of the largest size, and always look at the disk at the same moment.
     /// They have drawn the highest limit, so no later draw can help them.
-    fn check_that_a_file_is_freed(tops: [&Path; 2], makes_claims: bool) {
-        let mut stores = tops.map(|top| (Turn::at(top), Claim::default(), RESERVE / 2));
+    fn check_that_a_file_is_freed(tops: [&Path; 2]) {
+        let mut stores = tops.map(|_| (Claim::default(), RESERVE / 2));
         let mut free = RESERVE / 16 * 15;
         while stores.iter().all(|(.., left)| *left > 0) {
-            let (before, mut claimed) = (free, stores.each_ref().map(|it| it.1.bytes()));
+            let (before, mut claimed) = (free, stores.each_ref().map(|it| it.0.bytes()));
             let seen = [1, 0].map(|other| room(free - claimed[other]));
-            for (own, (turn, claim, left)) in stores.iter_mut().enumerate() {
-                let (step, unclaimed) = (seen[own].for_one_step() as u64, free - claimed[1 - own]);
+            for (own, (claim, left)) in stores.iter_mut().enumerate() {
+                let (step, unclaimed) = (RESERVE / 64, free - claimed[1 - own]);
                 let measure = |own_claim| Ok(room(unclaimed - own_claim));
                 if *left <= seen[own].for_one_file()
-                    && turn.take_at(100)
-                    && (!makes_claims || claim.cover(tops[own], *left, step, measure).unwrap())
+                    && claim.cover(tops[own], *left, step, measure).unwrap()
                 {
                     (*left, free) = (*left - step, free - step);
                 }
@@ -128,13 +106,13 @@ mod tests {
     #[test]
     fn of_two_stores_that_share_a_folder_one_frees_a_file() {
         let top = tempfile::tempdir().unwrap();
-        check_that_a_file_is_freed([top.path(); 2], false);
+        check_that_a_file_is_freed([top.path(); 2]);
     }
 
     #[test]
     fn of_two_stores_that_share_only_a_disk_one_frees_a_file() {
         let tops = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        check_that_a_file_is_freed([tops[0].path(), tops[1].path()], true);
+        check_that_a_file_is_freed([tops[0].path(), tops[1].path()]);
     }
 
     /// From now on, the kernel answers this thread as if no file system had `fallocate` or `O_TMPFILE`.
@@ -167,7 +145,7 @@ mod tests {
         let tops = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let check = || {
             refuse_fallocate_and_unnamed_files();
-            check_that_a_file_is_freed([tops[0].path(), tops[1].path()], true);
+            check_that_a_file_is_freed([tops[0].path(), tops[1].path()]);
         };
         std::thread::scope(|scope| _ = scope.spawn(check));
         assert!(tops.iter().all(|top| top.path().read_dir().unwrap().next().is_none()));

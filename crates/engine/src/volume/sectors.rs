@@ -33,7 +33,7 @@ const SYMPTOMS: [&str; 5] = [
 const READ_BYTES: usize = 256 << 10;
 
 /// Runs `read` on the files of `store`, and says [`EngineError::Corrupt`] if it meets a bad sector.
-pub(crate) fn read<T>(store: &Path, mut read: impl FnMut() -> Result<T>) -> Result<T> {
+pub fn read<T>(store: &Path, mut read: impl FnMut() -> Result<T>) -> Result<T> {
     let mut pauses = PAUSES.into_iter();
     loop {
         let message = match read() {
@@ -44,20 +44,6 @@ pub(crate) fn read<T>(store: &Path, mut read: impl FnMut() -> Result<T>) -> Resu
             Some(pause) => std::thread::sleep(pause),
             None => return Err(EngineError::Corrupt(format!("a sector is unreadable: {message}"))),
         }
-    }
-}
-
-/// A compaction that cannot read a table fails the next write. This reads that table again.
-pub(super) fn explain_failed_write(store: &Path, error: EngineError) -> EngineError {
-    let table = match &error {
-        EngineError::Io(message) if message.contains("While pread") && is_symptom(message) => {
-            message.split(['/', ':']).rfind(|word| word.ends_with(".sst"))
-        }
-        _ => None,
-    };
-    match table.map(|name| read(store, || Ok(read_through(&store.join(name))?))) {
-        Some(Err(damage @ EngineError::Corrupt(_))) => damage,
-        _ => error,
     }
 }
 

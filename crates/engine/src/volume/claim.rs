@@ -1,6 +1,6 @@
 //! Setting aside the room that a store needs to finish emptying a file, on a disk that is full.
 //!
-//! It is for stores whose [turns](super::turn) others may not see. All that those have in common is
+//! Stores that share a disk may be in different containers. All that they have in common is
 //! the free space, so a claim is a file with no name, which only takes up blocks.
 //! The others then begin only what they can finish beside it. It shrinks as values are moved, and
 //! ends with its process.
@@ -87,15 +87,12 @@ impl Claim {
     }
 }
 
-/// For a collector that takes no turns: claims what is left to move, less the next step, and says whether the disk
+/// Claims what is left to move, less the next step, and says whether the disk
 /// has the room. With nothing to move, it gives the claim up.
-pub(crate) fn claimant(
-    folder: std::path::PathBuf,
-    reserve: u64,
-) -> impl FnMut(u64, u64) -> Result<bool> {
+pub fn claimant(folder: std::path::PathBuf, reserve: u64) -> impl FnMut(u64, u64) -> Result<bool> {
     let (mut claim, mut first) = (Claim::default(), None);
     move |to_move, step| {
-        let measure = || Room::measure(&folder, reserve, 0);
+        let measure = || Room::measure(&folder, reserve);
         let has_room = to_move > 0 && {
             let first = *first.get_or_insert(measure()?);
             let measure = |_| measure().map(|room| room.limited_as(first));
