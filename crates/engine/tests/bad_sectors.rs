@@ -3,62 +3,22 @@
 #![allow(clippy::disallowed_methods, reason = "these run on the real clock")]
 #![allow(unsafe_code, reason = "it stands in for the C library's reads")]
 
-mod engines;
-
 use std::ffi::{c_int, c_void};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use engines::{Subject, on_both_engines};
 use futures::executor::block_on;
-use ledgerline_engine::{
-    Custody, Engine, EngineError, NativeEngine, Place, RocksEngine, SimpleBatch,
-};
+use ledgerline_engine::{Custody, Engine, EngineError, NativeEngine, Place, SimpleBatch};
 use tempfile::TempDir;
 
 const ROWS: u32 = 4000;
 const TIMEOUT: Duration = Duration::from_secs(60);
-
-/// How to get an engine to read a file of its index.
-trait Layout: Subject {
-    const MEMORY_BYTES: usize;
-    /// Their extension.
-    const INDEX_FILES: &str;
-
-    fn files_for_opening(table: &Path) -> Vec<PathBuf>;
-    /// Has the durable rows written to the index's files.
-    fn flush(&self) {}
-    fn make_merge_due(&self) {}
-}
-
-impl Layout for RocksEngine {
-    const MEMORY_BYTES: usize = 4 << 20;
-    const INDEX_FILES: &str = "sst";
-
-    fn files_for_opening(table: &Path) -> Vec<PathBuf> {
-        vec![table.into()]
-    }
-}
-
-impl Layout for NativeEngine {
-    /// Too little for the index, which would otherwise be resident.
-    const MEMORY_BYTES: usize = 128 << 10;
-    const INDEX_FILES: &str = "values";
-
-    fn files_for_opening(table: &Path) -> Vec<PathBuf> {
-        ["CHECKPOINT", "CHECKPOINT.copy"].map(|name| table.with_file_name(name)).into()
-    }
-
-    fn flush(&self) {
-        persist(self, SimpleBatch::default()).unwrap();
-    }
-
-    fn make_merge_due(&self) {
-        _ = persist(self, rows(1..ROWS, Some(vec![8; 100])));
-    }
-}
+/// Too little for the index, which would otherwise be resident.
+const MEMORY_BYTES: usize = 128 << 10;
+const RESERVE_BYTES: u64 = MEMORY_BYTES as u64 / 2;
+const CHECKPOINTS: [&str; 2] = ["CHECKPOINT", "CHECKPOINT.copy"];
 
 /// Reads of the files under `path` fail so many more times, if they reach `offset`.
 struct Fault {
@@ -111,16 +71,17 @@ fn rows(rows: impl Iterator<Item = u32>, value: Option<Vec<u8>>) -> SimpleBatch 
     SimpleBatch { clears: Vec::new(), rows: rows.map(|row| (key(row), value.clone())).collect() }
 }
 
-/// A store with nothing cached, and its first file of this kind, which begins with row 0.
-fn filled<E: Layout>(value_bytes: usize, extension: &str) -> (TempDir, E, PathBuf) {
+/// A store with nothing cached, and its first value file, which begins with row 0.
+fn filled(value_bytes: usize) -> (TempDir, NativeEngine, PathBuf) {
     let folder = tempfile::tempdir().unwrap();
-    let engine = E::new(folder.path(), E::MEMORY_BYTES);
+    let engine = NativeEngine::new(folder.path(), MEMORY_BYTES, RESERVE_BYTES);
     block_on(engine.open()).unwrap();
     persist(&engine, rows(0..ROWS, Some(vec![7; value_bytes]))).unwrap();
-    engine.flush();
+    // The next write has the rows flushed.
+    persist(&engine, SimpleBatch::default()).unwrap();
     block_on(engine.open()).unwrap();
     let files = fs::read_dir(folder.path().join("live")).unwrap().map(|it| it.unwrap().path());
-    let first = files.filter(|path| path.extension().is_some_and(|it| it == extension)).min();
+    let first = files.filter(|path| path.extension().is_some_and(|it| it == "values")).min();
     (folder, engine, first.unwrap())
 }
 
@@ -141,40 +102,45 @@ fn write_until_damage_is_found(engine: &impl Engine) {
     panic!("the damage was not reported: {last:?}");
 }
 
-fn a_bad_sector_is_damage_and_the_other_rows_can_be_read<E: Layout>() {
-    for (value_bytes, extension) in [(1000, "values"), (100, E::INDEX_FILES)] {
-        let (_folder, engine, file) = filled::<E>(value_bytes, extension);
+#[test]
+fn a_bad_sector_is_damage_and_the_other_rows_can_be_read() {
+    for value_bytes in [1000, 100] {
+        let (_folder, engine, file) = filled(value_bytes);
         fail(&file, Some(0), usize::MAX);
-        assert!(matches!(get(&engine, 0), Err(EngineError::Corrupt(_))), "{extension}");
+        assert!(matches!(get(&engine, 0), Err(EngineError::Corrupt(_))), "{value_bytes}");
         assert_eq!(get(&engine, ROWS / 2), Ok(true));
     }
 }
 
-fn a_bad_sector_that_keeps_the_store_from_opening_is_damage<E: Layout>() {
-    let (_folder, engine, table) = filled::<E>(100, E::INDEX_FILES);
-    let file = E::files_for_opening(&table).remove(0);
+#[test]
+fn a_bad_sector_that_keeps_the_store_from_opening_is_damage() {
+    let (_folder, engine, table) = filled(100);
+    let file = table.with_file_name(CHECKPOINTS[0]);
     fail(&file, Some(file.metadata().unwrap().len() as i64 - 1), usize::MAX);
     let opened = block_on(engine.open());
     assert!(matches!(opened, Err(EngineError::Corrupt(_))), "{opened:?}");
 }
 
-fn a_bad_sector_that_a_compaction_meets_is_damage<E: Layout>() {
-    let (_folder, engine, table) = filled::<E>(100, E::INDEX_FILES);
+#[test]
+fn a_bad_sector_that_a_compaction_meets_is_damage() {
+    let (_folder, engine, table) = filled(100);
     fail(&table, Some(0), usize::MAX);
-    engine.make_merge_due();
+    _ = persist(&engine, rows(1..ROWS, Some(vec![8; 100])));
     write_until_damage_is_found(&engine);
 }
 
-fn a_bad_sector_that_the_collector_meets_is_damage<E: Layout>() {
-    let (_folder, engine, file) = filled::<E>(1000, "values");
+#[test]
+fn a_bad_sector_that_the_collector_meets_is_damage() {
+    let (_folder, engine, file) = filled(1000);
     fail(&file, Some(0), usize::MAX);
     // Only row 0 is left, so that it is read alone, and not through io_uring.
     _ = persist(&engine, rows(1..ROWS, None));
     write_until_damage_is_found(&engine);
 }
 
-fn a_bad_sector_in_quarantine_is_no_damage_since_it_may_pass<E: Layout>() {
-    let (folder, engine, table) = filled::<E>(100, E::INDEX_FILES);
+#[test]
+fn a_bad_sector_in_quarantine_is_no_damage_since_it_may_pass() {
+    let (folder, engine, table) = filled(100);
     block_on(engine.close()).unwrap();
     let stores = engine.into_custody();
     block_on(stores.rename(Place::Live, Place::Quarantine(1))).unwrap();
@@ -183,7 +149,7 @@ fn a_bad_sector_in_quarantine_is_no_damage_since_it_may_pass<E: Layout>() {
     let own = folder.path().canonicalize().unwrap();
     let heal = || FAULTS.lock().unwrap().retain(|it| !it.path.starts_with(&own));
 
-    E::files_for_opening(&table).iter().for_each(|file| fail(file, None, usize::MAX));
+    CHECKPOINTS.iter().for_each(|name| fail(&table.with_file_name(name), None, usize::MAX));
     assert!(matches!(block_on(old.open()), Err(EngineError::Io(_))));
     heal();
     block_on(old.open()).unwrap();
@@ -193,26 +159,18 @@ fn a_bad_sector_in_quarantine_is_no_damage_since_it_may_pass<E: Layout>() {
     assert!(block_on(old.get(vec![key(0)])).unwrap()[0].is_some());
 }
 
-fn a_read_that_fails_once_or_twice_is_no_damage<E: Layout>() {
-    let (_folder, engine, file) = filled::<E>(1000, "values");
+#[test]
+fn a_read_that_fails_once_or_twice_is_no_damage() {
+    let (_folder, engine, file) = filled(1000);
     fail(&file, Some(0), 2);
     assert!((0..3).all(|_| !matches!(get(&engine, 0), Err(EngineError::Corrupt(_)))));
     assert_eq!(get(&engine, 0), Ok(true));
 }
 
-fn a_disk_that_can_read_nothing_is_no_damage<E: Layout>() {
-    let (folder, engine, _) = filled::<E>(1000, "values");
+#[test]
+fn a_disk_that_can_read_nothing_is_no_damage() {
+    let (folder, engine, _) = filled(1000);
     fail(folder.path(), None, usize::MAX);
     assert!(matches!(get(&engine, 0), Err(EngineError::Io(_))));
     assert!(matches!(block_on(engine.open()), Err(EngineError::Io(_))));
 }
-
-on_both_engines!(
-    a_bad_sector_is_damage_and_the_other_rows_can_be_read,
-    a_bad_sector_that_keeps_the_store_from_opening_is_damage,
-    a_bad_sector_that_a_compaction_meets_is_damage,
-    a_bad_sector_that_the_collector_meets_is_damage,
-    a_bad_sector_in_quarantine_is_no_damage_since_it_may_pass,
-    a_read_that_fails_once_or_twice_is_no_damage,
-    a_disk_that_can_read_nothing_is_no_damage,
-);

@@ -1,15 +1,13 @@
 //! The memory of cold reads that wait for the disk. The test measures its whole process, so it has its own.
 
-mod engines;
-
 use std::sync::Arc;
 
-use engines::{Subject, on_both_engines};
 use futures::FutureExt;
 use futures::future::join_all;
-use ledgerline_engine::{Direction, KEY_END, Limit, SimpleBatch};
+use ledgerline_engine::{Direction, Engine, KEY_END, Limit, NativeEngine, SimpleBatch};
 
 const MEMORY_BYTES: usize = 16 << 20;
+const RESERVE_BYTES: u64 = MEMORY_BYTES as u64 / 2;
 const ROWS: usize = 200;
 const VALUE_BYTES: usize = 100_000;
 /// A storage server lets as many wait, and asks for gets in such groups.
@@ -22,13 +20,12 @@ fn key(row: usize) -> Vec<u8> {
 
 #[global_allocator]
 static HEAP: peak_alloc::PeakAlloc = peak_alloc::PeakAlloc;
-static TURN: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
 
-fn thousands_of_waiting_reads_do_not_all_hold_their_answers<E: Subject>() {
-    let _turn = TURN.lock();
+#[test]
+fn thousands_of_waiting_reads_do_not_all_hold_their_answers() {
     let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap();
-    let engine = E::new(folder.path(), MEMORY_BYTES);
+    let engine = NativeEngine::new(folder.path(), MEMORY_BYTES, RESERVE_BYTES);
     runtime.block_on(engine.open()).unwrap();
     let rows = (0..ROWS).map(|row| (key(row), Some(vec![7; VALUE_BYTES]))).collect();
     let batch = Arc::new(SimpleBatch { clears: Vec::new(), rows });
@@ -52,5 +49,3 @@ fn thousands_of_waiting_reads_do_not_all_hold_their_answers<E: Subject>() {
     });
     assert!(peaks.iter().all(|peak| *peak < 2 * MEMORY_BYTES), "{peaks:?} bytes at once");
 }
-
-on_both_engines!(thousands_of_waiting_reads_do_not_all_hold_their_answers);

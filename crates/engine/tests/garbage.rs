@@ -1,8 +1,7 @@
-//! Each real engine gives space back, and neither that nor damage ever makes it answer wrongly.
+//! The real engine gives space back, and neither that nor damage ever makes it answer wrongly.
 #![allow(clippy::disallowed_methods, reason = "these run on the real clock")]
 
 mod churn;
-mod engines;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -10,20 +9,20 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use churn::{Churn, KEYS, NO_LIMIT, key};
-use engines::{Subject, on_both_engines};
 use futures::executor::block_on;
 use futures::future::try_join;
-use ledgerline_engine::{Direction, Engine, EngineError, SimpleBatch};
+use ledgerline_engine::{Direction, Engine, EngineError, NativeEngine, SimpleBatch};
 use tempfile::TempDir;
 
 const MEMORY_BYTES: usize = 4 << 20;
-/// What a small store may take beyond its share: RocksDB's own files, and a few that are growing.
+const RESERVE_BYTES: u64 = MEMORY_BYTES as u64 / 2;
+/// What a small store may take beyond its share: its journal, and a few files that are growing.
 const SLACK_BYTES: u64 = 4 << 20;
 const TIMEOUT: Duration = Duration::from_secs(300);
 
-fn churned<E: Subject>(writes: u32) -> (TempDir, E, Churn) {
+fn churned(writes: u32) -> (TempDir, NativeEngine, Churn) {
     let folder = tempfile::tempdir().unwrap();
-    let engine = E::new(folder.path(), MEMORY_BYTES);
+    let engine = NativeEngine::new(folder.path(), MEMORY_BYTES, RESERVE_BYTES);
     let mut churn = block_on(Churn::open_and_check(&engine));
     (0..writes).for_each(|_| block_on(churn.write(&engine)).unwrap());
     block_on(engine.make_durable()).unwrap();
@@ -57,8 +56,9 @@ fn data_bytes(churn: &Churn) -> usize {
     churn.rows.iter().map(|(key, value)| key.len() + value.len()).sum()
 }
 
-fn space_comes_back_after_overwrites_and_after_a_clear<E: Subject>() {
-    let (folder, engine, mut churn) = churned::<E>(400);
+#[test]
+fn space_comes_back_after_overwrites_and_after_a_clear() {
+    let (folder, engine, mut churn) = churned(400);
     wait_until_files_fit(folder.path(), data_bytes(&churn));
     block_on(churn.check(&engine)).unwrap();
 
@@ -70,8 +70,9 @@ fn space_comes_back_after_overwrites_and_after_a_clear<E: Subject>() {
     block_on(churn.check(&engine)).unwrap();
 }
 
-fn space_comes_back_after_a_clear_of_small_rows<E: Subject>() {
-    let (folder, engine, _) = churned::<E>(0);
+#[test]
+fn space_comes_back_after_a_clear_of_small_rows() {
+    let (folder, engine, _) = churned(0);
     for write in 0..30u32 {
         let row = |_| (rand::random::<[u8; 8]>().map(|byte| byte / 2).into(), Some(noise()));
         let batch = SimpleBatch { clears: Vec::new(), rows: (0..5000).map(row).collect() };
@@ -87,8 +88,9 @@ fn noise() -> Vec<u8> {
 }
 
 /// Files come and go under these reads, which last for several writes each.
-fn reads_are_right_while_garbage_is_collected<E: Subject>() {
-    let (_folder, engine, mut churn) = churned::<E>(100);
+#[test]
+fn reads_are_right_while_garbage_is_collected() {
+    let (_folder, engine, mut churn) = churned(100);
     for _ in 0..30 {
         let before = churn.rows.clone();
         let batches: Vec<_> = (0..10).map(|_| Arc::new(churn.next())).collect();
@@ -106,10 +108,11 @@ fn reads_are_right_while_garbage_is_collected<E: Subject>() {
     }
 }
 
-fn damage_anywhere_is_harmless_or_reported_as_corruption<E: Subject>() {
-    let (folder, engine, churn) = churned::<E>(60);
+#[test]
+fn damage_anywhere_is_harmless_or_reported_as_corruption() {
+    let (folder, engine, churn) = churned(60);
     drop(engine);
-    let is_data = |path: &PathBuf| path.extension().is_some_and(|it| it == "sst" || it == "values");
+    let is_data = |path: &PathBuf| path.extension().is_some_and(|it| it == "values");
     let all: Vec<_> = files(folder.path()).map(|(path, _)| path).collect();
     let (mut reported, mut tried) = (0, 0);
     for path in all.iter().filter(|path| is_data(path)).take(8) {
@@ -125,7 +128,7 @@ fn damage_anywhere_is_harmless_or_reported_as_corruption<E: Subject>() {
                 fs::copy(other, in_copy(other)).unwrap();
             }
             damaged.inspect(|bytes| fs::write(in_copy(path), bytes).unwrap());
-            let engine = E::new(copy.path(), MEMORY_BYTES);
+            let engine = NativeEngine::new(copy.path(), MEMORY_BYTES, RESERVE_BYTES);
             match block_on(engine.open()).and_then(|_| block_on(churn.check(&engine))) {
                 Ok(()) => {}
                 Err(EngineError::Corrupt(_)) => reported += 1,
@@ -137,10 +140,10 @@ fn damage_anywhere_is_harmless_or_reported_as_corruption<E: Subject>() {
     assert!(2 * reported > tried, "only {reported} of {tried} were noticed");
 }
 
-/// The engine knows its samples, and the bounds of its files, only by the beginnings of their keys.
-fn space_comes_back_and_nothing_is_lost_with_long_keys<E: Subject>() {
+#[test]
+fn space_comes_back_and_nothing_is_lost_with_long_keys() {
     for (shared_bytes, filler) in [(0, 0xff), (46, 0), (254, 0xff), (600, 0xfe)] {
-        let (folder, engine, mut churn) = churned::<E>(0);
+        let (folder, engine, mut churn) = churned(0);
         let key = |row: u32| {
             [vec![1], vec![filler; shared_bytes], row.to_be_bytes().into(), vec![filler; 300]]
                 .concat()
@@ -163,11 +166,3 @@ fn space_comes_back_and_nothing_is_lost_with_long_keys<E: Subject>() {
         block_on(churn.check(&engine)).unwrap();
     }
 }
-
-on_both_engines!(
-    space_comes_back_after_overwrites_and_after_a_clear,
-    space_comes_back_after_a_clear_of_small_rows,
-    reads_are_right_while_garbage_is_collected,
-    damage_anywhere_is_harmless_or_reported_as_corruption,
-    space_comes_back_and_nothing_is_lost_with_long_keys,
-);

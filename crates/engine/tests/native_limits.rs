@@ -1,6 +1,7 @@
-//! `NativeEngine` where it is short of disk or memory, is damaged, or meets the other engine.
+//! `NativeEngine` where it is short of disk or memory, is damaged, or meets a store of RocksDB's.
 #![allow(clippy::disallowed_methods, reason = "these run on the real clock")]
 
+mod old_store;
 mod volume;
 
 use std::collections::BTreeSet;
@@ -14,10 +15,12 @@ use std::time::{Duration, Instant};
 use futures::executor::block_on;
 use ledgerline_engine::{
     Custody, Direction, Engine, EngineError, KEY_END, Limit, NativeEngine, Place, Result,
-    RocksEngine, SimpleBatch,
+    SimpleBatch,
 };
+use old_store::OldStore;
 use parking_lot::RwLock;
 use peak_alloc::PeakAlloc;
+use rustix::fs::IFlags;
 use tempfile::TempDir;
 use volume::Volume;
 
@@ -110,22 +113,9 @@ fn deleting_a_third_of_the_resident_rows_frees_a_full_disk() {
 }
 
 #[test]
-fn the_other_engine_refuses_a_native_store() {
-    let (_turn, folder) = (TURN.read(), tempfile::tempdir().unwrap());
-    let engine = NativeEngine::new(folder.path(), MIB, 0);
-    for value_bytes in [10, 1000] {
-        block_on(engine.open()).unwrap();
-        write(&engine, 0..10, Some(value_bytes));
-        block_on(engine.close()).unwrap();
-        let opened = block_on(RocksEngine::new(folder.path(), MIB).open());
-        assert_eq!(opened, Err(EngineError::UnknownLayout { found: 3, known: 2 }));
-    }
-}
-
-#[test]
 fn a_store_that_is_too_damaged_to_convert_is_read_in_quarantine() {
     let (_turn, folder) = (TURN.read(), tempfile::tempdir().unwrap());
-    let old = RocksEngine::new(folder.path(), 256 * MIB);
+    let old = OldStore::new(&folder);
     block_on(old.open()).unwrap();
     write(&old, 0..5000, Some(200));
     block_on(old.close()).unwrap();
@@ -133,7 +123,60 @@ fn a_store_that_is_too_damaged_to_convert_is_read_in_quarantine() {
     flip_a_bit(&table.unwrap(), 500_000);
     let stores = NativeEngine::new(folder.path(), 8 * MIB, 0).into_custody();
     assert!(matches!(first_key(&*stores.live()), Err(EngineError::Corrupt(_))));
-    assert_eq!(first_key(&*quarantine(&stores)), Ok(Some(key(0))));
+    let damaged = quarantine(&stores);
+    for row in 0..2 {
+        assert_eq!(first_key(&*damaged), Ok(Some(key(row))));
+        write(&*damaged, row..=row, None);
+        write(&*damaged, 10_000..30_000, Some(200));
+    }
+    let served = (2..5000).filter_map(|row| unless_corrupt(block_on(damaged.get(vec![key(row)]))));
+    assert!(matches!(served.inspect(|it| assert!(it[0].is_some())).count(), 4900..4998));
+    block_on(damaged.close()).unwrap();
+    block_on(stores.rename(Place::Quarantine(1), Place::Live)).unwrap();
+    assert!(matches!(first_key(&*stores.live()), Err(EngineError::Corrupt(_))));
+}
+
+/// A table that cannot be released stops the conversion half way.
+#[test]
+fn an_index_is_converted_in_a_third_of_its_size_and_again_after_a_crash() {
+    const ROWS: u32 = 150_000;
+    let _turn = TURN.read();
+    let Some(volume) = Volume::in_memory(512) else { return };
+    let (root, old) = (volume.root(), OldStore::new(volume.root()));
+    block_on(old.open()).unwrap();
+    write(&old, 0..ROWS, Some(200));
+    write(&old, 0..1, Some(200));
+    old.compact();
+    drop(old);
+    let ballast = free_bytes(&root) - 10 * MIB as u64;
+    assert!(volume.shell(&format!("fallocate -l {ballast} root/ballast")));
+    let tables = BTreeSet::from_iter(files(&root, "sst"));
+    let (first, middle) = (tables.first().unwrap(), tables.iter().nth(tables.len() / 2).unwrap());
+    let (middle, engine) = (fs::File::open(middle).unwrap(), NativeEngine::new(&root, 4 * MIB, 0));
+    rustix::fs::ioctl_setflags(
+        &middle,
+        IFlags::IMMUTABLE | rustix::fs::ioctl_getflags(&middle).unwrap(),
+    )
+    .unwrap();
+    assert!(matches!(block_on(engine.open()), Err(EngineError::Io(_))));
+    assert_eq!(first.metadata().unwrap().len(), 0);
+    rustix::fs::ioctl_setflags(
+        &middle,
+        rustix::fs::ioctl_getflags(&middle).unwrap() - IFlags::IMMUTABLE,
+    )
+    .unwrap();
+    let check = |engine: &dyn Engine| {
+        block_on(engine.open()).unwrap();
+        let all = Limit { rows: usize::MAX, bytes: usize::MAX };
+        let rows = block_on(engine.scan(b""..KEY_END, Direction::Reverse, all)).unwrap();
+        assert!(rows.iter().map(|row| row.0).eq((0..ROWS).rev().map(key)), "rows are missing");
+        block_on(engine.close()).unwrap();
+    };
+    let stores = engine.into_custody();
+    check(&*quarantine(&stores));
+    block_on(stores.rename(Place::Quarantine(1), Place::Live)).unwrap();
+    check(&*stores.live());
+    assert_eq!(files(&root, "sst").count(), 0);
 }
 
 #[test]
@@ -168,11 +211,11 @@ fn no_stale_file_rolls_a_store_back() {
 
 /// Random values fill the old index, so that the lack of room is foreseen. Equal ones are compressed there.
 #[test]
-fn a_store_stays_with_the_old_engine_until_there_is_room_to_convert_it() {
+fn a_store_serves_from_its_old_index_until_there_is_room_to_convert_it() {
     let _turn = TURN.read();
     for is_random in [true, false] {
         let Some(volume) = Volume::in_memory(512) else { return };
-        let (root, old) = (volume.root(), RocksEngine::new(volume.root(), 64 * MIB));
+        let (root, old) = (volume.root(), OldStore::new(volume.root()));
         block_on(old.open()).unwrap();
         match is_random {
             true => write(&old, 0..50_000, Some(200)),

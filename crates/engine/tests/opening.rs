@@ -1,4 +1,6 @@
-//! Opening a store that is damaged, or that another release wrote, changes nothing in it.
+//! Opening a store of RocksDB's that is damaged, or whose layout is unknown, loses nothing in it.
+
+mod old_store;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -6,9 +8,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures::executor::block_on;
-use ledgerline_engine::{Custody, Engine, EngineError, Header, Place, RocksEngine, SimpleBatch};
+use ledgerline_engine::{Custody, Engine, EngineError, Header, NativeEngine, Place, SimpleBatch};
+use old_store::{OldStore, known_tables};
 
 const MEMORY_BYTES: usize = 32 << 20;
+const RESERVE_BYTES: u64 = MEMORY_BYTES as u64 / 2;
 
 fn numbered_key(number: u32) -> Vec<u8> {
     format!("a/long/shared/prefix/{number:08}").into_bytes()
@@ -16,7 +20,7 @@ fn numbered_key(number: u32) -> Vec<u8> {
 
 /// Five durable writes, each with a table and values of its own. Returns the store's folder.
 async fn five_flushes(folder: &Path) -> PathBuf {
-    let engine = RocksEngine::new(folder, MEMORY_BYTES);
+    let engine = OldStore::new(folder);
     engine.open().await.unwrap();
     for write in 0..5 {
         let rows = (100 * write..100 * (write + 1)).map(|n| (numbered_key(n), Some(vec![7; 9000])));
@@ -27,17 +31,23 @@ async fn five_flushes(folder: &Path) -> PathBuf {
     folder.join("live")
 }
 
-/// The size of the tables, and of the value files, in all the stores of `folder`.
-fn stored_bytes(folder: &Path) -> [u64; 2] {
-    ["sst", "values"].map(|extension| {
-        let stores = fs::read_dir(folder).unwrap().flatten();
-        let files = stores.flat_map(|store| fs::read_dir(store.path()).unwrap().flatten());
-        let files = files.filter(|file| file.path().extension().is_some_and(|it| it == extension));
-        files.map(|file| file.metadata().unwrap().len()).sum()
-    })
+/// The tables and value files in all the stores of `folder`.
+fn data_files(folder: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+    let files = fs::read_dir(folder).unwrap().flatten().flat_map(|store| contents(&store.path()));
+    let is_data = |it: &std::ffi::OsStr| it == "sst" || it == "values" || it == "link";
+    let files = files.map(|(name, bytes)| (PathBuf::from(name), bytes));
+    files.filter(|(name, _)| name.extension().is_some_and(is_data)).collect()
 }
 
-async fn open_in_quarantine(engine: RocksEngine) -> Result<Option<Vec<u8>>, EngineError> {
+/// Checks that each file is still there, or else is a table whose rows the live store has taken over.
+fn check_kept(before: &[(PathBuf, Vec<u8>)], known: &[PathBuf], folder: &Path) {
+    let (kept, is_converted) = (data_files(folder), folder.join("live/CHECKPOINT").exists());
+    for (name, bytes) in before.iter().filter(|it| !is_converted || !known.contains(&it.0)) {
+        assert!(kept.iter().any(|it| it.1 == *bytes), "{name:?} has gone");
+    }
+}
+
+async fn open_in_quarantine(engine: NativeEngine) -> Result<Option<Vec<u8>>, EngineError> {
     let stores = engine.into_custody();
     stores.rename(Place::Live, Place::Quarantine(1)).await.unwrap();
     stores.damaged(Place::Quarantine(1), 1).open().await
@@ -45,20 +55,27 @@ async fn open_in_quarantine(engine: RocksEngine) -> Result<Option<Vec<u8>>, Engi
 
 /// The folders of leftovers, with their headers.
 fn leftovers(folder: &Path) -> Vec<(Place, Result<Option<Header>, EngineError>)> {
-    let listing = block_on(RocksEngine::new(folder, MEMORY_BYTES).into_custody().list()).unwrap();
+    let listing =
+        block_on(NativeEngine::new(folder, MEMORY_BYTES, RESERVE_BYTES).into_custody().list())
+            .unwrap();
     listing.stores.into_iter().filter(|(place, _)| matches!(place, Place::Leftovers(_))).collect()
 }
 
 /// Opens the store as storage does, with a quarantine if it is corrupt, and closes it again.
 async fn check_that_opening_deletes_nothing(folder: &Path) {
-    let (before, engine) = (stored_bytes(folder), RocksEngine::new(folder, MEMORY_BYTES));
+    let (before, engine) =
+        (data_files(folder), NativeEngine::new(folder, MEMORY_BYTES, RESERVE_BYTES));
+    let known = known_tables(folder);
     let opened = engine.open().await;
     if let Err(EngineError::Corrupt(_)) = opened {
         _ = open_in_quarantine(engine).await;
     } else {
+        let rows = opened.unwrap().map_or(0, |write| 100 * u32::from(write[0] + 1));
+        let values = engine.get((0..rows).map(numbered_key).collect()).await.unwrap();
+        assert!(values.iter().all(|value| *value == Some(vec![7; 9000])));
         drop(engine);
     }
-    assert_eq!(stored_bytes(folder), before, "bytes of tables and of values, after {opened:?}");
+    check_kept(&before, &known, folder);
 }
 
 #[test]
@@ -99,7 +116,8 @@ fn contents(store: &Path) -> BTreeMap<std::ffi::OsString, Vec<u8>> {
 
 /// Opens the store, and then the same in quarantine. Returns the errors.
 fn open_without_change(folder: &Path) -> [EngineError; 2] {
-    let (before, engine) = (contents(&folder.join("live")), RocksEngine::new(folder, MEMORY_BYTES));
+    let (before, engine) =
+        (contents(&folder.join("live")), NativeEngine::new(folder, MEMORY_BYTES, RESERVE_BYTES));
     let sound = block_on(engine.open()).unwrap_err();
     let damaged = block_on(open_in_quarantine(engine)).unwrap_err();
     assert!(contents(&folder.join("quarantine")) == before, "a file has changed");
@@ -181,7 +199,11 @@ fn an_old_store_whose_manifest_a_crash_has_torn_is_sound() {
         let folder = of_the_last_release(|bytes, records| {
             bytes.truncate(records[records.len() - 1] + kept);
         });
-        assert!(block_on(RocksEngine::new(folder.path(), MEMORY_BYTES).open()).unwrap().is_some());
+        assert!(
+            block_on(NativeEngine::new(folder.path(), MEMORY_BYTES, RESERVE_BYTES).open())
+                .unwrap()
+                .is_some()
+        );
     }
 }
 
@@ -202,14 +224,11 @@ fn what_a_cut_manifest_has_lost_outlasts_later_writes_until_it_is_discarded() {
         let folder = of_the_last_release(|bytes, records| {
             bytes.truncate(records[records.len() - lost]);
         });
-        let mut before = contents(&folder.path().join("live"));
-        before.retain(|name, _| {
-            name.to_str().unwrap().ends_with(".sst") || name.to_str().unwrap().ends_with(".values")
-        });
+        let (before, known) = (data_files(folder.path()), known_tables(folder.path()));
         let header = |place| Header { place, owner: b"mine".into() };
-        let stores = RocksEngine::new(folder.path(), MEMORY_BYTES).into_custody();
+        let stores = NativeEngine::new(folder.path(), MEMORY_BYTES, RESERVE_BYTES).into_custody();
         block_on(stores.write_header(Place::Live, header(Place::Live))).unwrap();
-        let engine = RocksEngine::new(folder.path(), MEMORY_BYTES);
+        let engine = NativeEngine::new(folder.path(), MEMORY_BYTES, RESERVE_BYTES);
         let has_lost = block_on(engine.open()).unwrap() != Some(vec![4]);
         let aside = Place::Leftovers(1);
         let expected = Vec::from_iter(has_lost.then(|| (aside, Ok(Some(header(aside))))));
@@ -220,17 +239,13 @@ fn what_a_cut_manifest_has_lost_outlasts_later_writes_until_it_is_discarded() {
         block_on(engine.make_durable()).unwrap();
         drop(engine);
 
-        let engine = RocksEngine::new(folder.path(), MEMORY_BYTES);
+        let engine = NativeEngine::new(folder.path(), MEMORY_BYTES, RESERVE_BYTES);
         assert_eq!(block_on(engine.open()).unwrap(), Some(vec![9]));
         assert_eq!(leftovers(folder.path()), expected);
-        // An open index deletes its old bookkeeping in the background.
         drop(engine);
         let folders = || fs::read_dir(folder.path()).unwrap().flatten();
-        let kept = Vec::from_iter(folders().flat_map(|it| contents(&it.path()).into_values()));
-        for (name, bytes) in before {
-            assert!(kept.contains(&bytes), "{name:?} has gone with {lost} records");
-        }
-        let engine = RocksEngine::new(folder.path(), MEMORY_BYTES);
+        check_kept(&before, &known, folder.path());
+        let engine = NativeEngine::new(folder.path(), MEMORY_BYTES, RESERVE_BYTES);
         block_on(engine.open()).unwrap();
         block_on(stores.erase(aside)).unwrap();
         assert!(leftovers(folder.path()).is_empty() && folders().count() == 1);
@@ -263,7 +278,8 @@ fn a_crash_while_files_are_set_aside_loses_none() {
         });
         let (live, aside) = (folder.path().join("live"), folder.path().join("set-aside-1"));
         let before = contents(&live);
-        block_on(RocksEngine::new(folder.path(), MEMORY_BYTES).open()).unwrap();
+        let (data, known) = (data_files(folder.path()), known_tables(folder.path()));
+        block_on(NativeEngine::new(folder.path(), MEMORY_BYTES, RESERVE_BYTES).open()).unwrap();
         let mut names = Vec::from_iter(contents(&aside).into_keys().map(PathBuf::from));
         names.sort_by_key(|name| name.extension().unwrap() == "sst");
 
@@ -278,17 +294,11 @@ fn a_crash_while_files_are_set_aside_loses_none() {
             }
             .unwrap();
         }
-        let engine = RocksEngine::new(folder.path(), MEMORY_BYTES);
+        let engine = NativeEngine::new(folder.path(), MEMORY_BYTES, RESERVE_BYTES);
         block_on(engine.open()).unwrap();
         assert!(!leftovers(folder.path()).is_empty());
         drop(engine);
-        let folders = fs::read_dir(folder.path()).unwrap().flatten();
-        let kept = Vec::from_iter(folders.flat_map(|it| contents(&it.path()).into_values()));
-        for (name, bytes) in before {
-            let is_data =
-                Path::new(&name).extension().is_some_and(|it| it == "sst" || it == "values");
-            assert!(!is_data || kept.contains(&bytes), "{name:?} has gone: {lost}, {moved}");
-        }
+        check_kept(&data, &known, folder.path());
     }
 }
 
@@ -304,7 +314,7 @@ fn a_manifest_that_is_cut_short_just_after_an_upgrade_costs_no_files() {
         index.delete(b"\xff\xff\xffc").unwrap();
         index.flush().unwrap();
         drop(index);
-        block_on(RocksEngine::new(folder.path(), MEMORY_BYTES).open()).unwrap();
+        block_on(OldStore::new(folder.path()).open()).unwrap();
         let manifest = store.join(fs::read_to_string(store.join("CURRENT")).unwrap().trim());
         cut_manifest(&store, fs::metadata(manifest).unwrap().len() as usize * sixteenths / 16);
         block_on(check_that_opening_deletes_nothing(folder.path()));
@@ -316,14 +326,14 @@ fn a_manifest_that_is_cut_short_just_after_an_upgrade_costs_no_files() {
 fn an_unfinished_table_of_an_old_store_is_not_set_aside() {
     let folder = of_the_last_release(|_, _| {});
     fs::write(folder.path().join("live/000099.sst"), [7; 5000]).unwrap();
-    block_on(RocksEngine::new(folder.path(), MEMORY_BYTES).open()).unwrap();
+    block_on(NativeEngine::new(folder.path(), MEMORY_BYTES, RESERVE_BYTES).open()).unwrap();
     assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
 }
 
 /// Flushes one more write, with a long key, and so with a record of many sectors.
 /// Returns the MANIFEST, and where that record begins. Without `is_acknowledged`, `DURABLE` is as it was before.
 fn with_a_long_last_record(folder: &Path, is_acknowledged: bool) -> (PathBuf, usize) {
-    let (store, engine) = (folder.join("live"), RocksEngine::new(folder, MEMORY_BYTES));
+    let (store, engine) = (folder.join("live"), OldStore::new(folder));
     block_on(engine.open()).unwrap();
     let manifest = store.join(fs::read_to_string(store.join("CURRENT")).unwrap().trim());
     let (before, durable) =
@@ -351,7 +361,7 @@ fn a_hole_in_the_manifest_is_cut_off_unless_it_hides_a_durable_write() {
             let errors = open_without_change(folder.path());
             assert!(errors.iter().all(|it| matches!(it, EngineError::Corrupt(_))), "{errors:?}");
         } else {
-            let engine = RocksEngine::new(folder.path(), MEMORY_BYTES);
+            let engine = NativeEngine::new(folder.path(), MEMORY_BYTES, RESERVE_BYTES);
             assert_eq!(block_on(engine.open()), Ok(Some(vec![4])));
             assert_eq!(
                 block_on(engine.get(vec![numbered_key(499)])),
@@ -366,7 +376,7 @@ fn a_hole_in_the_manifest_is_cut_off_unless_it_hides_a_durable_write() {
 fn a_manifest_that_a_power_cut_has_taken_back_costs_nothing() {
     let folder = tempfile::tempdir().unwrap();
     let (store, engine) =
-        (folder.path().join("live"), RocksEngine::new(folder.path(), MEMORY_BYTES));
+        (folder.path().join("live"), NativeEngine::new(folder.path(), MEMORY_BYTES, RESERVE_BYTES));
     fs::create_dir(&store)
         .and_then(|()| fs::write(store.join("CURRENT"), "MANIFEST-000001\n"))
         .unwrap();

@@ -1,21 +1,24 @@
 //! The resident index answers inline, stays within its memory, and never goes stale.
+#![allow(clippy::disallowed_methods, reason = "these run on the real clock")]
 
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use futures::executor::block_on;
 use futures::future::try_join_all;
-use ledgerline_engine::{Cached, Direction, Engine, KEY_END, Limit, RocksEngine, SimpleBatch};
+use ledgerline_engine::{Cached, Direction, Engine, KEY_END, Limit, NativeEngine, SimpleBatch};
 use rand::random_range;
 use tempfile::TempDir;
 
 const MEMORY_BYTES: usize = 1 << 20;
+const RESERVE_BYTES: u64 = MEMORY_BYTES as u64 / 2;
 const NO_LIMIT: Limit = Limit { rows: usize::MAX, bytes: usize::MAX };
 
-fn open(cache_bytes: usize) -> (TempDir, RocksEngine) {
+fn open(cache_bytes: usize) -> (TempDir, NativeEngine) {
     let folder = tempfile::tempdir().unwrap();
-    let engine = RocksEngine::new(folder.path(), MEMORY_BYTES);
+    let engine = NativeEngine::new(folder.path(), MEMORY_BYTES, RESERVE_BYTES);
     engine.set_cache_bytes(cache_bytes);
     block_on(engine.open()).unwrap();
     (folder, engine)
@@ -25,22 +28,18 @@ fn key(row: u32) -> Vec<u8> {
     row.to_be_bytes().into()
 }
 
-fn set(engine: &RocksEngine, rows: Range<u32>, value: Option<Vec<u8>>) {
+fn set(engine: &NativeEngine, rows: Range<u32>, value: Option<Vec<u8>>) {
     let rows = rows.map(|row| (key(row), value.clone())).collect();
     block_on(engine.write(Arc::new(SimpleBatch { clears: Vec::new(), rows }), vec![])).unwrap();
 }
 
-fn cached_rows(engine: &RocksEngine) -> Cached<usize> {
+fn cached_rows(engine: &NativeEngine) -> Cached<usize> {
     let mut rows = 0;
     let outcome = engine.scan_cached(b""..KEY_END, Direction::Forward, &mut |_, _| {
         rows += 1;
         ControlFlow::Continue(())
     });
     if outcome.unwrap() == Cached::Cold { Cached::Cold } else { Cached::Hit(rows) }
-}
-
-fn leaf_bytes(engine: &RocksEngine) -> usize {
-    block_on(engine.footprint()).unwrap().leaves as usize
 }
 
 /// A cached scan runs on the event loop, and cannot pause between the rows that it shows.
@@ -50,24 +49,23 @@ fn deleted_rows_leave_nothing_for_a_cached_scan_to_pass() {
     set(&engine, 0..100_000, Some(vec![7; 20]));
     (0..100).for_each(|part| set(&engine, part * 1000..(part + 1) * 1000, None));
     assert_eq!(cached_rows(&engine), Cached::Hit(0));
-    assert!(leaf_bytes(&engine) < 1000);
 }
 
 #[test]
-fn rows_are_cached_once_read_and_evicted_when_memory_is_taken_back() {
+fn rows_are_loaded_after_a_restart_and_evicted_when_memory_is_taken_back() {
     let (_folder, engine) = open(64 << 20);
     set(&engine, 0..100_000, Some(vec![7; 20]));
     set(&engine, 10_000..30_000, None);
     block_on(engine.make_durable()).unwrap();
-    for direction in [Direction::Forward, Direction::Reverse] {
-        block_on(engine.open()).unwrap();
-        assert_eq!(cached_rows(&engine), Cached::Cold);
-        assert_eq!(block_on(engine.scan(b""..KEY_END, direction, NO_LIMIT)).unwrap().len(), 80_000);
-        assert_eq!(cached_rows(&engine), Cached::Hit(80_000));
+    block_on(engine.open()).unwrap();
+    let began = Instant::now();
+    while cached_rows(&engine) != Cached::Hit(80_000) {
+        assert!(began.elapsed().as_secs() < 60, "{:?}", cached_rows(&engine));
+        std::thread::sleep(Duration::from_millis(5));
     }
     engine.set_cache_bytes(0);
     set(&engine, 0..0, None);
-    assert!(leaf_bytes(&engine) < MEMORY_BYTES / 4);
+    assert_eq!(cached_rows(&engine), Cached::Cold);
 }
 
 #[test]

@@ -11,9 +11,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::join_all;
 use ledgerline_engine::Direction::{Forward, Reverse};
-use ledgerline_engine::{
-    Cached, Engine, KEY_END, Limit, NativeEngine, RocksEngine, Rows, SimpleBatch,
-};
+use ledgerline_engine::{Cached, Engine, KEY_END, Limit, NativeEngine, Rows, SimpleBatch};
 use rand::{Rng, SeedableRng, random, random_range, rngs::StdRng};
 
 const ROWS: u32 = 4000;
@@ -139,10 +137,5 @@ fn run_seeds<E: Engine>(new: fn(&Path) -> E) {
 
 #[test]
 fn every_read_agrees_with_a_model() {
-    run_seeds(|folder| RocksEngine::new(folder, 1 << 20));
-}
-
-#[test]
-fn every_read_of_the_native_engine_agrees_with_a_model() {
     run_seeds(|folder| NativeEngine::new(folder, 128 << 10, 0));
 }

@@ -1,19 +1,22 @@
-//! A store of `RocksEngine` opens whole under another engine, wherever the power is cut in its conversion.
+//! A store of RocksDB's opens whole, wherever the power is cut in its conversion.
 
 use crate::mount::Mount;
+use crate::old_store::OldStore;
 use crate::owner::Owner;
 use crate::tree::{Survival, Tree};
-use crate::{ROCKS, Subject, recovery};
+use crate::{Subject, recovery};
 
 const ROUNDS_BEFORE: usize = 12;
 
 pub fn check(subject: &Subject, sector_bytes: usize, seed: u64) {
     let (mut owner, mount) = (Owner::new(seed), Mount::new(Tree::new(sector_bytes)).unwrap());
-    let engine = ROCKS.engine(&mount.stores(), 0);
+    let engine = Box::new(OldStore::new(mount.stores()));
     owner.open(&*engine).unwrap();
     for _ in 0..ROUNDS_BEFORE {
         owner.write_and_read(&*engine).and_then(|()| owner.make_durable(&*engine)).unwrap();
     }
+    engine.compact();
+    owner.write_and_read(&*engine).and_then(|()| owner.make_durable(&*engine)).unwrap();
     let old = mount.disk().tree.after_power_cut(Survival::NONE, &mut owner.random);
     recovery::cut_twice(subject, &mut owner, old.clone());
 

@@ -1,22 +1,23 @@
-//! For `RocksEngine` alone: a power cut at any call loses none of the files that it sets aside.
+//! A power cut at any call loses none of the files that are set aside from a store of RocksDB's.
 
 use std::fs;
 
 use futures::executor::block_on;
+use ledgerline_engine::Engine;
 use rand::Rng;
 
 use crate::mount::Mount;
+use crate::old_store::{OldStore, known_tables};
 use crate::owner::Owner;
 use crate::tree::{Survival, Tree};
 use crate::{Subject, during};
 
-/// Too few for a compaction, which would take away the tables of the first.
 const FLUSHES: usize = 4;
 
 /// The store has no file `DURABLE`, as 3cd6cf4 leaves it, and its MANIFEST has lost all flushes but the first.
 pub fn check(subject: &Subject, sector_bytes: usize, seed: u64) {
     let (mut owner, mount) = (Owner::new(seed), Mount::new(Tree::new(sector_bytes)).unwrap());
-    let (engine, store) = (subject.engine(&mount.stores(), 0), mount.stores().join("live"));
+    let (engine, store) = (Box::new(OldStore::new(mount.stores())), mount.stores().join("live"));
     owner.open(&*engine).unwrap();
     let manifest = store.join(fs::read_to_string(store.join("CURRENT")).unwrap().trim());
     let mut flush = |_| {
@@ -29,7 +30,10 @@ pub fn check(subject: &Subject, sector_bytes: usize, seed: u64) {
         .and_then(|()| fs::remove_file(store.join("DURABLE")))
         .unwrap();
     let tree = mount.disk().tree.after_power_cut(Survival::ALL, &mut owner.random);
-    let before = data_files(&tree);
+    let (mut before, known) = (data_files(&tree), known_tables(&mount.stores()));
+    assert_eq!(known.len(), 1);
+    let converted = fs::read(store.join(&known[0])).unwrap();
+    before.retain(|file| *file != converted);
 
     let mount = Mount::new(tree).unwrap();
     mount.disk().watch(4, 0, owner.random.random());

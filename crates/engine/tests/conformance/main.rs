@@ -17,6 +17,8 @@ mod disk;
 mod leftovers;
 mod model;
 mod mount;
+#[path = "../old_store/mod.rs"]
+mod old_store;
 mod owner;
 mod power_cuts;
 mod real_disk;
@@ -30,7 +32,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::Path;
 use std::rc::Rc;
 
-use ledgerline_engine::{Custody, Engine, NativeEngine, RocksEngine};
+use ledgerline_engine::{Custody, Engine, NativeEngine};
 
 /// Both are less than the data, so that an engine must write out and read back. They take turns.
 const MEMORY_BYTES: [usize; 2] = [2 << 20, 128 << 10];
@@ -53,18 +55,6 @@ impl Subject {
         self.stores(folder, boot).live()
     }
 }
-
-const ROCKS: Subject = Subject {
-    open: |folder, memory_bytes| Box::new(RocksEngine::new(folder, memory_bytes).into_custody()),
-    files_with_rows: &[".values", ".sst"],
-    cuts_expected: &[
-        "sync .values",
-        "remove .values",
-        "sync .sst",
-        "remove .sst",
-        "sync MANIFEST-",
-    ],
-};
 
 const NATIVE: Subject = Subject {
     open: |folder, bytes| {
@@ -101,8 +91,7 @@ macro_rules! conformance {
     };
 }
 
-conformance!(rocks, ROCKS, leftovers);
-conformance!(native, NATIVE, conversion);
+conformance!(native, NATIVE, conversion, leftovers);
 
 fn has_fuse() -> bool {
     let mount = mount::Mount::new(tree::Tree::new(512));

@@ -1,4 +1,4 @@
-//! RocksDB against the model engine, and against damage to its files.
+//! The real engine and its custody against their model, and against damage to its files.
 
 use std::ops::{ControlFlow, Range};
 use std::rc::Rc;
@@ -7,12 +7,13 @@ use std::sync::Arc;
 use futures::executor::block_on;
 use ledgerline_engine::{
     Cached, Custody, Direction, Engine, EngineError, Header, Immediate, KEY_END, Limit, Listing,
-    ModelDisk, Place, RocksEngine, SimpleBatch,
+    ModelDisk, NativeEngine, Place, SimpleBatch,
 };
 use proptest::collection::{btree_map, btree_set, vec};
 use proptest::prelude::*;
 
 const MEMORY_BYTES: usize = 32 << 20;
+const RESERVE_BYTES: u64 = MEMORY_BYTES as u64 / 2;
 const NO_LIMIT: Limit = Limit { rows: usize::MAX, bytes: usize::MAX };
 
 #[derive(Clone, Debug)]
@@ -105,13 +106,13 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(24))]
 
     #[test]
-    fn rocksdb_agrees_with_the_model(steps in vec(step(), 1..120)) {
+    fn the_engine_agrees_with_the_model(steps in vec(step(), 1..120)) {
         let folder = tempfile::tempdir()?;
-        let rocks = RocksEngine::new(folder.path(), MEMORY_BYTES).into_custody();
+        let real = NativeEngine::new(folder.path(), MEMORY_BYTES, RESERVE_BYTES).into_custody();
         let model = ModelDisk::new().custody(Rc::new(Immediate));
-        prop_assert_eq!(block_on(rocks.live().open()), block_on(model.live().open()));
+        prop_assert_eq!(block_on(real.live().open()), block_on(model.live().open()));
         for (number, step) in steps.into_iter().enumerate() {
-            prop_assert_eq!(block_on(take(&rocks, number, step.clone()))?, block_on(take(&*model, number, step))?);
+            prop_assert_eq!(block_on(take(&real, number, step.clone()))?, block_on(take(&*model, number, step))?);
         }
     }
 }
@@ -120,8 +121,8 @@ fn numbered_key(number: u32) -> Vec<u8> {
     format!("a/long/shared/prefix/{number:08}").into_bytes()
 }
 
-async fn filled(folder: &std::path::Path, rows: u32) -> RocksEngine {
-    let engine = RocksEngine::new(folder, MEMORY_BYTES);
+async fn filled(folder: &std::path::Path, rows: u32) -> NativeEngine {
+    let engine = NativeEngine::new(folder, MEMORY_BYTES, RESERVE_BYTES);
     engine.open().await.unwrap();
     let rows =
         (0..rows).map(|number| (numbered_key(number), Some(vec![number as u8; 200]))).collect();
@@ -172,11 +173,11 @@ fn stores_are_moved_and_erased_one_by_one() {
 fn a_header_travels_with_its_store_and_is_read_although_the_index_is_lost() {
     block_on(async {
         let folder = tempfile::tempdir().unwrap();
-        let stores = RocksEngine::new(folder.path(), MEMORY_BYTES).into_custody();
+        let stores = NativeEngine::new(folder.path(), MEMORY_BYTES, RESERVE_BYTES).into_custody();
         let header = Header { place: Place::Live, owner: b"mine".into() };
         stores.write_header(Place::Live, header.clone()).await.unwrap();
         drop(filled(folder.path(), 10).await);
-        std::fs::remove_file(folder.path().join("live/CURRENT")).unwrap();
+        std::fs::remove_file(folder.path().join("live/CHECKPOINT")).unwrap();
         for name in ["quarantine.2", "quarantine.bak"] {
             let mut copy = std::process::Command::new("cp");
             assert!(
@@ -200,7 +201,7 @@ fn a_damaged_file_is_reported_as_corrupt_and_wiping_cures_it() {
         let engine = filled(folder.path(), 2000).await;
         for file in std::fs::read_dir(folder.path().join("live")).unwrap() {
             let path = file.unwrap().path();
-            if path.extension().is_some_and(|extension| extension == "sst") {
+            if path.extension().is_some_and(|extension| extension == "journal") {
                 let mut bytes = std::fs::read(&path).unwrap();
                 bytes[100] ^= 1;
                 std::fs::write(&path, bytes).unwrap();
