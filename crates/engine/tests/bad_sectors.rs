@@ -3,6 +3,8 @@
 #![allow(clippy::disallowed_methods, reason = "these run on the real clock")]
 #![allow(unsafe_code, reason = "it stands in for the C library's reads")]
 
+mod seccomp;
+
 use std::ffi::{c_int, c_void};
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -55,6 +57,8 @@ unsafe extern "C" fn pread(file: c_int, into: *mut c_void, bytes: usize, at: i64
 }
 
 fn fail(path: &Path, offset: Option<i64>, times: usize) {
+    // The kernel cannot have cached a bad sector, and this call would find it there.
+    seccomp::forbid(libc::SYS_preadv2);
     FAULTS.lock().unwrap().push(Fault { path: path.canonicalize().unwrap(), offset, times });
 }
 
