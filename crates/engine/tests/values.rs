@@ -16,7 +16,7 @@ struct Store {
     files: ValueFiles,
     pointers: Vec<Pointer>,
     reader: Reader,
-    _path: tempfile::TempDir,
+    path: tempfile::TempDir,
 }
 
 fn value(index: usize) -> Vec<u8> {
@@ -33,7 +33,7 @@ impl Store {
         let append = |it: usize| appenders[it % 2].append(&it.to_be_bytes(), &value(it)).unwrap();
         let pointers = (0..VALUES).map(append).collect();
         assert!(appenders.iter_mut().all(|appender| appender.sync().unwrap()));
-        Self { folder, files, pointers, reader: Reader::default(), _path: path }
+        Self { folder, files, pointers, reader: Reader::default(), path }
     }
 
     fn reads(&self, indexes: &[usize]) -> Reads {
@@ -140,4 +140,23 @@ fn the_cache_stays_within_its_capacity_and_keeps_what_is_used() {
     assert!(has(2, 3) && !has(1, 3) && !has(1, 4));
     cache.set_capacity(0);
     assert_eq!(cache.bytes(), 0);
+}
+
+#[test]
+fn a_dead_file_is_reused_only_if_no_reader_or_link_has_it() {
+    for (is_read, is_linked) in [(true, false), (false, true), (false, false)] {
+        let store = Store::new();
+        let reads = is_read.then(|| store.reads(&[0]));
+        if is_linked {
+            std::fs::hard_link(
+                store.path.path().join(file_name(1)),
+                store.path.path().join("link"),
+            )
+            .unwrap();
+        }
+        let mut appender = store.files.create_from(3, Some(store.files.retire(1))).unwrap();
+        appender.append(b"key", b"value").and_then(|_| appender.sync()).unwrap();
+        assert_eq!(appender.has_unused_blocks(), !is_read && !is_linked);
+        reads.into_iter().for_each(|it| it.run(|_, found| assert!(found == value(0))).unwrap());
+    }
 }
