@@ -4,7 +4,7 @@ mod custody;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::ops::{Bound, Range};
+use std::ops::{Bound, ControlFlow, Range};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -133,7 +133,8 @@ impl ModelDisk {
         Rc::new(ModelEngine { disk: self.clone(), timing })
     }
 
-    /// Has the native engine repeat the live store's work on a faulty disk. If it answers otherwise, it panics.
+    /// Has the native engine do the live store's work, on a faulty disk of its own. It then decides which reads are
+    /// cold and which writes survive a crash. If any of its answers is not the model's, it panics.
     pub fn add_native_twin(&self, seed: u64) {
         self.0.borrow_mut().twin_seed = Some(seed);
     }
@@ -187,20 +188,6 @@ impl Disk {
         }
     }
 
-    /// Checks the write at which the twin comes back from a crash, and then takes it to where this store is.
-    fn roll_back_with(&mut self, twin: &mut Twin, survivors: usize) {
-        let mut its =
-            Self { rows: self.rows.clone(), unsynced: self.unsynced.clone(), ..Self::default() };
-        its.roll_back(twin.crash());
-        twin.check_all(&its.rows);
-        self.roll_back(survivors);
-        let keys = its.rows.keys().chain(self.rows.keys());
-        let changed = keys.filter(|key| its.rows.get(*key) != self.rows.get(*key));
-        let rows = changed.map(|key| (key.clone(), self.rows.get(key).cloned())).collect();
-        twin.write(SimpleBatch { clears: Vec::new(), rows });
-        twin.make_durable();
-    }
-
     fn write_to_twin(&mut self, batch: &dyn Batch) {
         let Some(seed) = self.twin_seed else { return };
         let twin = self.twin.0.get_or_insert_with(|| {
@@ -220,7 +207,8 @@ impl Disk {
     fn close(&mut self, survivors: usize) {
         match self.twin.0.take_if(|_| self.open) {
             Some(mut twin) => {
-                self.roll_back_with(&mut twin, survivors);
+                self.roll_back(twin.crash());
+                twin.check_all(&self.rows);
                 self.twin.0 = Some(twin);
             }
             None => self.roll_back(survivors),
@@ -312,6 +300,47 @@ impl Disk {
         Ok(())
     }
 
+    /// The model follows the twin's scan, to check it, and to fail where it has been damaged.
+    fn scan_twins_cache(
+        &self,
+        range: Range<&[u8]>,
+        direction: Direction,
+        visit: Visitor,
+    ) -> Option<Result<Cached<()>>> {
+        let (twin, mut expected) = (self.twin.0.as_ref()?, self.range(range.start, range.end));
+        let mut next = || self.next_row(&mut expected, range.clone(), direction);
+        let mut stopped = None;
+        let cached = twin.scan_cached(range.clone(), direction, &mut |key, value| {
+            let row = next().inspect(|it| {
+                assert!(*it == Some((key, value)), "the native engine has a wrong row at {key:?}")
+            });
+            let flow = if row.is_ok() { visit(key, value) } else { ControlFlow::Break(()) };
+            flow.map_break(|()| stopped = Some(row.map(drop)))
+        });
+        let outcome = stopped.unwrap_or_else(|| match cached {
+            Cached::Cold => Ok(()),
+            Cached::Hit(()) => {
+                next().map(|it| assert!(it.is_none(), "the native engine lacks {it:?}"))
+            }
+        });
+        Some(outcome.map(|()| cached))
+    }
+
+    fn next_row<'a>(
+        &self,
+        rows: &mut impl DoubleEndedIterator<Item = (&'a Vec<u8>, &'a Vec<u8>)>,
+        Range { start, end }: Range<&[u8]>,
+        direction: Direction,
+    ) -> Result<Option<(&'a [u8], &'a [u8])>> {
+        let row = if direction == Direction::Forward { rows.next() } else { rows.next_back() };
+        match (row, direction) {
+            (Some((key, _)), Direction::Forward) => self.check_readable(start, key)?,
+            (Some((key, _)), Direction::Reverse) => self.check_readable(key, end)?,
+            (None, _) => self.check_readable(start, end)?,
+        }
+        Ok(row.map(|(key, value)| (&key[..], &value[..])))
+    }
+
     fn scan_rows(
         &self,
         begin: &[u8],
@@ -320,17 +349,10 @@ impl Disk {
         visit: Visitor,
     ) -> Result<()> {
         let mut rows = self.range(begin, end);
-        loop {
-            let row = if direction == Direction::Forward { rows.next() } else { rows.next_back() };
-            let Some((key, value)) = row else { return self.check_readable(begin, end) };
-            match direction {
-                Direction::Forward => self.check_readable(begin, key)?,
-                Direction::Reverse => self.check_readable(key, end)?,
-            }
-            if visit(key, value).is_break() {
-                return Ok(());
-            }
-        }
+        while let Some((key, value)) = self.next_row(&mut rows, begin..end, direction)?
+            && visit(key, value).is_continue()
+        {}
+        Ok(())
     }
 
     fn write(&mut self, batch: &dyn Batch, metadata: Vec<u8>) -> Result<()> {
@@ -411,10 +433,10 @@ impl Engine for ModelEngine {
     }
 
     fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>> {
-        if self.timing.is_cold() {
+        let disk = self.disk.0.borrow();
+        if disk.twin.0.as_ref().map_or_else(|| self.timing.is_cold(), |twin| twin.is_cold(key)) {
             return Ok(Cached::Cold);
         }
-        let disk = self.disk.0.borrow();
         Ok(Cached::Hit(disk.get(key)?.inspect(|found| value.extend_from_slice(found)).is_some()))
     }
 
@@ -430,11 +452,16 @@ impl Engine for ModelEngine {
         direction: Direction,
         visit: Visitor,
     ) -> Result<Cached<()>> {
+        if let Some(scanned) =
+            self.disk.0.borrow().scan_twins_cache(range.clone(), direction, visit)
+        {
+            return scanned;
+        }
         let mut cold = self.timing.is_cold();
         if !cold {
             self.disk.0.borrow().scan(range.start, range.end, direction, &mut |key, value| {
                 cold = self.timing.is_cold();
-                if cold { std::ops::ControlFlow::Break(()) } else { visit(key, value) }
+                if cold { ControlFlow::Break(()) } else { visit(key, value) }
             })?;
         }
         Ok(if cold { Cached::Cold } else { Cached::Hit(()) })

@@ -15,7 +15,7 @@ use super::budget::Budget;
 use super::index::{Get, Scan};
 use super::store::{Condition, Meanwhile, Setting, Store};
 use crate::files::MemoryFolder;
-use crate::{Cached, Direction, EngineError, KEY_END, Limit, Result, Rows, SimpleBatch};
+use crate::{Cached, Direction, EngineError, KEY_END, Limit, Result, Rows, SimpleBatch, Visitor};
 
 pub struct Twin {
     folder: Arc<MemoryFolder>,
@@ -59,6 +59,19 @@ impl Twin {
         self.unsynced.clear();
         self.durable += survivors;
         survivors
+    }
+
+    pub fn is_cold(&self, key: &[u8]) -> bool {
+        self.store.index.get_cached(key, &mut Vec::new()) == Cached::Cold
+    }
+
+    pub fn scan_cached(
+        &self,
+        range: Range<&[u8]>,
+        direction: Direction,
+        visit: Visitor,
+    ) -> Cached<()> {
+        self.store.index.scan_cached(range, direction, visit)
     }
 
     pub fn check_get(&self, key: &[u8], expected: Option<&Vec<u8>>) {
