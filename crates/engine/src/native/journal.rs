@@ -177,6 +177,7 @@ impl Journal {
         let fields = [sequence, payload.len() as u64, record.len() as u64];
         record[8..HEADER_BYTES].copy_from_slice(fields.map(u64::to_le_bytes).as_flattened());
         record[HEADER_BYTES..bytes].copy_from_slice(payload);
+        record[bytes..].fill(0);
         let checksum = XxHash3_64::oneshot(&record[8..bytes]);
         record[..8].copy_from_slice(&checksum.to_le_bytes());
         parity::protect(&mut record, sector_bytes);
