@@ -1,7 +1,7 @@
 # The log and its disk
 
 **As it stands:** a thread writes the log with direct I/O and then `fdatasync`. Segments are reused, and each begins with the index of the one before, so a restart reads little.
-Files that must go, the log's and the engine's, are shrunk in small steps, since a large discard stalls every sync (`engine/src/rocks/deleter.rs`).
+Files that must go, the log's and the engine's, are shrunk in small steps, since a large discard stalls every sync (`engine/src/volume/deleter.rs`).
 A commit no longer waits for [the slowest log](commit-pipeline.md).
 
 All on one VM with one virtual disk: ext4 without a journal, mounted with `discard`. Other work shared the

@@ -1,6 +1,6 @@
 # A resident index in front of RocksDB
 
-**As it stands:** ranges of the index are kept in memory as prefix-compressed leaves, which answer on the event loop. RocksDB is their durable copy, in the same format as before.
+**As it stands:** replaced by [the native engine](native-engine.md), and kept as [a patch](patches/rocksdb-engine.patch). Ranges of the index were kept in memory as prefix-compressed leaves, with RocksDB as their durable copy.
 The collector copies values without the writer's lock. Where the index fits, a get costs a fifteenth of what it did. **In `real-conditions` it does not fit, and a save is no cheaper than at 7f152596.**
 
 ## The problem

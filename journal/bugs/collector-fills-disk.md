@@ -6,7 +6,7 @@
 
 **Cause.** Victims were chosen to fit half of what was free at that moment, and stayed victims for the whole lap. But other stores and commits took the same space.
 
-**Fix.** [`room.rs`](../../crates/engine/src/rocks/room.rs). A lap with many victims stays above the reserve, and releases victims as room shrinks. One victim may use the reserve down to between a half and five sixteenths,
+**Fix.** [`room.rs`](../../crates/engine/src/volume/room.rs). A lap with many victims stays above the reserve, and releases victims as room shrinks. One victim may use the reserve down to between a half and five sixteenths,
 and only while what is left of it fits, so of the stores on one disk some one can finish. With less than that free, a step takes at most an eighth of it.
 
 **A second way, found by the new tests.** With small rows, a compaction ran out of room, and RocksDB began no other. Twenty flushes later `flush` waited for it for ever, with no error, so no clear could

@@ -8,7 +8,7 @@
 
 **Wrong guess.** That it is enough if each store draws its own limit, keeps it for a whole file, and takes small steps: 1 failure in 234 runs. Steps of half that size did no better, with 2 in 217.
 
-**Fix.** [`turn.rs`](../../crates/engine/src/rocks/turn.rs). A turn is a lock on the disk's top folder, at the byte whose offset is the time of day. Its holder moves it on at each step, and others heed only the last ten seconds.
+**Fix.** `turn.rs` of [RocksDB's engine](../patches/rocksdb-engine.patch). A turn is a lock on the disk's top folder, at the byte whose offset is the time of day. Its holder moves it on at each step, and others heed only the last ten seconds.
 So a frozen holder stops them for ten seconds, and they still take turns afterwards. A holder that has had three seconds makes way when it has next freed a file.
 
 A plain `flock` cannot be taken from a frozen holder, and a waiter cannot tell one from a store whose sweep takes an hour. A lock file needs a folder that all the stores may write.

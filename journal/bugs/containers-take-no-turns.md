@@ -7,7 +7,7 @@ and each take the room that the other needed to finish. Commits then stayed refu
 
 **Cause.** A turn is a lock on the highest folder of the disk that a store can see, and each of these sees another.
 
-**Fix.** [`claim.rs`](../../crates/engine/src/rocks/claim.rs). Below the reserve, a store that cannot see the root of its file system first allocates what it has left to move, in a file with no name, and hands that back step by step.
+**Fix.** [`claim.rs`](../../crates/engine/src/volume/claim.rs). Below the reserve, a store that cannot see the root of its file system first allocates what it has left to move, in a file with no name, and hands that back step by step.
 Others see less free space, and begin only what they can finish beside it. A claim grows in 32 parts, and is given up whole if the room goes meanwhile, so claims that are made at once do not fill the disk.
 A store that sees the root makes no claim, and works as before.
 Without `O_TMPFILE`, the file is created with a name and unlinked at once. Where `fallocate` is missing, or takes no blocks, the claim is written: with noise, which no file system can compress.

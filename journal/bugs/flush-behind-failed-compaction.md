@@ -7,7 +7,7 @@
 **Cause.** With twenty flushed tables, a write waits for a compaction, and goes ahead once that has failed. But RocksDB counts the failure first, then sleeps for a second, and only then deletes the tables that have filled the disk.
 So the flush came exactly when there was no room. It failed, the store was opened again, and the same compaction began. Only a few blocks that happened to be left let a write, and so a clear, through.
 
-**Fix.** `wait_for_failed_compaction`, in [`writer.rs`](../../crates/engine/src/rocks/writer.rs).
+**Fix.** `wait_for_failed_compaction`, in `writer.rs` of [RocksDB's engine](../patches/rocksdb-engine.patch).
 
 **Test.** The same one, unchanged. With its image in memory on a busy machine, it failed five runs of six before, and four at once passed after.
 

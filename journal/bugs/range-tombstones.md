@@ -7,7 +7,7 @@
 **Cause.** A clear that met a block that was not cached became a range tombstone, even if its range was empty. RocksDB keeps those in memory, outside its block cache. A cached scan had no limit on what it skipped.
 Stalls of up to 453 ms under clears that hit no keys had another cause, which a profile showed: when a shard had been dropped, all the clears of a segment were copied into one set on the event loop.
 
-**Fix.** [`tombstones.rs`](../../crates/engine/src/rocks/index/tombstones.rs). The writer reads the disk to find a clear's keys. Tombstones are counted: beyond a sixteenth of the engine's memory, clears of up to 4,096 keys become deletes too,
+**Fix.** `tombstones.rs` of [RocksDB's engine](../patches/rocksdb-engine.patch). The writer reads the disk to find a clear's keys. Tombstones are counted: beyond a sixteenth of the engine's memory, clears of up to 4,096 keys become deletes too,
 and tables with deletions are compacted. At an eighth, writes wait for that. Reads leave the event loop while there are many to sort or to walk, and a cached scan turns cold after 1,024 deleted keys in a row, or 5 ms.
 A segment's clears are joined with its drops as they are read.
 

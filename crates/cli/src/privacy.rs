@@ -1,6 +1,6 @@
 //! Keeps what Ledgerline stores from the machine's other users.
 //!
-//! New files and folders are private by the process's umask, which also binds RocksDB. Folders that
+//! New files and folders are private by the process's umask. Folders that
 //! exist already are closed when they are opened. An operator shares a folder with its group by
 //! setting its set-group-id bit.
 

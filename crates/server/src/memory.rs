@@ -18,7 +18,7 @@ pub enum Share {
     /// Storage's recent versions, and copied rows on their way to the engine. When half full, it
     /// keeps fewer seconds, and when full, the commit stream waits.
     Window,
-    /// The engine's write buffers, block cache and garbage collector.
+    /// The same, and the engine's buffers. Quarantined stores are sized by this share alone.
     Engine,
     /// Reads that wait for the disk. Further ones are refused.
     ColdReads,
