@@ -18,6 +18,7 @@ use mimalloc::sys::{
 use tokio::task::spawn_blocking;
 
 use ledgerline_runtime::real::resident_bytes;
+pub use ledgerline_runtime::real::use_huge_pages;
 
 /// The program, its threads and what is in flight take most of this under load.
 pub const BUDGET_BYTES_MIN: u64 = 128 << 20;
@@ -134,9 +135,4 @@ fn touch_ahead() {
 /// From now on, the allocator gives memory back only when told to.
 pub fn keep_freed_memory() {
     mimalloc::option_set(mi_option_purge_delay, PURGE_DELAY.as_millis() as _);
-}
-
-/// For memory that is touched from now on. A kernel that refuses costs only memory or speed.
-pub fn use_huge_pages(wanted: bool) {
-    _ = rustix::thread::disable_transparent_huge_pages(!wanted);
 }

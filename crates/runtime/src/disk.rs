@@ -28,7 +28,7 @@ pub trait Disk: Send + Sync {
 
 pub trait File: Send + Sync {
     /// A multiple of [`BLOCK_BYTES`] and of the device's sector. A write of whole blocks cannot harm its
-    /// neighbours, is the cheapest, and takes no room in the system's cache. It is not even copied if its
+    /// neighbours, is the cheapest, and takes no room in the system's cache. A small one is not even copied if its
     /// address in memory is a multiple of this too.
     fn block_bytes(&self) -> usize {
         BLOCK_BYTES

@@ -6,6 +6,7 @@
 //! and [`Pacer`].
 
 mod disk;
+mod io_buffer;
 mod network;
 mod object_store;
 mod pacer;
@@ -21,6 +22,7 @@ use std::{sync::Arc, time::Duration};
 
 pub use disk::{BLOCK_BYTES, Disk, File};
 use futures::future::BoxFuture;
+pub use io_buffer::IoBuffer;
 use ledgerline_protocol::{
     Address, ProtocolRange,
     status::{Cores, Packets},

@@ -23,12 +23,12 @@ mod wave;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::{Deref, DerefMut, Range};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 pub use append::Appender;
 pub use cache::Cache;
+pub(crate) use ledgerline_runtime::IoBuffer as Buffer;
 use parking_lot::RwLock;
 pub use read::Reads;
 pub use reader::Reader;
@@ -226,35 +226,6 @@ impl Removed {
 pub struct Retired {
     number: FileNumber,
     readers: Weak<ValueFile>,
-}
-
-/// Memory that direct I/O can use.
-#[derive(Default)]
-pub(crate) struct Buffer {
-    memory: Vec<u8>,
-    aligned: Range<usize>,
-}
-
-impl Buffer {
-    pub fn new(bytes: usize, alignment: usize) -> Self {
-        let memory = vec![0; bytes + alignment];
-        let start = memory.as_ptr().align_offset(alignment);
-        Self { memory, aligned: start..start + bytes }
-    }
-}
-
-impl Deref for Buffer {
-    type Target = [u8];
-
-    fn deref(&self) -> &[u8] {
-        &self.memory[self.aligned.clone()]
-    }
-}
-
-impl DerefMut for Buffer {
-    fn deref_mut(&mut self) -> &mut [u8] {
-        &mut self.memory[self.aligned.clone()]
-    }
 }
 
 fn hash_key(key: &[u8]) -> u64 {

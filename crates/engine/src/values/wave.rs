@@ -45,6 +45,9 @@ pub(super) struct Extent {
 impl Wave {
     /// The oldest spare buffers make room for its own.
     pub fn keep_for_reuse(self) {
+        if self.buffer.is_contiguous() {
+            return;
+        }
         SPARES.with_borrow_mut(|spares| {
             spares.push(self.buffer);
             while spares.iter().map(|buffer| buffer.len()).sum::<usize>() > SPARE_BYTES_MAX {

@@ -19,7 +19,7 @@ use rustix::{
     io::Errno,
 };
 
-use crate::{BLOCK_BYTES, Disk, File};
+use crate::{BLOCK_BYTES, Disk, File, IoBuffer, io_buffer::CONTIGUOUS_BYTES_MAX};
 
 const DELETE_STEP_BYTES: u64 = 1 << 20;
 const DELETE_REST_FACTOR: u32 = 3;
@@ -245,9 +245,7 @@ fn read_aligned(file: &fs::File, offset: u64, len: usize, block_bytes: usize) ->
     let len = file.metadata()?.len().saturating_sub(offset).min(len as u64) as usize;
     let skipped = (offset % block_bytes as u64) as usize;
     let whole = (skipped + len).next_multiple_of(block_bytes);
-    let mut buffer = vec![0; whole + block_bytes];
-    let start = buffer.as_ptr().addr().wrapping_neg() % block_bytes;
-    let (blocks, mut filled) = (&mut buffer[start..][..whole], 0);
+    let (mut blocks, mut filled) = (IoBuffer::new(whole, block_bytes), 0);
     while filled < skipped + len {
         match file.read_at(&mut blocks[filled..], offset - skipped as u64 + filled as u64) {
             Ok(0) => break,
@@ -255,19 +253,23 @@ fn read_aligned(file: &fs::File, offset: u64, len: usize, block_bytes: usize) ->
             bytes => filled += bytes?,
         }
     }
-    Ok(Bytes::from(buffer).slice(start + skipped..start + filled.clamp(skipped, skipped + len)))
+    Ok(Bytes::copy_from_slice(&blocks[skipped..filled.clamp(skipped, skipped + len)]))
 }
 
-/// A direct write must come from memory that begins on a block.
+/// A direct write must come from memory that begins on a block. A large one is worth copying even if it does.
 fn write_aligned(file: &fs::File, bytes: &[u8], offset: u64, block_bytes: usize) -> io::Result<()> {
-    if bytes.as_ptr().addr().is_multiple_of(block_bytes) {
-        return file.write_all_at(bytes, offset);
-    }
-    let mut buffer: Vec<u8> = Vec::with_capacity(bytes.len() + block_bytes);
-    let start = buffer.as_ptr().addr().wrapping_neg() % block_bytes;
-    buffer.resize(start, 0);
-    buffer.extend_from_slice(bytes);
-    file.write_all_at(&buffer[start..], offset)
+    let offsets = (offset..).step_by(CONTIGUOUS_BYTES_MAX);
+    bytes.chunks(CONTIGUOUS_BYTES_MAX).zip(offsets).try_for_each(|(chunk, offset)| {
+        let mut buffer = match IoBuffer::contiguous(chunk.len()) {
+            Some(buffer) => buffer,
+            None if chunk.as_ptr().addr().is_multiple_of(block_bytes) => {
+                return file.write_all_at(chunk, offset);
+            }
+            None => IoBuffer::new(chunk.len(), block_bytes),
+        };
+        buffer.copy_from_slice(chunk);
+        file.write_all_at(&buffer, offset)
+    })
 }
 
 fn blocking<T: Send + 'static>(

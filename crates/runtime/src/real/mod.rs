@@ -3,6 +3,7 @@
 
 mod alarm;
 mod folder;
+mod huge_pages;
 mod listener;
 mod names;
 mod packets;
@@ -21,6 +22,8 @@ use std::{
 
 pub use folder::Folder;
 use futures::future::BoxFuture;
+pub(crate) use huge_pages::new_huge_page;
+pub use huge_pages::use_huge_pages;
 use ledgerline_protocol::{
     Address,
     status::{Cores, Packets},
