@@ -179,7 +179,7 @@ impl<'a, R: Versioned> Lane<'a, R> {
         let (mut next, mut overdue) = (latest, Vec::new());
         for Awaited(slot) in self.first_tries.iter_mut() {
             let Some(FirstTry { hedge: Some(hedge), flight, .. }) = slot else { continue };
-            if hedge.at() > now || hedge.renew(now, [&*flight]) {
+            if hedge.at() > now || hedge.renew(now, [flight]) {
                 next = next.min(hedge.at());
             } else {
                 overdue.extend(slot.take());

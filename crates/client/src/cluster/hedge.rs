@@ -24,6 +24,9 @@ use super::server::{InFlight, Rank, Server};
 /// How many times the next server's usual latency the wait for a hedge is.
 const LATENCIES_BEFORE_HEDGE: u32 = 4;
 const HEDGE_DOUBLINGS_MAX: usize = 6;
+/// Further renewals while a server works through a burst. The other replicas have bursts of their own, and hedges
+/// would triple the work of all three disks.
+const BURST_RENEWALS: u32 = 16;
 /// Added to the wait when the next server is itself in doubt.
 const SUSPECT_DELAY: Duration = Duration::from_millis(20);
 
@@ -149,12 +152,13 @@ pub(super) fn delay_before(next: &Rank) -> Duration {
 pub(super) struct Deadline {
     since: Instant,
     wait: Duration,
-    renewals_left: u32,
+    renewals: u32,
+    renewals_max: u32,
 }
 
 impl Deadline {
     pub fn new(now: Instant, wait: Duration, renewals: u32) -> Self {
-        Self { since: now, wait, renewals_left: renewals }
+        Self { since: now, wait, renewals: 0, renewals_max: renewals }
     }
 
     pub fn at(&self) -> Instant {
@@ -165,14 +169,21 @@ impl Deadline {
     pub fn renew<'a, R: Call + 'a>(
         &mut self,
         now: Instant,
-        flights: impl IntoIterator<Item = &'a Flight<R>>,
+        flights: impl IntoIterator<Item = &'a mut Flight<R>>,
     ) -> bool {
         // Earlier answers may have been on their way before the server fell silent.
         let lately = self.since + self.wait / 2;
-        let is_busy = |flight: &Flight<R>| flight.entry.has_server_answered_since(lately);
-        let is_renewed = self.renewals_left > 0 && flights.into_iter().any(is_busy);
+        let mut is_renewed = false;
+        for Flight { entry, .. } in flights {
+            let extra = if entry.is_in_moving_burst(self.since) { BURST_RENEWALS } else { 0 };
+            if self.renewals < self.renewals_max + extra && entry.has_server_answered_since(lately)
+            {
+                entry.renew();
+                is_renewed = true;
+            }
+        }
         if is_renewed {
-            (self.since, self.renewals_left) = (now, self.renewals_left - 1);
+            (self.since, self.renewals) = (now, self.renewals + 1);
         }
         is_renewed
     }
@@ -227,7 +238,7 @@ impl<R: Call> Flights<'_, R> {
             if let Ok(landed) = self.runtime.timeout(deadline.wait, self.next()).await {
                 return Some(landed);
             }
-            if !deadline.renew(self.runtime.now(), &self.flights) {
+            if !deadline.renew(self.runtime.now(), &mut self.flights) {
                 return None;
             }
         }

@@ -25,6 +25,8 @@ const OWN_WRITE_FACTOR: u64 = 2;
 /// A range's home is asked until it costs this many times as much as another replica, so a hot
 /// range still spills over.
 const HOME_FACTOR: u64 = 8 * OWN_WRITE_FACTOR;
+/// With this many requests in flight, the client itself has made the server's queue.
+const BURST_REQUESTS_MIN: u32 = 32;
 const SLOW: Duration = Duration::from_millis(100);
 const AVOID_FIRST: Duration = Duration::from_millis(10);
 const AVOID_DOUBLINGS_MAX: u32 = 6;
@@ -40,6 +42,8 @@ struct Health {
     latency: Duration,
     last_tried: Instant,
     last_answered: Instant,
+    /// When it last answered a request that had been [renewed](InFlight::renew).
+    last_answered_late: Instant,
     in_flight: u32,
     /// Requests that were hedged and are still unanswered. A frozen server thus gets no more
     /// requests, and its first sign of life brings it back.
@@ -164,6 +168,7 @@ impl Server {
 pub(super) struct InFlight {
     server: Arc<Server>,
     sent: Instant,
+    is_renewed: bool,
     is_overdue: bool,
     answered: Option<Instant>,
 }
@@ -176,7 +181,13 @@ impl InFlight {
         let watcher = health.watcher.take();
         drop(health);
         watcher.into_iter().for_each(Waker::wake);
-        Self { server: server.clone(), sent: now, is_overdue: false, answered: None }
+        Self {
+            server: server.clone(),
+            sent: now,
+            is_renewed: false,
+            is_overdue: false,
+            answered: None,
+        }
     }
 
     pub fn is_overdue(&self) -> bool {
@@ -186,6 +197,17 @@ impl InFlight {
     /// Whether its server has answered any request at or after `moment`.
     pub fn has_server_answered_since(&self, moment: Instant) -> bool {
         self.server.has_answered_since(moment)
+    }
+
+    /// Whether its server has a burst of this client's requests, and has got on with it since `moment`.
+    pub fn is_in_moving_burst(&self, moment: Instant) -> bool {
+        let health = self.server.health.lock();
+        health.in_flight >= BURST_REQUESTS_MIN && health.last_answered_late >= moment
+    }
+
+    /// Notes that it has outlived a deadline.
+    pub fn renew(&mut self) {
+        self.is_renewed = true;
     }
 
     pub fn mark_overdue(&mut self) {
@@ -212,6 +234,9 @@ impl Drop for InFlight {
             let sample = (answered - self.sent).min(LATENCY_SAMPLE_MAX);
             health.latency = (health.latency * 3 + sample) / 4;
             (health.failures_in_a_row, health.last_answered) = (0, answered);
+            if self.is_renewed {
+                health.last_answered_late = answered;
+            }
         }
     }
 }

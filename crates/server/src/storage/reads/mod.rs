@@ -4,6 +4,7 @@
 //! ours. One whose version is about to arrive is *parked*, and one that needs the disk is *cold*.
 //! Whatever waited is checked again afterwards, because the window has moved meanwhile.
 
+mod cold_queue;
 mod request;
 mod watch;
 
@@ -20,6 +21,7 @@ use ledgerline_protocol::{Trust, Version};
 use ledgerline_rpc::{CallerId, Feed, Quota, Responder};
 use ledgerline_runtime::{ClientId, Instant, Signal, Tasks, probe, yield_now};
 
+use self::cold_queue::ColdQueue;
 use self::request::Raw;
 pub use self::request::Read;
 use crate::memory::Share;
@@ -47,8 +49,6 @@ const COLD_BYTES_MAX: RangeInclusive<usize> = 6 << 20..=12 << 20;
 /// Refusals slow the cluster only if this part of that is held apart from the largest client. One
 /// that comes after a greedy one gets only two ninths.
 const COLD_CROWD_DIVISOR: usize = 4;
-/// Cold gets that arrive together share a trip to the engine's threads, up to this many.
-const COLD_GETS_IN_A_GROUP: usize = 24;
 
 const PRESSURE_INTERVAL: Duration = Duration::from_millis(80);
 
@@ -63,7 +63,7 @@ pub struct Reads {
     is_ticking: Cell<bool>,
     /// A version that a reader wanted before it was applied, and when.
     wanted: Signal<(Version, Instant)>,
-    cold_gets: RefCell<Vec<(Get, Responder<Get>)>>,
+    cold_gets: RefCell<ColdQueue<(Get, Responder<Get>)>>,
     cold_bytes: RefCell<Quota>,
     /// Since when some read has always been waiting for the disk.
     cold_since: Cell<Instant>,
@@ -302,27 +302,29 @@ impl Reads {
             Ok(Cached::Cold)
                 if self.reserve_cold(responder.caller(), COLD_READ_BYTES + get.key.len()) =>
             {
-                let mut cold_gets = self.cold_gets.borrow_mut();
-                if cold_gets.len().is_multiple_of(COLD_GETS_IN_A_GROUP) {
-                    self.tasks.spawn(self.clone().get_cold());
-                }
-                cold_gets.push((get, responder));
+                self.cold_gets.borrow_mut().push((get, responder));
+                self.start_cold_gets();
             }
             Ok(Cached::Cold) => responder.send(&Err(ReadError::Overloaded)),
             Err(error) => responder.send(&Err(self.shared.on_read_error(error))),
         }
     }
 
+    /// The task takes its group only when it runs, so gets that arrive together go together.
+    fn start_cold_gets(self: &Rc<Self>) {
+        if self.cold_gets.borrow_mut().claim_group() {
+            self.tasks.spawn(self.clone().get_cold());
+        }
+    }
+
     async fn get_cold(self: Rc<Self>) {
-        let gets = {
-            let mut cold_gets = self.cold_gets.borrow_mut();
-            let last_group =
-                cold_gets.len().saturating_sub(1) / COLD_GETS_IN_A_GROUP * COLD_GETS_IN_A_GROUP;
-            cold_gets.split_off(last_group)
-        };
+        let gets = self.cold_gets.borrow_mut().take_group();
+        self.start_cold_gets();
         let values = self.shared.engine.get(gets.iter().map(|(get, _)| get.key.to_vec()).collect());
         let values =
             self.shared.host.timed(&self.shared.host.metrics.stages.read_cold, values).await;
+        self.cold_gets.borrow_mut().on_finished(gets.len());
+        self.start_cold_gets();
         let values = values.and_then(|values| self.shared.check_engine().map(|()| values));
         for (index, (get, responder)) in gets.into_iter().enumerate() {
             self.cold_bytes
