@@ -20,6 +20,7 @@ use crate::storage::lookup;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const RANGES_LOOKED_UP_AT_ONCE: usize = 64;
+const RETRY_AFTER_MIN: Duration = Duration::from_millis(20);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// An inquiry reads the map of all that it is about, so a large one is repeated less often.
 const RETRY_AFTER_EACH_SHARD: Duration = Duration::from_micros(500);
@@ -68,8 +69,11 @@ impl<'a> Inquiry<'a> {
         self.host.runtime.now() - self.asked
     }
 
+    /// A new owner is mostly a moment from its sync, so the wait grows with the time that rows have been kept.
     pub fn retry_after(&self) -> Duration {
-        RETRY_AFTER + RETRY_AFTER_EACH_SHARD * self.shards as u32
+        let kept_for = self.kept.as_ref().map(|(_, since, _)| self.host.runtime.now() - *since);
+        kept_for.map_or(RETRY_AFTER, |it| it.clamp(RETRY_AFTER_MIN, RETRY_AFTER))
+            + RETRY_AFTER_EACH_SHARD * self.shards as u32
     }
 
     /// Tells the log, once, if the gate goes on keeping the same range.
