@@ -143,7 +143,8 @@ impl Persister {
             // How many later segments were due when it was last considered to merge them in.
             let mut considered = None;
             // The ranges that are to be cleared early, and those that have been.
-            let (mut to_clear, mut cleared) = (RangeSet::default(), RangeSet::default());
+            let (mut to_clear, mut cleared) =
+                (early_clears::Choice::default(), RangeSet::default());
             let mut is_full = provoke("storage: took its disk for full");
             let metadata = loop {
                 let later = is_full.then(|| self.shared.store.borrow().due_after(&segments));
@@ -155,7 +156,7 @@ impl Persister {
                         to_clear = early_clears::choose(&*whole, &cleared).await;
                     }
                     if !later.is_empty()
-                        && (!to_clear.is_empty() || saves_room(&segments, &later).await)
+                        && (!to_clear.ranges.is_empty() || saves_room(&segments, &later).await)
                     {
                         probe("storage: merged segments that it had no room for");
                         for unwritten in later {
@@ -166,12 +167,12 @@ impl Persister {
                         (must_sync, considered) = (true, Some(0));
                     }
                 }
-                let is_whole = to_clear.is_empty();
+                let is_whole = to_clear.ranges.is_empty();
                 let (batch, manifest) = match on_disk.as_deref().filter(|_| !is_whole) {
                     None => (merged(&segments), written.clone()),
                     Some(metadata) => {
                         let found = known_manifest(metadata);
-                        early_clears::write(merged(&segments), &to_clear, (found, &written))
+                        early_clears::write(merged(&segments), &to_clear.ranges, (found, &written))
                     }
                 };
                 let metadata = encode_manifest(&manifest);
@@ -188,7 +189,10 @@ impl Persister {
                     Ok(()) => {
                         probe("storage: wrote a clear before the rows ahead of it");
                         on_disk = Some(metadata);
-                        take(&mut to_clear).ranges().for_each(|it| cleared.insert(it.clone(), ()));
+                        take(&mut to_clear)
+                            .clears
+                            .into_iter()
+                            .for_each(|it| cleared.insert(it, ()));
                         continue;
                     }
                     Err(error) => error,

@@ -1,14 +1,15 @@
-//! Range clears that go to the engine before the rows that wait ahead of them.
+//! Clears that go to the engine before the rows that wait ahead of them.
 //!
 //! Space is free only some time after a clear has been written. So a write that has no room for its
-//! rows is made in two. The first has only some cleared ranges, and leaves each exactly as the whole
+//! rows is made in two. The first has only some ranges with clears in them, and leaves each exactly as the whole
 //! write will: its rows, its sample of sizes, and its part of the manifest. The position stays, so each
 //! is a snapshot that is ahead of the stream, like a copied chunk. After a crash it refuses older reads,
 //! and skips the mutations that it has had.
 //!
-//! The second is the whole write, which clears those ranges again. No part of it may be written by itself
+//! The second is the whole write, which changes those ranges again. No part of it may be written by itself
 //! in between, or older rows would land in a newer snapshot.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -19,46 +20,98 @@ use ledgerline_runtime::yield_now;
 use super::Manifest;
 use crate::storage::range_map::RangeSet;
 use crate::storage::size_sample;
+use crate::storage::work::Work;
 
 /// The manifest lists each. The others wait until another segment is due.
 const RANGES_MAX: usize = 64;
-const CLEARS_IN_A_STEP: usize = 64;
 const ROWS_IN_A_STEP: usize = 1024;
-/// A range that has been given more since its clear is *refilled*.
+/// A range that is given more is *refilled*.
 const ROW_BYTES_MAX: usize = 16 << 10;
 
-/// Some clears of `whole` that are not `done`. One that took no row from the sample frees too little.
-/// Refilled ranges come last, since their rows may be the very ones that have no room.
-pub async fn choose(whole: &dyn Batch, done: &RangeSet) -> RangeSet {
-    let (mut chosen, mut refilled) = (RangeSet::default(), RangeSet::default());
-    let mut rows = whole.rows().enumerate().peekable();
-    for (index, Range { start, end }) in whole.clears().enumerate() {
-        let range = KeyRange::new(Key::copy_from_slice(start), Key::copy_from_slice(end));
-        let samples = size_sample::stored_for(&range);
-        if done.max_over(&range).is_none() && whole.touches(&samples.begin..&samples.end) {
-            let mut bytes = 0;
-            while let Some((count, (key, value))) = rows.next_if(|(_, (key, _))| *key < end) {
-                bytes += value.filter(|_| start <= key).map_or(0, |it| key.len() + it.len());
-                if count % ROWS_IN_A_STEP == 0 {
-                    yield_now().await;
-                }
-            }
-            if bytes <= ROW_BYTES_MAX {
-                chosen.insert(range, ());
-            } else if refilled.entries().len() < RANGES_MAX {
-                refilled.insert(range, ());
-            }
-        }
-        if chosen.entries().len() == RANGES_MAX {
-            break;
-        } else if index % CLEARS_IN_A_STEP == 0 {
-            yield_now().await;
-        }
-    }
-    if chosen.is_empty() { refilled } else { chosen }
+#[derive(Default)]
+pub struct Choice {
+    pub ranges: RangeSet,
+    /// The clears that they were chosen for.
+    pub clears: Vec<KeyRange>,
 }
 
-/// The first of the two writes. `whole` clears all of `ranges`, and leads from `on_disk` to `last`.
+/// Neighbouring clears, of ranges or of single keys, with all that lies between them.
+struct Span {
+    clears: Vec<KeyRange>,
+    set_bytes: usize,
+    /// How many rows they take from the sample, which tells how much they free.
+    samples: usize,
+}
+
+/// The spans of `whole` that free most by clears that are not `done`. Refilled ones come last, since
+/// their rows may be the very ones that have no room.
+pub async fn choose(whole: &dyn Batch, done: &RangeSet) -> Choice {
+    let mut spans = spans(whole, done).await;
+    if spans.iter().any(|span| span.set_bytes <= ROW_BYTES_MAX) {
+        spans.retain(|span| span.set_bytes <= ROW_BYTES_MAX);
+    }
+    spans.sort_by_key(|span| Reverse(span.samples));
+    spans.truncate(RANGES_MAX);
+    let range = |Span { clears, .. }: &Span| {
+        KeyRange::new(clears[0].begin.clone(), clears[clears.len() - 1].end.clone())
+    };
+    let ranges = spans.iter().map(range).collect();
+    Choice { ranges, clears: spans.into_iter().flat_map(|span| span.clears).collect() }
+}
+
+/// A clear that took no row from the sample frees too little to count.
+async fn spans(whole: &dyn Batch, done: &RangeSet) -> Vec<Span> {
+    let (mut work, sample) = (Work::up_to(ROWS_IN_A_STEP), size_sample::stored_for(&KeyRange::ALL));
+    let mut pace = async || {
+        work.spend(1);
+        if work.renew_if_spent() {
+            yield_now().await;
+        }
+    };
+    let mut sampled = Vec::new();
+    for (key, _) in whole.rows() {
+        sampled.extend(sample.contains(key).then(|| size_sample::key_stored_at(key)));
+        pace().await;
+    }
+    let (mut rows, mut clears) = (whole.rows().peekable(), whole.clears().peekable());
+    let (mut spans, mut sampled, mut gap_bytes) = (Vec::<Span>::new(), &sampled[..], 0);
+    while let [first, ..] = *sampled {
+        while clears.next_if(|clear| clear.end <= first).is_some() {
+            pace().await;
+        }
+        let around = clears.next_if(|clear| clear.start <= first);
+        let (mut is_cleared, mut set_bytes) = (around.is_some(), 0);
+        let clear = around.map_or_else(
+            || KeyRange::single(first),
+            |it| KeyRange::new(Key::copy_from_slice(it.start), Key::copy_from_slice(it.end)),
+        );
+        while let Some((key, value)) = rows.next_if(|(key, _)| **key < *clear.end) {
+            let bytes = value.map_or(0, |value| key.len() + value.len());
+            *(if clear.contains(key) { &mut set_bytes } else { &mut gap_bytes }) += bytes;
+            is_cleared |= key == first && value.is_none();
+            pace().await;
+        }
+        let samples = sampled.partition_point(|key| clear.contains(key));
+        sampled = &sampled[samples..];
+        pace().await;
+        if !is_cleared || done.max_over(&clear).is_some() {
+            gap_bytes += set_bytes;
+            continue;
+        }
+        let added_bytes = std::mem::take(&mut gap_bytes) + set_bytes;
+        match spans.last_mut().filter(|span| span.set_bytes + added_bytes <= ROW_BYTES_MAX) {
+            Some(span) => {
+                span.clears.push(clear);
+                span.set_bytes += added_bytes;
+                span.samples += samples;
+            }
+            None => spans.push(Span { clears: vec![clear], set_bytes, samples }),
+        }
+    }
+    spans
+}
+
+/// The first of the two writes. `whole` leads from `on_disk` to `last`.
 pub fn write(
     whole: Arc<dyn Batch>,
     ranges: &RangeSet,
@@ -89,7 +142,10 @@ impl Batch for Within {
     }
 
     fn clears(&self) -> Box<dyn Iterator<Item = Range<&[u8]>> + '_> {
-        Box::new(self.ranges.ranges().map(|it| &it.begin[..]..&it.end[..]))
+        Box::new(self.whole.clears().flat_map(|Range { start, end }| {
+            let parts = self.ranges.overlapping(start, end).iter();
+            parts.map(move |(part, ())| start.max(&part.begin[..])..end.min(&part.end[..]))
+        }))
     }
 
     fn rows(&self) -> Box<dyn Iterator<Item = Change<'_>> + '_> {

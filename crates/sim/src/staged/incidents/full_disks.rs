@@ -253,6 +253,43 @@ fn a_clear_of_older_rows_makes_room_for_those_that_replace_a_range() {
     });
 }
 
+/// Old rows leave no room for a new one, until `clear` removes them.
+fn expect_room_after(clear: fn(&Transaction)) {
+    stage(Scenario::calm(3), async move |cluster, story| {
+        for node in cluster.nodes() {
+            node.drive.borrow().corrupt_engine(Fault::RoomInAll(200_000));
+        }
+        let fill = |tx: &Transaction, name, bytes| {
+            (0..100).for_each(|row| tx.set(format!("{name}/{row:03}/"), vec![7; bytes]))
+        };
+        write(cluster, |tx| _ = (fill(tx, "crumb", 100), fill(tx, "old", 1500))).await;
+        cluster.sleep(12 * SECOND).await;
+        write(cluster, |tx| tx.set("new", vec![7; 90_000])).await;
+        cluster.sleep(12 * SECOND).await;
+        write(cluster, clear).await;
+        cluster.sleep(15 * SECOND).await;
+        story.operator.look_again().await;
+        let is_well = story
+            .operator
+            .with_status(|status| status.nodes.iter().all(|it| it.report.disk_error.is_none()));
+        assert_eq!(is_well, Some(true), "the old rows still take their room");
+    });
+}
+
+#[test]
+fn clears_of_single_keys_make_room_for_the_rows_that_wait() {
+    expect_room_after(|tx| (0..100).for_each(|row| tx.clear(format!("old/{row:03}/"))));
+}
+
+#[test]
+fn a_large_clear_does_not_wait_behind_small_ones() {
+    expect_room_after(|tx| {
+        (0..100)
+            .for_each(|it| tx.clear_range(format!("crumb/{it:03}/"), format!("crumb/{it:03}0")));
+        tx.clear_range("old/", "old0");
+    });
+}
+
 /// A server whose window is full applies nothing more.
 #[test]
 fn a_clear_frees_storage_whose_window_is_full() {
