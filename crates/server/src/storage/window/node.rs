@@ -60,6 +60,11 @@ impl<'a> SearchKey<'a> {
         this
     }
 
+    /// Then a search of any node may have to look up whole keys.
+    pub fn is_long(&self) -> bool {
+        self.key.len() > PADDED_BYTES
+    }
+
     /// Its slot after a prefix, with the number 0.
     #[inline]
     fn slot(&self, prefix_bytes: usize) -> Slot {
@@ -166,8 +171,17 @@ impl Node {
         }
         let ties = self.slots[low..].partition_point(|slot| slot.ties_with(&wanted));
         let known = prefix_bytes + SLOT_KEY_BYTES;
-        let order = |slot: &Slot| key_of(slot.number())[known..].cmp(&key.key[known..]);
-        self.slots[low..][..ties].binary_search_by(order).map(|at| low + at).map_err(|at| low + at)
+        // With branches, unlike the standard library's search, so the next key loads while this one is compared.
+        let mut rest = low..low + ties;
+        while !rest.is_empty() {
+            let middle = rest.start + rest.len() / 2;
+            match key_of(self.number(middle))[known..].cmp(&key.key[known..]) {
+                Ordering::Less => rest.start = std::hint::black_box(middle + 1),
+                Ordering::Equal => return Ok(middle),
+                Ordering::Greater => rest.end = middle,
+            }
+        }
+        Err(rest.start)
     }
 
     /// The same node with a shorter prefix, if `key` could not be inserted at `index` otherwise.

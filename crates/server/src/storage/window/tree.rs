@@ -189,6 +189,10 @@ impl Tree {
         if self.height == 0 {
             return self.root;
         }
+        // The finger costs a search more when it fails, which is dear for a long key.
+        if key.is_long() {
+            return self.descend(key, 0, writes);
+        }
         let mut parent = self.node(self.finger.load(Relaxed));
         let mut index = self.child_index(parent, key, writes);
         // Beyond its first or last key, another node may begin.
