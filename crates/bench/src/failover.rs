@@ -8,8 +8,14 @@ use std::{
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
-use ledgerline_cli::local::{Drill, NodeSummary, Plan, Signal, Summary, forwarder::loss};
+use ledgerline_cli::local::{
+    Drill, Namespace, NodeSummary, Plan, Signal, Summary, forwarder::loss,
+};
 use ledgerline_protocol::status::Role::{self, *};
+use ledgerline_rig::{
+    network::{Cut, Host, Network},
+    sandbox,
+};
 use ledgerline_workloads::Pace;
 use tokio::time::{sleep, timeout};
 
@@ -17,7 +23,6 @@ use self::Fault::*;
 use crate::{
     Cases,
     clients::{Clients, Work},
-    network::{Cut, Host, Network},
     quillbox::open_loop,
     rig::Rig,
     testbed::Testbed,
@@ -189,6 +194,7 @@ fn all_cases() -> impl Iterator<Item = Case> {
 struct Stage {
     rig: Rig,
     network: Option<Network>,
+    machines: usize,
     /// When all is well.
     roles_beside_storage: usize,
 }
@@ -199,19 +205,29 @@ impl Stage {
         let (machines, link_bytes) =
             (testbed.nodes.div_ceil(*nodes_per_machine), link.map(|it| it.as_u64()));
         let needs_network = cases.iter().any(|case| case.fault.is_partition());
-        let network = (needs_network || link_bytes.is_some()).then(|| Network::build(machines));
+        let network = (needs_network || link_bytes.is_some()).then(|| {
+            sandbox::enter(&[])?;
+            Network::build(machines, None)
+        });
         let network = network.transpose()?;
         if let Some((network, bytes)) = network.as_ref().zip(link_bytes) {
-            network.limit(bytes)?;
+            (0..machines).try_for_each(|machine| network.limit(machine, bytes))?;
         }
         let flags = ["--drills"].into_iter().chain(network.iter().map(|_| "--insecure"));
         let rig = testbed.start(|plan| Plan {
             nodes_per_machine: Some(*nodes_per_machine),
-            namespaces: network.iter().flat_map(Network::namespaces).collect(),
+            namespaces: network
+                .iter()
+                .flat_map(|_| 0..machines)
+                .map(|machine| Namespace {
+                    path: Network::namespace(machine).into(),
+                    host: Network::ip(machine),
+                })
+                .collect(),
             node_arguments: flags.map(String::from).chain(plan.node_arguments).collect(),
             ..plan
         });
-        Ok(Self { rig: rig.await?, network, roles_beside_storage: 0 })
+        Ok(Self { rig: rig.await?, network, machines, roles_beside_storage: 0 })
     }
 
     async fn summary(&self) -> Summary {
@@ -284,7 +300,8 @@ impl Stage {
 
     fn strike(&mut self, fault: Fault, victims: &[usize], length: Duration) -> Result<()> {
         if let Some(network) = self.network.as_ref().filter(|_| fault.is_partition()) {
-            let links = network.hosts().flat_map(|from| network.hosts().map(move |to| (from, to)));
+            let hosts = || (0..self.machines).map(Host::Machine).chain([Host::Clients]);
+            let links = hosts().flat_map(|from| hosts().map(move |to| (from, to)));
             let cuts: Vec<_> = links.filter(|&link| is_cut(fault, victims, link)).collect();
             return network.cut(&cuts);
         }

@@ -21,7 +21,6 @@ mod latencies;
 mod load;
 mod memory;
 mod moves;
-mod network;
 mod overload;
 mod quillbox;
 mod real_conditions;

@@ -10,6 +10,7 @@ use ledgerline_faults::check::{Report, check};
 use ledgerline_faults::harness;
 use ledgerline_faults::history::{self, Version};
 use ledgerline_faults::record::{self, Recorder};
+use ledgerline_rig::{network::Network, sandbox};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// A backup can restore "to a few seconds ago".
@@ -35,6 +36,12 @@ enum Command {
     Check { file: PathBuf },
     #[command(hide = true)]
     ServeCable,
+    /// For the scenarios, in their sandbox: make the network for this many machines
+    #[command(hide = true)]
+    BuildNetwork { machines: usize, congestion_control: String },
+    /// For the scenarios: have the router drop the packets that meet any of these conditions
+    #[command(hide = true)]
+    DropPackets { conditions: Vec<String> },
 }
 
 #[derive(clap::Args)]
@@ -77,9 +84,19 @@ fn run(arguments: Arguments) -> Result<Option<Report>> {
     match arguments.command {
         Some(Command::Check { file }) => Ok(Some(check(&history::load(&file)?))),
         Some(Command::Record(recording)) => runtime()?.block_on(record(recording)).map(|()| None),
+        Some(Command::BuildNetwork { machines, congestion_control }) => {
+            Network::build(machines, Some(&congestion_control)).map(|_| None)
+        }
+        Some(Command::DropPackets { conditions }) => {
+            // The scenarios ask even a node that is cut off whether it is ready.
+            let spared = ["dport", "sport"].iter().map(|port| format!("tcp {port} 9500 accept"));
+            Network
+                .filter(spared.chain(conditions.iter().map(|it| format!("{it} drop"))))
+                .map(|()| None)
+        }
         Some(Command::ServeCable) => harness::cable::serve().map(|()| None),
         None => {
-            harness::sandbox::enter()?;
+            sandbox::enter(sandbox::AS_FIRST_PROCESS)?;
             let runtime = runtime()?;
             runtime.spawn(exit_on(SignalKind::interrupt()));
             runtime.spawn(exit_on(SignalKind::terminate()));
@@ -123,7 +140,7 @@ async fn restore(
             process::Command::new(std::env::current_exe()?.with_file_name("ledgerline"));
         command.args(["restore", "--overwrite", "--from", url, "--prefix", recorder.prefix()]);
         command.args(["--version", &version.to_string(), "--cluster"]).arg(cluster);
-        harness::sandbox::run(&mut command)?;
+        sandbox::run(&mut command)?;
         recorder.read_restored(version).await;
     }
     Ok(())

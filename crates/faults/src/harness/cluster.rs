@@ -8,13 +8,13 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use ledgerline_rig::network::Network;
+use ledgerline_rig::sandbox::{self, run};
 use serde::Deserialize;
 
 use super::disk::{self, Disk};
 use super::machine::{Machine, Node};
-use super::network::Network;
 use super::s3::{CREDENTIALS, S3Server};
-use super::sandbox::{self, run};
 
 /// Small shards and quick replacement, so that data is always on the move.
 const TUNING: &str = "--shard-size 1MiB --replace-after 4s";
@@ -91,7 +91,7 @@ impl Cluster {
         fs::create_dir_all(&disks)?;
         let mut network = None;
         if sandbox::is_entered() {
-            network = Network::build(shape.machines + 1)
+            network = Network::build(shape.machines + 1, None)
                 .inspect_err(|error| println!("No network faults: {error}"))
                 .ok();
             sandbox::run_line("ip link set lo up")?;

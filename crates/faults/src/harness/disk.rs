@@ -10,12 +10,12 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use ledgerline_rig::sandbox::run;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rustix::fs::{FallocateFlags, fallocate, syncfs};
 
 use super::cable::Cable;
-use super::sandbox::run;
 
 /// Images are sparse.
 const IMAGE_BYTES: u64 = 2 << 30;

@@ -7,12 +7,12 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::Result;
+use ledgerline_rig::network::{Cut, Host};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rustix::process::Signal;
 
 use super::cluster::{Cluster, DISK_RESERVE_BYTES};
-use super::network::{Cut, Host};
 use super::rig::Rig;
 use super::{backup, bad_disks, foundings, losses, quiet, staged, teams, truth, unsteady, upgrade};
 use crate::history::Promise;

@@ -4,11 +4,11 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::Result;
+use ledgerline_rig::network::Host;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::faults::{Fault, between, hosts};
-use super::network::Host;
 use super::rig::Rig;
 use crate::history::Promise;
 

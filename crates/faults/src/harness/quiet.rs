@@ -10,12 +10,12 @@ use std::thread::{scope, sleep};
 use std::time::Duration;
 
 use anyhow::Result;
+use ledgerline_rig::network::{Host, Network};
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::faults::{Fault, between, hosts};
-use super::network::{Host, Network};
 use super::rig::Rig;
 use crate::history::Promise;
 use crate::record::{HistoryWriter, Lone};

@@ -5,6 +5,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
+use ledgerline_rig::network::{Cut, Host};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -13,7 +14,6 @@ use tokio::runtime::Handle;
 
 use super::cluster::{Cluster, Status};
 use super::machine::Machine;
-use super::network::{Cut, Host};
 use crate::history::{Event, Micros, Promise, Steady};
 use crate::record::Recorder;
 

@@ -8,9 +8,8 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use ledgerline_rig::network::Network;
 use rustix::process::{Pid, Signal, kill_process};
-
-use super::network::Network;
 
 pub const CREDENTIALS: [(&str, &str); 2] =
     [("AWS_ACCESS_KEY_ID", "id"), ("AWS_SECRET_ACCESS_KEY", "secret")];
@@ -22,7 +21,7 @@ pub struct S3Server(Child);
 impl S3Server {
     pub fn start(program: &Path) -> Result<S3Server> {
         let mut command = Command::new(program);
-        command.args(["--host", Network::clients_ip(), "--port", &PORT.to_string()]);
+        command.args(["--host", &Network::clients_ip().to_string(), "--port", &PORT.to_string()]);
         let process = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn();
         let server = S3Server(process.context("cannot start the S3 server")?);
         for _ in 0..600 {

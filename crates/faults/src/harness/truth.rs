@@ -9,13 +9,13 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use ledgerline_rig::network::Host;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::cluster::{Cluster, Status};
 use super::faults::{between, hosts};
 use super::machine::Node;
-use super::network::Host;
 use super::rig::{HEALING_TIME_LIMIT, Rig};
 use crate::history::Promise;
 

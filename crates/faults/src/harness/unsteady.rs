@@ -4,11 +4,11 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use ledgerline_rig::network::Cut;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::faults::{between, from_to, hosts};
-use super::network::Cut;
 use super::rig::Rig;
 use crate::history::Promise;
 

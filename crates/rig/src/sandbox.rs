@@ -1,30 +1,33 @@
 //! Namespaces of our own, so that there is nothing to clean up.
 //!
-//! The harness runs itself again as the first process of new process, mount and network namespaces.
-//! However that process ends, the kernel kills the nodes and removes every mount, loop device and link.
+//! A program runs itself again in new mount and network namespaces, so no rule can touch another
+//! program's packets. Every mount, loop device and link ends with the last process there.
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 
-const MARKER: &str = "LEDGERLINE_FAULTS_SANDBOX";
-const UNSHARE: [&str; 6] = ["--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"];
+const MARKER: &str = "LEDGERLINE_SANDBOX";
+
+/// Options of `unshare` that also make the program a first process. However it ends, the kernel then kills its children.
+pub const AS_FIRST_PROCESS: &[&str] = &["--pid", "--fork", "--kill-child", "--mount-proc"];
 
 pub fn is_entered() -> bool {
     std::env::var_os(MARKER).is_some()
 }
 
 /// Restarts this program inside a sandbox. Returns if it is in one, or lacks the privileges.
-pub fn enter() -> Result<()> {
+pub fn enter(options: &[&str]) -> Result<()> {
+    let options = [&["--net", "--mount"], options].concat();
     if is_entered()
-        || run(Command::new("unshare").args(UNSHARE).args(["ip", "link", "set", "lo", "up"]))
+        || run(Command::new("unshare").args(&options).args(["ip", "link", "set", "lo", "up"]))
             .is_err()
     {
         return Ok(());
     }
     let mut command = Command::new("unshare");
-    command.args(UNSHARE).arg(std::env::current_exe()?).args(std::env::args_os().skip(1));
+    command.args(&options).arg(std::env::current_exe()?).args(std::env::args_os().skip(1));
     Err(command.env(MARKER, "1").exec()).context("cannot run unshare")
 }
 
