@@ -36,11 +36,11 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::{Result, bail};
 use bytesize::ByteSize;
 use clap::{Args, Parser};
-use ledgerline_runtime::race;
+use ledgerline_runtime::{race, real::BlockCache};
 use tokio::signal::unix::{SignalKind, signal};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: BlockCache<mimalloc::MiMalloc> = BlockCache(mimalloc::MiMalloc);
 
 /// Starts a cluster on this machine, loads it, and measures what clients feel.
 #[derive(Parser)]

@@ -1,7 +1,7 @@
 //! The side of a connection that dials and asks.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::BTreeMap,
     io,
     panic::{AssertUnwindSafe, resume_unwind},
     sync::{
@@ -12,7 +12,6 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use futures::{FutureExt, Stream, channel::mpsc, future::BoxFuture};
 use ledgerline_protocol::{
     Address, ClusterId, FoundingId, ProtocolRange, codec,
@@ -20,7 +19,6 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::{Instant, Runtime, Signal, Socket, race, seldom};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use tokio::io::AsyncRead;
 
 use crate::{
@@ -30,6 +28,7 @@ use crate::{
     lease::Lease,
     outbox::Outbox,
     pacing::{NEAR_DIAL_MAX, Paced, Pacing, REPORTS, Reporter},
+    slots::{Slot, Slots},
 };
 
 /// Beyond this, new requests fail at once instead of queueing.
@@ -268,7 +267,7 @@ impl Peer {
         let (header, mut encoded) = (Header { kind: Kind::Notice, tag: R::TAG, id: 0 }, None);
         for peer in peers {
             let (connection, id) = peer.open_slot();
-            connection.calls.lock().slots.remove(&id);
+            connection.calls.lock().slots.remove(id);
             if connection.outbox.queued_bytes() < QUEUED_BYTES_MAX {
                 connection.outbox.push_shared(header, request, &mut encoded);
             }
@@ -334,6 +333,8 @@ impl Peer {
             connection.name_version(cluster_identity, *protocols);
             return (connection.clone(), id);
         }
+        // One that has only run out of ids ends once its calls have.
+        current.take().inspect(|old| old.is_orphan.set(true));
         let connection = current.insert(Arc::default()).clone();
         let id = connection.open_slot().expect("a new connection is open");
         connection.greet(cluster_identity.cluster(), *protocols);
@@ -407,10 +408,9 @@ pub(crate) struct Connection {
 
 #[derive(Default)]
 pub(crate) struct Calls {
-    pub slots: FxHashMap<u64, Slot>,
+    pub slots: Slots,
     /// Set once the connection is over, for every call that is still open.
     pub failure: Option<RpcError>,
-    last_id: u64,
     silent_ticks: u32,
     /// How many times something has arrived since the last tick.
     arrivals: u64,
@@ -431,29 +431,6 @@ impl Calls {
         (self.silent_ticks, self.is_owed) = (0, false);
         self.arrivals += 1;
         self.reporter.on_read(total_bytes)
-    }
-}
-
-/// What has arrived for one call or stream.
-#[derive(Default)]
-pub(crate) struct Slot {
-    /// The first reply, apart from the rest, so that a plain call allocates nothing.
-    first: Option<Bytes>,
-    rest: VecDeque<Bytes>,
-    pub end: Option<RpcError>,
-    pub waker: Option<Waker>,
-}
-
-impl Slot {
-    fn push(&mut self, body: Bytes) {
-        match self.first {
-            None => self.first = Some(body),
-            Some(_) => self.rest.push_back(body),
-        }
-    }
-
-    pub fn pop(&mut self) -> Option<Bytes> {
-        std::mem::replace(&mut self.first, self.rest.pop_front())
     }
 }
 
@@ -502,14 +479,11 @@ impl Connection {
             calls.silent_ticks = 0;
         }
         calls.is_owed = true;
-        calls.last_id += 1;
-        let id = calls.last_id;
-        calls.slots.insert(id, Slot::default());
-        Some(id)
+        calls.slots.open()
     }
 
     fn deliver(&self, id: u64, change: impl FnOnce(&mut Slot)) {
-        let waker = self.calls.lock().slots.get_mut(&id).and_then(|slot| {
+        let waker = self.calls.lock().slots.get_mut(id).and_then(|slot| {
             change(slot);
             slot.waker.take()
         });
@@ -571,7 +545,7 @@ impl Connection {
         let wakers: Vec<_> = {
             let mut calls = self.calls.lock();
             calls.failure = Some(failure);
-            calls.slots.values_mut().filter_map(|slot| slot.waker.take()).collect()
+            calls.slots.iter_mut().filter_map(|slot| slot.waker.take()).collect()
         };
         wakers.into_iter().for_each(Waker::wake);
     }

@@ -22,6 +22,7 @@ mod outbox;
 mod pacing;
 mod quota;
 mod replies;
+mod slots;
 mod time_slice;
 
 pub use callee::{Feed, Incoming, Responder, StreamClosed, Turn, serve, serve_movable};

@@ -33,7 +33,7 @@ impl<T: DeserializeOwned> Receiver<T> {
 
     fn poll_body(&self, cx: &mut Context<'_>) -> Poll<Result<Bytes, RpcError>> {
         let calls = &mut *self.connection.calls.lock();
-        let slot = calls.slots.get_mut(&self.id).expect("a slot lives as long as its receiver");
+        let slot = calls.slots.get_mut(self.id).expect("a slot lives as long as its receiver");
         if let Some(body) = slot.pop() {
             return Poll::Ready(Ok(body));
         }
@@ -52,7 +52,7 @@ impl<T: DeserializeOwned> Receiver<T> {
 
 impl<T> Drop for Receiver<T> {
     fn drop(&mut self) {
-        let slot = self.connection.calls.lock().slots.remove(&self.id);
+        let slot = self.connection.calls.lock().slots.remove(self.id);
         drop(slot);
     }
 }
@@ -68,7 +68,7 @@ impl<T: DeserializeOwned> PendingReply<T> {
     /// The reason, if the peer has refused this very call. Unlike a refusal of the connection, that
     /// proves that it did not act on it.
     pub fn own_refusal(&self) -> Option<String> {
-        match &self.0.connection.calls.lock().slots.get(&self.0.id)?.end {
+        match &self.0.connection.calls.lock().slots.get_mut(self.0.id)?.end {
             Some(RpcError::Refused(reason)) => Some(reason.clone()),
             _ => None,
         }

@@ -140,6 +140,7 @@ fn cancelling_and_destroying_from_many_threads_is_clean_under_valgrind() {
     run(cluster.client(&program).arg(cluster.file()).arg("1000"));
     run(cluster
         .client("valgrind")
+        .env("LEDGERLINE_NO_BLOCK_CACHE", "1")
         .args(["-q", "--error-exitcode=1", "--fair-sched=yes", "--leak-check=full"])
         .args(["--errors-for-leak-kinds=definite", "--show-leak-kinds=definite"])
         .args([program, cluster.file()])

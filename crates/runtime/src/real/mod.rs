@@ -2,6 +2,7 @@
 #![allow(clippy::disallowed_methods, reason = "this is where the real clock is read")]
 
 mod alarm;
+mod block_cache;
 mod folder;
 mod huge_pages;
 mod listener;
@@ -20,6 +21,7 @@ use std::{
     time::Duration,
 };
 
+pub use block_cache::BlockCache;
 pub use folder::Folder;
 use futures::future::BoxFuture;
 pub(crate) use huge_pages::new_huge_page;

@@ -1,0 +1,186 @@
+//! A per-thread cache of freed heap blocks, in front of another allocator.
+//!
+//! A client's cost is mostly cache misses. mimalloc hands out a page's other blocks before one that was
+//! just freed, and glibc locks an arena once seven of a size have been. Here the block that a thread
+//! freed last is the next that it gets, while that is still in its core's cache.
+#![allow(unsafe_code, reason = "this is an allocator")]
+
+use std::{
+    alloc::{GlobalAlloc, Layout},
+    cell::UnsafeCell,
+    ptr,
+};
+
+const CLASS_BYTES: usize = 32;
+const SMALL_BYTES_MAX: usize = 512;
+const SMALL_CLASSES: usize = SMALL_BYTES_MAX / CLASS_BYTES;
+/// Above [`SMALL_BYTES_MAX`], there are four size classes for each doubling.
+const BYTES_MAX: usize = 8 << 10;
+const CLASSES: usize = SMALL_CLASSES + 4 * (BYTES_MAX / SMALL_BYTES_MAX).ilog2() as usize;
+/// With a full stack, a freed block goes to the inner allocator. A thread keeps under 1.7 MB.
+const BLOCKS_MAX: usize = 31;
+const ALIGN: usize = 16;
+/// Set this to let tools such as valgrind see every free.
+const OFF_VARIABLE: &std::ffi::CStr = c"LEDGERLINE_NO_BLOCK_CACHE";
+
+/// For `#[global_allocator]`, and for no other use: all instances would share their threads' caches.
+/// `A` must have no state of its own.
+pub struct BlockCache<A>(pub A);
+
+#[derive(Clone, Copy, Default)]
+#[repr(C)]
+struct Stack {
+    len: usize,
+    blocks: [*mut u8; BLOCKS_MAX],
+}
+
+struct Cache {
+    /// Zero until the thread's first free, while the thread ends, and if the cache is off.
+    blocks_max: usize,
+    /// Frees a block in the inner allocator. It is set by the thread's first free.
+    release: Option<Release>,
+    stacks: [Stack; CLASSES],
+}
+
+type Release = unsafe fn(*mut u8, Layout);
+
+/// Empties the cache as its thread ends.
+struct Ending;
+
+thread_local! {
+    static CACHE: UnsafeCell<Cache> = const {
+        let stacks = [Stack { len: 0, blocks: [ptr::null_mut(); BLOCKS_MAX] }; CLASSES];
+        UnsafeCell::new(Cache { blocks_max: 0, release: None, stacks })
+    };
+    static ENDING: Ending = const { Ending };
+}
+
+/// `change` must neither allocate nor free.
+#[inline]
+fn with_cache<T>(change: impl FnOnce(&mut Cache) -> T) -> T {
+    // SAFETY: only this thread sees the cache, and `change` does not come back here.
+    CACHE.with(|cache| change(unsafe { &mut *cache.get() }))
+}
+
+#[inline]
+fn class_of(layout: Layout) -> Option<usize> {
+    let last = layout.size() - 1;
+    if layout.align() > ALIGN || last >= BYTES_MAX {
+        return None;
+    } else if last < SMALL_BYTES_MAX {
+        return Some(last / CLASS_BYTES);
+    }
+    let doublings = (last / SMALL_BYTES_MAX).ilog2() as usize;
+    Some(SMALL_CLASSES + 4 * doublings + (last >> doublings) / (SMALL_BYTES_MAX / 4) - 4)
+}
+
+fn layout_of(class: usize) -> Layout {
+    let bytes = match class.checked_sub(SMALL_CLASSES) {
+        None => (class + 1) * CLASS_BYTES,
+        Some(large) => (SMALL_BYTES_MAX / 4 * (5 + large % 4)) << (large / 4),
+    };
+    Layout::from_size_align(bytes, ALIGN).expect("the classes are small")
+}
+
+// SAFETY: a cached block came from the inner allocator with its class's layout, which fits every
+// layout of that class, and it is on at most one stack.
+unsafe impl<A: GlobalAlloc + Default> GlobalAlloc for BlockCache<A> {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        let Some(class) = class_of(layout) else { return unsafe { self.0.alloc(layout) } };
+        let cached = with_cache(|cache| {
+            let stack = &mut cache.stacks[class];
+            stack.len = stack.len.checked_sub(1)?;
+            Some(stack.blocks[stack.len])
+        });
+        cached.unwrap_or_else(|| unsafe { self.0.alloc(layout_of(class)) })
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        let Some(class) = class_of(layout) else { return unsafe { self.0.dealloc(block, layout) } };
+        let is_kept = with_cache(|cache| {
+            let stack = &mut cache.stacks[class];
+            let has_room = stack.len < cache.blocks_max;
+            if has_room {
+                stack.blocks[stack.len] = block;
+                stack.len += 1;
+            }
+            has_room
+        });
+        if !is_kept {
+            unsafe { self.0.dealloc(block, layout_of(class)) };
+            if with_cache(|cache| cache.release.is_none()) {
+                begin(|block, layout| unsafe { A::default().dealloc(block, layout) });
+            }
+        }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        if class_of(layout).is_none() {
+            return unsafe { self.0.alloc_zeroed(layout) };
+        }
+        let block = unsafe { self.alloc(layout) };
+        if !block.is_null() {
+            unsafe { block.write_bytes(0, layout.size()) };
+        }
+        block
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
+        let new = unsafe { Layout::from_size_align_unchecked(bytes, layout.align()) };
+        match (class_of(layout), class_of(new)) {
+            (None, None) => unsafe { self.0.realloc(block, layout, bytes) },
+            (old, new) if old == new => block,
+            _ => unsafe {
+                let moved = self.alloc(new);
+                if !moved.is_null() {
+                    moved.copy_from_nonoverlapping(block, bytes.min(layout.size()));
+                    self.dealloc(block, layout);
+                }
+                moved
+            },
+        }
+    }
+}
+
+#[cold]
+fn begin(release: Release) {
+    unsafe extern "C" {
+        fn getenv(name: *const std::ffi::c_char) -> *const std::ffi::c_char;
+    }
+    with_cache(|cache| cache.release = Some(release));
+    // SAFETY: the result is not read. `std::env` would take a lock that this thread may hold.
+    let is_off = !unsafe { getenv(OFF_VARIABLE.as_ptr()) }.is_null();
+    if !is_off && ENDING.try_with(|_| ()).is_ok() {
+        with_cache(|cache| cache.blocks_max = BLOCKS_MAX);
+    }
+}
+
+impl Drop for Ending {
+    fn drop(&mut self) {
+        let release = with_cache(|cache| {
+            cache.blocks_max = 0;
+            cache.release.expect("the cache has begun")
+        });
+        for class in 0..CLASSES {
+            let Stack { len, blocks } =
+                with_cache(|cache| std::mem::take(&mut cache.stacks[class]));
+            // SAFETY: the blocks have left their stack.
+            blocks[..len].iter().for_each(|&block| unsafe { release(block, layout_of(class)) });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_size_gets_the_smallest_class_that_holds_it() {
+        for bytes in 1..=BYTES_MAX + 1 {
+            let smallest = (0..CLASSES).find(|&class| layout_of(class).size() >= bytes);
+            assert_eq!(class_of(Layout::from_size_align(bytes, 8).unwrap()), smallest);
+        }
+    }
+}
