@@ -3,12 +3,12 @@
 use std::{
     ffi::{CStr, c_char, c_int, c_void},
     future::poll_fn,
-    sync::Arc,
-    task::Poll,
+    task::{Poll, Waker},
 };
 
-use futures::task::AtomicWaker;
 use ledgerline_layers::{Error, Result};
+
+use super::completions::{Completions, on_ready};
 
 /// A database, a transaction or a future.
 pub type Handle = *mut c_void;
@@ -117,6 +117,7 @@ impl Api {
 /// Owns one of the library's futures, and with it the memory of its result.
 pub struct Pending {
     api: &'static Api,
+    completions: &'static Completions,
     pub handle: Handle,
 }
 
@@ -124,24 +125,30 @@ impl Pending {
     /// # Safety
     ///
     /// `handle` must be a future that `api` has just returned.
-    pub unsafe fn new(api: &'static Api, handle: Handle) -> Self {
-        Self { api, handle }
+    pub unsafe fn new(
+        api: &'static Api,
+        completions: &'static Completions,
+        handle: Handle,
+    ) -> Self {
+        Self { api, completions, handle }
     }
 
     /// Waits until the future is ready, whether with a result or with an error.
     pub async fn ready(&self) -> Result<()> {
-        // SAFETY: the handle lives as long as `self`.
-        let is_ready = || unsafe { (self.api.future_is_ready)(self.handle) } != 0;
-        if is_ready() {
-            return Ok(());
-        }
-        let waker = Arc::new(AtomicWaker::new());
-        let context = Arc::into_raw(waker.clone()).cast_mut().cast();
-        // SAFETY: the callback is called at most once, and takes over that reference.
-        self.api.check(unsafe { (self.api.future_set_callback)(self.handle, wake, context) })?;
+        let mut registered: Option<Waker> = None;
         poll_fn(|cx| {
-            waker.register(cx.waker());
-            if is_ready() { Poll::Ready(Ok(())) } else { Poll::Pending }
+            // SAFETY: the handle lives as long as `self`.
+            if unsafe { (self.api.future_is_ready)(self.handle) } != 0 {
+                return Poll::Ready(Ok(()));
+            }
+            if registered.as_ref().is_none_or(|waker| waker.data() != cx.waker().data()) {
+                let ticket = self.completions.ticket(registered.insert(cx.waker().clone()).clone());
+                // SAFETY: the callback is called at most once.
+                self.api.check(unsafe {
+                    (self.api.future_set_callback)(self.handle, on_ready, ticket)
+                })?;
+            }
+            Poll::Pending
         })
         .await
     }
@@ -159,9 +166,4 @@ impl Drop for Pending {
         // SAFETY: nothing uses the handle after this.
         unsafe { (self.api.future_destroy)(self.handle) }
     }
-}
-
-unsafe extern "C" fn wake(_: Handle, context: *mut c_void) {
-    // SAFETY: see `Pending::ready`.
-    unsafe { Arc::from_raw(context.cast::<AtomicWaker>()) }.wake();
 }

@@ -10,6 +10,7 @@
 #![allow(unsafe_code, reason = "this is a C boundary")]
 
 mod api;
+mod completions;
 
 use std::{
     cell::{Cell, RefCell},
@@ -26,11 +27,17 @@ use std::{
 use anyhow::Context;
 use api::{Api, Handle, KeyValue, Pending};
 use bytes::Bytes;
+use completions::Completions;
 use ledgerline_layers::{
     Claims, Continuity, Error, Restores, Result, Row, Scan, Store, Transaction,
     records::IndexChecks,
 };
 use ledgerline_protocol::{KeyRange, Version, key_after};
+
+thread_local! {
+    /// A thread that opens databases must keep to one tokio runtime.
+    static COMPLETIONS: &'static Completions = Completions::start();
+}
 
 /// One loaded copy, whose network thread runs until this is dropped.
 pub struct Library {
@@ -141,7 +148,7 @@ macro_rules! call {
 
 impl ForeignTransaction {
     fn pending(&self, future: Handle) -> Pending {
-        unsafe { Pending::new(self.api, future) }
+        unsafe { Pending::new(self.api, COMPLETIONS.with(|it| *it), future) }
     }
 
     /// Appends some more of the scan to `rows`, and returns whether there may be yet more.

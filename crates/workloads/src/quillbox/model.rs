@@ -40,6 +40,8 @@ struct Acknowledged {
 pub struct Folder {
     /// By note id. Revision 0 stands for none.
     latest: Box<[Acknowledged]>,
+    /// The same versions, close together, since a sync looks at them all.
+    versions: Box<[Version]>,
     /// Earlier revisions, each with the version by which it had been replaced.
     replaced: VecDeque<(Acknowledged, Version)>,
     /// Reads below this may see revisions that are no longer remembered.
@@ -61,6 +63,7 @@ impl Folder {
     pub fn new(notes: usize) -> Self {
         Self {
             latest: vec![Acknowledged::default(); notes].into(),
+            versions: vec![Version::default(); notes].into(),
             replaced: VecDeque::new(),
             horizon: Version::default(),
             open: Vec::new(),
@@ -74,6 +77,7 @@ impl Folder {
         let Change { at, revision, deleted } = change;
         let write = Write { id: at.id, revision, time, deleted };
         self.latest[at.id as usize] = Acknowledged { write, version: at.stamp.version };
+        self.versions[at.id as usize] = at.stamp.version;
         self.acknowledged_writes += revision;
     }
 
@@ -103,6 +107,7 @@ impl Folder {
             // Acknowledgements can overtake each other.
             if version > latest.version {
                 std::mem::swap(latest, &mut other);
+                self.versions[write.id as usize] = version;
             }
             if other.write.revision > 0 {
                 self.replaced.push_back((other, latest.version));
@@ -148,7 +153,7 @@ impl Folder {
             self.check_change(at, *change, None)?;
         }
         let reach = page.last().filter(|_| full).map(|last| last.at.stamp.version);
-        self.check_listed(at, page.iter().map(|change| change.at.id), |due| {
+        self.check_listed(at, after, page.iter().map(|change| change.at.id), |due| {
             // An open write may have moved the entry beyond a full page.
             let within = |reach| due.version < reach && !self.has_open(due.write.id);
             due.version > after && reach.is_none_or(within)
@@ -165,9 +170,14 @@ impl Folder {
             })?;
         }
         let reach = page.last().filter(|_| full).copied().unwrap_or_default();
-        self.check_listed(at, page.iter().map(|&(_, id)| id), |&Acknowledged { write, .. }| {
-            !write.deleted && (write.time, write.id) >= reach && !self.has_open(write.id)
-        })
+        self.check_listed(
+            at,
+            Version(0),
+            page.iter().map(|&(_, id)| id),
+            |&Acknowledged { write, .. }| {
+                !write.deleted && (write.time, write.id) >= reach && !self.has_open(write.id)
+            },
+        )
     }
 
     /// Checks the sum of all notes' revisions: each acknowledged write counts exactly once, and
@@ -203,10 +213,12 @@ impl Folder {
         Err(format!("but a read at {at:?} must see {due:?} or one of {:?}", self.open))
     }
 
-    /// Checks that no note is listed twice, and that each one that `belongs` is listed.
+    /// Checks that no note is listed twice, and that each one that `belongs` is listed. None
+    /// does that was last written at or before `after`.
     fn check_listed(
         &self,
         at: Version,
+        after: Version,
         ids: impl Iterator<Item = RecordId>,
         belongs: impl Fn(&Acknowledged) -> bool,
     ) -> Result<()> {
@@ -216,7 +228,8 @@ impl Folder {
             ensure!(listed & 1 << id == 0, "note {id} is listed twice");
             listed |= 1 << id;
         }
-        for id in (0..self.latest.len() as u64).filter(|id| listed & 1 << id == 0) {
+        let newer = (0..).zip(&self.versions).filter(|(_, version)| **version > after);
+        for (id, _) in newer.filter(|(id, _)| listed & 1 << id == 0) {
             let due = self.acknowledged_at(at, id).filter(|due| at >= self.horizon && belongs(due));
             ensure!(due.is_none(), "a scan at {at:?} misses {due:?}");
         }
