@@ -90,6 +90,11 @@ impl Attempt {
         recheck_pending(state);
     }
 
+    /// How many have had to wait, and still exist.
+    pub fn count() -> usize {
+        ATTEMPTS.lock().as_ref().map_or(0, Slab::len)
+    }
+
     /// Ends every attempt, and all of their futures, for good.
     pub fn stop_all() {
         let attempts = ATTEMPTS.lock().take().unwrap_or_default();

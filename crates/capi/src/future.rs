@@ -29,6 +29,7 @@ use std::{
 };
 
 use futures::task::ArcWake;
+use ledgerline_client::handover::Receipt;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use smallvec::SmallVec;
 
@@ -39,7 +40,7 @@ use crate::{
     fork,
     network::{self, Network},
     tasks::Task,
-    work::{Operation, Until, Work},
+    work::{Operation, Work},
 };
 
 /// Many futures are ready from the start, so a loop written as a chain of callbacks would recurse
@@ -51,28 +52,40 @@ thread_local! {
     static NESTING: Cell<u32> = const { Cell::new(0) };
 }
 
+/// All that the network thread uses of a read's future comes first, here and in [`State`].
 #[derive(Default)]
+#[repr(C)]
 pub struct FDBFuture {
-    state: Mutex<State>,
     ready: Condvar,
     /// Set under the lock. Programs ask often, and should need no lock for it.
     is_ready: AtomicBool,
     /// It is in the network thread's queue.
     is_scheduled: AtomicBool,
+    state: Mutex<State>,
 }
 
 #[derive(Default)]
+#[repr(C)]
 struct State {
-    outcome: Option<Result<Answer>>,
-    callbacks: SmallVec<[Callback; 1]>,
-    /// `None` once it is concluded. A read's work goes on even if the future is cancelled.
-    work: Option<Work>,
     /// The work has succeeded. If there is no outcome yet, concluding it gives one.
     is_unconcluded: bool,
     /// A commit may be waiting for it, so the network thread concludes it.
     is_urgent: bool,
     /// Reads of the answer that have not been matched by a `release_memory`.
     readers: u32,
+    /// From the work's last poll.
+    receipt: Option<Receipt>,
+    callbacks: SmallVec<[Callback; 1]>,
+    outcome: Option<Result<Answer>>,
+    /// `None` once it is concluded. A read's work goes on even if the future is cancelled.
+    work: Option<Work>,
+}
+
+/// When work that succeeds is concluded.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Conclude {
+    Now,
+    Later,
 }
 
 pub struct Callback {
@@ -103,7 +116,7 @@ impl FDBFuture {
         let future = Arc::new(Self::default());
         let mut state = future.state.lock();
         state.work = Some(work);
-        future.advance(&mut state, Until::Finished);
+        future.advance(&mut state, Conclude::Now);
         drop(state);
         Ok(future)
     }
@@ -115,34 +128,46 @@ impl FDBFuture {
         Self::spawn(Work::new(Operation::other(work), Membership::new(Arc::default(), Tie::Plain)))
     }
 
-    fn advance(self: &Arc<Self>, state: &mut State, until: Until) {
-        let Some(work) = state.work.as_mut().filter(|_| !state.is_unconcluded) else { return };
-        match work.poll(until, self) {
+    fn advance(self: &Arc<Self>, state: &mut State, conclude: Conclude) {
+        if state.is_unconcluded {
+            return;
+        } else if state
+            .receipt
+            .take()
+            .is_some_and(|it| conclude == Conclude::Later && it.is_answered())
+        {
+            state.is_unconcluded = true;
+            return self.mark_ready();
+        }
+        let Some(work) = &mut state.work else { return };
+        match work.poll(&mut state.receipt, self) {
             Poll::Pending => {}
-            Poll::Ready(Err(code)) => self.finish(state, Err(code)),
-            Poll::Ready(Ok(Some(answer))) if until == Until::Finished => {
-                self.finish(state, Ok(answer));
-            }
-            Poll::Ready(Ok(answer)) => {
+            Poll::Ready(Ok(answer)) if conclude == Conclude::Later => {
                 state.is_unconcluded = true;
-                self.settle(state, answer.map(Ok));
+                self.settle(state, Ok(answer));
             }
+            Poll::Ready(outcome) => self.finish(state, outcome),
         }
     }
 
     fn finish(&self, state: &mut State, outcome: Result<Answer>) {
         let (membership, error) =
             (state.work.take().map(Work::into_membership), outcome.as_ref().err().copied());
-        self.settle(state, Some(outcome));
+        self.settle(state, outcome);
         membership.into_iter().for_each(|membership| membership.finish(error));
     }
 
-    fn settle(&self, state: &mut State, outcome: Option<Result<Answer>>) {
+    fn settle(&self, state: &mut State, outcome: Result<Answer>) {
         if !self.is_ready() {
-            state.outcome = outcome;
-            self.is_ready.store(true, Release);
-            self.ready.notify_all();
+            state.outcome = Some(outcome);
+            self.mark_ready();
         }
+    }
+
+    /// Call it under the lock.
+    fn mark_ready(&self) {
+        self.is_ready.store(true, Release);
+        self.ready.notify_all();
     }
 
     pub fn cancel(self: Arc<Self>) {
@@ -151,7 +176,7 @@ impl FDBFuture {
             && !self.is_ready()
         {
             match state.work.as_ref().is_some_and(|work| work.membership.tie == Tie::Read) {
-                true => self.settle(&mut state, Some(Err(Code::CANCELLED))),
+                true => self.settle(&mut state, Err(Code::CANCELLED)),
                 false => self.finish(&mut state, Err(Code::CANCELLED)),
             }
             drop(state);
@@ -269,7 +294,7 @@ impl Task for FDBFuture {
         let mut state = self.state.lock();
         // A cancelled read may have been destroyed too, and then no call would conclude it.
         let is_urgent = state.is_urgent || self.is_ready();
-        self.advance(&mut state, if is_urgent { Until::Finished } else { Until::Answered });
+        self.advance(&mut state, if is_urgent { Conclude::Now } else { Conclude::Later });
         if self.is_ready() {
             let callbacks = std::mem::take(&mut state.callbacks);
             drop(state);

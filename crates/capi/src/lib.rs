@@ -18,6 +18,7 @@ mod fork;
 mod future;
 #[cfg(test)]
 mod header;
+mod linger;
 mod mapped_range;
 mod network;
 mod options;
@@ -28,3 +29,10 @@ mod status;
 mod tasks;
 mod transaction;
 mod work;
+
+use std::alloc::System;
+
+use ledgerline_runtime::real::BlockCache;
+
+#[global_allocator]
+static ALLOCATOR: BlockCache<System> = BlockCache(System);

@@ -16,7 +16,7 @@ use tokio::{
 use crate::{
     attempt::Attempt,
     error::{Code, Result},
-    fork,
+    fork, linger,
     tasks::Tasks,
 };
 
@@ -65,8 +65,12 @@ struct EventLoop {
 impl EventLoop {
     fn new() -> Result<Self> {
         fork::watch()?;
-        let runtime =
-            Builder::new_current_thread().enable_all().build().map_err(|_| Code::PLATFORM)?;
+        let runtime = Builder::new_current_thread()
+            .enable_all()
+            .on_thread_unpark(linger::on_pass_begun)
+            .on_thread_park(linger::on_pass_ended)
+            .build()
+            .map_err(|_| Code::PLATFORM)?;
         Ok(Self { handle: runtime.handle().clone(), runtime: Mutex::new(Some(runtime)) })
     }
 }

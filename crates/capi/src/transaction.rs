@@ -21,6 +21,7 @@ use crate::{
     error::{Code, Result},
     fork,
     future::FDBFuture,
+    linger,
     mapped_range::{self, Mapper},
     network::{Network, api_predates},
     options::{self, TransactionOption},
@@ -80,6 +81,7 @@ impl Session {
         let connection = database.connection();
         let (client, settings) = (connection.client.begin(), database.defaults());
         client.configure(|options| *options = settings.client);
+        linger::set(connection.client.linger());
         let began = connection.client.runtime().now();
         let attempt = Attempt::new(deadline(&connection, began, &settings));
         Self {

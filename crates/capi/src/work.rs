@@ -11,7 +11,10 @@ use futures::{
     future::BoxFuture,
     task::{ArcWake, waker_ref},
 };
-use ledgerline_client::{Page, Pending, Value, Version, handover};
+use ledgerline_client::{
+    Page, Pending, Value, Version,
+    handover::{self, Receipt},
+};
 use ledgerline_runtime::Instant;
 
 use crate::{
@@ -30,14 +33,6 @@ pub enum Operation {
     Other(BoxFuture<'static, Result<Answer>>),
 }
 
-/// How far a poll takes a read.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Until {
-    /// It gives `None` for an answer that only needs [`Work::take_answer`].
-    Answered,
-    Finished,
-}
-
 pub struct Work {
     operation: Operation,
     pub membership: Membership,
@@ -50,29 +45,25 @@ impl Operation {
         Self::Other(work.boxed())
     }
 
-    fn poll(&mut self, until: Until, cx: &mut Context<'_>) -> Poll<Result<Option<Answer>>> {
-        let poll = || match self {
-            Self::Get(get) => until.poll(get, cx, Answer::Value),
-            Self::GetRange(scan) => until.poll(scan, cx, |it| Answer::rows(it.rows, it.more)),
-            Self::ReadVersion(ask) => until.poll(ask, cx, |it| Answer::Integer(it.0 as i64)),
-            Self::Other(work) => work.poll_unpin(cx).map_ok(Some),
+    fn poll(
+        &mut self,
+        receipt: &mut Option<Receipt>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Result<Answer>> {
+        let poll = || {
+            let read = match self {
+                Self::Get(get) => handover::poll(get, receipt, cx).map_ok(Answer::Value),
+                Self::GetRange(scan) => {
+                    handover::poll(scan, receipt, cx).map_ok(|it| Answer::rows(it.rows, it.more))
+                }
+                Self::ReadVersion(ask) => {
+                    handover::poll(ask, receipt, cx).map_ok(|it| Answer::Integer(it.0 as i64))
+                }
+                Self::Other(work) => return work.poll_unpin(cx),
+            };
+            read.map_err(Code::from)
         };
         catch_unwind(AssertUnwindSafe(poll)).unwrap_or(Poll::Ready(Err(Code::INTERNAL)))
-    }
-}
-
-impl Until {
-    fn poll<T>(
-        self,
-        read: &mut Pending<T>,
-        cx: &mut Context<'_>,
-        answer: impl FnOnce(T) -> Answer,
-    ) -> Poll<Result<Option<Answer>>> {
-        let polled = match self {
-            Self::Answered => handover::poll_until_answered(read, cx),
-            Self::Finished => read.poll_unpin(cx).map(Some),
-        };
-        polled.map(|result| Ok(result.transpose()?.map(answer)))
     }
 }
 
@@ -86,11 +77,11 @@ impl Work {
         self.membership
     }
 
-    /// Finishes a read that has been polled until it was answered.
+    /// Finishes a read whose receipt says that it is answered.
     pub fn take_answer(&mut self) -> Result<Answer> {
-        match self.operation.poll(Until::Finished, &mut Context::from_waker(Waker::noop()))? {
-            Poll::Ready(Some(answer)) => Ok(answer),
-            _ => {
+        match self.operation.poll(&mut None, &mut Context::from_waker(Waker::noop()))? {
+            Poll::Ready(answer) => Ok(answer),
+            Poll::Pending => {
                 eprintln!("libfdb_c: a bug: a read had to wait after its last reply");
                 Err(Code::INTERNAL)
             }
@@ -100,12 +91,12 @@ impl Work {
     /// Ends with the operation, or else with its attempt.
     pub fn poll(
         &mut self,
-        until: Until,
+        receipt: &mut Option<Receipt>,
         future: &Arc<impl Task + ArcWake + 'static>,
-    ) -> Poll<Result<Option<Answer>>> {
+    ) -> Poll<Result<Answer>> {
         let waker = waker_ref(future);
         let cx = &mut Context::from_waker(&waker);
-        if let Poll::Ready(outcome) = self.operation.poll(until, cx) {
+        if let Poll::Ready(outcome) = self.operation.poll(receipt, cx) {
             return Poll::Ready(outcome.map_err(|error| self.membership.reported(error)));
         }
         while let Some(Deadline { runtime, at }) = self.membership.wait(future)? {

@@ -68,6 +68,12 @@ impl Database {
         self.cluster().runtime()
     }
 
+    /// How long requests should wait for others to share their system calls: not at all while the cluster
+    /// has CPU to spare.
+    pub fn linger(&self) -> std::time::Duration {
+        self.connection.cluster.read_versions.linger()
+    }
+
     pub fn rpc(&self) -> &Rpc {
         &self.cluster().rpc
     }

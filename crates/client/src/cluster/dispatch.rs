@@ -137,7 +137,7 @@ impl<'a, R: Versioned> Lane<'a, R> {
                 }
                 Ok(Ok(found)) => {
                     flight.succeed(now);
-                    _ = read.reply.send(Ok(read.request.finish(found, &team.range)));
+                    read.reply.send(Ok(read.request.finish(found, &team.range)));
                     continue;
                 }
                 Ok(Err(failure)) => Some(failure),
@@ -157,14 +157,14 @@ impl<'a, R: Versioned> Lane<'a, R> {
             match early.answer.peek().expect("it has come") {
                 Ok(_) if early.is_proven() => {
                     probe("client: used an early read");
-                    _ = read.reply.send(Ok(read.request.finish(found, &team.range)));
+                    read.reply.send(Ok(read.request.finish(found, &team.range)));
                 }
                 Ok(version) => {
                     probe("client: an early read was not proven");
                     *read.request.version_mut() = *version;
                     refuted.push(read);
                 }
-                Err(rejection) => _ = read.reply.send(Err(rejection.error.clone())),
+                Err(rejection) => read.reply.send(Err(rejection.error.clone())),
             }
         }
         if !refuted.is_empty() {
@@ -195,11 +195,7 @@ impl<'a, R: Versioned> Lane<'a, R> {
         next
     }
 
-    fn retry(
-        &mut self,
-        Read { mut request, mut reply, early }: Read<R>,
-        mut tried: Option<Tried<R>>,
-    ) {
+    fn retry(&mut self, Read { mut request, reply, early }: Read<R>, mut tried: Option<Tried<R>>) {
         let storage = self.storage;
         self.retries.push(Box::pin(async move {
             let reading = async {
@@ -214,8 +210,8 @@ impl<'a, R: Versioned> Lane<'a, R> {
                 storage.read(request, Prefer::Quickest, tried).await
             };
             let reading = reading.map(Some);
-            if let Some(output) = race(reading, reply.cancellation().map(|()| None)).await {
-                _ = reply.send(output);
+            if let Some(output) = race(reading, reply.abandonment().map(|()| None)).await {
+                reply.send(output);
             }
         }));
     }

@@ -10,7 +10,7 @@
 //! | `pipeline` | the routes into the current generation. `links` finds out which are cut |
 //! | `views` | the nodes from which the cluster state is followed |
 //! | `locations` | the cache of the shard map |
-//! | `read_queue` | the reads that are ready to be sent, each a `request` |
+//! | `read_queue` | the reads that are ready to be sent, each a `request` with its `reply` |
 //! | `read_versions` | the transactions that wait to begin, in `waiting`'s order or for `turns` |
 //! | `commits` | the commits in doubt |
 //! | `storage` | nothing: it queues reads, and retries them. `shard_map` uses it to fill `locations` |
@@ -27,6 +27,7 @@ mod locations;
 mod pipeline;
 mod read_queue;
 mod read_versions;
+mod reply;
 mod request;
 mod server;
 mod shard_map;

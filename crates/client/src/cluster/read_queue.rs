@@ -11,7 +11,7 @@ use std::{
     task::{Context, Poll, Waker},
 };
 
-use futures::{channel::oneshot, future::poll_fn};
+use futures::future::poll_fn;
 use ledgerline_protocol::{
     ConflictRangesBuilder, Version,
     early_reads::{Probes, Proof},
@@ -19,12 +19,15 @@ use ledgerline_protocol::{
 };
 use parking_lot::Mutex;
 
-use super::request::{Request, Versioned};
-use crate::{Error, Result, error::Rejection};
+use super::{
+    reply::Sender,
+    request::{Request, Versioned},
+};
+use crate::{Error, Result, error::Rejection, handover::Awaited};
 
 pub(super) struct Read<R: Request> {
     pub request: R,
-    pub reply: oneshot::Sender<Result<R::Output>>,
+    pub reply: Sender<R::Output>,
     /// Set while the request is at a base, and not at its transaction's read version.
     pub early: Option<Early>,
 }
@@ -37,8 +40,8 @@ pub(super) struct Reads {
 
 impl Reads {
     pub fn fail(self, error: &Error) {
-        self.gets.into_iter().for_each(|read| _ = read.reply.send(Err(error.clone())));
-        self.scans.into_iter().for_each(|read| _ = read.reply.send(Err(error.clone())));
+        self.gets.into_iter().for_each(|read| read.reply.send(Err(error.clone())));
+        self.scans.into_iter().for_each(|read| read.reply.send(Err(error.clone())));
     }
 }
 
@@ -158,6 +161,12 @@ struct Waiters {
     tasks: Vec<Waker>,
     /// They go to the read queue without waking their readers.
     reads: Reads,
+}
+
+impl Awaited for Answer {
+    fn is_answered(&self) -> bool {
+        matches!(self.peek(), Some(Ok(_)))
+    }
 }
 
 impl Answer {

@@ -10,7 +10,13 @@
 //! A program that runs one transaction at a time has nothing to batch. So no interval follows a
 //! transaction that was the only one in want of a version.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU8, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::{
     FutureExt, StreamExt, TryFutureExt,
@@ -22,7 +28,7 @@ use ledgerline_protocol::{
     early_reads::{Probes, Proof},
     messages::proxy::{GetReadVersion, Granted, Priority},
 };
-use ledgerline_runtime::{Pacer, Runtime, Signal, probe, race};
+use ledgerline_runtime::{Instant, Pacer, Runtime, Signal, probe, race};
 use parking_lot::Mutex;
 
 use super::{
@@ -32,9 +38,16 @@ use super::{
     turns::{Turn, TurnWait, await_turn},
     waiting::{Round, Waiting},
 };
-use crate::Result;
+use crate::{Result, handover};
 
-const ROUND_INTERVAL: Duration = Duration::from_millis(1);
+const ROUND_INTERVAL: Duration = Duration::from_micros(500);
+/// Small batches cost clients and servers CPU. So between these loads of the cluster, in percent, the
+/// time that requests wait for more to share their batch grows by up to [`LINGER_MAX`].
+const LOADS: (u8, u8) = (60, 90);
+const LINGER_MAX: Duration = Duration::from_micros(500);
+/// A proxy that gets too many requests stops [inviting](super::confirmations), which costs more time than
+/// short rounds save. So rounds are at their longest for this long after an answer with no invitation.
+const UNINVITED_FOR: Duration = Duration::from_secs(5);
 const ROUNDS_IN_FLIGHT_MAX: usize = 64;
 /// With this many reads unanswered, more transactions would only queue behind them and grow old.
 /// They wait here instead, but not for ever, since those reads may all be for one dead shard.
@@ -61,6 +74,13 @@ impl ReadVersion {
             Self::Given(version) => Ok(version),
             Self::Asked(round) => round.wait().await.clone(),
             Self::InTurn(turn) => turn.await.0,
+        }
+    }
+
+    /// For a read that needs nothing but this version.
+    pub fn leave_receipt(&self) {
+        if let Self::Asked(round) = self {
+            handover::leave(|| Some(round.clone()));
         }
     }
 
@@ -93,6 +113,8 @@ pub(crate) struct ReadVersions {
     /// Where the reads of a round go once it has its version.
     read_queue: ReadQueue,
     early_reads: Mutex<EarlyReads>,
+    load_percent: AtomicU8,
+    long_rounds_until: Mutex<Instant>,
 }
 
 impl ReadVersions {
@@ -100,7 +122,14 @@ impl ReadVersions {
         let priorities = [Priority::Batch, Priority::Normal, Priority::System];
         let waiting = priorities.map(|priority| Signal::new(Waiting::new(priority)));
         let early_reads = EarlyReads::new().into();
-        Self { pipeline, waiting, read_queue: ReadQueue::default(), early_reads }
+        Self {
+            pipeline,
+            waiting,
+            read_queue: ReadQueue::default(),
+            early_reads,
+            load_percent: 0.into(),
+            long_rounds_until: Mutex::default(),
+        }
     }
 
     pub fn runtime(&self) -> &Runtime {
@@ -151,6 +180,7 @@ impl ReadVersions {
         let mut pacer = Pacer::new(self.runtime(), ROUND_INTERVAL);
         let mut was_alone = false;
         loop {
+            pacer.set_interval(self.interval(priority, in_flight.len()));
             let due = async {
                 waiting.wait_until(|waiting| !waiting.is_empty()).await;
                 // Not woken by each arrival: whoever overfills the round waits out one interval.
@@ -167,6 +197,20 @@ impl ReadVersions {
                 in_flight.next().await;
             }
         }
+    }
+
+    /// Batch work gains nothing by short rounds. Nor does a client that has many in flight, because it is
+    /// far away or is being held back.
+    fn interval(&self, priority: Priority, rounds_in_flight: usize) -> Duration {
+        let gains = priority == Priority::Normal
+            && rounds_in_flight < ROUNDS_IN_FLIGHT_MAX / 4
+            && self.runtime().now() >= *self.long_rounds_until.lock();
+        ROUND_INTERVAL + if gains { self.linger() } else { LINGER_MAX }
+    }
+
+    pub fn linger(&self) -> Duration {
+        let excess = self.load_percent.load(Relaxed).clamp(LOADS.0, LOADS.1) - LOADS.0;
+        LINGER_MAX * excess.into() / (LOADS.1 - LOADS.0).into()
     }
 
     async fn hold_back(&self, priority: Priority) {
@@ -200,10 +244,14 @@ impl ReadVersions {
                 .map_ok(|it| it.1)
         };
         let answer = self.pipeline.confirmations.read_version(self.runtime(), ask).await;
-        let Granted { version, proof, .. } = match answer {
+        let Granted { version, proof, invites, load_percent, .. } = match answer {
             Ok(granted) => granted,
             Err(refused) => return round.answer(&Err(refused), Proof::default(), &self.read_queue),
         };
+        self.load_percent.store(load_percent, Relaxed);
+        if priority == Priority::Normal && !invites {
+            *self.long_rounds_until.lock() = self.runtime().now() + UNINVITED_FOR;
+        }
         let places = 0..probes.ranges.iter().count();
         let proven = places.filter(|&place| proof.holds(place, probes.base, version)).count();
         self.early_reads.lock().on_proven(proven);

@@ -10,7 +10,10 @@ use ledgerline_protocol::{
     },
 };
 
-use super::locations::Position;
+use super::{locations::Position, reply::Output};
+
+/// Keeps one scan from holding up a server, or the other replies on its connection.
+pub(super) const SCAN_BYTES_MAX: usize = 256 << 10;
 
 pub(super) trait Request: Call + Clone + Send + Sync + 'static {
     /// What a replica that can serve it replies.
@@ -64,6 +67,20 @@ pub(crate) struct ScanPart {
     pub rows: Vec<(Key, Value)>,
     /// The bound at which the rest of the range begins, or in reverse, ends.
     pub reached: Key,
+    /// It ends the range, or has as many rows or bytes as its reader wants.
+    pub is_complete: bool,
+}
+
+impl Output for ScanPart {
+    fn is_complete(&self) -> bool {
+        self.is_complete
+    }
+}
+
+impl Output for (Key, Option<Value>) {
+    fn is_complete(&self) -> bool {
+        true
+    }
 }
 
 impl ScanPart {
@@ -120,15 +137,20 @@ impl Request for Scan {
 
     fn finish(self, found: Rows, shard: &KeyRange) -> ScanPart {
         let KeyRange { begin, end } = self.range;
-        let reached = match (found.rows.last().filter(|_| found.more), self.reverse) {
-            (Some((last, _)), false) => key_after(last),
-            (Some((last, _)), true) => last.clone(),
-            (None, false) if shard.end < end => shard.end.clone(),
-            (None, false) => end,
-            (None, true) if shard.begin > begin => shard.begin.clone(),
-            (None, true) => begin,
+        let (reached, is_end) = match (found.rows.last().filter(|_| found.more), self.reverse) {
+            (Some((last, _)), false) => (key_after(last), false),
+            (Some((last, _)), true) => (last.clone(), false),
+            (None, false) if shard.end < end => (shard.end.clone(), false),
+            (None, false) => (end, true),
+            (None, true) if shard.begin > begin => (shard.begin.clone(), false),
+            (None, true) => (begin, true),
         };
-        ScanPart { rows: found.rows, reached }
+        let (part, bytes_max) =
+            (ScanPart { rows: found.rows, reached, is_complete: false }, self.bytes_max as usize);
+        let is_complete = is_end
+            || part.rows.len() >= self.rows_max as usize
+            || (bytes_max < SCAN_BYTES_MAX && part.bytes() >= bytes_max);
+        ScanPart { is_complete, ..part }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{FutureExt, StreamExt, TryStreamExt, channel::oneshot, future::Either, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_protocol::{
     Key, KeyRange, Value, Version,
     messages::{
@@ -13,12 +13,13 @@ use ledgerline_protocol::{
 use ledgerline_runtime::{Runtime, probe, race};
 
 use super::{
-    hedge::{self, Miss, Outcome, Reply, Timeouts, worst_first},
+    hedge::{self, Miss, Outcome, Timeouts, worst_first},
     locations::{Location, Locations, Position, Team},
     pipeline::Pipeline,
     read_queue::{Read, ReadQueue, Reads},
     read_versions::{ReadVersion, ReadVersions},
-    request::{Request, ScanPart},
+    reply::{self, Reply},
+    request::{Request, SCAN_BYTES_MAX, ScanPart},
 };
 use crate::{Error, ErrorKind, Result, backoff::Backoff};
 
@@ -30,8 +31,6 @@ const FINAL_WAIT_FIRST: Duration = Duration::from_millis(20);
 const RETRY: Backoff = Backoff::from_millis(2, 200);
 /// When replicas keep failing for this long, a new read version is the better bet.
 const FAILING_MAX: Duration = Duration::from_secs(1);
-/// Keeps one scan from holding up a server, or the other replies on its connection.
-const SCAN_BYTES_MAX: usize = 256 << 10;
 const MEASURES_AT_ONCE: usize = 32;
 /// A replica that has fallen behind would keep a watch waiting, so it is placed anew this often.
 const WATCH_RENEWAL: Duration = Duration::from_secs(10);
@@ -87,11 +86,7 @@ impl Storage {
     }
 
     /// The read leaves as soon as its version is known, whether or not the result is awaited.
-    pub fn get(
-        &self,
-        version: &ReadVersion,
-        key: Key,
-    ) -> impl Future<Output = Result<(Key, Option<Value>)>> + Unpin + use<> {
+    pub fn get(&self, version: &ReadVersion, key: Key) -> Reply<(Key, Option<Value>)> {
         self.submit(version, |reads, version, reply| {
             reads.gets.push(Read { request: Get { version, key }, reply, early: None });
         })
@@ -104,7 +99,7 @@ impl Storage {
         version: &ReadVersion,
         range: KeyRange,
         Wanted { reverse, rows, bytes, is_bulk }: Wanted,
-    ) -> impl Future<Output = Result<ScanPart>> + Unpin + use<> {
+    ) -> Reply<ScanPart> {
         let rows_max = u32::try_from(rows).unwrap_or(u32::MAX);
         let bytes_max = bytes.min(SCAN_BYTES_MAX) as u32;
         self.submit(version, move |reads, version, reply| {
@@ -113,22 +108,16 @@ impl Storage {
         })
     }
 
-    fn submit<T: Send + 'static, F>(
-        &self,
-        version: &ReadVersion,
-        add: F,
-    ) -> impl Future<Output = Result<T>> + Unpin + use<T, F>
+    fn submit<T: Send + 'static, F>(&self, version: &ReadVersion, add: F) -> Reply<T>
     where
-        F: FnOnce(&mut Reads, Version, oneshot::Sender<Result<T>>) + Send + 'static,
+        F: FnOnce(&mut Reads, Version, reply::Sender<T>) + Send + 'static,
     {
-        let (reply, replied) = oneshot::channel();
-        // The task that sends reads drops them only if it panics.
-        let replied = replied.map(|result| result.unwrap_or(Err(Error::Broken)));
+        let (reply, mut replied) = reply::channel();
         let mut add = move |reads: &mut Reads, version| add(reads, version, reply);
         let known = match version {
             ReadVersion::Given(version) => Some(Ok(*version)),
             ReadVersion::Asked(answer) => match answer.hold_reads(add) {
-                Ok(()) => return Either::Left(replied),
+                Ok(()) => return replied,
                 Err((outcome, unused)) => {
                     add = unused;
                     Some(outcome)
@@ -138,15 +127,16 @@ impl Storage {
         };
         if let Some(Ok(version)) = known {
             self.queue().add(|reads| add(reads, version));
-            return Either::Left(replied);
+            return replied;
         }
         let (version, read_versions) = (version.clone(), self.read_versions.clone());
         let later = async move {
             let version = version.get().await?;
             read_versions.read_queue().add(|reads| add(reads, version));
-            replied.await
+            Ok(())
         };
-        Either::Right(later.boxed())
+        replied.submission = Some(Box::pin(later));
+        replied
     }
 
     /// Estimates for each shard's part of `range`, in order. A server measures what it has without
@@ -169,7 +159,8 @@ impl Storage {
         prefer: Prefer,
         mut tried: Option<Tried<R>>,
     ) -> Result<R::Output> {
-        let judge = |reply| R::unwrap(reply).map_or_else(Reply::Failure, Reply::Answer);
+        let judge =
+            |reply| R::unwrap(reply).map_or_else(hedge::Reply::Failure, hedge::Reply::Answer);
         let position = request.position();
         let hedge = if prefer == Prefer::First { HEDGE_FROM_FIRST } else { HEDGE };
         let mut time_limit =

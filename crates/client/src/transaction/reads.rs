@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     Error, Key, KeyRange, KeySelector, Location, Options, Page, Pending, Result, Scan, Value,
-    Version, cluster::ReadVersion, handover,
+    Version, cluster::ReadVersion,
 };
 
 /// A stream's pages grow from the first size to the last, so that a caller who stops early has
@@ -127,9 +127,8 @@ impl Transaction {
         let version = state.attempt.read_version(self.shared.cluster(), &state.options);
         Box::pin(async move {
             let context = context?;
-            let version = context.in_time(pin!(version.get())).await?;
-            handover::answered().await;
-            Ok(version)
+            version.leave_receipt();
+            context.in_time(pin!(version.get())).await
         })
     }
 
@@ -246,10 +245,8 @@ pub(super) fn value_of(
     }
     let fetch = context.cluster().storage.get(version, Key::copy_from_slice(key));
     Box::pin(async move {
+        fetch.leave_receipt();
         let fetched = context.in_time(fetch).await;
-        if fetched.is_ok() {
-            handover::answered().await;
-        }
         let (_, stored) = context.end_read(fetched, |attempt, (key, stored)| {
             if context.caches_reads {
                 attempt.cache.insert_key(key, stored.as_ref());

@@ -16,7 +16,6 @@ use crate::{
     Error, KeyRange, Options, Result,
     cluster::{Cluster, ReadVersion, ScanPart, Wanted},
     connection::Connection,
-    handover,
 };
 
 pub(super) struct Shared {
@@ -105,11 +104,12 @@ impl CallContext {
         if let Some(found) = self.with_attempt(|attempt| attempt.cache.scan(range, wanted))? {
             return Ok(found);
         }
-        let found = self.cluster().storage.scan(version, range.clone(), wanted).await?;
+        let reply = self.cluster().storage.scan(version, range.clone(), wanted);
         // Writes split a range into several fetches, and may hide the rows of this one.
-        if !self.has_writes && is_last_part(&found, range, wanted) {
-            handover::answered().await;
+        if !self.has_writes {
+            reply.leave_receipt();
         }
+        let found = reply.await?;
         if self.caches_reads {
             self.with_attempt(|attempt| attempt.cache.insert_scan(range, &found, wanted.reverse))?;
         }
@@ -134,11 +134,4 @@ impl CallContext {
         let Cluster { shard_map, storage, .. } = self.cluster();
         storage.measure(&shard_map.shards(range, usize::MAX).await?, range, cut).await
     }
-}
-
-/// Whether `found` ends `range`, or has all that is wanted of it.
-fn is_last_part(found: &ScanPart, range: &KeyRange, wanted: Wanted) -> bool {
-    found.reached == if wanted.reverse { &range.begin } else { &range.end }
-        || found.rows.len() >= wanted.rows
-        || found.bytes() >= wanted.bytes
 }

@@ -305,6 +305,7 @@ impl World {
             proof: Proof { checked: version, unwritten },
             is_confirmed: true,
             invites: false,
+            load_percent: 0,
         })
     }
 

@@ -211,7 +211,12 @@ fn start(tx: &Transaction, read: &Read) -> BoxFuture<'static, Result<Found, Erro
 
 /// Finishes `read` in two steps, as the C API does.
 async fn handed_over<T>(mut read: Pending<T>) -> Result<T, Error> {
-    let finished = std::future::poll_fn(|cx| handover::poll_until_answered(&mut read, cx)).await;
+    let mut receipt: Option<handover::Receipt> = None;
+    let finished = std::future::poll_fn(|cx| match &receipt {
+        Some(receipt) if receipt.is_answered() => std::task::Poll::Ready(None),
+        _ => handover::poll(&mut read, &mut receipt, cx).map(Some),
+    });
+    let finished = finished.await;
     finished.unwrap_or_else(|| Ok(read.now_or_never().expect("it waits after its answer").unwrap()))
 }
 

@@ -53,6 +53,8 @@ pub struct Granted {
     pub is_confirmed: bool,
     /// For a while, the client should ask the logs itself.
     pub invites: bool,
+    /// How busy the cluster is. A client batches more as that rises.
+    pub load_percent: u8,
 }
 
 impl GetReadVersion {

@@ -146,10 +146,16 @@ impl Proxy {
             {
                 proofs[place] = proof;
             }
+            let load_percent = this.host.directives.read(|directives| directives.load_percent);
             for (reader, proof) in round.into_iter().zip(proofs) {
                 metrics.early_reads_proven.add(proof.unwritten.count_ones() as usize);
-                let granted =
-                    |version| Granted { version, proof, is_confirmed, invites: reader.is_invited };
+                let granted = |version| Granted {
+                    version,
+                    proof,
+                    is_confirmed,
+                    invites: reader.is_invited,
+                    load_percent,
+                };
                 reader.reply.send(&version.clone().map(granted));
             }
             this.line(is_confirmed).update(|readers| readers.rounds_in_flight -= 1);
