@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 const HALF_LIFE: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Weight {
+pub enum Standing {
     Heavy,
     /// Another is heavy.
     Light,
@@ -25,7 +25,7 @@ pub enum Weight {
     Even,
 }
 
-/// Work is counted in bytes.
+/// Work is a request's cost, divided by its principal's weight.
 #[derive(Default)]
 pub struct HeavyHitter {
     total: usize,
@@ -52,7 +52,7 @@ impl HeavyHitter {
 
     /// The heavy hitter is the smallest group of callers that has most of the work. So a connection is
     /// blamed before its client, since honest connections may share that certificate and host.
-    pub fn weight_of(&mut self, caller: CallerId, now: Instant) -> Weight {
+    pub fn standing_of(&mut self, caller: CallerId, now: Instant) -> Standing {
         self.decay(now);
         let (relayed, direct) =
             (self.of_client(Some(ClientId::NODES)), self.of_client(self.client));
@@ -65,9 +65,9 @@ impl HeavyHitter {
             (direct + relayed, is_direct || is_relayed),
         ];
         match suspects.into_iter().find(|(work, _)| is_most(*work, self.total)) {
-            Some((_, false)) => Weight::Light,
-            Some((work, true)) if work < self.total => Weight::Heavy,
-            _ => Weight::Even,
+            Some((_, false)) => Standing::Light,
+            Some((work, true)) if work < self.total => Standing::Heavy,
+            _ => Standing::Even,
         }
     }
 
@@ -79,7 +79,7 @@ impl HeavyHitter {
         self.by_connection.get(&connection).copied().unwrap_or(0)
     }
 
-    pub fn decay(&mut self, now: Instant) {
+    fn decay(&mut self, now: Instant) {
         if now - self.halved >= HALF_LIFE {
             let halvings = (now - self.halved).div_duration_f32(HALF_LIFE) as u32;
             let halve = |work: &mut usize| {
@@ -99,29 +99,29 @@ fn is_most(work: usize, total: usize) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use super::{Weight::*, *};
+    use super::{Standing::*, *};
 
     /// Each connection's client and work.
-    fn weights<const N: usize>(work: [(u64, usize); N]) -> [Weight; N] {
+    fn standings<const N: usize>(work: [(u64, usize); N]) -> [Standing; N] {
         let mut heavy_hitter = HeavyHitter::default();
         let caller = |at: usize| CallerId { client: ClientId(work[at].0), connection: at as u64 };
         (0..N).for_each(|at| heavy_hitter.on_work(caller(at), work[at].1));
-        std::array::from_fn(|at| heavy_hitter.weight_of(caller(at), Instant::default()))
+        std::array::from_fn(|at| heavy_hitter.standing_of(caller(at), Instant::default()))
     }
 
     #[test]
     fn a_connection_or_a_client_is_heavy_with_over_two_thirds() {
-        assert_eq!(weights([(1, 90)]), [Even]);
-        assert_eq!(weights([(1, 60), (2, 40)]), [Even, Even]);
-        assert_eq!(weights([(1, 30), (1, 30), (1, 30)]), [Even, Even, Even]);
-        assert_eq!(weights([(1, 90), (1, 10)]), [Heavy, Light]);
-        assert_eq!(weights([(1, 40), (1, 40), (2, 20)]), [Heavy, Heavy, Light]);
+        assert_eq!(standings([(1, 90)]), [Even]);
+        assert_eq!(standings([(1, 60), (2, 40)]), [Even, Even]);
+        assert_eq!(standings([(1, 30), (1, 30), (1, 30)]), [Even, Even, Even]);
+        assert_eq!(standings([(1, 90), (1, 10)]), [Heavy, Light]);
+        assert_eq!(standings([(1, 40), (1, 40), (2, 20)]), [Heavy, Heavy, Light]);
     }
 
     #[test]
     fn relays_do_not_hide_a_client() {
         let ClientId(nodes) = ClientId::NODES;
-        assert_eq!(weights([(nodes, 40), (nodes, 40), (2, 20)]), [Heavy, Heavy, Light]);
-        assert_eq!(weights([(nodes, 50), (1, 40), (2, 10)]), [Heavy, Heavy, Light]);
+        assert_eq!(standings([(nodes, 40), (nodes, 40), (2, 20)]), [Heavy, Heavy, Light]);
+        assert_eq!(standings([(nodes, 50), (1, 40), (2, 10)]), [Heavy, Heavy, Light]);
     }
 }

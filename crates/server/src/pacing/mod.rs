@@ -2,15 +2,15 @@
 //!
 //! The controller works out the cluster's [`backlog`] from the nodes' reports, storage's [`drain_rate`] among them. Each proxy holds back
 //! read versions with a [`rate_limiter`], which steers by that and by the proxy's own
-//! [`queueing_delay`]. A [`heavy_hitter`] waits behind other clients, and [`feed_debts`] slows one whose
-//! change feeds cost too much.
+//! [`queueing_delay`]. Those who wait at one are served by a [`fair_queue`]. A [`heavy_hitter`] is slowed
+//! before any other client, and [`feed_debts`] slows one whose change feeds cost too much.
 //!
 //! Nothing here does I/O: `controller/monitor.rs` and `proxy/admission.rs` apply these rules. Batching
 //! has one rule for clients and servers alike, which is [`ledgerline_runtime::Pacer`].
 
 pub mod backlog;
-pub mod bulk_gate;
 pub mod drain_rate;
+pub mod fair_queue;
 pub mod feed_debts;
 pub mod heavy_hitter;
 pub mod queueing_delay;

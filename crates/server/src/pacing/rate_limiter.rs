@@ -7,16 +7,18 @@
 //! and steady. Long ones would cost no throughput, but a hot range gets one commit for each pass
 //! through them, and would fall behind for as long as an overload lasts.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use ledgerline_protocol::messages::{control::Admission, proxy::Priority};
 use ledgerline_runtime::{Instant, probe};
+
+use super::fair_queue::{FairQueue, Flow};
 
 const STEER_INTERVAL: Duration = Duration::from_millis(100);
 /// A rate limiter that has had no request for this long starts its measurements afresh.
 const IDLE_AFTER: Duration = Duration::from_millis(300);
 /// Transactions a second that start however bad things are.
-const RATE_MIN: f64 = 50.0;
+pub const RATE_MIN: f64 = 50.0;
 /// Normal work is steered to this backlog: enough to keep every server busy.
 pub const BACKLOG_WANTED: Duration = Duration::from_millis(40);
 /// Backlog beyond that is worked off in about this time. With much less, the limit would oscillate.
@@ -64,8 +66,7 @@ pub struct RateLimiter<T> {
     /// its turn.
     tokens: f64,
     refilled: Instant,
-    waiting: VecDeque<(u32, T)>,
-    waiting_transactions: u32,
+    waiting: FairQueue<T>,
     period: Period,
 }
 
@@ -102,8 +103,7 @@ impl<T> RateLimiter<T> {
             steps: 0.0,
             tokens: 0.0,
             refilled: now,
-            waiting: VecDeque::new(),
-            waiting_transactions: 0,
+            waiting: FairQueue::default(),
             period: Period::new(now, Duration::ZERO),
         }
     }
@@ -122,19 +122,27 @@ impl<T> RateLimiter<T> {
         !self.waiting.is_empty() && self.limit.is_some_and(|limit| limit > 4.0 * RATE_MIN)
     }
 
-    /// Whether it can slow transactions no further.
-    pub fn is_at_minimum(&self) -> bool {
-        self.limit.is_some_and(|limit| limit <= RATE_MIN)
+    /// Lets nothing pass for `time`, and then begins at the least rate.
+    pub fn shut(&mut self, time: Duration, now: Instant) {
+        (self.limit, self.capacity) = (Some(RATE_MIN), RATE_MIN);
+        (self.tokens, self.refilled) = (-RATE_MIN * time.as_secs_f64(), now);
+    }
+
+    /// Forgets its limit and its debt.
+    pub fn restart(&mut self, now: Instant) {
+        let (waiting, capacity_max) = (std::mem::take(&mut self.waiting), self.capacity_max);
+        *self = Self { waiting, capacity_max, ..Self::new(self.priority, now) };
     }
 
     /// Queues a request on behalf of so many transactions, or gives it back.
-    pub fn push(&mut self, transactions: u32, request: T) -> Result<(), T> {
+    pub fn push(&mut self, flow: Flow, transactions: u32, request: T) -> Result<(), T> {
         let room = self.limit.map_or(f64::MAX, |limit| limit * WAIT_MAX.as_secs_f64());
-        if f64::from(self.waiting_transactions) > room || self.waiting.len() == REQUESTS_MAX {
+        let requests_max =
+            if self.waiting.is_waiting(flow) { REQUESTS_MAX } else { 2 * REQUESTS_MAX };
+        if !self.waiting.has_room(flow, room) || self.waiting.len() >= requests_max {
             return Err(request);
         }
-        self.waiting_transactions += transactions;
-        self.waiting.push_back((transactions, request));
+        self.waiting.push(flow, transactions, request);
         Ok(())
     }
 
@@ -167,8 +175,7 @@ impl<T> RateLimiter<T> {
             self.period.any_waited |= !self.waiting.is_empty();
             return None;
         }
-        let (transactions, request) = self.waiting.pop_front()?;
-        self.waiting_transactions -= transactions;
+        let (transactions, request) = self.waiting.pop()?;
         self.tokens -= f64::from(transactions);
         self.period.started += f64::from(transactions);
         Some((transactions, request))
@@ -181,8 +188,7 @@ impl<T> RateLimiter<T> {
     }
 
     pub fn drain(&mut self) -> impl Iterator<Item = T> {
-        self.waiting_transactions = 0;
-        self.waiting.drain(..).map(|(_, request)| request)
+        std::iter::from_fn(|| self.waiting.pop()).map(|(_, request)| request)
     }
 
     fn steer(&mut self, now: Instant, admission: &Admission, queueing_delay: Duration) {
@@ -253,7 +259,9 @@ pub(super) fn backlog_for(share: f64) -> Duration {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use std::collections::VecDeque;
+
+    use super::{super::fair_queue::tests::flow, *};
 
     const CAPACITY: f64 = 20_000.0;
 
@@ -292,7 +300,7 @@ mod tests {
                     Duration::from_secs_f64(self.backlog) * u32::from(self.has_delay);
                 for (index, rate_limiter) in self.rate_limiters.iter_mut().enumerate() {
                     for _ in 0..(offered[index] * CAPACITY / 1000.0) as u32 {
-                        _ = rate_limiter.push(1, 1);
+                        _ = rate_limiter.push(flow(1, 1), 1, 1);
                     }
                     while rate_limiter.pop(self.now, &admission, queueing_delay).is_some() {
                         self.backlog += 1.0 / CAPACITY;
@@ -344,13 +352,13 @@ mod tests {
                 Instant(Duration::from_millis(millis))
             });
         let behind = Admission { backlog: Duration::from_secs(1), ..Admission::default() };
-        (0..2).for_each(|_| rate_limiter.push(2, ()).unwrap());
+        (0..2).for_each(|_| rate_limiter.push(flow(1, 1), 2, ()).unwrap());
         for now in [100, 199] {
             while rate_limiter.pop(at(now), &behind, Duration::ZERO).is_some() {}
         }
         assert_eq!((rate_limiter.waiting(), rate_limiter.period.any_waited), (0, true));
         for _ in 0..100 {
-            rate_limiter.push(100, ()).unwrap();
+            rate_limiter.push(flow(1, 1), 100, ()).unwrap();
             assert!(rate_limiter.pop(at(10_000), &Admission::default(), Duration::ZERO).is_some());
         }
     }

@@ -5,14 +5,14 @@
 //! waits for it, in the proxy, the logs and storage, so while others are about, large ones are
 //! spaced out, and the largest go as [`super::chunked_commit`].
 //!
-//! A [`HeavyHitter`] waits behind all others, and its commits are refused for a backlog. A backlog is
-//! reported too late to stop bulky commits, so its bulky ones are paced like batch work. Those of
-//! others are refused only for a serious one, by the [`BulkGate`].
+//! Every request is charged to its [`Principal`] by one [cost](Transaction::cost), and those that wait at
+//! a rate limiter are served by their principals' weights. A [`HeavyHitter`] is slowed before any other,
+//! and its commits are refused for a backlog.
 //!
-//! A tiny append may have storage copy 100 kB, or next to nothing, and a proxy cannot tell which. So
-//! a second account takes [such operations](Transaction::unbounded_operations) at their worst, and
-//! paces them for whoever is heavy by that. It decides nothing else: otherwise honest appends would
-//! hide a flood of plain writes.
+//! A read version admits only a commit of limited cost, its *allowance*. A commit beyond that is *paced*:
+//! like batch work, it gets only what the cluster has to spare. There is no such limit, except for a
+//! heavy hitter, whose backlog would be reported too late, and in a serious backlog, when the few
+//! transactions that always start could be more than storage takes.
 
 use std::{
     cell::{Cell, RefCell},
@@ -24,7 +24,6 @@ use std::{
 
 use ledgerline_protocol::{
     Trust,
-    limits::VALUE_BYTES_MAX,
     messages::{
         control::Space,
         proxy::{Abort, Commit, CommitOutcome, GetReadVersion, Priority, Refusal},
@@ -38,21 +37,29 @@ use super::{
     queue::Queue,
     read_version::Reader,
     refused,
-    transaction::{Inspected, OVERHEAD_BYTES, Transaction},
+    transaction::{Inspected, OVERHEAD_BYTES, Transaction, UNBOUNDED_BYTES},
 };
 use crate::{
     memory::Share,
     pacing::{
-        bulk_gate::BulkGate,
-        heavy_hitter::{HeavyHitter, Weight},
+        fair_queue::{Flow, Principal},
+        heavy_hitter::{HeavyHitter, Standing},
         queueing_delay::QueueingDelay,
         rate_limiter::{self, RateLimiter},
     },
 };
 
-/// The [work](Transaction::work) of an ordinary commit, and that from which one is bulky.
-const ORDINARY_WORK: usize = 4 << 10;
-const BULKY_WORK: usize = 3 * ORDINARY_WORK;
+/// Paced commits count as one transaction for each so much of their cost.
+const ORDINARY_COST: usize = 16 << 10;
+const HEAVY_HITTERS_ALLOWANCE: usize = 12 << 10;
+/// Backlogs, with everybody's allowance from each on. Storage that is a little over a second behind is
+/// serious, until reads are served again. Rate limiters keep far below that, if they can.
+const SERIOUS: (Duration, usize) = (Duration::from_millis(250), 64 << 10);
+const DIRE: (Duration, usize) = (Duration::from_millis(500), 4 << 10);
+/// A serious backlog stops paced commits for this long. It may have another cause, and last, so then a
+/// trickle passes: the least rate of one rate limiter in all, but at each proxy one commit in the longer time.
+const SHUT_FIRST: Duration = Duration::from_secs(4);
+const SHUT_MAX: Duration = Duration::from_secs(8);
 /// A heavy hitter may keep this many commits ahead of the others', which is about 15 ms of work.
 const UNDER_WAY_MAX: usize = 1024;
 /// Unbounded operations a second, for a heavy hitter. It may move on from small values to large
@@ -85,27 +92,22 @@ pub(super) struct AdmissionQueues {
     small_commits_until: Cell<Instant>,
     queueing_delay: RefCell<QueueingDelay>,
     heavy_hitter: RefCell<HeavyHitter>,
-    /// Its bulky commits.
-    bulky: Signal<RateLimiter<Transaction>>,
-    worst_case_heavy_hitter: RefCell<HeavyHitter>,
-    /// Its commits that have unbounded operations.
-    unbounded: Signal<RateLimiter<Transaction>>,
-    bulk_gate: RefCell<BulkGate>,
+    paced: Signal<RateLimiter<Transaction>>,
+    is_backlog_serious: Cell<bool>,
 }
 
 impl AdmissionQueues {
     pub fn new(now: Instant) -> Self {
         let rate_limiters = Signal::new(PRIORITIES.map(|p| RateLimiter::new(p, now)));
+        let paced_rate_max = UNBOUNDED_RATE_MAX * (UNBOUNDED_BYTES / ORDINARY_COST) as f64;
         Self {
             rate_limiters,
             large: Signal::default(),
             small_commits_until: now.into(),
             queueing_delay: QueueingDelay::new(now).into(),
             heavy_hitter: RefCell::default(),
-            bulky: Signal::new(RateLimiter::new(Priority::Batch, now)),
-            worst_case_heavy_hitter: RefCell::default(),
-            unbounded: Signal::new(RateLimiter::batch_up_to(UNBOUNDED_RATE_MAX, now)),
-            bulk_gate: RefCell::default(),
+            paced: Signal::new(RateLimiter::batch_up_to(paced_rate_max, now)),
+            is_backlog_serious: Cell::default(),
         }
     }
 
@@ -122,17 +124,16 @@ impl Proxy {
         if self.failed.get() {
             return reply.send(&Err(Refusal::Unavailable));
         }
-        let (caller, reader) = (reply.caller(), self.reader(request, reply));
+        let (flow, standing) = self.flow_of(reply.caller());
+        let reader = self.reader(request, reply);
         if priority == Priority::System {
             return self.admit_reader(reader);
-        } else if priority == Priority::Normal && self.weight_of(caller) == Weight::Light {
+        } else if priority == Priority::Normal && standing == Standing::Light {
             return self.start_transactions(transactions, priority, reader);
         }
-        match self
-            .admission_queues
-            .rate_limiters
-            .update(|rate_limiters| rate_limiters[priority as usize].push(transactions, reader))
-        {
+        match self.admission_queues.rate_limiters.update(|rate_limiters| {
+            rate_limiters[priority as usize].push(flow, transactions, reader)
+        }) {
             Ok(()) => self.admit_waiting_readers(),
             Err(Reader { reply, .. }) => {
                 reply.send(&Err(Refusal::Overloaded { retry_after: rate_limiter::WAIT_MAX / 2 }))
@@ -152,63 +153,76 @@ impl Proxy {
         let caller = reply.caller();
         let transaction = Transaction::of_client(commit, summary, reply, self.host.runtime.now());
         if priority == Priority::System {
-            return self.enqueue(transaction, priority, Weight::Even);
+            return self.enqueue(transaction, priority, Standing::Even);
         }
         // With such a backlog, holding back its read versions has not slowed it.
         let backlog = self.host.directives.read(|directives| directives.admission.backlog);
-        let weight = self.weight_of(caller);
+        let (flow, standing) = self.flow_of(caller);
         let is_behind = || {
             backlog > 2 * rate_limiter::BACKLOG_WANTED
                 || self.queue.read(Queue::transactions_under_way) > UNDER_WAY_MAX
         };
-        if weight == Weight::Heavy && is_behind() {
+        if flow.is_heavy && is_behind() {
             probe("proxy: refused a heavy hitter's commit");
             return transaction.answer(&self.host, refused(OVERLOADED));
         }
-        let (work, unbounded) = (transaction.work(), transaction.unbounded_operations());
-        let (queues, bulk) = (&self.admission_queues, work + transaction.lookup_work());
-        let now = self.host.runtime.now();
-        let proxies = self.generation.proxies.len();
-        let admission = self.host.directives.read(|directives| directives.admission.clone());
-        if !queues.bulk_gate.borrow_mut().admits(work, &admission, proxies, now) {
-            probe("proxy: refused a bulky commit for a serious backlog");
-            return transaction.answer(&self.host, refused(FAR_BEHIND));
-        }
-        if queues.rate_limiters.read(|it| it[Priority::Normal as usize].is_at_minimum())
-            && !queues.bulk_gate.borrow_mut().admits_middling(work, proxies, now)
-        {
-            probe("proxy: refused a middling commit for a serious backlog");
-            return transaction.answer(&self.host, refused(FAR_BEHIND));
-        }
-        let at_worst = queues.worst_case_heavy_hitter.borrow_mut().weight_of(caller, now);
-        let pacing = if at_worst == Weight::Heavy && unbounded > 0 {
-            probe("proxy: paced a heavy hitter's unbounded operations");
-            Some((&queues.unbounded, unbounded.max(bulk / ORDINARY_WORK)))
-        } else if weight == Weight::Heavy && bulk > BULKY_WORK && !self.is_large(&transaction) {
+        let (cost, for_backlog) = (transaction.cost(), self.allowance_for_backlog());
+        // Large commits are spaced out by the time that they take, which leaves out storage's copying.
+        let is_spaced_out =
+            || self.is_large(&transaction) && !transaction.has_unbounded_operations();
+        let (units, refusal) = if cost > for_backlog {
+            probe("proxy: paced a commit for a serious backlog");
+            let units_max = (rate_limiter::RATE_MIN * SHUT_MAX.as_secs_f64()) as usize;
+            (
+                (cost * self.generation.proxies.len()).div_ceil(ORDINARY_COST).min(units_max),
+                FAR_BEHIND,
+            )
+        } else if flow.is_heavy && cost > HEAVY_HITTERS_ALLOWANCE && !is_spaced_out() {
             probe("proxy: paced a heavy hitter's commit");
-            Some((&queues.bulky, bulk / ORDINARY_WORK))
+            (cost.div_ceil(ORDINARY_COST), OVERLOADED)
         } else {
-            None
+            (0, OVERLOADED)
         };
-        match pacing.filter(|_| !self.failed.get()) {
-            Some((paced, units)) => {
-                let no_room = paced.update(|it| it.push(units as u32, transaction).err());
-                if let Some(transaction) = no_room {
-                    return transaction.answer(&self.host, refused(OVERLOADED));
-                }
-            }
-            None => self.enqueue(transaction, priority, weight),
+        if units == 0 || self.failed.get() {
+            self.enqueue(transaction, priority, standing);
+        } else if let Some(transaction) =
+            self.admission_queues.paced.update(|it| it.push(flow, units as u32, transaction).err())
+        {
+            return transaction.answer(&self.host, refused(refusal));
         }
-        self.count_work(caller, work, unbounded);
+        self.charge(caller, cost);
     }
 
-    fn count_work(&self, caller: CallerId, work: usize, unbounded_operations: usize) {
-        let at_worst = work + unbounded_operations * VALUE_BYTES_MAX;
-        self.admission_queues.heavy_hitter.borrow_mut().on_work(caller, work);
-        let worst_case = &mut *self.admission_queues.worst_case_heavy_hitter.borrow_mut();
-        // Only this keeps its tables small while there are no commits.
-        worst_case.decay(self.host.runtime.now());
-        worst_case.on_work(caller, at_worst);
+    fn allowance_for_backlog(&self) -> usize {
+        let AdmissionQueues { paced, is_backlog_serious, .. } = &self.admission_queues;
+        let (backlog, space) =
+            self.host.directives.read(|it| (it.admission.backlog, it.admission.space));
+        let least = if is_backlog_serious.get() { rate_limiter::BACKLOG_WANTED } else { SERIOUS.0 };
+        // Short of space only clears commit, and they must not wait for a trickle that writers take in vain.
+        let is_serious = backlog > least && space == Space::Enough;
+        match (is_backlog_serious.replace(is_serious), is_serious) {
+            (false, true) => paced.update(|it| it.shut(SHUT_FIRST, self.host.runtime.now())),
+            (true, false) => paced.update(|it| it.restart(self.host.runtime.now())),
+            _ => {}
+        }
+        match is_serious {
+            true if backlog > DIRE.0 => DIRE.1,
+            true => SERIOUS.1,
+            false => usize::MAX,
+        }
+    }
+
+    fn flow_of(&self, caller: CallerId) -> (Flow, Standing) {
+        let (principal, now) = (principal_of(caller), self.host.runtime.now());
+        let caller = CallerId { client: principal.id, ..caller };
+        let standing = self.admission_queues.heavy_hitter.borrow_mut().standing_of(caller, now);
+        (Flow { principal, is_heavy: standing == Standing::Heavy }, standing)
+    }
+
+    fn charge(&self, caller: CallerId, cost: usize) {
+        let Principal { id: client, weight } = principal_of(caller);
+        let heavy_hitter = &mut self.admission_queues.heavy_hitter.borrow_mut();
+        heavy_hitter.on_work(CallerId { client, ..caller }, cost.div_ceil(weight as usize));
     }
 
     fn is_large(&self, transaction: &Transaction) -> bool {
@@ -217,9 +231,12 @@ impl Proxy {
     }
 
     /// Queueing delay does not steer this, since any client can fake it with old read versions.
-    async fn pace_commits(&self, paced: &Signal<RateLimiter<Transaction>>) -> Infallible {
+    async fn pace_commits(&self) -> Infallible {
+        let paced = &self.admission_queues.paced;
         loop {
             paced.wait_until(|paced| paced.waiting() > 0).await;
+            // This notices the end of a serious backlog, even if no commit comes.
+            self.allowance_for_backlog();
             let admission = self.host.directives.read(|directives| directives.admission.clone());
             let now = self.host.runtime.now();
             while let Some((units, mut transaction)) =
@@ -235,23 +252,19 @@ impl Proxy {
                 }
                 drop(transaction.hold_back());
                 let priority = transaction.priority.min(Priority::Normal);
-                self.enqueue(transaction, priority, Weight::Heavy);
+                self.enqueue(transaction, priority, Standing::Heavy);
             }
             self.host.runtime.sleep(RATE_LIMITER_TICK).await;
         }
     }
 
-    fn weight_of(&self, caller: CallerId) -> Weight {
-        self.admission_queues.heavy_hitter.borrow_mut().weight_of(caller, self.host.runtime.now())
-    }
-
     fn start_transactions(&self, count: u32, priority: Priority, reader: Reader) {
-        self.count_work(reader.reply.caller(), count as usize * OVERHEAD_BYTES, 0);
+        self.charge(reader.reply.caller(), count as usize * OVERHEAD_BYTES);
         self.host.metrics.count_started(count as usize, priority == Priority::Batch);
         self.admit_reader(reader);
     }
 
-    pub(super) fn enqueue(&self, transaction: Transaction, priority: Priority, weight: Weight) {
+    pub(super) fn enqueue(&self, transaction: Transaction, priority: Priority, standing: Standing) {
         let bytes_max = self.host.settings.memory(Share::CommitQueue);
         let now = self.host.runtime.now();
         let is_large = priority < Priority::System && self.is_large(&transaction);
@@ -278,7 +291,7 @@ impl Proxy {
         } else if must_wait {
             self.admission_queues.large.update(|large| large.push_back(transaction));
         } else {
-            let goes_first = priority == Priority::System || weight == Weight::Light;
+            let goes_first = priority == Priority::System || standing == Standing::Light;
             self.queue.update(|queue| queue.push(transaction, goes_first));
         }
     }
@@ -319,9 +332,11 @@ impl Proxy {
 
     /// Admits waiting requests, as their time comes.
     pub(super) async fn drive_admission_queues(self: &Rc<Self>) -> Infallible {
-        let AdmissionQueues { bulky, unbounded, .. } = &self.admission_queues;
-        let pacing = race(self.pace_commits(bulky), self.pace_commits(unbounded));
-        race(self.drive_rate_limiters(), seldom(race(self.space_out_large_commits(), pacing))).await
+        race(
+            self.drive_rate_limiters(),
+            seldom(race(self.space_out_large_commits(), self.pace_commits())),
+        )
+        .await
     }
 
     /// Refuses every waiting request, once the proxy has failed.
@@ -331,9 +346,9 @@ impl Proxy {
             .rate_limiters
             .update(|v| v.iter_mut().flat_map(RateLimiter::drain).collect());
         readers.into_iter().for_each(|reader| reader.reply.send(&Err(Refusal::Unavailable)));
-        let AdmissionQueues { bulky, unbounded, large, .. } = &self.admission_queues;
-        let paced = [bulky, unbounded].map(|paced| paced.update(|it| Vec::from_iter(it.drain())));
-        for transaction in paced.into_iter().flatten().chain(large.update(std::mem::take)) {
+        let AdmissionQueues { paced, large, .. } = &self.admission_queues;
+        let paced = paced.update(|it| Vec::from_iter(it.drain()));
+        for transaction in paced.into_iter().chain(large.update(std::mem::take)) {
             transaction.answer(&self.host, refused(Refusal::Unavailable));
         }
     }
@@ -411,6 +426,11 @@ impl Proxy {
             .attempt
             .is_some_and(|(_, read)| self.watermark.get().version.since(read) > age_max)
     }
+}
+
+/// Each client, which is a certificate on a host, is a principal, and all have the same weight.
+fn principal_of(caller: CallerId) -> Principal {
+    Principal { id: caller.client, weight: 1 }
 }
 
 /// Only nodes and operators may have system priority.

@@ -19,6 +19,8 @@ const SLOW_PAYLOAD: Duration = Duration::from_millis(10);
 pub(super) struct Queue {
     pub transactions: VecDeque<Transaction>,
     pub bytes: usize,
+    /// How many of the transactions, at the front, have overtaken the rest. Each part is in order of arrival.
+    overtaking: usize,
     /// One of the waiting commits holds a turn at a hot range.
     is_urgent: bool,
     next_sequence: u64,
@@ -37,7 +39,10 @@ impl Queue {
         self.bytes += transaction.bytes();
         self.is_urgent |= transaction.holds_turn;
         match goes_first || transaction.holds_turn {
-            true => self.transactions.push_front(transaction),
+            true => {
+                self.transactions.insert(self.overtaking, transaction);
+                self.overtaking += 1;
+            }
             false => self.transactions.push_back(transaction),
         }
     }
@@ -86,12 +91,13 @@ impl Queue {
             taken.push(transaction);
         }
         self.bytes -= bytes;
-        self.is_urgent = false;
+        self.overtaking = self.overtaking.saturating_sub(taken.len());
+        self.is_urgent &= self.overtaking > 0;
         taken
     }
 
     pub fn take_all(&mut self) -> Vec<Transaction> {
-        self.bytes = 0;
+        (self.bytes, self.overtaking) = (0, 0);
         self.transactions.drain(..).collect()
     }
 
@@ -111,5 +117,28 @@ impl Queue {
         self.transactions_in_flight -= transactions;
         assert!(!self.in_flight.is_empty() || self.bytes_in_flight == 0, "bytes are miscounted");
         self.times = [self.times[1], time];
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::{CommitId, Version};
+
+    use super::*;
+
+    #[test]
+    fn commits_that_overtake_others_keep_their_own_order() {
+        let (mut queue, mut order) = (Queue::default(), Vec::new());
+        for attempt in 0..8 {
+            let (mut transaction, _) = Transaction::fence(&[]);
+            transaction.attempt = Some((CommitId { client: 0, attempt }, Version(0)));
+            queue.push(transaction, attempt % 2 == 1);
+            if attempt == 3 {
+                order.extend(queue.take(1));
+            }
+        }
+        order.extend(queue.take(usize::MAX));
+        let order = Vec::from_iter(order.iter().map(|it| it.attempt.unwrap().0.attempt));
+        assert_eq!(order, [1, 3, 5, 7, 0, 2, 4, 6]);
     }
 }

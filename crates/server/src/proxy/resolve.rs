@@ -24,7 +24,7 @@ use ledgerline_runtime::probe;
 use tokio::sync::Semaphore;
 
 use super::{Proxy, transaction::Transaction};
-use crate::pacing::heavy_hitter::Weight;
+use crate::pacing::heavy_hitter::Standing;
 
 /// A request's fence counts as this many attempts, however few it names.
 const FENCE_ATTEMPTS_MIN: usize = 64;
@@ -142,7 +142,7 @@ impl Proxy {
             let part;
             (part, rest) = rest.split_at(rest.len().min(ids_max));
             let (fence, outcome) = Transaction::fence(part);
-            self.enqueue(fence, Priority::System, Weight::Even);
+            self.enqueue(fence, Priority::System, Standing::Even);
             let Ok(CommitOutcome::Committed(stamp)) = outcome.await else {
                 return Err(Refusal::Unavailable);
             };

@@ -21,6 +21,8 @@ use crate::host::Host;
 pub(super) const OVERHEAD_BYTES: usize = 256;
 /// Storage takes about eight times as long to look a key up in the engine as to write it.
 const LOOKUP_BYTES: usize = 8 * OVERHEAD_BYTES;
+/// What an operation costs that may copy a large value, and leave it as large for the next.
+pub(super) const UNBOUNDED_BYTES: usize = 64 << 10;
 
 /// A client's commit after every pass over its mutations, so that the thread which orders commits need
 /// not touch those.
@@ -33,9 +35,9 @@ pub struct Inspected {
 #[derive(Default)]
 pub struct Summary {
     mutations: usize,
-    /// How many of them make storage look for keys.
-    lookups: usize,
-    unbounded_operations: usize,
+    /// What they cost beyond their bytes.
+    cost: usize,
+    has_unbounded_operations: bool,
     clears: usize,
     unlisted: ConflictRanges,
     stamped_keys: Vec<Key>,
@@ -56,12 +58,8 @@ impl Summary {
         let mut summary = Self { unlisted, ..Self::default() };
         for Mutation { kind, key, .. } in mutations.iter() {
             summary.mutations += 1;
-            summary.lookups += usize::from(!matches!(
-                kind,
-                Set | Clear | SetVersionstampedKey | SetVersionstampedValue
-            ));
-            summary.unbounded_operations +=
-                usize::from(matches!(kind, AppendIfFits | ByteMax | ByteMin | CompareAndClear));
+            summary.cost += OVERHEAD_BYTES + cost_beyond_a_write(kind);
+            summary.has_unbounded_operations |= cost_beyond_a_write(kind) == UNBOUNDED_BYTES;
             summary.clears += usize::from(matches!(kind, Clear | ClearRange));
             if kind == SetVersionstampedKey {
                 summary.stamped_keys.push(mutations.packed().slice_ref(key));
@@ -92,6 +90,17 @@ enum Asker {
     /// A client, and when its request arrived.
     Client(Responder<Commit>, Instant),
     Proxy(oneshot::Sender<CommitOutcome>),
+}
+
+/// An atomic operation reads the key's value, whose size only storage knows, and a range clear has
+/// storage look for the keys. Arithmetic cuts a value to its operand's length.
+fn cost_beyond_a_write(kind: MutationKind) -> usize {
+    use MutationKind::*;
+    match kind {
+        Set | Clear | SetVersionstampedKey | SetVersionstampedValue => 0,
+        AppendIfFits | ByteMax | ByteMin | CompareAndClear => UNBOUNDED_BYTES,
+        _ => LOOKUP_BYTES,
+    }
 }
 
 impl Transaction {
@@ -142,21 +151,13 @@ impl Transaction {
         OVERHEAD_BYTES + packed.iter().map(|bytes| bytes.len()).sum::<usize>() - self.sent_bytes
     }
 
-    /// What it costs the cluster, in bytes. Storage takes as long over a key as over hundreds of those.
-    pub fn work(&self) -> usize {
-        self.bytes() + OVERHEAD_BYTES * self.summary.mutations
+    /// What it may cost the cluster, in bytes. Storage takes as long over a key as over hundreds of those.
+    pub fn cost(&self) -> usize {
+        self.bytes() + self.summary.cost
     }
 
-    /// What it may cost beyond [`Self::work`]: an atomic operation reads the key's value from the
-    /// engine, and a range clear has storage look for the keys.
-    pub fn lookup_work(&self) -> usize {
-        LOOKUP_BYTES * self.summary.lookups
-    }
-
-    /// How many of its operations may read a value of the largest size, and leave it as large for
-    /// the next. Only storage knows whether they do. Arithmetic cuts a value to its operand's length.
-    pub fn unbounded_operations(&self) -> usize {
-        self.summary.unbounded_operations
+    pub fn has_unbounded_operations(&self) -> bool {
+        self.summary.has_unbounded_operations
     }
 
     pub fn mutation_bytes(&self) -> usize {
