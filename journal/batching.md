@@ -1,7 +1,7 @@
 # One batching rule
 
 **As it stands:** a round begins at once, unless the last began less than an interval ago, and never waits for the one before it to end (`Pacer`). The servers' intervals now [follow load](front-threads.md).
-The interval is 1 ms in a client. In a proxy and in the sequencer it is 1 ms in a small cluster, and grows with the number of proxies and teams. A full batch, or a turn at a hot range, waits 1.25 ms less, which there is not at all.
+The interval is [0.5 to 1 ms](client-batches.md) in a client. In a proxy and in the sequencer it is 1 ms in a small cluster, and grows with the number of proxies and teams. A full batch, or a turn at a hot range, waits 1.25 ms less, which there is not at all.
 
 ## The problem
 

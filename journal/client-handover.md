@@ -1,7 +1,7 @@
 # Which thread finishes a read
 
 **As it stands:** in the C API, the network thread only makes a future ready. The thread that asks for the result fills the read cache, notes the conflict range and frees the call's memory.
-With fewer copies besides, a save costs a client about 5% less at saturation, and the same at 15,000 a second. That is 254 and 426 µs, so **the target of 130 is missed**.
+With fewer copies besides, a save costs a client about 5% less at saturation, and the same at 15,000 a second. That is 254 and 426 µs, so **the target of 130 is missed**. [client-batches.md](client-batches.md) has later work.
 
 ## The problem
 

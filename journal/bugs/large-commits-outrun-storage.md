@@ -10,7 +10,7 @@ In a new run on four cores, replicas fell up to 13 s behind, and `status` said s
 **Cause.** A backlog slows only read versions, and each proxy always gives out fifty a second. That is far more than storage can take of commits of megabytes. Those were refused only if one client made most of them,
 and spaced out only beside small commits, to one a second at each proxy.
 
-**Fix.** [`bulk_gate.rs`](../../crates/server/src/pacing/bulk_gate.rs). From a backlog of 250 ms, which is storage a little over a second behind, a proxy refuses commits of over 64 kB as overloaded. A mutation counts as 256 bytes more.
+**Fix.** A gate, which [an allowance](../fair-admission.md) has since replaced. From a backlog of 250 ms, which is storage a little over a second behind, a proxy refuses commits of over 64 kB as overloaded. A mutation counts as 256 bytes more.
 That lasts until the backlog is down to the usual 40 ms. The backlog may have another cause, so after 4 s a trickle passes: 1 MB a second in the cluster, and at each proxy one commit in 8 s at least.
 While a disk is nearly full the gate is open, since only clears commit then.
 
