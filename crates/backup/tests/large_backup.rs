@@ -8,7 +8,7 @@ use futures::{TryStreamExt, executor::block_on};
 use ledgerline_backup::{
     Catalog, Repository, Writer,
     manifest::{LogFile, Manifest, Object},
-    restore::{Goal, Plan, Sizes, cut_into_parts},
+    restore::{Goal, Parts, Plan, Sizes, cut_into_parts},
 };
 use ledgerline_protocol::{Key, KeyRange, Version, stored};
 
@@ -76,7 +76,7 @@ fn forty_terabytes_are_listed_planned_and_expired_within_a_small_nodes_memory() 
         let (backup, sizes) = (catalog.id(), Sizes::default());
         let goal =
             Goal { backup, range: KeyRange::USER, into_prefix: None, version, snapshot: 2, sizes };
-        let (parts, bytes) = cut_into_parts(&catalog, &goal, 3).await.unwrap();
+        let Parts { ranges: parts, bytes, .. } = cut_into_parts(&catalog, &goal, 3).await.unwrap();
         assert_eq!(bytes, files * FILE_BYTES);
         let plan = Plan::new(&catalog, &goal, parts[parts.len() / 2].clone()).await.unwrap();
         let megabytes = (store::peak_memory_bytes() - before) / 1_000_000;

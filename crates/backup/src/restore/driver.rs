@@ -5,9 +5,9 @@ use ledgerline_client::{Database, Options, RestoreNotice, Transaction};
 use ledgerline_protocol::{METADATA_VERSION_KEY, Versionstamp, limits::VERSIONS_PER_SECOND};
 
 use super::{
-    lock,
-    plan::cut_into_parts,
-    state::{Part, Phase, Restore},
+    forecast, lock,
+    plan::{Parts, cut_into_parts},
+    state::{FORECASTS, Part, Phase, Restore, clear_under},
 };
 use crate::{Catalog, Error, Result, job};
 
@@ -62,10 +62,11 @@ async fn plan(
     restore: &Restore,
     workers: usize,
 ) -> Result<()> {
-    let (ranges, bytes) = cut_into_parts(catalog, &restore.goal, workers).await?;
+    let Parts { ranges, bytes, runs } = cut_into_parts(catalog, &restore.goal, workers).await?;
     let record = Restore::update(database, restore.id, async |tx, restore| {
         if restore.phase == Phase::Planning {
             (restore.phase, restore.bytes) = (Phase::Verifying, bytes);
+            forecast::write(tx, restore, &runs);
             for (index, range) in (0..).zip(&ranges) {
                 Part::new(range.clone()).write(tx, restore.id, index);
             }
@@ -113,6 +114,7 @@ async fn begin_writing(database: &Database, catalog: &Catalog, restore: &Restore
 async fn finish(database: &Database, id: u64) -> Result<()> {
     let finish = Restore::update(database, id, async |tx, restore| {
         (restore.phase, restore.trouble) = (Phase::Finished, None);
+        clear_under(tx, FORECASTS, &[id]);
         // Its rows were written without conflict ranges.
         let target = restore.goal.target();
         tx.add_write_conflict_range(target.begin, target.end);

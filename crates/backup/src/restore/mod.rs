@@ -16,6 +16,7 @@
 mod command;
 mod driver;
 mod earlier;
+mod forecast;
 mod lanes;
 mod lock;
 mod part;
@@ -26,8 +27,9 @@ pub use self::{
     command::{Progress, Request, Restored, abandon, restore},
     driver::drive,
     earlier::CheckpointLayout,
+    forecast::forecast,
     lock::lift_unused_locks,
     part::run_part,
-    plan::{Goal, Moment, Plan, Sizes, cut_into_parts},
+    plan::{Goal, Moment, Parts, Plan, Sizes, cut_into_parts},
     state::{Failure, Part, Phase, Restore, Status, Trouble, note_trouble, statuses, watch},
 };

@@ -136,13 +136,21 @@ async fn find_files(
     if covered_to == goal.range.end { Ok(()) } else { Err(not_restorable()) }
 }
 
-/// Ranges with equal shares of the goal's files, and the size of all those. There is one for each
-/// worker, unless they would be tiny or huge: a log file is read by every part that it reaches into.
+pub struct Parts {
+    pub ranges: Vec<KeyRange>,
+    /// The size of all the goal's files.
+    pub bytes: u64,
+    /// The first key and the size of each run of range files, in key order.
+    pub(super) runs: Vec<(Key, u64)>,
+}
+
+/// Ranges with equal shares of the goal's files. There is one for each worker, unless they would be
+/// tiny or huge: a log file is read by every part that it reaches into.
 pub async fn cut_into_parts(
     catalog: &Catalog,
     goal: &Goal,
     workers: usize,
-) -> Result<(Vec<KeyRange>, u64)> {
+) -> Result<Parts> {
     let (mut runs, mut run_length, mut bases) = (Vec::<(Key, u64)>::new(), 1, 0usize);
     let on_base = |Base { range, file }| {
         if bases == RUNS_MAX * run_length {
@@ -167,8 +175,8 @@ pub async fn cut_into_parts(
     let bytes = log_bytes + runs.iter().map(|(_, bytes)| bytes).sum::<u64>();
     let worthwhile = (bytes / goal.sizes.log_stage_bytes.max(1)) as usize;
     let count = workers.min(worthwhile).max((bases + logs).div_ceil(FILES_PER_PART));
-    runs.extend(log_parts);
-    Ok((cut_evenly(&goal.range, runs, count), bytes))
+    let ranges = cut_evenly(&goal.range, runs.iter().cloned().chain(log_parts).collect(), count);
+    Ok(Parts { ranges, bytes, runs })
 }
 
 impl Plan {

@@ -5,6 +5,7 @@
 //! | `jobs/` and an id | a [`Restore`] |
 //! | `parts/`, the id and an index | a [`Part`] |
 //! | `counts/`, those two and a lane's index | how many of the lane's transactions have committed |
+//! | `forecasts/`, the id and a key | a range of its [forecast](mod@super::forecast) |
 //! | `changes` | a counter of the changes to any [`Restore`], for the leader to watch |
 //! | `job`, `lanes/` | a restore that 7f152596 or an earlier release left unfinished |
 
@@ -26,6 +27,7 @@ use crate::{
 const JOBS: &[u8] = b"\xff/restore/jobs/";
 const PARTS: &[u8] = b"\xff/restore/parts/";
 const COUNTS: &[u8] = b"\xff/restore/counts/";
+pub(super) const FORECASTS: &[u8] = b"\xff/restore/forecasts/";
 const CHANGES_KEY: &[u8] = b"\xff/restore/changes";
 const EARLIER_KEY: &[u8] = b"\xff/restore/job";
 const EARLIER_LANES: &[u8] = b"\xff/restore/lanes/";
@@ -96,11 +98,11 @@ pub struct Status {
     pub elapsed: Duration,
 }
 
-fn key(prefix: &[u8], numbers: &[u64]) -> Vec<u8> {
+pub(super) fn key(prefix: &[u8], numbers: &[u64]) -> Vec<u8> {
     prefix.iter().copied().chain(numbers.iter().flat_map(|it| it.to_be_bytes())).collect()
 }
 
-fn clear_under(tx: &Transaction, prefix: &[u8], numbers: &[u64]) {
+pub(super) fn clear_under(tx: &Transaction, prefix: &[u8], numbers: &[u64]) {
     let range = KeyRange::prefix(&key(prefix, numbers));
     tx.clear_range(range.begin, range.end);
 }
@@ -173,7 +175,7 @@ impl Restore {
             tx.clear(EARLIER_KEY);
             clear_under(tx, EARLIER_LANES, &[]);
         }
-        [JOBS, PARTS, COUNTS].iter().for_each(|prefix| clear_under(tx, prefix, &[self.id]));
+        [JOBS, PARTS, COUNTS, FORECASTS].iter().for_each(|prefix| clear_under(tx, prefix, &[self.id]));
         tx.add(CHANGES_KEY, 1);
     }
 

@@ -24,7 +24,8 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, future::join_all};
+use futures::{StreamExt, future::{join_all, try_join_all}};
+use ledgerline_backup::restore::{self, Phase};
 use ledgerline_client::Database;
 use ledgerline_protocol::{
     Address, BatchNumber, KeyRange, NodeId, Version,
@@ -45,6 +46,7 @@ use self::{
 use crate::{
     cursor::{trim_samples, was_trimmed},
     host::Host,
+    settings::WATCH_POLL,
 };
 
 /// The time between turns of the planner, and between inventories of a server that a move waits
@@ -152,6 +154,7 @@ async fn serve(
     tasks.spawn(distributor.clone().survey());
     tasks.spawn(distributor.clone().enforce_holds());
     tasks.spawn(distributor.clone().find_samples());
+    tasks.spawn(distributor.clone().follow_forecasts(database.clone()));
     let mut confirmed = host.runtime.now();
     loop {
         let (turn, turn_min) = (host.runtime.sleep(TURN), host.runtime.sleep(TURN_MIN));
@@ -219,6 +222,27 @@ struct Distributor {
 impl Distributor {
     async fn enforce_holds(self: Rc<Self>) {
         self.holds.enforce(&self.host, |floor| self.planner.borrow_mut().on_holds(floor)).await
+    }
+
+    async fn follow_forecasts(self: Rc<Self>, database: Database) {
+        let mut known = Vec::new();
+        let mut follow = async || {
+            let (mut restores, changed) = restore::watch(&database).await?;
+            restores.retain(|it| it.is_running() && it.phase != Phase::Planning);
+            let ids = Vec::from_iter(restores.iter().map(|it| it.id));
+            if ids != known {
+                let all = try_join_all(ids.iter().map(|id| restore::forecast(&database, *id))).await?;
+                self.planner.borrow_mut().on_forecast(all.concat());
+                known = ids;
+            }
+            self.host.runtime.timeout(WATCH_POLL, changed).await.unwrap_or(Ok(()))?;
+            Ok::<_, ledgerline_backup::Error>(())
+        };
+        loop {
+            if follow().await.is_err() {
+                self.host.runtime.sleep(RESTART_DELAY).await;
+            }
+        }
     }
 
     /// An earlier distributor may have let the logs forget more than its samples tell, and after a power cut

@@ -47,6 +47,8 @@ pub struct Entry {
     pub load: Load,
     /// Whether the shard has been measured. Until then `load` is a guess.
     pub measured: bool,
+    /// The bytes that the shard really has, while `load` goes by a [forecast](super::forecast).
+    pub bytes_so_far: Option<u64>,
     /// When the shard got its bounds.
     pub cut_at: Instant,
     pub handoff: Option<Handoff>,
@@ -103,6 +105,7 @@ impl Entry {
             shard,
             load: Load::default(),
             measured: false,
+            bytes_so_far: None,
             cut_at: now,
             handoff: None,
             progressed_at: now,
@@ -113,6 +116,11 @@ impl Entry {
     /// The shard's owners once any move is over.
     pub fn target(&self) -> &[Replica] {
         self.shard.moving.as_ref().map_or(&self.shard.owners, |moving| &moving.team)
+    }
+
+    /// What a move of the shard must copy.
+    pub fn bytes_to_move(&self) -> u64 {
+        self.load.bytes.min(self.bytes_so_far.unwrap_or(u64::MAX))
     }
 
     pub fn is_system(&self) -> bool {
@@ -324,7 +332,7 @@ impl Map {
         }
         self.change_flows(shard, |flow| {
             flow.moves += 1;
-            flow.bytes += entry.load.bytes;
+            flow.bytes += entry.bytes_to_move();
         });
         if shard.moving.is_some() {
             self.moving.insert(begin.clone());
@@ -340,7 +348,7 @@ impl Map {
         self.moving.remove(begin);
         self.change_flows(&entry.shard, |flow| {
             flow.moves -= 1;
-            flow.bytes -= entry.load.bytes;
+            flow.bytes -= entry.bytes_to_move();
         });
         let team = entry.target();
         let shards = self.teams.get_mut(team).expect("every shard's team is indexed");

@@ -8,6 +8,7 @@
 
 mod balance;
 mod filling;
+mod forecast;
 mod handoff;
 mod map;
 mod moves;
@@ -59,6 +60,7 @@ pub struct Planner {
     handoffs: handoff::Handoffs,
     balancer: balance::Balancer,
     filling: filling::Filling,
+    forecast: forecast::Forecast,
     arrivals: summary::Arrivals,
     committed: Committed,
 }
@@ -87,6 +89,7 @@ impl Planner {
             handoffs: handoff::Handoffs::default(),
             balancer: balance::Balancer::default(),
             filling: filling::Filling::default(),
+            forecast: forecast::Forecast::default(),
             arrivals: summary::Arrivals::default(),
             committed: Committed { trim, servers: BTreeSet::new() },
         }

@@ -53,7 +53,7 @@ impl Planner {
             }
             let entry = self.map.entry(&begin);
             let copies = entry.shard.destinations().count() as u64;
-            let bytes = entry.load.bytes.saturating_sub(self.reserved_bytes(entry));
+            let bytes = entry.bytes_to_move().saturating_sub(self.reserved_bytes(entry));
             self.arrivals.record(bytes * copies, self.now);
             self.place(self.settled(&entry.shard, entry.target()));
             self.resizer.consider_merging(begin);

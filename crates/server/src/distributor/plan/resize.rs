@@ -65,6 +65,14 @@ impl Planner {
         for begin in measured {
             let entry = self.map.entry(&begin);
             let limit = self.shard_limit(fair, &begin, &entry.shard.range.end);
+            if entry.bytes_so_far.is_some()
+                && entry.load.bytes > limit.bytes
+                && let cuts = self.forecast.cuts(&entry.shard.range, limit.bytes / 2)
+                && !cuts.is_empty()
+            {
+                self.on_cuts(entry.shard.range.clone(), Measurement { cuts, ..Default::default() });
+                continue;
+            }
             cut_requests.extend(self.cut_request(entry, limit));
             if entry.load.traffic > limit.traffic / 2 {
                 self.surveyor.watch(begin);
@@ -158,7 +166,7 @@ impl Planner {
         let reserved_bytes = self.reserved_bytes(entry);
         let cut = if entry.is_system() || reserved_bytes > 0 && entry.shard.moving.is_some() {
             return None;
-        } else if entry.load.bytes > limit.bytes.max(reserved_bytes) {
+        } else if entry.bytes_to_move() > limit.bytes.max(reserved_bytes) {
             Cut::EveryBytes(limit.bytes.div_ceil(2))
         } else if entry.load.traffic > limit.traffic && has_aged {
             let pieces = 2 * entry.load.traffic / limit.traffic;

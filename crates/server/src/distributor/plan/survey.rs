@@ -99,7 +99,11 @@ impl Planner {
             let Some(entry) = self.map.get(&range.begin) else { continue };
             if entry.shard.range == range {
                 let load = self.updated_load(entry, &measurements);
-                self.map.update(&range.begin, |entry| (entry.load, entry.measured) = (load, true));
+                let bytes = load.bytes.max(self.forecast.bytes(&range));
+                self.map.update(&range.begin, |entry| {
+                    (entry.load, entry.measured) = (Load { bytes, ..load }, true);
+                    entry.bytes_so_far = (load.bytes < bytes).then_some(load.bytes);
+                });
                 measured.push(range.begin);
             }
         }
@@ -127,7 +131,7 @@ impl Planner {
             measurements.iter().map(of).sum::<u64>() / measurements.len() as u64
         };
         let mut traffic = mean(|of| of.reads_per_second);
-        if self.handoff(entry).is_none() {
+        if self.handoff(entry).is_none() && self.forecast.bytes(&entry.shard.range) == 0 {
             traffic += mean(|of| of.written_bytes_per_second) / WRITTEN_BYTES_PER_READ;
         }
         let traffic = if entry.measured { (3 * entry.load.traffic + traffic) / 4 } else { traffic };
