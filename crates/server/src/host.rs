@@ -38,6 +38,8 @@ pub struct Host {
     pub intake: Intake,
     pub info: NodeInfo,
     pub settings: Settings,
+    /// What restores have borrowed of the engine's cache.
+    pub cache_lent_bytes: Signal<usize>,
     pub metrics: Metrics,
     /// The node's view, only ever replaced by a newer one. `None` until it has heard of any cluster
     /// state.

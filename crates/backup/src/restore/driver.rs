@@ -2,7 +2,7 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_client::{Database, Options, RestoreNotice, Transaction};
-use ledgerline_protocol::{METADATA_VERSION_KEY, Versionstamp, limits::VERSIONS_PER_SECOND};
+use ledgerline_protocol::{METADATA_VERSION_KEY, Versionstamp, limits::VERSIONS_PER_SECOND, shard_map::WrittenOff};
 
 use super::{
     forecast, lock,
@@ -113,6 +113,7 @@ async fn begin_writing(database: &Database, catalog: &Catalog, restore: &Restore
 /// Ends the restore, and changes the metadata version, so that layers drop what they have cached.
 async fn finish(database: &Database, id: u64) -> Result<()> {
     let finish = Restore::update(database, id, async |tx, restore| {
+        check_not_written_off(tx, restore).await?;
         (restore.phase, restore.trouble) = (Phase::Finished, None);
         clear_under(tx, FORECASTS, &[id]);
         // Its rows were written without conflict ranges.
@@ -122,6 +123,18 @@ async fn finish(database: &Database, id: u64) -> Result<()> {
         write_notice(tx, restore).await
     });
     finish.await.map(drop)
+}
+
+/// Fails if an operator has given up some of the rows that the restore had written.
+async fn check_not_written_off(tx: &Transaction, restore: &Restore) -> Result<()> {
+    let rows = tx.get_range(WrittenOff::keys_after(restore.phase_began)).await?.rows;
+    let mut all = rows.iter().filter_map(|(key, value)| WrittenOff::decode(key, value));
+    match all.find_map(|it| it.range.intersection(&restore.goal.target())) {
+        Some(lost) => Err(Error::CannotRestore(format!(
+            "{lost} was written off meanwhile, so the restore must begin again, with --overwrite"
+        ))),
+        None => Ok(()),
+    }
 }
 
 /// Rows count as this cluster's own if they keep their keys, and are from its last backup.

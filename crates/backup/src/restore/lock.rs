@@ -41,7 +41,8 @@ pub async fn check_held(database: &Database, id: u64) -> Result<()> {
         database.runtime().sleep(RETRY_AFTER).await;
     }
     Err(Error::CannotRestore(
-        "a forced recovery has unlocked the keys, so they may have changed".into(),
+        "a forced recovery has unlocked the keys, so they may have changed, and the restore must \
+         begin again, with --overwrite".into(),
     ))
 }
 

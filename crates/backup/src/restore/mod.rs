@@ -29,7 +29,7 @@ pub use self::{
     earlier::CheckpointLayout,
     forecast::forecast,
     lock::lift_unused_locks,
-    part::run_part,
+    part::{PART_MEMORY_BYTES_MAX, run_part, run_part_within},
     plan::{Goal, Moment, Parts, Plan, Sizes, cut_into_parts},
     state::{Failure, Part, Phase, Restore, Status, Trouble, note_trouble, statuses, watch},
 };

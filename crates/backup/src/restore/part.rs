@@ -22,16 +22,33 @@ use crate::{
     Catalog, Error, Repository, Result, catalog::unless_damaged, manifest::LogFile, spawned,
 };
 
-/// With the sizes of files, stages and transactions, these bound a worker's memory to about 64 MB.
+/// What a part takes with the limits below. With less memory, they shrink in proportion.
+pub const PART_MEMORY_BYTES_MAX: usize = 96 << 20;
 const RANGE_FILES_AT_ONCE: usize = 4;
 const LOG_FILES_AT_ONCE: usize = 32;
 const LOG_STAGES_AT_ONCE: usize = 2;
 const TRANSACTIONS_AT_ONCE: usize = 32;
+const STORE_FAILURES_MAX: usize = 5;
 pub(super) const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// Works on a part until it is complete in the restore's present phase, or somebody else has changed
-/// it. Waits out any failure of the store. `on_stage` is called as each stage is completed.
+/// it. `on_stage` is called as each stage is completed.
+///
+/// If the store keeps failing, so does this. The caller must then open the backup anew, since its folder
+/// may have been mounted again, or the restore given another place.
 pub async fn run_part(
+    database: &Database,
+    catalog: &Catalog,
+    id: u64,
+    index: u64,
+    on_stage: impl AsyncFn(),
+) -> Result<()> {
+    run_part_within(PART_MEMORY_BYTES_MAX, database, catalog, id, index, on_stage).await
+}
+
+/// Like [`run_part`], in about `memory_bytes`, or what one file or one stage of the log needs.
+pub async fn run_part_within(
+    memory_bytes: usize,
     database: &Database,
     catalog: &Catalog,
     id: u64,
@@ -57,7 +74,7 @@ pub async fn run_part(
         let database =
             system.with_options(Options { priority, read_your_writes: false, ..Options::system() });
         let (repository, goal) = (catalog.repository.clone(), restore.goal.clone());
-        Arc::new(Loader { database, repository, goal, plan, id, index }).run(part, on_stage).await
+        Arc::new(Loader { database, repository, goal, plan, id, index, memory_bytes }).run(part, on_stage).await
     };
     match work.await {
         Ok(()) => Ok(()),
@@ -77,18 +94,24 @@ struct Loader {
     plan: Plan,
     id: u64,
     index: u64,
+    memory_bytes: usize,
 }
 
 impl Loader {
+    fn at_once(&self, most: usize) -> usize {
+        (most * self.memory_bytes / PART_MEMORY_BYTES_MAX).clamp(1, most)
+    }
+
     async fn run(self: Arc<Self>, mut part: Part, on_stage: impl AsyncFn()) -> Result<()> {
         let database = &self.database;
         let (bytes, plan_checksum) = (self.plan.bytes(), self.plan.checksum());
+        let mut failures = 0;
         loop {
             let stages = stream::iter(part.stage as usize..self.plan.stages.len());
             let is_writing = part.is_writing;
             let sort =
                 |stage| spawned(database.runtime(), self.clone().log_lanes(stage, is_writing));
-            let mut stages = stages.map(sort).buffered(LOG_STAGES_AT_ONCE);
+            let mut stages = stages.map(sort).buffered(self.at_once(LOG_STAGES_AT_ONCE));
             let attempt = async {
                 while let Some(lanes) = stages.try_next().await? {
                     let stage = &self.plan.stages[part.stage as usize];
@@ -106,15 +129,16 @@ impl Loader {
                         ..part.clone()
                     };
                     self.advance(&part, &next).await?;
-                    part = next;
+                    (part, failures) = (next, 0);
                     on_stage().await;
                 }
                 Ok(())
             };
             let why = match attempt.await {
-                Err(error @ Error::Store(_)) => error.to_string(),
+                Err(error @ Error::Store(_)) if failures < STORE_FAILURES_MAX => error.to_string(),
                 outcome => return outcome,
             };
+            failures += 1;
             probe("restore: waits for the store");
             let complain = Restore::update(database, self.id, async |_, restore| {
                 restore.trouble.get_or_insert(Trouble { why: why.clone(), needs_command: false });
@@ -148,7 +172,7 @@ impl Loader {
         } else {
             2 * RANGE_FILES_AT_ONCE
         };
-        unless_damaged(checks.buffer_unordered(at_once)).await
+        unless_damaged(checks.buffer_unordered(self.at_once(at_once))).await
     }
 
     fn check_key_lengths(&self, blocks: &[Committed]) -> Result<()> {
@@ -182,7 +206,7 @@ impl Loader {
                 .try_collect::<()>()
                 .await
         };
-        stream::iter(bases).map(load).buffer_unordered(RANGE_FILES_AT_ONCE).try_collect().await
+        stream::iter(bases).map(load).buffer_unordered(self.at_once(RANGE_FILES_AT_ONCE)).try_collect().await
     }
 
     async fn commit_rows(self: Arc<Self>, part: Part, rows: Mutations) -> Result<()> {
@@ -213,7 +237,7 @@ impl Loader {
         let commits = stream::iter((0..).zip(lanes)).map(|(number, lane)| {
             spawned(self.database.runtime(), self.clone().commit_lane(part.clone(), number, lane))
         });
-        commits.buffer_unordered(TRANSACTIONS_AT_ONCE).try_collect().await
+        commits.buffer_unordered(self.at_once(TRANSACTIONS_AT_ONCE)).try_collect().await
     }
 
     /// Commits what is left of a lane.

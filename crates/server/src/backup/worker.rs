@@ -24,6 +24,8 @@ use tokio::sync::Semaphore;
 use super::{Backup, window};
 use crate::{
     cursor::{CommitReader, NoEntry},
+    host::Host,
+    memory::Share,
     settings::SCAN_PAGE_BYTES,
 };
 
@@ -47,6 +49,28 @@ impl Default for Worker {
     fn default() -> Self {
         let (opened, copying_rows) = Default::default();
         Self { opened, copying_rows, restoring: Semaphore::new(RESTORES_AT_ONCE) }
+    }
+}
+
+/// Memory that the engine's cache gives up until this is dropped.
+struct Loan<'a> {
+    host: &'a Host,
+    bytes: usize,
+}
+
+impl<'a> Loan<'a> {
+    /// All restores together get half of the cache at most.
+    fn for_restore(host: &'a Host) -> Self {
+        let bytes = host.settings.memory(Share::Cache) / (2 * RESTORES_AT_ONCE);
+        let bytes = bytes.min(restore::PART_MEMORY_BYTES_MAX);
+        host.cache_lent_bytes.update(|lent| *lent += bytes);
+        Self { host, bytes }
+    }
+}
+
+impl Drop for Loan<'_> {
+    fn drop(&mut self) {
+        self.host.cache_lent_bytes.update(|lent| *lent -= self.bytes);
     }
 }
 
@@ -86,7 +110,9 @@ impl Work<'_> {
                 let _turn = self.backup.worker.restoring.acquire().await;
                 let catalog = Catalog::load(repository).await?;
                 let on_stage = async || _ = self.report(TaskReport::Advanced).await;
-                restore::run_part(&self.backup.database, &catalog, id, part, on_stage).await?;
+                let Backup { host, database, .. } = self.backup;
+                let loan = Loan::for_restore(host);
+                restore::run_part_within(loan.bytes, database, &catalog, id, part, on_stage).await?;
                 self.report(TaskReport::Done).await
             }
         }
