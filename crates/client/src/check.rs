@@ -136,6 +136,10 @@ impl Checker {
             let owners: Vec<Address> =
                 owners.filter(|owner| !self.has_given_up_on(owner)).collect();
             let request = Digest { version, range };
+            if self.is_being_ingested(&request) {
+                let refusals = owners.into_iter().map(|it| (it, Err("is being restored".into())));
+                return Ok(self.findings.lock().judge(request, refusals));
+            }
             let answers = join_all(owners.iter().map(|owner| self.ask(owner, &request))).await;
             let is_final = attempts >= ATTEMPTS || answers.iter().all(|answer| answer.is_ok());
             if is_final {
@@ -143,6 +147,14 @@ impl Checker {
             }
             self.database.runtime().sleep(RETRY_AFTER).await;
         }
+    }
+
+    /// Replicas may differ during a restore of all keys: see [`ledgerline_protocol::ingest`].
+    fn is_being_ingested(&self, Digest { version, range }: &Digest) -> bool {
+        self.database.view().get().is_some_and(|view| {
+            let mut locked = view.cluster_state.configuration.locks.hidden_at(*version);
+            locked.any(|locked| *locked == KeyRange::USER && locked.intersects(range))
+        })
     }
 
     /// `None` until a new cluster has written its map.

@@ -10,6 +10,7 @@ pub mod early_reads;
 mod failure_domain;
 pub mod holds;
 mod ids;
+pub mod ingest;
 mod keys;
 pub mod limits;
 pub mod lineage;

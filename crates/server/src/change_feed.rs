@@ -117,12 +117,29 @@ impl ChangeFeeds {
             && admit(&self.feeds, caller, FEEDS_MAX)
         {
             self.tasks.spawn(async move {
-                if let Ok(Err(TooFarBehind)) = feed.while_open(this.follow(request, &feed)).await {
+                let follow = race(this.follow(request, &feed), this.keep_restores_in_the_logs());
+                if let Ok(Err(TooFarBehind)) = feed.while_open(follow).await {
                     probe("change feed: its reader was too far behind");
                     feed.finish(&Err(TooFarBehind));
                 }
                 this.feeds.borrow_mut().release(caller, REQUEST_WEIGHT);
             });
+        }
+    }
+
+    /// A feed cannot pass rows that a restore has [ingested](ledgerline_protocol::ingest).
+    async fn keep_restores_in_the_logs<T>(&self) -> T {
+        let mut told = None;
+        loop {
+            let next = self.host.wait_for_cluster_state(|it| {
+                let lock =
+                    it.configuration.locks.held().filter(|it| it.range == KeyRange::USER).last();
+                lock.map(|lock| lock.id).filter(|id| Some(*id) != told)
+            });
+            let id = next.await;
+            if ledgerline_backup::restore::note_follower(&self.database, id).await.is_ok() {
+                told = Some(id);
+            }
         }
     }
 

@@ -8,6 +8,7 @@ use ledgerline_runtime::{Signal, probe, race};
 
 use super::{
     driver::drive,
+    ingest,
     lock::lift_unused_locks,
     part::{RETRY_AFTER, run_part},
     plan::{Goal, Moment, Sizes},
@@ -221,6 +222,7 @@ pub async fn abandon(database: &Database, range: &KeyRange) -> Result<Option<Res
             return Err(Error::SeveralRestores);
         }
         if restore.phase == Phase::Writing {
+            ingest::clear_announced(&tx, restore.id).await?;
             RestoreNotice::abandoned(restore.goal.target()).write(&tx);
         }
         restore.remove(&tx);

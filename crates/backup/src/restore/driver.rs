@@ -2,7 +2,9 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_client::{Database, Options, RestoreNotice, Transaction};
-use ledgerline_protocol::{METADATA_VERSION_KEY, Versionstamp, limits::VERSIONS_PER_SECOND, shard_map::WrittenOff};
+use ledgerline_protocol::{
+    METADATA_VERSION_KEY, Versionstamp, limits::VERSIONS_PER_SECOND, shard_map::WrittenOff,
+};
 
 use super::{
     forecast, lock,

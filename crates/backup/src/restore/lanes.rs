@@ -17,7 +17,7 @@ pub struct Lane {
 }
 
 impl Lane {
-    fn new<'a>(mutations: impl Iterator<Item = Mutation<'a>>, goal: &Goal) -> Self {
+    pub fn new<'a>(mutations: impl Iterator<Item = Mutation<'a>>, goal: &Goal) -> Self {
         let (mut transactions, mut next) = (Vec::new(), MutationsBuilder::default());
         for mutation in mutations {
             next.push(mutation);
@@ -27,11 +27,6 @@ impl Lane {
         }
         transactions.extend((!next.is_empty()).then(|| next.finish()));
         Self { transactions }
-    }
-
-    pub fn of_range_file(base: &Base, blocks: &[Committed], goal: &Goal) -> Self {
-        let rows = blocks.iter().flat_map(|block| block.mutations.iter());
-        Self::new(rows.filter(|row| base.range.contains(row.key)), goal)
     }
 
     /// Builds the lanes that replay `commits` up to the goal's version, less what the range files

@@ -42,7 +42,8 @@ pub async fn check_held(database: &Database, id: u64) -> Result<()> {
     }
     Err(Error::CannotRestore(
         "a forced recovery has unlocked the keys, so they may have changed, and the restore must \
-         begin again, with --overwrite".into(),
+         begin again, with --overwrite"
+            .into(),
     ))
 }
 

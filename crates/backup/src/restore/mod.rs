@@ -1,4 +1,4 @@
-//! Loading a backup into a cluster of any size, through ordinary transactions.
+//! Loading a backup into a cluster of any size.
 //!
 //! A [command] only records a restore in the cluster, and watches it. All of its [state] is in system
 //! keys, so any process can be its [driver], which takes it through these phases:
@@ -8,6 +8,7 @@
 //! 3. The cluster's versions are raised above the backup's, so that versionstamps keep their order.
 //!    The range gets a [lock], and is cleared.
 //! 4. Workers load the range files, and then the log, stage by stage, in many [lanes] side by side.
+//!    Where they can, they [ingest] the range files.
 //! 5. The lock is lifted.
 //!
 //! Every transaction checks the state that it builds on. So drivers and workers may die, freeze or run
@@ -17,6 +18,7 @@ mod command;
 mod driver;
 mod earlier;
 mod forecast;
+mod ingest;
 mod lanes;
 mod lock;
 mod part;
@@ -28,6 +30,7 @@ pub use self::{
     driver::drive,
     earlier::CheckpointLayout,
     forecast::forecast,
+    ingest::note_follower,
     lock::lift_unused_locks,
     part::{PART_MEMORY_BYTES_MAX, run_part, run_part_within},
     plan::{Goal, Moment, Parts, Plan, Sizes, cut_into_parts},

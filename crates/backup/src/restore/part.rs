@@ -4,16 +4,18 @@
 //! to. Within a stage, rows of range files may be set any number of times. But the log has atomic
 //! operations, so each of its transactions also raises its lane's count, and so takes effect once.
 
-use std::{sync::Arc, time::Duration};
+use std::{cell::Cell, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use ledgerline_client::{Database, Options, Priority, Transaction};
 use ledgerline_protocol::{
-    KeyRange, MutationKind, Mutations, limits::KEY_BYTES_MAX, messages::changes::Committed,
+    Key, KeyRange, MutationKind, Mutations, limits::KEY_BYTES_MAX, messages::changes::Committed,
 };
+use ledgerline_rpc::Rpc;
 use ledgerline_runtime::probe;
 
 use super::{
+    ingest,
     lanes::Lane,
     plan::{Goal, Plan, Stage},
     state::{Part, Restore, Trouble, settle},
@@ -28,6 +30,7 @@ const RANGE_FILES_AT_ONCE: usize = 4;
 const LOG_FILES_AT_ONCE: usize = 32;
 const LOG_STAGES_AT_ONCE: usize = 2;
 const TRANSACTIONS_AT_ONCE: usize = 32;
+const INGEST_ATTEMPTS_MAX: usize = 3;
 const STORE_FAILURES_MAX: usize = 5;
 pub(super) const RETRY_AFTER: Duration = Duration::from_secs(1);
 
@@ -74,7 +77,10 @@ pub async fn run_part_within(
         let database =
             system.with_options(Options { priority, read_your_writes: false, ..Options::system() });
         let (repository, goal) = (catalog.repository.clone(), restore.goal.clone());
-        Arc::new(Loader { database, repository, goal, plan, id, index, memory_bytes }).run(part, on_stage).await
+        let rpc = database.rpc().separate();
+        Arc::new(Loader { database, rpc, repository, goal, plan, id, index, memory_bytes })
+            .run(part, on_stage)
+            .await
     };
     match work.await {
         Ok(()) => Ok(()),
@@ -88,6 +94,8 @@ pub async fn run_part_within(
 
 struct Loader {
     database: Database,
+    /// For ingested rows, behind which no commit may wait.
+    rpc: Rpc,
     repository: Repository,
     /// That of the whole restore. The plan's is narrowed to the part.
     goal: Goal,
@@ -194,19 +202,69 @@ impl Loader {
         let load = async |&base: &usize| {
             let (this, blocks) =
                 (self.clone(), self.repository.read_data(&self.plan.bases[base].file).await?);
-            let cut = move |_: &Repository| {
-                Lane::of_range_file(&this.plan.bases[base], &blocks, &this.goal)
-            };
-            let commits =
-                stream::iter(self.repository.compute(cut).await.transactions).map(|rows| {
+            let cut =
+                move |_: &Repository| ingest::chunks(&this.plan.bases[base], &blocks, &this.goal);
+            let chunks = self.repository.compute(cut).await;
+            let may_ingest =
+                !chunks.is_empty() && self.announce(part, &self.plan.bases[base].range).await?;
+            for (mut rest, rows) in chunks {
+                while may_ingest
+                    && !rest.is_empty()
+                    && let Some(end) = self.ingest(part, &rest, &rows).await?
+                {
+                    rest.begin = end;
+                }
+                let lane = Lane::new(rows.iter().filter(|row| rest.contains(row.key)), &self.goal);
+                let commits = stream::iter(lane.transactions).map(|rows| {
                     spawned(self.database.runtime(), self.clone().commit_rows(part.clone(), rows))
                 });
-            commits
-                .buffer_unordered(TRANSACTIONS_AT_ONCE / RANGE_FILES_AT_ONCE)
-                .try_collect::<()>()
-                .await
+                commits
+                    .buffer_unordered(TRANSACTIONS_AT_ONCE / RANGE_FILES_AT_ONCE)
+                    .try_collect::<()>()
+                    .await?;
+            }
+            Ok(())
         };
-        stream::iter(bases).map(load).buffer_unordered(self.at_once(RANGE_FILES_AT_ONCE)).try_collect().await
+        stream::iter(bases)
+            .map(load)
+            .buffer_unordered(self.at_once(RANGE_FILES_AT_ONCE))
+            .try_collect()
+            .await
+    }
+
+    /// Whether rows of `range` may be ingested.
+    async fn announce(&self, part: &Part, range: &KeyRange) -> Result<bool> {
+        let announce = async |tx: Transaction| {
+            let ((), is_followed) =
+                futures::try_join!(self.check(&tx, part), ingest::is_followed(&tx, self.id))?;
+            if !is_followed {
+                ingest::announce(&tx, self.id, self.index, range);
+            }
+            Ok(!is_followed)
+        };
+        Ok(self.goal.target() == KeyRange::USER && settle(&self.database, announce).await?)
+    }
+
+    /// Ingests the first of the `rows` in `range`, and says up to which key. `None` if they must go through
+    /// the logs, which wait for no owner.
+    async fn ingest(&self, part: &Part, range: &KeyRange, rows: &Mutations) -> Result<Option<Key>> {
+        let attempts = Cell::new(0);
+        let attempt = async |tx: Transaction| {
+            attempts.update(|count| count + 1);
+            let ((), is_followed) =
+                futures::try_join!(self.check(&tx, part), ingest::is_followed(&tx, self.id))?;
+            if is_followed || attempts.get() > INGEST_ATTEMPTS_MAX {
+                return Ok(None);
+            }
+            ingest::first_shard(&tx, &self.rpc, range, rows).await
+        };
+        while attempts.get() < INGEST_ATTEMPTS_MAX {
+            if let Some(end) = settle(&self.database, &attempt).await? {
+                return Ok(Some(end));
+            }
+        }
+        probe("restore: fell back on the logs");
+        Ok(None)
     }
 
     async fn commit_rows(self: Arc<Self>, part: Part, rows: Mutations) -> Result<()> {

@@ -146,11 +146,7 @@ pub struct Parts {
 
 /// Ranges with equal shares of the goal's files. There is one for each worker, unless they would be
 /// tiny or huge: a log file is read by every part that it reaches into.
-pub async fn cut_into_parts(
-    catalog: &Catalog,
-    goal: &Goal,
-    workers: usize,
-) -> Result<Parts> {
+pub async fn cut_into_parts(catalog: &Catalog, goal: &Goal, workers: usize) -> Result<Parts> {
     let (mut runs, mut run_length, mut bases) = (Vec::<(Key, u64)>::new(), 1, 0usize);
     let on_base = |Base { range, file }| {
         if bases == RUNS_MAX * run_length {

@@ -6,6 +6,8 @@
 //! | `parts/`, the id and an index | a [`Part`] |
 //! | `counts/`, those two and a lane's index | how many of the lane's transactions have committed |
 //! | `forecasts/`, the id and a key | a range of its [forecast](mod@super::forecast) |
+//! | `ingesting/`, the id, an index and a hash | the bounds of a range that the part may be [ingesting](super::ingest) |
+//! | `followed/` and the id | nothing: a change feed follows the restore |
 //! | `changes` | a counter of the changes to any [`Restore`], for the leader to watch |
 //! | `job`, `lanes/` | a restore that 7f152596 or an earlier release left unfinished |
 
@@ -28,6 +30,8 @@ const JOBS: &[u8] = b"\xff/restore/jobs/";
 const PARTS: &[u8] = b"\xff/restore/parts/";
 const COUNTS: &[u8] = b"\xff/restore/counts/";
 pub(super) const FORECASTS: &[u8] = b"\xff/restore/forecasts/";
+pub(super) const INGESTING: &[u8] = b"\xff/restore/ingesting/";
+pub(super) const FOLLOWED: &[u8] = b"\xff/restore/followed/";
 const CHANGES_KEY: &[u8] = b"\xff/restore/changes";
 const EARLIER_KEY: &[u8] = b"\xff/restore/job";
 const EARLIER_LANES: &[u8] = b"\xff/restore/lanes/";
@@ -175,7 +179,9 @@ impl Restore {
             tx.clear(EARLIER_KEY);
             clear_under(tx, EARLIER_LANES, &[]);
         }
-        [JOBS, PARTS, COUNTS, FORECASTS].iter().for_each(|prefix| clear_under(tx, prefix, &[self.id]));
+        [JOBS, PARTS, COUNTS, FORECASTS, INGESTING, FOLLOWED]
+            .iter()
+            .for_each(|prefix| clear_under(tx, prefix, &[self.id]));
         tx.add(CHANGES_KEY, 1);
     }
 
@@ -239,10 +245,10 @@ impl Part {
         rows.iter().map(|(_, value)| Ok(stored::decode(value)?)).collect()
     }
 
-    /// Also forgets the counts of the last stage's lanes.
+    /// Also forgets the counts of the last stage's lanes, and the ranges that it ingested.
     pub(super) fn write(&self, tx: &Transaction, id: u64, index: u64) {
         write_key(tx, &key(PARTS, &[id, index]), self);
-        clear_under(tx, COUNTS, &[id, index]);
+        [COUNTS, INGESTING].iter().for_each(|prefix| clear_under(tx, prefix, &[id, index]));
     }
 
     pub(super) fn count_key(id: u64, index: u64, lane: u64) -> Vec<u8> {

@@ -17,5 +17,5 @@ pub use self::{
     refounding::Refounding,
     requests::{AdminError, configure, found, metrics, newest_view, status},
     salvage::{Loaded, SetAsideLog, SetAsideStore},
-    write_off::WriteOff,
+    write_off::{WriteOff, shard_at},
 };

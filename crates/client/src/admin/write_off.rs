@@ -208,7 +208,8 @@ async fn finish(tx: Transaction, shards: &[Handover]) -> crate::Result<bool> {
     Ok(true)
 }
 
-async fn shard_at(tx: &Transaction, key: &[u8]) -> crate::Result<Shard> {
+/// The shard that has `key`, from the stored map.
+pub async fn shard_at(tx: &Transaction, key: &[u8]) -> crate::Result<Shard> {
     let scan = Scan::new(SHARDS.begin, key_after(&shard_map::shard_key(key))).reverse().limit(1);
     let row = tx.get_range(scan).await?.rows.pop();
     row.and_then(|(_, value)| Shard::decode(&value).ok()).ok_or(Error::CorruptShardMap)

@@ -140,4 +140,5 @@ requests! {
     76 Node     Call   storage::Fetch => Result<storage::Chunk, storage::ReadError>;
     77 Operator Call   storage::ReadSetAside => Result<storage::Salvaged, String>;
     78 Operator Call   storage::DiscardSetAside => Result<(), String>;
+    90 Operator Call   crate::ingest::Ingest => Result<(), storage::ReadError>;
 }

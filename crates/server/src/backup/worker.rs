@@ -112,7 +112,8 @@ impl Work<'_> {
                 let on_stage = async || _ = self.report(TaskReport::Advanced).await;
                 let Backup { host, database, .. } = self.backup;
                 let loan = Loan::for_restore(host);
-                restore::run_part_within(loan.bytes, database, &catalog, id, part, on_stage).await?;
+                restore::run_part_within(loan.bytes, database, &catalog, id, part, on_stage)
+                    .await?;
                 self.report(TaskReport::Done).await
             }
         }

@@ -4,7 +4,8 @@ use std::{cell::Cell, collections::VecDeque, rc::Rc};
 
 use futures::{future::OptionFuture, lock::Mutex};
 use ledgerline_protocol::{
-    KeyRange, Mutations, MutationsBuilder, RangeList, Version,
+    Key, KeyRange, Mutations, MutationsBuilder, RangeList, Version,
+    ingest::Record,
     messages::{
         changes::Committed,
         log::{ChunkedCommit, Entry},
@@ -31,6 +32,8 @@ const READ_AHEAD_GROUPS: usize = 16;
 /// What was committed to one key range, version by version.
 pub struct CommitReader {
     cursor: Cursor,
+    /// The end of the range. The cursor also follows the records of ingestions, which lie beyond it.
+    end: Key,
     assembler: Assembler<MutationsBuilder>,
     /// Entries that have been read, but not yet handed over.
     entries: VecDeque<Entry>,
@@ -61,9 +64,18 @@ impl CommitReader {
         let mut reader = BackgroundReader { hedges, rpc, is_entry_arriving, has_position: false };
         let position = seek::position_at(host, version, &reader).await?;
         reader.has_position = true;
-        let cursor = Cursor::after(host.clone(), position, RangeList::from_iter([range]));
+        let cursor =
+            Cursor::after(host.clone(), position, RangeList::from_iter([range, &Record::KEYS]));
         let (assembler, entries) = (Assembler::new(BUDGET_BYTES), VecDeque::new());
-        Ok(Self { cursor, assembler, entries, group_bytes: 0, reader, fetching: Rc::default() })
+        Ok(Self {
+            cursor,
+            end: range.end.clone(),
+            assembler,
+            entries,
+            group_bytes: 0,
+            reader,
+            fetching: Rc::default(),
+        })
     }
 
     /// Readers that share `fetching` take turns to fetch the chunks that they have missed.
@@ -86,6 +98,14 @@ impl CommitReader {
             yield_now().await;
             self.entries = self.cursor.next(&self.reader).await?.into();
             self.group_bytes = self.entries.iter().map(Entry::bytes).sum();
+        }
+        let Entry { batch_id, mutations, .. } = &mut self.entries[0];
+        if mutations.iter().any(|it| it.key >= self.end) {
+            // The logs never had the rows of an ingestion.
+            if Record::all_in(mutations, batch_id.version).next().is_some() {
+                return Err(NoEntry::Trimmed);
+            }
+            *mutations = mutations.iter().filter(|it| it.key < self.end).collect();
         }
         let is_delivery =
             matches!(self.entries[0].chunked_commit, Some(ChunkedCommit::Delivery { .. }));

@@ -24,7 +24,10 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, future::{join_all, try_join_all}};
+use futures::{
+    StreamExt,
+    future::{join_all, try_join_all},
+};
 use ledgerline_backup::restore::{self, Phase};
 use ledgerline_client::Database;
 use ledgerline_protocol::{
@@ -231,7 +234,8 @@ impl Distributor {
             restores.retain(|it| it.is_running() && it.phase != Phase::Planning);
             let ids = Vec::from_iter(restores.iter().map(|it| it.id));
             if ids != known {
-                let all = try_join_all(ids.iter().map(|id| restore::forecast(&database, *id))).await?;
+                let all =
+                    try_join_all(ids.iter().map(|id| restore::forecast(&database, *id))).await?;
                 self.planner.borrow_mut().on_forecast(all.concat());
                 known = ids;
             }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use ledgerline_client::{Database, Pending, Transaction};
 use ledgerline_protocol::shard_map::{self, Revision, WrittenOff};
-use ledgerline_protocol::{KeyRange, NodeId, RangeList};
+use ledgerline_protocol::{KeyRange, NodeId, RangeList, Version, ingest::Record};
 use ledgerline_runtime::{Signal, probe};
 
 use super::gate::{self, Case, Permit, Verdict, inquiry::Inquiry};
@@ -26,6 +26,8 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 pub struct Assignment {
     pub stamp: Revision,
     pub ranges: Rc<RangeSet>,
+    /// The version of the last record of an ingestion, when this stamp was first read.
+    pub last_ingestion: Version,
 }
 
 pub fn is_founder(host: &Host) -> bool {
@@ -41,8 +43,7 @@ pub async fn track(host: Rc<Host>, database: Database, latest: Signal<Option<Ass
         let known = latest.get();
         let reading = database.run(|tx| read(tx, host.info.id, is_founder(&host), known.clone()));
         match reading.await {
-            Ok((stamp, ranges, stamp_changed)) => {
-                let assignment = Assignment { stamp, ranges };
+            Ok((assignment, stamp_changed)) => {
                 if known.as_ref() != Some(&assignment) {
                     latest.set(Some(assignment));
                 }
@@ -64,14 +65,20 @@ async fn read(
     node: NodeId,
     is_founder: bool,
     known: Option<Assignment>,
-) -> ledgerline_client::Result<(Revision, Rc<RangeSet>, Pending<()>)> {
+) -> ledgerline_client::Result<(Assignment, Pending<()>)> {
     let stamp_key = shard_map::stamp_key(node);
-    let (stamp, trim) = futures::try_join!(tx.get(&stamp_key), tx.get(shard_map::TRIM_KEY))?;
+    let (stamp, trim, record) = futures::try_join!(
+        tx.get(&stamp_key),
+        tx.get(shard_map::TRIM_KEY),
+        tx.snapshot().get(Record::KEYS.begin)
+    )?;
     let stamp = stamp.map_or(Ok(0), |stamp| shard_map::decode_number(&stamp));
     let stamp = stamp.map_err(|_| ledgerline_client::Error::CorruptShardMap)?;
     let ranges = match known {
         _ if trim.is_none() => Rc::new(is_founder.then_some(KeyRange::ALL).into_iter().collect()),
-        Some(known) if known.stamp == stamp && stamp > 0 => known.ranges,
+        Some(known) if known.stamp == stamp && stamp > 0 => {
+            return Ok((known, tx.watch(&stamp_key)));
+        }
         _ => {
             let rows = tx.scan(shard_map::assignments(node));
             let ranges: Vec<_> = rows
@@ -81,7 +88,8 @@ async fn read(
             Rc::new(ranges.into_iter().collect())
         }
     };
-    Ok((stamp, ranges, tx.watch(&stamp_key)))
+    let last_ingestion = record.and_then(|it| Record::decode(&it)).map_or(Version(0), |it| it.0);
+    Ok((Assignment { stamp, ranges, last_ingestion }, tx.watch(&stamp_key)))
 }
 
 /// Which ranges a server is to have.
@@ -126,6 +134,7 @@ impl Shards {
     pub fn followed(&self) -> (u64, RangeList) {
         let (edition, mut ranges) = self.followed.get();
         ranges.insert(WrittenOff::KEYS, ());
+        ranges.insert(Record::KEYS, ());
         (edition, ranges.ranges().collect())
     }
 
@@ -200,6 +209,14 @@ impl Shards {
         let verdict = gate::judge(&Case::Surplus { holds, withdrawn, evidence: &evidence });
         inquiry.on_verdict(&verdict);
         verdict.permit()
+    }
+
+    /// Drops some ranges, and has those that are assigned copied again.
+    pub fn copy_again(&self, permit: &Permit) {
+        self.drop_ranges(permit);
+        let mut store = self.shared.store.borrow_mut();
+        self.missing.replace(self.assigned().without(store.held().ranges()));
+        store.drain_for(&self.missing.borrow());
     }
 
     fn drop_ranges(&self, permit: &Permit) {

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::future::poll_immediate;
 use ledgerline_client::Database;
+use ledgerline_protocol::ingest::Record;
 use ledgerline_protocol::messages::log::{ChunkedCommit, Entry};
 use ledgerline_protocol::shard_map::WrittenOff;
 use ledgerline_protocol::{
@@ -20,6 +21,7 @@ use super::applier::Applier;
 use super::assignment::Shards;
 use super::gate;
 use super::reads::Reads;
+use super::receipts;
 use super::shared::{Ending, Shared};
 use crate::cursor::{self, Assembler, Cursor, Hedges, LEAP_MIN, NoEntry, Reader, is_other_batch};
 use crate::history;
@@ -325,6 +327,17 @@ impl<'s> Follower<'s> {
                     applier.apply_all(&entries[applied..index]).await;
                     applied = index;
                     self.spare_rows(&write_off).await;
+                }
+                for record in Record::all_in(&entry.mutations, entry.batch_id.version) {
+                    applier.apply_all(&entries[applied..index]).await;
+                    applied = index;
+                    Box::pin(receipts::check(
+                        self.shared,
+                        self.shards,
+                        &record,
+                        entry.batch_id.version,
+                    ))
+                    .await;
                 }
                 if let Some(commit_chunks) = assembler.on_entry(entry, &cursor, self).await? {
                     applier.apply_all(&entries[applied..index]).await;

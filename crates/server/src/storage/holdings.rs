@@ -2,10 +2,10 @@
 
 use std::rc::Rc;
 
-use ledgerline_protocol::KeyRange;
 use ledgerline_protocol::messages::storage::{
     HoldingsReport, InventoryReport, StoreHoldings, StoreState,
 };
+use ledgerline_protocol::{KeyRange, Version};
 
 use super::quarantine;
 use super::range_map::{RangeMap, RangeSet};
@@ -47,9 +47,12 @@ impl Storage {
             rest.without(old.persister.safely_held().held.ranges())
         };
         let lacking_in_quarantine = self.quarantine.servers().iter().fold(lacking.clone(), without);
+        // Until it has passed the last record of an ingestion, a destination may yet find that it lacks rows.
+        let applied =
+            self.server().map_or(Version(0), |it| it.shared.store.borrow().applied().version);
         InventoryReport {
             node: self.host.info.id,
-            stamp: assignment.map(|assignment| assignment.stamp),
+            stamp: assignment.map(|it| if applied < it.last_ingestion { 0 } else { it.stamp }),
             durable: self.quarantine.hold_back(durable.position),
             lacking: list(&lacking),
             lacking_in_quarantine: list(&lacking_in_quarantine),
@@ -65,7 +68,7 @@ fn served(server: &Server, within: &KeyRange) -> Option<StoreHoldings> {
     let mut held = store.held().around(within);
     let ranges = list(&held);
     held.retain(|snapshot| snapshot != Store::SEALED);
-    let served = held.without(store.unwritten_copies().map(|(range, _)| range));
+    let served = held.without(store.unwritten_arrivals());
     let sound = if served.is_empty() || shared.may_be_of_dropped_history() {
         RangeSet::default()
     } else {

@@ -21,6 +21,7 @@ mod gate;
 mod header;
 mod holdings;
 mod hot_prefixes;
+mod ingest;
 mod key;
 mod look_ahead;
 mod lookup;
@@ -30,6 +31,7 @@ mod persist;
 mod quarantine;
 mod range_map;
 mod reads;
+mod receipts;
 mod server;
 mod set_aside;
 mod shared;
@@ -50,6 +52,7 @@ use std::time::Duration;
 
 use ledgerline_client::{Database, Options};
 use ledgerline_engine::{Custody, Direction, Engine, EngineError, Limit, Place};
+use ledgerline_protocol::ingest::Ingest;
 use ledgerline_protocol::messages::Request;
 use ledgerline_protocol::messages::storage::{
     Digest, DiscardSetAside, Fetch, Get, Holdings, Measure, ReadError, ReadSetAside, Scan, Watch,
@@ -235,6 +238,11 @@ impl Storage {
             Fetch::TAG => {
                 if let Some((fetch, responder)) = incoming.call() {
                     self.on_fetch(fetch, responder);
+                }
+            }
+            Ingest::TAG => {
+                if let (Some((request, responder)), Ok(server)) = (incoming.call(), self.server()) {
+                    server.on_ingest(request, responder);
                 }
             }
             Holdings::TAG => {

@@ -1,6 +1,6 @@
 //! Handing segments to the engine, and riding out a disk that is full or failing.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::mem::take;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -52,6 +52,8 @@ pub struct Persister {
     shared: Rc<Shared>,
     /// What would survive a power cut.
     durable: RefCell<Manifest>,
+    /// Whether the last write that succeeded was made durable, and with it all before.
+    is_synced: Cell<bool>,
     disk_error: RefCell<Option<EngineError>>,
     meter: RefCell<DrainMeter>,
     /// What [`look_ahead`] has found, for the write that is stuck.
@@ -60,8 +62,8 @@ pub struct Persister {
 
 impl Persister {
     pub fn new(shared: Rc<Shared>, durable: Manifest) -> Self {
-        let (disk_error, meter, emptied) = Default::default();
-        Self { shared, durable: RefCell::new(durable), disk_error, meter, emptied }
+        let (is_synced, disk_error, meter, emptied) = Default::default();
+        Self { shared, durable: RefCell::new(durable), is_synced, disk_error, meter, emptied }
     }
 
     /// See [`DrainMeter::backlog`].
@@ -72,6 +74,10 @@ impl Persister {
 
     pub fn durable(&self) -> Manifest {
         self.durable.borrow().clone()
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.is_synced.get()
     }
 
     pub fn durable_position(&self) -> BatchId {
@@ -88,7 +94,7 @@ impl Persister {
     pub fn safely_held(&self) -> Manifest {
         let (mut durable, store) = (self.durable.borrow().clone(), self.shared.store.borrow());
         let dropped = durable.held.without(store.held().ranges());
-        let unwritten = store.unwritten_copies().map(|(range, _)| range);
+        let unwritten = store.unwritten_arrivals();
         dropped.ranges().chain(unwritten).for_each(|range| durable.held.remove(range));
         self.shared.doubtful_ranges().iter().for_each(|(range, _)| durable.held.remove(range));
         durable
@@ -216,6 +222,7 @@ impl Persister {
             on_disk = Some(metadata);
             self.disk_error.take();
             self.emptied.take();
+            self.is_synced.set(must_sync);
             if must_sync {
                 assert!(
                     written.position >= self.durable_position(),

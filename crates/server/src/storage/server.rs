@@ -14,14 +14,17 @@
 use std::rc::Rc;
 
 use ledgerline_client::Database;
+use ledgerline_protocol::ingest::Ingest;
 use ledgerline_protocol::messages::storage::{Measure, Measurement};
 use ledgerline_protocol::status::StorageReport;
 use ledgerline_protocol::{BatchId, KeyRange};
+use ledgerline_rpc::Responder;
 use ledgerline_runtime::{Signal, Tasks};
 
 use super::assignment::{Assignment, Shards};
 use super::copy::Copier;
 use super::follow::Follower;
+use super::ingest::Ingester;
 use super::measure::measure;
 use super::persist::Persister;
 use super::reads::Reads;
@@ -40,6 +43,7 @@ pub struct Server {
     pub reads: Rc<Reads>,
     pub shards: Rc<Shards>,
     pub persister: Rc<Persister>,
+    ingester: Ingester,
     tasks: Tasks,
 }
 
@@ -59,6 +63,7 @@ impl Server {
             reads: Rc::new(Reads::new(shared.clone(), tasks.clone())),
             shards: Rc::new(Shards::new(shared.clone())),
             persister: Rc::new(Persister::new(shared.clone(), manifest)),
+            ingester: Ingester::default(),
             shared,
             tasks,
         })
@@ -105,6 +110,13 @@ impl Server {
     fn spawn(self: &Rc<Self>, job: impl AsyncFnOnce(&Self) -> Ending + 'static) {
         let server = self.clone();
         self.tasks.spawn(async move { server.shared.end(job(&server).await) });
+    }
+
+    pub fn on_ingest(self: &Rc<Self>, request: Ingest, responder: Responder<Ingest>) {
+        let this = self.clone();
+        self.tasks.spawn(async move {
+            responder.send(&this.ingester.ingest(&this.shared, &this.persister, request).await)
+        });
     }
 
     pub fn measure(&self, request: &Measure) -> Vec<Measurement> {

@@ -51,6 +51,8 @@ pub enum Case<'a> {
     BadValue { key: &'a [u8], fails_checksum: bool, is_read_elsewhere: bool },
     /// A range to be started empty. An operator has `given_up` these keys, and named this node their owner.
     WriteOff { range: &'a KeyRange, given_up: &'a RangeSet },
+    /// Ranges that a restore has filled without this store. A committed record says that their owners have all the rows.
+    MissedIngestion { ranges: &'a RangeSet },
     /// An operator's order to discard a store, and the names of those that are set aside.
     Order { name: &'a str, set_aside: &'a [String] },
 }
@@ -114,7 +116,9 @@ pub fn judge(case: &Case) -> Verdict {
     let allow = |scope, grounds: &str| {
         match &scope {
             // Every move ends here.
-            Scope::Ranges(_) if matches!(case, Case::Surplus { .. }) => {
+            Scope::Ranges(_)
+                if matches!(case, Case::Surplus { .. } | Case::MissedIngestion { .. }) =>
+            {
                 tracing::debug!(?scope, "storage may erase rows, since {grounds}");
             }
             _ => tracing::info!(?scope, "storage may erase rows, since {grounds}"),
@@ -183,6 +187,9 @@ pub fn judge(case: &Case) -> Verdict {
             Some(()) => allow(just(range), "an operator has written them off"),
             None => Verdict::Keep(range.clone()),
         },
+        Case::MissedIngestion { ranges } => {
+            allow(Scope::Ranges(ranges.clone()), "a restore has replaced them")
+        }
         Case::Order { name, set_aside } if set_aside.iter().any(|it| it == name) => {
             allow(Scope::SetAside(name.into()), "an operator has discarded them")
         }

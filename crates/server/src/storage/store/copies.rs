@@ -44,7 +44,7 @@ impl Store {
     pub fn begin_copy(&mut self, range: &KeyRange) {
         assert!(!self.is_mid_entry(), "a copy would miss part of an entry");
         assert!(self.held.overlapping(&range.begin, &range.end).is_empty(), "copying a held range");
-        self.transfers.push(Transfer::new(range, self.applied.version));
+        self.transfers.push(Transfer::new(range, self.applied.version.max(self.last_record)));
     }
 
     /// Gives up the copies that began with a range for which `should_cancel` holds.
@@ -86,7 +86,7 @@ impl Store {
         }
         self.window.forget_gaps();
         self.held.insert(range.clone(), version);
-        let source = Source::Copy { is_awaited, range, version };
+        let source = Source::Copy { is_awaited, range, version, was_held: false };
         let place = if was_dropped { 0 } else { self.unwritten.len() };
         self.unwritten.insert(place, Unwritten { segment: Arc::new(segment), source });
         true

@@ -15,6 +15,7 @@ mod deferred;
 mod drops;
 pub mod early_clears;
 mod heavy;
+mod ingests;
 mod merged;
 #[cfg(test)]
 mod tests;
@@ -60,7 +61,8 @@ pub enum Source {
         deferred: Arc<DeferredKeys>,
     },
     /// A chunk copied from another server. A move may be waiting for it to be durable.
-    Copy { range: KeyRange, version: Version, is_awaited: bool },
+    /// One whose range `was_held` has been [ingested](ingests).
+    Copy { range: KeyRange, version: Version, is_awaited: bool, was_held: bool },
 }
 
 pub struct Store {
@@ -89,6 +91,8 @@ pub struct Store {
     /// The engine is being given one of them.
     is_writing: bool,
     transfers: Vec<Transfer>,
+    /// The version of the last record of an ingestion, which may be the next to be applied.
+    last_record: Version,
 }
 
 struct Partial {
@@ -157,6 +161,7 @@ impl Store {
             unwritten: VecDeque::new(),
             is_writing: false,
             transfers: Vec::new(),
+            last_record: Version(0),
         }
     }
 

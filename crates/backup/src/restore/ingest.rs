@@ -1,0 +1,123 @@
+//! A worker's side of [ingestion](ledgerline_protocol::ingest), which spares the logs a restore's range files.
+//!
+//! Only a restore of all keys ingests. It has no application to give way to, and none to disturb when
+//! servers write their windows early.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use ledgerline_client::{Database, Scan, Transaction, admin::shard_at};
+use ledgerline_protocol::{
+    Key, KeyRange, Mutations, MutationsBuilder, codec,
+    holds::HOLDS,
+    ingest::{Ingest, Record},
+    limits::COPIES,
+    messages::changes::Committed,
+};
+use ledgerline_rpc::Rpc;
+
+use super::{
+    plan::{Base, Goal},
+    state::{FOLLOWED, INGESTING, key},
+};
+use crate::{Result, job::as_system};
+
+/// A chunk is this many times as large as a transaction, which is about a range file.
+const CHUNK_FACTOR: usize = 25;
+/// A row counts as at least this large, since a server takes in a chunk without a pause.
+const ROW_BYTES_MIN: usize = 256;
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The rows of a range file, in chunks that each have all the rows of a key range.
+pub fn chunks(base: &Base, blocks: &[Committed], goal: &Goal) -> Vec<(KeyRange, Mutations)> {
+    let (mut chunks, mut rest) = (Vec::new(), base.range.clone());
+    let (mut next, mut bytes) = (MutationsBuilder::default(), 0);
+    let rows = blocks.iter().flat_map(|block| block.mutations.iter());
+    for row in rows.filter(|row| base.range.contains(row.key)) {
+        if bytes >= CHUNK_FACTOR * goal.sizes.transaction_bytes {
+            let begin = std::mem::replace(&mut rest.begin, Key::copy_from_slice(row.key));
+            chunks.push((
+                KeyRange::new(begin, rest.begin.clone()),
+                std::mem::take(&mut next).finish(),
+            ));
+            bytes = 0;
+        }
+        bytes += row.packed_bytes().max(ROW_BYTES_MIN);
+        next.push(row);
+    }
+    chunks.extend((!next.is_empty()).then(|| (rest, next.finish())));
+    chunks
+}
+
+/// Whether a backup or a change feed would miss rows that do not go through the logs.
+pub async fn is_followed(tx: &Transaction, id: u64) -> Result<bool> {
+    let (holds, feed) = futures::try_join!(
+        tx.snapshot().get_range(Scan::from(&HOLDS).limit(1)),
+        tx.get(key(FOLLOWED, &[id]))
+    )?;
+    if holds.rows.is_empty() {
+        tx.add_read_conflict_range(HOLDS.begin, HOLDS.end);
+    }
+    Ok(!holds.rows.is_empty() || feed.is_some())
+}
+
+/// Has the restore with this `id` write through the logs from now on, for a feed that has no hold.
+pub async fn note_follower(database: &Database, id: u64) -> Result<()> {
+    let note = async |tx: Transaction| {
+        tx.set(key(FOLLOWED, &[id]), []);
+        Ok(())
+    };
+    as_system(database).try_run(note).await
+}
+
+/// Notes that replicas may differ in `range`, until the part's stage is complete.
+pub fn announce(tx: &Transaction, id: u64, index: u64, range: &KeyRange) {
+    tx.set(
+        key(INGESTING, &[id, index, codec::checksum(&range.begin)]),
+        codec::encode(&(&range.begin, &range.end)),
+    );
+}
+
+/// Makes the replicas of a restore's keys agree, before it is given up.
+pub async fn clear_announced(tx: &Transaction, id: u64) -> Result<()> {
+    for (_, value) in tx.get_range(KeyRange::prefix(&key(INGESTING, &[id]))).await?.rows {
+        if let Ok((begin, end)) = codec::decode::<(Key, Key)>(&value) {
+            tx.clear_range(begin, end);
+        }
+    }
+    Ok(())
+}
+
+/// Gives the owners of the first shard of `range` their `rows`, and writes the record. Returns where
+/// that shard's part ends, or `None` if an owner has not taken them.
+pub async fn first_shard(
+    tx: &Transaction,
+    rpc: &Rpc,
+    range: &KeyRange,
+    rows: &Mutations,
+) -> Result<Option<Key>> {
+    let shard = shard_at(tx, &range.begin).await;
+    let shard = match shard {
+        Ok(shard) if shard.owners.len() >= COPIES => shard,
+        // A new cluster may have no map yet.
+        Ok(_) | Err(ledgerline_client::Error::CorruptShardMap) => return Ok(None),
+        Err(error) => return Err(error.into()),
+    };
+    let Some(range) = shard.range.intersection(range) else { return Ok(None) };
+    let rows = match rows.iter().all(|row| range.contains(row.key)) {
+        true => rows.clone(),
+        false => rows.iter().filter(|row| range.contains(row.key)).collect(),
+    };
+    let (runtime, read_version) = (rpc.runtime(), tx.read_version().await?);
+    let record = Record { read_version, nonce: runtime.random(), range };
+    let answers = join_all(shard.owners.iter().map(async |owner| {
+        let request = Ingest { node: owner.node, record: record.clone(), rows: rows.clone() };
+        let answer = runtime.timeout(ANSWER_TIMEOUT, rpc.call(&owner.address, &request)).await;
+        matches!(answer, Ok(Ok(Ok(()))))
+    }));
+    Ok(answers.await.into_iter().all(|has_rows| has_rows).then(|| {
+        tx.without_write_conflicts()
+            .set_versionstamped_value(Record::KEYS.begin, record.unstamped_value());
+        record.range.end
+    }))
+}
