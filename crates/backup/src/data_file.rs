@@ -81,7 +81,7 @@ fn decompress(mut packed: &[u8]) -> Option<Bytes> {
 }
 
 /// `None` if the file is not of this format.
-pub(crate) fn decode(file: &Bytes) -> Option<Vec<Committed>> {
+pub fn decode(file: &Bytes) -> Option<Vec<Committed>> {
     let mut rest = match file.strip_prefix(COMPRESSED_HEADER) {
         Some(packed) => decompress(packed)?,
         None => file.slice_ref(file.strip_prefix(HEADER)?),

@@ -28,6 +28,7 @@ mod repair;
 mod rig;
 mod rolling;
 mod sampler;
+mod sink;
 mod starvation;
 mod testbed;
 
@@ -88,6 +89,8 @@ enum Scenario {
     Neighbours(Scale),
     /// Many nodes (try --nodes 1000) and 2,000 clients: forming, idling, working and recovering [16 nodes]
     Crowd(Scale),
+    /// An S3 server that checks a backup's files and discards them. It starts no cluster
+    Sink(sink::Arguments),
     /// One process of the crowd
     #[command(hide = true)]
     Visit { cluster_file: PathBuf },
@@ -187,6 +190,7 @@ async fn run(scenario: Scenario) -> Result<()> {
         }
         Neighbours(it) => overload::neighbours(it.nodes(5), it.bytes(325), it.cases.filter()).await,
         Crowd(it) => crowd::run(it.nodes(16), it.bytes(100), it.rate()).await,
+        Sink(arguments) => sink::run(arguments).await,
         Visit { cluster_file } => crowd::visit(&cluster_file).await,
         Client => clients::serve().await,
     }
