@@ -222,6 +222,8 @@ impl BackupDrill {
         snapshots
             .check(version, &KeyRange::USER, &restored)
             .map_err(|why| format!("restore: {why}"))?;
+        let replicas = audit::check_replicas(&cluster, database, &restored);
+        story.within(TIME_LIMIT, "compare restored replicas", replicas).await??;
         let (present, newest) = (database.run(|tx| tx.read_version()).await, catalog.newest());
         if present.map_err(|error| error.to_string())? <= newest.map_err(failed)? {
             return Err("restore: versions are no higher than the backup's".into());

@@ -1,6 +1,6 @@
 //! A backup that runs through all the faults, and is restored over the cluster once the audit is done.
 
-use std::thread::sleep;
+use std::thread::{JoinHandle, sleep};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -96,6 +96,21 @@ fn await_present(rig: &mut Rig) -> Result<Vec<Window>> {
     Ok(Vec::new())
 }
 
+/// Once the `restore` writes, freezes a machine until its part has gone to another, so that both work on it.
+fn freeze_a_writer<T>(rig: &mut Rig, dead: &[usize], restore: &JoinHandle<T>) -> Result<()> {
+    let is_writing = |status: String| status.contains("\"writing\"");
+    while !restore.is_finished() {
+        if rig.cluster.command(&["restore", "status", "--json"]).is_ok_and(is_writing) {
+            let others = Vec::from_iter(rig.all().into_iter().filter(|it| !dead.contains(it)));
+            let frozen = [*others.choose(&mut rig.rng).expect("only one is dead")];
+            rig.freeze(&frozen)?;
+            sleep(OUTAGE);
+            return rig.revive(&frozen);
+        }
+    }
+    Ok(())
+}
+
 /// A machine dies in the middle of it. It stays dead to the end, unless commits need it.
 fn restore_version(rig: &mut Rig, version: Version) -> Result<()> {
     rig.await_whole()?;
@@ -109,6 +124,9 @@ fn restore_version(rig: &mut Rig, version: Version) -> Result<()> {
     if rig.cluster.machines.len() <= 3 {
         sleep(OUTAGE);
         rig.revive(&victims)?;
+    }
+    if rig.rng.random_ratio(1, 3) {
+        freeze_a_writer(rig, &victims, &restore)?;
     }
     let mut result = restore.join().expect("it only waits for a process");
     rig.revive(&victims)?;
