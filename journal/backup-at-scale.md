@@ -1,7 +1,7 @@
 # Backups and restores that grow with the cluster
 
 **As it stands:** one leader keeps the manifest, and gives stateless tasks to any nodes: parts of the log by key range, pieces of a snapshot, and parts of a restore.
-A restore's state is in system keys, and its keys are locked through the cluster state. It still writes through the logs.
+A restore's state is in system keys, and its keys are locked through the cluster state. One of all keys [goes past the logs](ingestion.md), which outdates the figures below.
 
 ## The problem
 
@@ -40,7 +40,7 @@ Rows of range files need no count of transactions, since setting them twice does
 The recovery is what makes it exact: no commit that was checked before the lock can land after it, and no storage server can serve a later version without knowing of it.
 A lifted lock stays for a minute, to refuse the versions at which the keys were half written. With the lock, the audit of a resumed restore, its external sort and the command's lease went: about 600 lines.
 
-**Storage does not fill itself from the files.** That would save four of a restore's seven writes of each byte. It was not built.
+**Storage does not fill itself from the files.** That would save four of a restore's seven writes of each byte. It was [built later](ingestion.md).
 
 ## Measured
 

@@ -35,6 +35,9 @@ pub struct Bucket {
     written_at: Signal<Option<BTreeMap<String, Duration>>>,
     /// How many more reads of range files and log files it answers, if that is limited.
     file_reads_left: Signal<Option<usize>>,
+    /// How often it has been mounted anew, and how often when this clone was opened.
+    mounts: Signal<u64>,
+    opened_mount: Option<u64>,
 }
 
 impl Bucket {
@@ -46,6 +49,8 @@ impl Bucket {
             trouble: Signal::default(),
             written_at: Signal::default(),
             file_reads_left: Signal::default(),
+            mounts: Signal::default(),
+            opened_mount: None,
         }
     }
 
@@ -59,6 +64,12 @@ impl Bucket {
     #[cfg(test)]
     pub fn set_strict(&self, is_strict: bool) {
         self.written_at.set(is_strict.then(BTreeMap::new));
+    }
+
+    /// As with a shared folder, whoever has opened it must do so again.
+    #[cfg(test)]
+    pub fn mount_anew(&self) {
+        self.mounts.update(|mounts| *mounts += 1);
     }
 
     pub fn set_trouble(&self, trouble: Option<BucketTrouble>) {
@@ -80,6 +91,7 @@ impl Bucket {
             latency().await;
             this.trouble.wait_until(|trouble| *trouble != Some(BucketTrouble::Hanging)).await;
             match this.trouble.get() {
+                _ if this.opened_mount.is_some_and(|it| it != this.mounts.get()) => {}
                 Some(BucketTrouble::Refusing) => {}
                 Some(BucketTrouble::Flaky) if this.rng.chance(0.2) => {
                     drop(reply);
@@ -99,7 +111,8 @@ impl Bucket {
 
 impl ObjectStores for Bucket {
     fn open(&self, _url: &str) -> BoxFuture<'static, io::Result<Arc<dyn ObjectStore>>> {
-        std::future::ready(Ok(Arc::new(self.clone()) as Arc<dyn ObjectStore>)).boxed()
+        let opened = Self { opened_mount: Some(self.mounts.get()), ..self.clone() };
+        std::future::ready(Ok(Arc::new(opened) as Arc<dyn ObjectStore>)).boxed()
     }
 
     fn read_key(&self, path: &str) -> BoxFuture<'static, io::Result<Bytes>> {

@@ -14,9 +14,10 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use ledgerline_client::{Database, Transaction};
+use ledgerline_protocol::locks::RESTORE_KEYS;
 use ledgerline_protocol::messages::storage::{Chunk, Fetch, ReadError, Rows};
 use ledgerline_protocol::shard_map::{self, Replica, Shard, WrittenOff};
-use ledgerline_protocol::{Address, KEYSPACE_END, Key, KeyRange, SYSTEM_BEGIN};
+use ledgerline_protocol::{Address, KEYSPACE_END, Key, KeyRange, SYSTEM_BEGIN, key_after};
 use ledgerline_rpc::{Rpc, RpcError};
 use ledgerline_runtime::{Signal, probe};
 
@@ -324,6 +325,8 @@ impl Copier {
 
 /// With each clear goes a record, so that a node that has some of the rows after all keeps them.
 fn clear_written_off(tx: &Transaction, permit: &Permit) {
+    // This lets the commit past the lock of a restore, which then fails for the record.
+    tx.add_read_conflict_range(RESTORE_KEYS.begin, key_after(&RESTORE_KEYS.begin));
     for KeyRange { begin, end } in permit.ranges().ranges() {
         tx.set_versionstamped_key(WrittenOff::unstamped_key(begin), end);
         tx.clear_range(begin, end);

@@ -40,7 +40,7 @@ async fn holds_row(database: &Database, node: &Node) -> bool {
     matches!(database.rpc().call(&node.address, &get).await, Ok(Err(ReadError::Behind(_))))
 }
 
-async fn lose(cluster: &Rc<Cluster>, story: &Story, owners: &[Rc<Machine>]) {
+pub(super) async fn lose(cluster: &Rc<Cluster>, story: &Story, owners: &[Rc<Machine>]) {
     let database = &story.operator.database;
     // While the first logs are there, a founder rebuilds its store from them.
     assert!(story.operator.configure(Configure::Proxies(Some(2))).await);
