@@ -67,6 +67,10 @@ impl Ingester {
             let segment = {
                 let store = &mut *shared.store.borrow_mut();
                 match store.check_range(&record.range, record.read_version) {
+                    // A range that has been dropped can still be read at the versions before.
+                    _ if store.held().max_over(&record.range).is_none() => {
+                        return Err(ReadError::NotHere);
+                    }
                     Ok(()) if store.drain_to_ingest(&record.range) => {
                         Some(store.ingest(&record, &rows))
                     }
