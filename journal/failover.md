@@ -158,3 +158,18 @@ All 50 cases again, once each, on our own machine, idle, with a real disk and th
 | deafen | 629 | 798 |
 | split | 487 | 808 |
 | sever | 507 | 733 |
+
+## At ee025381, on a busy machine
+
+`failover --rate 22000 --length 2s`, once. Other programs used the machine, and the p99 was 90 ms without faults, so only the gaps can be held against the targets: 50 ms for a kill, and 350 ms otherwise.
+
+| | longest gap, ms | slowest save, ms | p99 back under 180 ms, s |
+|---|---|---|---|
+| kill the front | 47 | 306 | 0 |
+| freeze a log | 41 | 230 | 0 |
+| freeze the controller | 29 | 323 | 0 |
+| freeze the front | 316 | 1,073 | 1.25 |
+| isolate the front | 312 | 2,358 | 2.0 |
+
+Twelve cases at 20,000 a second with `--data 100MB` had gaps of at most 44 and 319 ms. There a few saves took 4 to 5 s, and ended in the case after the front's. Our guess is the line of turns for the hottest folder, which drains slowly. We did not trace it.
+By arithmetic, at 70% load the backlog of a 300 ms pause takes another 700 ms to drain, so a p99 that is back within a second has no margin.

@@ -23,6 +23,9 @@ A burst of a hundred dropped segments counts once at most. That made room to low
 By our arithmetic, the rare late verdict at 2% was a late start. Pings began only once two links had shown a loss, among some 160 counted packets a second. Now a probe that takes three times as long as the last
 casts the same doubt, and probes wait behind the losses of accepted connections too.
 
+On real nodes, at a load of about 70 on 32 cores, `loss` named a log that lost 2% after 2.3 s, and a sequencer that lost 3% after 1.6 s, with one recovery each. Three runs of `short-queues` had no recovery.
+In one of them a large commit was too old until it timed out, as in [largest-commit-has-no-margin](bugs/largest-commit-has-no-margin.md).
+
 **Cost.** Two late probes within a second start a second of up to 800 pings. We have not measured how often that happens near saturation. A loss of 0.5 to 1% now moves roles.
 
 Stalls, slow logs and narrow links were already judged by time, and their rules are unchanged.

@@ -13,3 +13,5 @@ We did not measure how much of the gap is due to each.
 It would take a longer window or fewer hops for each transaction, and we tried neither.
 
 **Test.** `commits_go_on_when_every_node_runs_only_once_in_a_second_or_two`, in `staged/incidents/crowds.rs`, is expected to fail.
+
+**The stated minimum.** [The guide](../../docs/operations.md) asks for a tenth of a core for each node. With that, five real nodes went on committing, with no recovery and a longest gap of 0.61 s (`starved count=5 share=0.1 seconds=20`, one run). We have not tried a hundred on that share.

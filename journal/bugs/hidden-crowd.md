@@ -12,3 +12,5 @@ and elections and recoveries of several seconds each followed one another.
 To try next: fewer roles on the other signs of a crowd too, and none on a coordinator's node.
 
 **Test.** `commits_go_on_when_each_node_has_a_small_share_of_a_core`, in `staged/incidents/crowds.rs`, is expected to fail. It goes on to smaller shares, so that it does not pass by chance.
+
+The guide now states [a minimum](every-node-starved.md), twenty times the share at which this begins.
