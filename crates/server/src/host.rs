@@ -20,9 +20,9 @@ use crate::{
     Histogram, Metrics, Settings,
     crowding::Crowding,
     halt::{Halt, Reason},
-    health::watchdog::Watchdog,
     links::Prober,
     lost::Lost,
+    watchdog_state::WatchdogState,
 };
 
 /// What a node gives to each of its roles.
@@ -57,7 +57,7 @@ pub struct Host {
     pub present_stall: Cell<Duration>,
     /// When the last stall ended that could make a peer seem late.
     pub stalled_until: Cell<Instant>,
-    pub watchdog: Watchdog,
+    pub watchdog: WatchdogState,
     pub crowding: RefCell<Crowding>,
     pub links: RefCell<Links>,
     /// Until then the node reports that its link is narrow.

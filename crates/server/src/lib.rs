@@ -36,6 +36,7 @@ mod sequencer;
 mod settings;
 pub mod storage;
 mod twin_file;
+mod watchdog_state;
 
 pub use controller::pipeline_nodes_wanted;
 pub use cursor::Leaps;

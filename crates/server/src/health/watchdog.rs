@@ -7,12 +7,12 @@
 //! The watchdog cannot tell a loop that waits for a core from one that has hung. So it excuses each stall only
 //! briefly, and all stalls together only for a small share of the time.
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
+use std::{rc::Rc, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use ledgerline_protocol::{Address, View, messages::control::StillAlive};
 use ledgerline_rpc::Rpc;
-use ledgerline_runtime::{Instant, Runtime, Signal, probe};
+use ledgerline_runtime::{Instant, Signal};
 
 use crate::host::Host;
 
@@ -23,34 +23,6 @@ const NOTICES_PER_STALL_MAX: u32 = 3 * NOTICES_PER_TIMEOUT;
 /// Beyond this many failure timeouts, the node is excused for only one part in [`EXCUSED_PART`] of the time.
 const EXCUSED_BURST_TIMEOUTS: u32 = 8;
 const EXCUSED_PART: u32 = 10;
-
-#[derive(Default)]
-pub struct Watchdog {
-    /// When the event loop should next wake. `None` while no commit or recovery waits for this node.
-    due: Signal<Option<Instant>>,
-    /// Until when other nodes' watchdogs have excused them.
-    excused_until: RefCell<BTreeMap<Address, Instant>>,
-}
-
-impl Watchdog {
-    pub fn expect_progress_by(&self, due: Option<Instant>) {
-        if self.due.get() != due {
-            self.due.set(due);
-        }
-    }
-
-    pub fn is_excused(&self, node: &Address, now: Instant) -> bool {
-        self.excused_until.borrow().get(node).is_some_and(|&until| now < until)
-    }
-
-    pub async fn wait_while_excused(&self, runtime: &Runtime, node: &Address) {
-        while self.is_excused(node, runtime.now()) {
-            probe("health: waited for a node whose event loop was busy");
-            let until = self.excused_until.borrow()[node];
-            runtime.sleep(until - runtime.now()).await;
-        }
-    }
-}
 
 pub fn on_still_alive(host: &Host, StillAlive { node }: StillAlive) {
     let (mut excused_until, now) = (host.watchdog.excused_until.borrow_mut(), host.runtime.now());
