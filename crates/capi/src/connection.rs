@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use ledgerline_client::{ClusterFile, Database};
+use ledgerline_client::{ClusterFile, Database, LazySnapshot};
 use ledgerline_protocol::ClusterId;
 use ledgerline_runtime::real;
 
@@ -29,6 +29,8 @@ pub enum Source {
 pub struct Connection {
     /// If the source is bad, it has no address to dial.
     pub client: Database,
+    /// Where every transaction reads.
+    pub snapshot: Option<LazySnapshot>,
     /// As in FoundationDB, a bad source fails each transaction, and not the opening of the database.
     pub usable: Result<()>,
     /// `None` if opened from a connection string.
@@ -51,8 +53,14 @@ impl Connection {
             }
             let nowhere = ClusterFile { id: ClusterId(0), seeds: Vec::new(), requires_tls: false };
             let (client, given) = (Database::connect_with(None, &nowhere), String::new());
-            let unusable =
-                Self { client, usable: Err(code), path: None, opened_with: nowhere, given };
+            let unusable = Self {
+                client,
+                snapshot: None,
+                usable: Err(code),
+                path: None,
+                opened_with: nowhere,
+                given,
+            };
             if code == Code::TLS && known.is_none() { Err(code) } else { Ok(unusable) }
         })
     }
@@ -79,7 +87,8 @@ impl Connection {
         if !given.starts_with("ledgerline:") {
             advise_unless_found(&client, given.clone());
         }
-        Ok(Self { client, usable: Ok(()), path, opened_with: cluster, given })
+        let snapshot = crate::snapshots::named_by_variable(&client);
+        Ok(Self { client, snapshot, usable: Ok(()), path, opened_with: cluster, given })
     }
 
     /// What the client goes by now.

@@ -103,6 +103,7 @@ impl From<ledgerline_client::Error> for Code {
             let advice = "use the cluster file that the nodes were started with, and a certificate of theirs if they have TLS";
             EXPLAINED.call_once(|| eprintln!("libfdb_c: {error}. To connect, {advice}."));
         }
+        crate::snapshots::explain(&error);
         Self(error.code())
     }
 }

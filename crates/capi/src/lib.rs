@@ -24,6 +24,7 @@ mod network;
 mod options;
 mod range;
 mod settings;
+mod snapshots;
 mod special_keys;
 mod status;
 mod tasks;

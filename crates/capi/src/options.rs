@@ -64,6 +64,8 @@ pub enum TransactionOption {
     LockAware,
     ReadLockAware,
     SpecialKeySpaceRelaxed,
+    /// Only [`crate::snapshots`] has a use for any.
+    Tag,
 }
 
 #[derive(Clone, Copy)]
@@ -97,6 +99,8 @@ pub const TRANSACTION: Options<TransactionOption> = Options {
         ("REPORT_CONFLICTING_KEYS", 712, Flag, ReportConflictingKeys),
         ("SPECIAL_KEY_SPACE_RELAXED", 713, Flag, SpecialKeySpaceRelaxed),
         ("SPECIAL_KEY_SPACE_ENABLE_WRITES", 714, Flag, SpecialKeySpaceEnableWrites),
+        ("TAG", 800, Text, Tag),
+        ("AUTO_THROTTLE_TAG", 801, Text, Tag),
         ("BYPASS_UNREADABLE", 1100, Flag, BypassUnreadable),
     ],
     refused: &[
@@ -127,8 +131,6 @@ pub const TRANSACTION: Options<TransactionOption> = Options {
         ("TRANSACTION_LOGGING_MAX_FIELD_LENGTH", 405, Int),
         ("SERVER_REQUEST_TRACING", 406, Flag),
         ("USE_PROVISIONAL_PROXIES", 711, Flag),
-        ("TAG", 800, Text),
-        ("AUTO_THROTTLE_TAG", 801, Text),
         ("SPAN_PARENT", 900, Bytes),
         ("EXPENSIVE_CLEAR_COST_ESTIMATION_ENABLE", 1000, Flag),
         ("USE_GRV_CACHE", 1101, Flag),

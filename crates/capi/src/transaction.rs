@@ -82,6 +82,7 @@ impl Session {
         let (client, settings) = (connection.client.begin(), database.defaults());
         client.configure(|options| *options = settings.client);
         linger::set(connection.client.linger());
+        connection.snapshot.iter().for_each(|snapshot| snapshot.apply_to(&client));
         let began = connection.client.runtime().now();
         let attempt = Attempt::new(deadline(&connection, began, &settings));
         Self {
@@ -158,6 +159,9 @@ impl Session {
                 && session.progress != Progress::Unused
             {
                 return Err(Code::INVALID_CALL);
+            }
+            if option == TransactionOption::Tag {
+                crate::snapshots::apply_tag(&session.connection.client, &session.client, value);
             }
             let mut settings = session.settings;
             settings.apply(option, value)?;

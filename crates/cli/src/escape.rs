@@ -26,12 +26,14 @@ impl Escaped<'_> {
     /// The escaped bytes without quotes, for where something else marks the ends, such as in JSON.
     /// [`unescaped`] reads it back.
     pub fn unquoted(&self) -> String {
+        // An export escapes gigabytes, for which `write!` is several times too slow.
+        let digit = |nibble: u8| char::from(b"0123456789abcdef"[usize::from(nibble)]);
         let mut text = String::with_capacity(self.0.len());
         for &byte in self.0 {
             match byte {
                 b'\\' => text.push_str(r"\\"),
                 b' '..=b'~' => text.push(byte as char),
-                _ => _ = write!(text, "\\x{byte:02x}"),
+                _ => text.extend(['\\', 'x', digit(byte >> 4), digit(byte & 15)]),
             }
         }
         text

@@ -75,6 +75,9 @@ pub enum Error {
     WatchesDisabled,
     #[error("the cluster rejected the transaction: {0}")]
     Rejected(String),
+    /// Why a snapshot cannot be made, found or read.
+    #[error("{0}")]
+    Snapshot(String),
     /// The cluster file names another cluster, a certificate or protocol version is wrong, or the
     /// cluster has been founded again since this client connected.
     #[error("the cluster refuses this client: {0}")]
@@ -128,6 +131,7 @@ impl Error {
             Self::SystemKey => 2004,
             Self::ReversedRange => 2005,
             Self::ReadVersionAlreadySet => 2010,
+            Self::Snapshot(_) => 2011,
             Self::UsedAfterCommit => 2017,
             Self::NoVersionstamp => 2021,
             Self::ReadOnly => 2023,

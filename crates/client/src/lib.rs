@@ -44,6 +44,8 @@ mod position;
 mod restore_history;
 mod restores;
 mod scan;
+mod snapshot;
+mod snapshots;
 mod transaction;
 
 pub use change_feed::{ChangeFeed, ChangeFeedError};
@@ -57,6 +59,7 @@ pub use ledgerline_protocol::{
         changes::{Changes, Committed, HoldError},
         proxy::Priority,
     },
+    snapshots::ListedSnapshot,
 };
 #[cfg(feature = "real")]
 pub use open::OpenError;
@@ -64,6 +67,7 @@ pub use options::{Options, SystemKeys};
 pub use position::{BadPosition, Position};
 pub use restore_history::{Continuity, RestoreNotice, Restores};
 pub use scan::{KeySelector, Page, Scan};
+pub use snapshots::{LazySnapshot, Snapshot};
 pub use transaction::{Claims, Epoch, Transaction};
 
 /// An operation's result to come. It borrows nothing, so any number can be in flight.

@@ -19,6 +19,7 @@ mod pool;
 #[cfg(feature = "rocksdb")]
 mod rocks;
 mod rows;
+mod snapshots;
 pub mod values;
 #[cfg(feature = "rocksdb")]
 mod volume;
@@ -35,6 +36,7 @@ pub use model::{Fault, Immediate, ModelDisk, Operation, Timing};
 #[cfg(feature = "rocksdb")]
 pub use native::NativeEngine;
 pub use rows::{Rows, SimpleBatch};
+pub use snapshots::Snapshots;
 
 /// All keys given to an engine are below this one, and all ranges end at or before it.
 pub const KEY_END: &[u8] = b"\xff\xff\xff";
@@ -181,6 +183,9 @@ pub trait Engine {
 
     /// Makes all completed writes survive a power cut.
     fn make_durable(&self) -> Pending<()>;
+
+    /// The snapshots of this store, which must be the live one. To be called once, before the store is written.
+    fn snapshots(&self) -> std::rc::Rc<dyn Snapshots>;
 
     /// Lets the engine cache rows in so much memory, beyond what it was made with. The amount may change at
     /// any time, and holds from the next `open` or `write` at the latest.

@@ -23,6 +23,7 @@ mod range_list;
 pub mod release;
 pub mod shard_map;
 pub mod share;
+pub mod snapshots;
 pub mod status;
 pub mod stored;
 

@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Address, BatchId, BatchNumber, Configuration, GenerationId, Key, KeyRange, Machine, NodeId,
-    Process, ProtocolVersion, Release, Version, Zone, shard_map::Replica,
+    Process, ProtocolVersion, Release, Version, Zone,
+    shard_map::Replica,
+    snapshots::{ListedSnapshot, SnapshotId},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -254,6 +256,8 @@ pub struct StorageReport {
     pub set_aside: Vec<String>,
     /// The folders in `storage` that are not the node's own stores. Only a person removes them.
     pub unknown_folders: Vec<String>,
+    /// The snapshots that it has saved, each with the disk space that the live store does not share.
+    pub snapshots: Vec<(SnapshotId, u64)>,
     pub bytes: u64,
     /// Whether the server holds far more data than it can cache.
     pub is_beyond_memory: bool,
@@ -321,6 +325,8 @@ pub struct Distribution {
     pub oldest_hold: Option<NamedHold>,
     /// If not, any batch that the logs keep may be under a hold.
     pub are_holds_known: bool,
+    /// Oldest first, with those that have lately ended.
+    pub snapshots: Vec<ListedSnapshot>,
     /// Whether some shard may ever have been written off. Then any old store may have the last of its rows.
     pub may_have_write_offs: bool,
 }
@@ -397,6 +403,23 @@ impl Status {
         up.find_map(|node| node.report.backup.as_ref())
     }
 
+    /// The nodes that last said that they have the snapshot, each with the disk space that it holds there.
+    pub fn keepers_of(&self, id: SnapshotId) -> impl Iterator<Item = (&NodeStatus, u64)> {
+        self.nodes.iter().filter_map(move |node| {
+            let saved = node.report.storage.as_ref()?.snapshots.iter().find(|it| it.0 == id)?;
+            Some((node, saved.1))
+        })
+    }
+
+    /// Whether a running node of `machine` has a copy of a snapshot, which no other node would make up.
+    pub fn has_snapshots_on(&self, machine: &Machine) -> bool {
+        let up = self
+            .nodes
+            .iter()
+            .filter(|it| it.down_for.is_none() && it.info.process.machine == *machine);
+        up.flat_map(|node| &node.report.storage).any(|storage| !storage.snapshots.is_empty())
+    }
+
     /// The status for viewers who may see no keys. Any new field that holds a key must be emptied
     /// here.
     pub fn without_keys(mut self) -> Self {
@@ -410,6 +433,9 @@ impl Status {
             if let Some(trouble) = report.backup.as_mut().and_then(|it| it.trouble.as_mut()) {
                 *trouble = "`ledgerline backup status` says why it is not advancing".into();
             }
+        }
+        for listed in self.distribution.iter_mut().flat_map(|it| &mut it.snapshots) {
+            listed.snapshot.range = KeyRange::ALL;
         }
         if let Some(hold) = self.distribution.as_mut().and_then(|it| it.oldest_hold.as_mut()) {
             hold.name = "hidden".into();

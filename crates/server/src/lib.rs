@@ -34,6 +34,7 @@ mod redundancy;
 pub mod resolver;
 mod sequencer;
 mod settings;
+mod snapshot_records;
 pub mod storage;
 mod twin_file;
 mod watchdog_state;

@@ -29,6 +29,7 @@ pub struct Metrics {
     pub transactions_started: Counter,
     pub transactions_started_batch: Counter,
     pub reads: Counter,
+    pub snapshot_read_bytes: Counter,
     pub recoveries: Counter,
     pub stages: Stages,
 }
@@ -83,6 +84,7 @@ impl Metrics {
             ("transactions_started", &self.transactions_started),
             ("transactions_started_batch", &self.transactions_started_batch),
             ("reads", &self.reads),
+            ("snapshot_read_bytes", &self.snapshot_read_bytes),
             ("recoveries", &self.recoveries),
         ];
         let all = commits.into_iter().chain(others.map(|(name, count)| (name.into(), count)));

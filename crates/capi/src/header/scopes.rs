@@ -126,6 +126,7 @@ fn describe(option: TransactionOption) -> &'static str {
         SpecialKeySpaceRelaxed => {
             "A read across modules of special keys fails with 2108, not 2112."
         }
+        Tag => "ledgerline:long reads a new snapshot, with no time limit. Others have no effect.",
         IncludePortInAddress => "Addresses come with their ports, as always from API version 630.",
     }
 }

@@ -28,6 +28,13 @@ fn python() {
 }
 
 #[test]
+fn an_unchanged_program_reads_snapshots() {
+    let cluster = Cluster::start();
+    run(python_script(&cluster, TESTS, "test_snapshots.py")
+        .arg(library_folder().join("ledgerline")));
+}
+
+#[test]
 fn every_option_of_foundationdb_is_honoured_refused_or_changes_no_result() {
     let cluster = Cluster::start();
     run(&mut python_script(&cluster, TESTS, "test_options.py"));

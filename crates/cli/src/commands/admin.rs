@@ -108,6 +108,11 @@ fn describe_drain(status: &Status, machines: &[Machine]) -> String {
     if status.distribution.as_ref().is_some_and(|map| map.copies_min == 0) {
         return "Some shards have no copy, so no machine is safe to remove: see `ledgerline status`".into();
     }
+    if let Some(machine) = machines.iter().find(|it| status.has_snapshots_on(it)) {
+        return format!(
+            "{machine} has a part of a snapshot. Wait until that expires, or see `ledgerline snapshot delete`"
+        );
+    }
     // Do not print the reason: it may advise `declare-lost`, which must not be taken for a step of
     // an exclusion.
     if status.waiting_for.is_some() {

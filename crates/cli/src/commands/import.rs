@@ -1,9 +1,14 @@
-//! `ledgerline import`: copies a FoundationDB cluster, through that cluster's own client library.
+//! `ledgerline import`: loads an export, or copies a FoundationDB cluster through that cluster's own client library.
 //!
-//! No transaction lasts long enough to read it all, so nobody may write to it meanwhile. The copy is
+//! No transaction lasts long enough to read all of a cluster, so nobody may write to it meanwhile. The copy is
 //! then compared with the source row by row, which also notices most writers that did not stop.
 
-use std::{cell::RefCell, path::PathBuf, time::Instant};
+use std::{
+    cell::RefCell,
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Instant,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
@@ -15,7 +20,11 @@ use ledgerline_layers::{Row, Scan, Store, Transaction};
 use ledgerline_loadgen::{ForeignStore, ForeignTransaction, Library};
 use ledgerline_protocol::{ClusterFile, KeyRange, Version, key_after};
 
-use super::{ClusterArgs, range::RangeArgs};
+use super::{
+    ClusterArgs,
+    export::{contents::Contents, parallel},
+    range::RangeArgs,
+};
 use crate::{
     escape::Escaped,
     terminal::{Progress, say},
@@ -34,12 +43,12 @@ const PAGE_ROWS_MAX: usize = 4096;
 pub struct Import {
     #[command(flatten)]
     cluster: ClusterArgs,
-    /// The source's cluster file. Stop its writers first, and if you can, lock it
-    #[arg(long, value_name = "FILE")]
+    /// An export, or the source's cluster file. Stop a source's writers first, and if you can, lock it
+    #[arg(long, value_name = "PATH")]
     from: PathBuf,
     /// The source's libfdb_c.so: FoundationDB's, of release 7.3 or later, or an old Ledgerline's
     #[arg(long, value_name = "FILE")]
-    client_lib: PathBuf,
+    client_lib: Option<PathBuf>,
     #[command(flatten)]
     range: RangeArgs,
     /// Delete whatever this cluster has in those keys now
@@ -49,6 +58,51 @@ pub struct Import {
 
 impl Import {
     pub async fn run(self) -> Result<()> {
+        match &self.client_lib {
+            Some(client_lib) => self.copy_cluster(client_lib).await,
+            None => self.load_export().await,
+        }
+    }
+
+    /// Reads all of the export before it changes anything.
+    async fn load_export(&self) -> Result<()> {
+        let (from, began) = (self.from.display(), Instant::now());
+        let contents = Contents::read(&self.from)?.with_context(|| {
+            format!("{from} is not a whole export. To copy a cluster, name its library with --client-lib")
+        })?;
+        let totals =
+            contents.totals.with_context(|| format!("the export to {from} has not finished"))?;
+        let (exported, parts) = (contents.range()?, contents.parts(&self.from)?);
+        let range = exported.intersection(&self.range.range()?);
+        let range = range.with_context(|| format!("the export has only the keys {exported}"))?;
+        let target = self.cluster.connect_as_operator().await?;
+        super::restore::check_untouched(&target, &range).await?;
+        let damaged = "the export is damaged, and nothing was written";
+        let found = parallel::for_each(&parts, "Checked", |job, part| job.read(part, |_| Ok(())));
+        ensure!(found.context(damaged)? == totals, "{damaged}: its rows fail their checksum");
+
+        let version = contents.snapshot.version;
+        self.make_room(&target, &range, version).await?;
+        let loaded = AtomicUsize::new(0);
+        parallel::for_each(&parts, "Loaded", |job, part| {
+            job.read(part, |rows| {
+                let [first, end] =
+                    [&range.begin, &range.end].map(|it| rows.partition_point(|row| row.0 < it));
+                loaded.fetch_add(end - first, Relaxed);
+                job.tokio.block_on(write(&target, &rows[first..end]))
+            })
+        })?;
+        announce(
+            &target,
+            &RestoreNotice { range, version, is_finished: true, is_foreign: true },
+            false,
+        )
+        .await?;
+        let (rows, seconds) = (loaded.into_inner(), began.elapsed().as_secs_f64());
+        Ok(say!("Imported {rows} rows as of version {version}, in {seconds:.1} s.")?)
+    }
+
+    async fn copy_cluster(&self, client_lib: &Path) -> Result<()> {
         let (range, began) = (self.range.range()?, Instant::now());
         // Our own library would open the target as the source too, and --overwrite would clear it.
         // So read the file as that library does.
@@ -61,7 +115,7 @@ impl Import {
         );
         let target = self.cluster.connect_available().await?;
         super::restore::check_untouched(&target, &range).await?;
-        let library = Library::load_copies(&self.client_lib, 1)?.remove(0);
+        let library = Library::load_copies(client_lib, 1)?.remove(0);
         let source = library.open(&self.from)?;
         let parts = parts(&source, &range).await.context("cannot read the source")?;
         let source_version = async || read(&source, async |tx| tx.read_version().await).await;

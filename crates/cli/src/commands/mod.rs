@@ -12,6 +12,7 @@ mod declare_lost;
 mod dev;
 mod drill;
 mod expire;
+mod export;
 mod history;
 mod import;
 mod machines;
@@ -22,6 +23,7 @@ mod refound;
 mod restore;
 mod salvage;
 mod shell;
+mod snapshot;
 mod status;
 mod upgrade;
 
@@ -60,12 +62,17 @@ pub enum Command {
     Bench(bench::Bench),
     /// Print what is committed to a key range, as JSON lines
     Changes(changes::FollowChanges),
+    /// Keep the data of one moment readable for hours
+    #[command(subcommand)]
+    Snapshot(snapshot::Snapshot),
     /// Keep a continuous backup in a folder or in S3
     #[command(subcommand)]
     Backup(backup::Backup),
     /// Load a backup, or some keys of it, as of any moment
     Restore(restore::Restore),
-    /// Copy a FoundationDB cluster into this one
+    /// Write the keys of one moment to files, as JSON lines or Parquet
+    Export(export::Export),
+    /// Load an export, or copy a FoundationDB cluster into this one
     Import(import::Import),
     /// Write the file by which nodes and clients will find a new cluster
     ClusterFile(prepare::NewClusterFile),
@@ -118,8 +125,10 @@ impl Command {
             Self::Shell(command) => block_on(command.run()),
             Self::Bench(command) => block_on(command.run()),
             Self::Changes(command) => block_on(command.run()),
+            Self::Snapshot(command) => block_on(command.run()),
             Self::Backup(command) => block_on_threads(command.run()),
             Self::Restore(command) => block_on_threads(command.run()),
+            Self::Export(command) => block_on_threads(command.run()),
             Self::Import(command) => block_on_threads(command.run()),
             Self::ClusterFile(command) => command.run(),
             Self::Certificates(command) => command.run(),

@@ -36,6 +36,11 @@ impl RangeArgs {
         Ok(range)
     }
 
+    /// Likewise, but all keys include the system's, since layers read the metadata version.
+    pub fn for_snapshot(&self) -> Result<KeyRange> {
+        self.range().map(|range| if range == KeyRange::USER { KeyRange::ALL } else { range })
+    }
+
     fn unchecked(&self) -> KeyRange {
         let after_prefix = self.prefix.as_ref().and_then(|prefix| {
             let last = prefix.iter().rposition(|byte| *byte != 0xff)?;

@@ -65,6 +65,11 @@ pub(crate) enum ReadVersion {
 }
 
 impl ReadVersion {
+    /// A version that comes from elsewhere, once it is awaited.
+    pub fn later(version: impl Future<Output = Result<Version>> + Send + 'static) -> Self {
+        Self::InTurn(async { (version.await.map_err(Into::into), None) }.boxed().shared())
+    }
+
     pub async fn get(self) -> Result<Version> {
         self.outcome().await.map_err(|rejection| rejection.error)
     }

@@ -1,5 +1,7 @@
 //! The state of one attempt at a transaction. A retry starts with a new one.
 
+use std::sync::Arc;
+
 use futures::channel::oneshot;
 use ledgerline_protocol::{
     ConflictRange, ConflictRanges, ConflictRangesBuilder,
@@ -19,6 +21,7 @@ use crate::{
     Error, ErrorKind, Key, KeyRange, Options, Result, Value, Version, Versionstamp,
     cluster::{Cluster, ReadVersion, TurnWait},
     error::Rejection,
+    snapshot::Source,
 };
 
 const READ_BYTES_FIRST: usize = 256;
@@ -27,6 +30,8 @@ const READ_BYTES_FIRST: usize = 256;
 pub(super) struct Attempt {
     pub phase: Phase,
     pub read_version: Option<ReadVersion>,
+    /// Set if reads may go to a snapshot.
+    pub source: Option<Arc<Source>>,
     pub is_retry: bool,
     /// The turn for which the read version must wait.
     pub turn_wait: Option<TurnWait>,
@@ -107,7 +112,10 @@ impl Attempt {
     }
 
     pub fn note_read(&mut self, range: ConflictRange<'_>) {
-        if self.reads.is_empty() {
+        if self.is_at_snapshot() {
+            // It cannot commit, and may read for hours.
+            return;
+        } else if self.reads.is_empty() {
             self.reads = ConflictRangesBuilder::with_capacity(READ_BYTES_FIRST);
         }
         self.reads.push(range);

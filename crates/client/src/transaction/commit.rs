@@ -124,7 +124,7 @@ fn seal(context: CallContext, attempt: &mut Attempt, options: &Options) -> Resul
     let is_read_only = attempt.writes.bytes() == 0;
     attempt.note_unfinished_reads();
     if !is_read_only {
-        if options.read_only {
+        if options.read_only || attempt.is_at_snapshot() {
             return Err(Error::ReadOnly);
         }
         attempt.fit_within(options.size_limit.min(TRANSACTION_BYTES_MAX))?;

@@ -4,6 +4,7 @@
 //! future for the rest. So the order of calls alone decides what a read sees, however the futures
 //! are polled, and no future that is dropped or neglected can hold up another.
 
+mod at_snapshot;
 mod attempt;
 mod claims;
 mod commit;
@@ -246,7 +247,16 @@ impl Transaction {
         let (attempt_number, caches_reads) = (state.attempt_number, state.options.read_your_writes);
         let (shared, bulk_scans) = (self.shared.clone(), state.options.bulk_scans);
         let has_writes = state.attempt.writes.bytes() > 0;
-        Ok(CallContext { shared, attempt_number, deadline, caches_reads, bulk_scans, has_writes })
+        let source = state.attempt.source.clone();
+        Ok(CallContext {
+            shared,
+            source,
+            attempt_number,
+            deadline,
+            caches_reads,
+            bulk_scans,
+            has_writes,
+        })
     }
 
     /// This client's one value of type `T`, in which a layer keeps what it knows of this cluster.

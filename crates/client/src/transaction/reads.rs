@@ -7,7 +7,7 @@ use std::pin::pin;
 
 use futures::{
     StreamExt, TryStreamExt,
-    future::ready,
+    future::{Either, ready},
     stream::{self, BoxStream},
 };
 use ledgerline_protocol::{ConflictRange, METADATA_VERSION_KEY, messages::storage::Cut};
@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     Error, Key, KeyRange, KeySelector, Location, Options, Page, Pending, Result, Scan, Value,
-    Version, cluster::ReadVersion,
+    Version, cluster::ReadVersion, snapshot::Source,
 };
 
 /// A stream's pages grow from the first size to the last, so that a caller who stops early has
@@ -132,12 +132,20 @@ impl Transaction {
         })
     }
 
-    /// Reads at `version`, which must be from the last five seconds, instead of at the newest.
+    /// Reads at `version`, which must be from the last five seconds or a snapshot's, instead of at the newest.
     pub fn set_read_version(&self, version: Version) {
+        let source = Source::at_version(version, self.layer_cache());
         self.change(|attempt, _| {
-            if attempt.read_version.is_some() {
-                return Err(Error::ReadVersionAlreadySet);
+            if let Some(set) = &attempt.read_version {
+                let is_same = matches!(set.peek(), Some(Ok(it)) if it == version);
+                let is_implied = matches!(attempt.source.as_deref(), Some(Source::Snapshot(_)));
+                return if is_same && is_implied {
+                    Ok(())
+                } else {
+                    Err(Error::ReadVersionAlreadySet)
+                };
             }
+            attempt.source = Some(source.into());
             attempt.read_version = Some(ReadVersion::Given(version));
             Ok(())
         });
@@ -243,9 +251,15 @@ pub(super) fn value_of(
     if let Some(stored) = if is_settled { Some(None) } else { attempt.cache.get(key) } {
         return Box::pin(async move { context.with_attempt(|_| apply(stored)) });
     }
-    let fetch = context.cluster().storage.get(version, Key::copy_from_slice(key));
+    let key = Key::copy_from_slice(key);
+    let fetch = match context.source.clone() {
+        Some(source) => Either::Left(source.get(context.shared.connection.cluster.clone(), key)),
+        None => Either::Right(context.cluster().storage.get(version, key)),
+    };
     Box::pin(async move {
-        fetch.leave_receipt();
+        if let Either::Right(reply) = &fetch {
+            reply.leave_receipt();
+        }
         let fetched = context.in_time(fetch).await;
         let (_, stored) = context.end_read(fetched, |attempt, (key, stored)| {
             if context.caches_reads {

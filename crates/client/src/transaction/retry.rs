@@ -50,6 +50,7 @@ impl Transaction {
         let delay_max = state.options.retry_delay_max.unwrap_or(Duration::MAX);
         let (failed, delay) = (std::mem::take(&mut state.attempt), delay.min(delay_max));
         state.attempt.is_retry = true;
+        state.attempt.stay_at(failed.source.clone());
         state.attempt_number += 1;
         let Some((ranges, version)) = failed.contested() else {
             state.attempt.turn_wait =
@@ -71,12 +72,15 @@ impl Transaction {
         Ok(if has_moved_on { delay } else { Duration::ZERO })
     }
 
-    /// Makes this like a transaction that has just begun, with the database's options.
+    /// Makes this like a transaction that has just begun, with the database's options. One that reads a
+    /// [`Snapshot`](crate::Snapshot) stays there.
     pub fn reset(&self) {
         let claims = &mut self.shared.claims.lock();
         claims.on_new_attempt();
         let mut state = self.state();
+        let source = state.attempt.source.take();
         *state = State::new(self.shared.runtime(), self.shared.defaults, state.attempt_number + 1);
+        state.attempt.stay_at(source);
     }
 
     /// How many attempts came before this one.

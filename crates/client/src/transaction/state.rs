@@ -16,6 +16,7 @@ use crate::{
     Error, KeyRange, Options, Result,
     cluster::{Cluster, ReadVersion, ScanPart, Wanted},
     connection::Connection,
+    snapshot::Source,
 };
 
 pub(super) struct Shared {
@@ -40,6 +41,7 @@ pub(super) struct State {
 #[derive(Clone)]
 pub(super) struct CallContext {
     pub shared: Arc<Shared>,
+    pub source: Option<Arc<Source>>,
     pub attempt_number: u64,
     pub deadline: Option<Instant>,
     /// As in FoundationDB, turning off read-your-writes turns off the read cache too.
@@ -104,12 +106,16 @@ impl CallContext {
         if let Some(found) = self.with_attempt(|attempt| attempt.cache.scan(range, wanted))? {
             return Ok(found);
         }
-        let reply = self.cluster().storage.scan(version, range.clone(), wanted);
-        // Writes split a range into several fetches, and may hide the rows of this one.
-        if !self.has_writes {
-            reply.leave_receipt();
-        }
-        let found = reply.await?;
+        let found = if let Some(source) = &self.source {
+            Box::pin(source.scan(self.cluster(), range, wanted)).await?
+        } else {
+            let reply = self.cluster().storage.scan(version, range.clone(), wanted);
+            // Writes split a range into several fetches, and may hide the rows of this one.
+            if !self.has_writes {
+                reply.leave_receipt();
+            }
+            reply.await?
+        };
         if self.caches_reads {
             self.with_attempt(|attempt| attempt.cache.insert_scan(range, &found, wanted.reverse))?;
         }

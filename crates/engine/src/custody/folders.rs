@@ -139,7 +139,7 @@ fn is_unbegun(store: &Path) -> io::Result<bool> {
     Ok(names_in(store)?.iter().all(|name| is_no_data(name)))
 }
 
-fn names_in(folder: &Path) -> io::Result<Vec<String>> {
+pub fn names_in(folder: &Path) -> io::Result<Vec<String>> {
     if !folder.try_exists()? {
         return Ok(Vec::new());
     }
@@ -150,6 +150,6 @@ fn sync_folder(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
 }
 
-fn remove_folder(folder: &Path) -> io::Result<()> {
+pub fn remove_folder(folder: &Path) -> io::Result<()> {
     if folder.try_exists()? { fs::remove_dir_all(folder) } else { Ok(()) }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use fastrand::Rng;
 use parking_lot::Mutex;
@@ -25,6 +26,7 @@ struct Synced<T> {
 
 struct MemoryFile {
     bytes: Mutex<Synced<Vec<u8>>>,
+    is_linked: AtomicBool,
     fuse: Arc<Fuse>,
 }
 
@@ -47,6 +49,14 @@ impl MemoryFolder {
         self.fuse.0.lock().get_or_insert((changes, error));
     }
 
+    /// Gives a file of `from` the same name here too.
+    pub fn link(&self, from: &Self, name: &str) -> io::Result<()> {
+        let file = from.names.lock().current.get(name).ok_or(ErrorKind::NotFound)?.clone();
+        file.is_linked.store(true, Relaxed);
+        self.names.lock().current.insert(name.into(), file);
+        self.sync()
+    }
+
     /// Says whether it was failing.
     pub fn heal(&self) -> bool {
         matches!(self.fuse.0.lock().take(), Some((0, _)))
@@ -61,7 +71,8 @@ impl MemoryFolder {
         durable.retain(|name, _| current.contains_key(name) || !is_kept());
         durable.extend(current.clone().into_iter().filter(|_| is_kept()));
         current.clone_from(durable);
-        for file in current.values() {
+        // A file that is linked from another folder is left to that one.
+        for file in current.values().filter(|file| Arc::ptr_eq(&file.fuse, &self.fuse)) {
             let Synced { current, durable } = &mut *file.bytes.lock();
             if is_kept() {
                 durable.resize(current.len(), 0);
@@ -89,7 +100,11 @@ impl Folder for MemoryFolder {
         if names.contains_key(name) {
             return Err(ErrorKind::AlreadyExists.into());
         }
-        let file = Arc::new(MemoryFile { bytes: Mutex::default(), fuse: self.fuse.clone() });
+        let file = Arc::new(MemoryFile {
+            is_linked: false.into(),
+            bytes: Mutex::default(),
+            fuse: self.fuse.clone(),
+        });
         names.insert(name.into(), file.clone());
         Ok(file)
     }
@@ -124,6 +139,10 @@ impl Folder for MemoryFolder {
 }
 
 impl File for MemoryFile {
+    fn links(&self) -> io::Result<u64> {
+        Ok(1 + u64::from(self.is_linked.load(Relaxed)))
+    }
+
     fn len(&self) -> io::Result<u64> {
         Ok(self.bytes.lock().current.len() as u64)
     }

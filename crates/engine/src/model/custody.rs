@@ -88,13 +88,13 @@ fn no_store() -> EngineError {
     EngineError::Io("there is no such store".into())
 }
 
-struct ModelCustody {
-    disk: ModelDisk,
-    timing: Rc<dyn Timing>,
+pub(super) struct ModelCustody {
+    pub disk: ModelDisk,
+    pub timing: Rc<dyn Timing>,
 }
 
 impl ModelCustody {
-    fn run<T: 'static>(
+    pub fn run<T: 'static>(
         &self,
         operation: Operation,
         effect: impl FnOnce(&mut Disk) -> Result<T> + 'static,
@@ -141,6 +141,7 @@ impl Custody for ModelCustody {
         self.run(Operation::Open, move |disk| {
             assert!(!disk.others.contains_key(&to), "{to} is taken");
             let store = disk.take_store_at(from)?.ok_or_else(no_store)?;
+            disk.has_been_harmed = true;
             disk.put_store(to, store);
             Ok(())
         })

@@ -1,6 +1,7 @@
 //! An in-memory engine for the simulator: deterministic, and as unhelpful as the contract allows.
 
 mod custody;
+mod snapshots;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -105,6 +106,10 @@ struct Disk {
     owner_files: Vec<String>,
     twin_seed: Option<u64>,
     twin: TwinSlot,
+    snapshots: BTreeMap<String, ModelDisk>,
+    has_been_harmed: bool,
+    /// In a snapshot, what the twin has saved at the same moment.
+    twin_files: Option<Arc<crate::files::MemoryFolder>>,
 }
 
 /// A store that has been copied or moved gets a new twin at its next write.
@@ -145,30 +150,38 @@ impl ModelDisk {
         let mut disk = self.0.borrow_mut();
         let survivors = random % (disk.unsynced.len() as u64 + 1);
         disk.close(survivors as usize);
-        disk.others.values().for_each(|other| other.crash(random));
+        disk.neighbours().for_each(|other| other.crash(random));
     }
 
     /// An independent disk that holds what is durable on this one now.
     pub fn snapshot(&self) -> Self {
         let mut copy = self.0.borrow().clone();
         copy.close(0);
-        copy.others.values_mut().for_each(|other| *other = other.snapshot());
+        copy.has_been_harmed = true;
+        let others = copy.others.values_mut().chain(copy.snapshots.values_mut());
+        others.for_each(|other| *other = other.snapshot());
         Self(Rc::new(RefCell::new(copy)))
     }
 
     pub fn inject(&self, fault: Fault) {
         let mut disk = self.0.borrow_mut();
-        for other in disk.others.values().filter(|_| !fault.is_damage()) {
+        for other in disk.neighbours().filter(|_| !fault.is_damage()) {
             other.inject(fault.clone());
         }
         disk.faults.push(fault);
+        disk.has_been_harmed = true;
     }
 
     /// Ends the faults that leave no damage behind.
     pub fn heal(&self) {
         let mut disk = self.0.borrow_mut();
         disk.faults.retain(Fault::is_lasting);
-        disk.others.values().for_each(Self::heal);
+        disk.neighbours().for_each(Self::heal);
+    }
+
+    /// Whether this disk is a copy, has ever had a fault, or has had a store moved.
+    pub fn has_been_harmed(&self) -> bool {
+        self.0.borrow().has_been_harmed
     }
 
     /// Whether injected corruption is still on the disk.
@@ -179,6 +192,11 @@ impl ModelDisk {
 }
 
 impl Disk {
+    /// All else that is on the live store's device.
+    fn neighbours(&self) -> impl Iterator<Item = &ModelDisk> {
+        self.others.values().chain(self.snapshots.values())
+    }
+
     fn roll_back(&mut self, survivors: usize) {
         for undo in std::mem::take(&mut self.unsynced).into_iter().skip(survivors).rev() {
             for (key, value) in undo.rows.into_iter().rev() {
@@ -478,6 +496,10 @@ impl Engine for ModelEngine {
 
     fn write(&self, batch: Arc<dyn Batch>, metadata: Vec<u8>) -> Pending<()> {
         self.run(Operation::Write, move |disk| disk.write(&*batch, metadata))
+    }
+
+    fn snapshots(&self) -> Rc<dyn crate::Snapshots> {
+        Rc::new(Self { disk: self.disk.clone(), timing: self.timing.clone() })
     }
 
     fn make_durable(&self) -> Pending<()> {

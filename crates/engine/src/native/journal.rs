@@ -196,6 +196,11 @@ impl Journal {
         Ok(())
     }
 
+    /// Has the next record begin a new segment. The last one must have been synced.
+    pub fn close_segment(&mut self) {
+        self.open = None;
+    }
+
     pub fn make_durable(&mut self) -> io::Result<()> {
         self.sync()?;
         if self.marked == self.extent.last {

@@ -41,6 +41,9 @@ mod partition;
 mod records;
 mod recovery;
 mod run;
+mod snapshot;
+#[cfg(feature = "rocksdb")]
+mod snapshot_folders;
 mod store;
 mod streams;
 #[cfg(feature = "rocksdb")]

@@ -60,7 +60,7 @@ pub struct Store {
     pub condition: Condition,
     pub free: Free,
     debt_bytes: AtomicU64,
-    collector: Mutex<Collector>,
+    pub collector: Mutex<Collector>,
     /// Its holder alone changes the list of partitions, and their runs.
     pub upkeep: Mutex<Progress>,
     /// Its holder alone changes rows.

@@ -18,6 +18,7 @@ use super::budget::Budget;
 use super::conversion;
 use super::index::{Get, Query, Scan};
 use super::records::{Diagnose, Reach, retry};
+use super::snapshot_folders::SnapshotFolders;
 use super::store::{Condition, Meanwhile, Setting, Store};
 use crate::custody::folders::{create_store, path_of};
 use crate::files::RealFolder;
@@ -68,8 +69,25 @@ impl NativeEngine {
     pub fn new(folder: impl Into<PathBuf>, memory_bytes: usize, disk_reserve_bytes: u64) -> Self {
         let (path, budget) =
             (path_of(&folder.into(), Place::Live), Budget { memory_bytes, disk_reserve_bytes });
+        Self::over(path, Condition::Sound, budget)
+    }
+
+    /// It has threads of its own, so that no live read waits behind a snapshot's.
+    pub(super) fn for_snapshot(&self, path: PathBuf) -> Self {
+        let live = self.slot.own_budget;
+        Self::over(path, Condition::Damaged, Budget { memory_bytes: live.memory_bytes / 8, ..live })
+    }
+
+    pub(super) fn between_writes(
+        &self,
+        job: impl FnOnce(&Store) -> Result<()> + Send + 'static,
+    ) -> Pending<()> {
+        self.change(|slot| slot.blocking(|running| job(&running.store)))
+    }
+
+    fn over(path: PathBuf, condition: Condition, budget: Budget) -> Self {
         Self {
-            slot: Slot::new(path, Condition::Sound, budget),
+            slot: Slot::new(path, condition, budget),
             values: Reader::default(),
             answer_room: Semaphore::new(budget.answer_bytes()).into(),
             readers: Pool::new("engine-read", READER_THREADS_MAX).into(),
@@ -205,6 +223,10 @@ impl Engine for NativeEngine {
 
     fn make_durable(&self) -> Pending<()> {
         self.change(|slot| slot.blocking(|running| running.store.make_durable()))
+    }
+
+    fn snapshots(&self) -> Rc<dyn crate::Snapshots> {
+        Rc::new(SnapshotFolders::new(self.clone(), self.slot.path.clone()))
     }
 
     fn set_cache_bytes(&self, bytes: usize) {

@@ -74,6 +74,33 @@ impl Twin {
         self.store.index.scan_cached(range, direction, visit)
     }
 
+    /// `None` if the disk has failed meanwhile.
+    pub fn save_snapshot(&mut self) -> Option<Arc<MemoryFolder>> {
+        let saved = Arc::<MemoryFolder>::default();
+        self.store.link_files(&|name| saved.link(&self.folder, name)).ok().map(|()| saved)
+    }
+
+    /// Opens a snapshot, once with a failure and a power cut, and checks its rows each time.
+    pub fn check_snapshot(
+        folder: &Arc<MemoryFolder>,
+        rows: &BTreeMap<Vec<u8>, Vec<u8>>,
+        seed: u64,
+    ) {
+        let mut random = Rng::with_seed(seed ^ rows.len() as u64);
+        folder.fail_after(random.u32(..20), ErrorKind::StorageFull);
+        for may_fail in [true, false] {
+            match open_as(Condition::Damaged, folder, &mut random) {
+                Ok((store, durable)) => {
+                    let (folder, random) = (folder.clone(), random.fork());
+                    Self { folder, store, random, durable, unsynced: Vec::new() }.check_all(rows);
+                }
+                Err(error) => assert!(may_fail, "a native snapshot does not open: {error}"),
+            }
+            folder.heal();
+            folder.cut_power(&mut random);
+        }
+    }
+
     pub fn check_get(&self, key: &[u8], expected: Option<&Vec<u8>>) {
         let mut value = Vec::new();
         let found = match self.store.index.get_cached(key, &mut value) {
@@ -163,12 +190,20 @@ impl Twin {
 
 /// Returns the number of the last write too.
 fn open(folder: &Arc<MemoryFolder>, random: &mut Rng) -> Result<(Store, usize)> {
+    open_as(Condition::Sound, folder, random)
+}
+
+fn open_as(
+    condition: Condition,
+    folder: &Arc<MemoryFolder>,
+    random: &mut Rng,
+) -> Result<(Store, usize)> {
     let disk_reserve_bytes = if random.u8(..4) == 0 { 1 << 40 } else { 0 };
     let store = Store::open(
         Setting {
             folder: folder.clone(),
             budget: Budget { memory_bytes: 8 << random.u8(10..18), disk_reserve_bytes },
-            condition: Condition::Sound,
+            condition,
             diagnose: Arc::new(|read| read()),
             claim: Box::new(|_, _| Ok(true)),
             free: Box::new(drop),

@@ -69,6 +69,10 @@ fn count_of_changes(db: &DB) -> u64 {
 }
 
 impl Engine for OldStore {
+    fn snapshots(&self) -> std::rc::Rc<dyn ledgerline_engine::Snapshots> {
+        unreachable!("no release with this layout had snapshots")
+    }
+
     fn open(&self) -> Pending<Option<Vec<u8>>> {
         let mut options = Options::default();
         options.create_if_missing(true);

@@ -8,6 +8,7 @@ pub mod log;
 pub mod proxy;
 pub mod resolver;
 pub mod sequencer;
+pub mod snapshots;
 pub mod storage;
 
 use serde::{Serialize, de::DeserializeOwned};
@@ -141,4 +142,7 @@ requests! {
     77 Operator Call   storage::ReadSetAside => Result<storage::Salvaged, String>;
     78 Operator Call   storage::DiscardSetAside => Result<(), String>;
     90 Operator Call   crate::ingest::Ingest => Result<(), storage::ReadError>;
+    91 Client   Call   snapshots::ManageSnapshots => Result<Vec<crate::snapshots::ListedSnapshot>, String>;
+    92 Client   Call   snapshots::LocateSnapshot => Vec<crate::KeyRange>;
+    93 Client   Call   snapshots::ReadSnapshot => Result<storage::Rows, storage::ReadError>;
 }

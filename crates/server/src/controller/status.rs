@@ -236,6 +236,7 @@ fn add_margins(status: &mut Status, view: &View, space: Space, unknown: &BTreeSe
     let whole = redundancy.as_ref().filter(|it| it.has_every_shard());
     safe_to_remove.retain(|machine| {
         whole.is_some_and(|it| it.is_unused(machine) && !it.keeps_rows_aside(machine))
+            && !status.has_snapshots_on(machine)
             && view.distributor.iter().all(|distributor| distributor.machine != *machine)
     });
     status.failures_survivable = settled.map_or(0, Redundancy::failures_survivable);

@@ -5,6 +5,8 @@
 //!
 //! Any client can write holds, so how far the logs are trimmed never waits for a commit that such a
 //! write could abort.
+//!
+//! The same review ends the snapshots whose time is up.
 
 use std::{cell::RefCell, time::Duration};
 
@@ -14,12 +16,13 @@ use ledgerline_protocol::{
     Address, BatchNumber, Key, Version,
     holds::{HOLDS, Hold},
     messages::control::Membership,
+    snapshots::ListedSnapshot,
     status::NamedHold,
     stored,
 };
 use ledgerline_runtime::probe;
 
-use crate::{cursor::Leaps, host::Host, settings::HOLD_DISK_RESERVES_MIN};
+use crate::{cursor::Leaps, host::Host, settings::HOLD_DISK_RESERVES_MIN, snapshot_records};
 
 const INTERVAL_MAX: Duration = Duration::from_secs(1);
 /// A hold that is written so often that it cannot be marked as broken in this time is ignored all the
@@ -35,12 +38,17 @@ pub struct Holds {
     shortage: RefCell<Option<String>>,
     /// The oldest hold that counts, if there is one. `None` until the first review.
     oldest: RefCell<Option<Option<NamedHold>>>,
+    snapshots: RefCell<Vec<ListedSnapshot>>,
 }
 
 impl Holds {
     pub fn new(database: &Database) -> Self {
-        let (shortage, oldest) = Default::default();
-        Self { database: database.with_options(Options::system()), shortage, oldest }
+        let (shortage, oldest, snapshots) = Default::default();
+        Self { database: database.with_options(Options::system()), shortage, oldest, snapshots }
+    }
+
+    pub fn snapshots(&self) -> Vec<ListedSnapshot> {
+        self.snapshots.borrow().clone()
     }
 
     /// `None` while the holds are not known.
@@ -89,7 +97,11 @@ impl Holds {
     async fn review(&self, host: &Host) -> Result<Version> {
         let read = async |tx: Transaction| {
             let leaps = Leaps::update(&tx).await?;
-            Ok((tx.read_version().await?, leaps, tx.snapshot().get_range(HOLDS).await?.rows))
+            let tx = tx.snapshot();
+            let (holds, snapshots) =
+                futures::try_join!(tx.get_range(HOLDS), snapshot_records::read(&tx))?;
+            self.snapshots.replace(snapshot_records::with_ages(snapshots, &leaps));
+            Ok((tx.read_version().await?, leaps, holds.rows))
         };
         let (present, leaps, rows) = self.database.run(read).await?;
         let judge = async |(key, value): &(Key, Key)| {
@@ -105,6 +117,12 @@ impl Holds {
         let oldest = holds.min_by_key(|hold| hold.version);
         let floor = oldest.as_ref().map_or(present, |hold| hold.version.min(present));
         self.oldest.replace(Some(oldest));
+        if self.snapshots.borrow().iter().any(|it| it.expires_in.is_zero()) {
+            _ = host
+                .runtime
+                .timeout(BREAK_TIMEOUT, self.database.run(snapshot_records::expire))
+                .await;
+        }
         Ok(floor)
     }
 

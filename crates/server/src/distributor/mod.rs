@@ -105,7 +105,14 @@ async fn report(host: &Host, active: &RefCell<Option<Rc<Distributor>>>) {
         let oldest_hold = distributor.holds.oldest()?;
         distributor.may_have_write_offs.update(|it| it || summary.copies_min == 0);
         let may_have_write_offs = distributor.may_have_write_offs.get();
-        Some(Distribution { oldest_hold, are_holds_known: true, may_have_write_offs, ..summary })
+        let snapshots = distributor.holds.snapshots();
+        Some(Distribution {
+            oldest_hold,
+            snapshots,
+            are_holds_known: true,
+            may_have_write_offs,
+            ..summary
+        })
     };
     loop {
         let controller = host.controller.wait_for(Clone::clone).await;

@@ -396,6 +396,24 @@ fn hold() {
 }
 
 #[test]
+fn snapshot() {
+    use ledgerline_protocol::snapshots::{Snapshot, SnapshotId};
+    let snapshot = Snapshot {
+        id: SnapshotId { version: Version(0), nonce: 1 },
+        name: Some("audit".into()),
+        range: KeyRange::new("a", "b"),
+        keep: std::time::Duration::from_secs(2),
+        renewed: Version(3),
+        ended: Some("why".into()),
+    };
+    let id = SnapshotId { version: Version(4), ..snapshot.id };
+    let row = Snapshot { id, ..snapshot.clone() };
+    let context =
+        [("key", row.key().to_vec()), ("value", row.value()), ("folder", id.to_string().into())];
+    check(&[snapshot], &context);
+}
+
+#[test]
 fn backup_objects() {
     let file = |n| Object {
         name: format!("f{n}"),

@@ -12,6 +12,7 @@ impl Node {
             self.host.info.class != NodeClass::Pipeline
                 || report.holds_shards
                 || report.is_rebuilding
+                || !report.snapshots.is_empty()
         });
         let sequenced = pipeline.sequencer.as_ref().map(|sequencer| sequencer.watermark());
         // Until it has applied something, a store may yet turn out to be of a dropped history.

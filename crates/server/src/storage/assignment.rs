@@ -10,13 +10,15 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use ledgerline_client::{Database, Pending, Transaction};
 use ledgerline_protocol::shard_map::{self, Revision, WrittenOff};
-use ledgerline_protocol::{KeyRange, NodeId, RangeList, Version, ingest::Record};
+use ledgerline_protocol::{
+    KeyRange, NodeId, RangeList, Version, ingest::Record, snapshots::SNAPSHOTS,
+};
 use ledgerline_runtime::{Signal, probe};
 
 use super::gate::{self, Case, Permit, Verdict, inquiry::Inquiry};
 use super::range_map::RangeSet;
 use super::shared::{Ending, Shared};
-use crate::{host::Host, settings::WATCH_POLL};
+use crate::{host::Host, settings::WATCH_POLL, snapshot_records};
 
 const FAILURE_RETRY_AFTER: Duration = Duration::from_secs(2);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -28,6 +30,8 @@ pub struct Assignment {
     pub ranges: Rc<RangeSet>,
     /// The version of the last record of an ingestion, when this stamp was first read.
     pub last_ingestion: Version,
+    /// The newest snapshot that was made before this assignment, and so may need the surplus.
+    snapshot: Option<Version>,
 }
 
 pub fn is_founder(host: &Host) -> bool {
@@ -67,17 +71,23 @@ async fn read(
     known: Option<Assignment>,
 ) -> ledgerline_client::Result<(Assignment, Pending<()>)> {
     let stamp_key = shard_map::stamp_key(node);
-    let (stamp, trim, record) = futures::try_join!(
+    let (stamp, trim, record, snapshots) = futures::try_join!(
         tx.get(&stamp_key),
         tx.get(shard_map::TRIM_KEY),
-        tx.snapshot().get(Record::KEYS.begin)
+        tx.snapshot().get(Record::KEYS.begin),
+        snapshot_records::readable(&tx)
     )?;
     let stamp = stamp.map_or(Ok(0), |stamp| shard_map::decode_number(&stamp));
     let stamp = stamp.map_err(|_| ledgerline_client::Error::CorruptShardMap)?;
+    // Otherwise a steady flow of snapshots would keep the surplus for ever.
+    let is_earlier = |it: &Version| {
+        known.iter().all(|known| known.stamp != stamp || Some(*it) <= known.snapshot)
+    };
+    let snapshot = snapshots.iter().map(|id| id.version).rfind(is_earlier);
     let ranges = match known {
         _ if trim.is_none() => Rc::new(is_founder.then_some(KeyRange::ALL).into_iter().collect()),
         Some(known) if known.stamp == stamp && stamp > 0 => {
-            return Ok((known, tx.watch(&stamp_key)));
+            return Ok((Assignment { snapshot, ..known }, tx.watch(&stamp_key)));
         }
         _ => {
             let rows = tx.scan(shard_map::assignments(node));
@@ -89,7 +99,7 @@ async fn read(
         }
     };
     let last_ingestion = record.and_then(|it| Record::decode(&it)).map_or(Version(0), |it| it.0);
-    Ok((Assignment { stamp, ranges, last_ingestion }, tx.watch(&stamp_key)))
+    Ok((Assignment { stamp, ranges, last_ingestion, snapshot }, tx.watch(&stamp_key)))
 }
 
 /// Which ranges a server is to have.
@@ -135,6 +145,7 @@ impl Shards {
         let (edition, mut ranges) = self.followed.get();
         ranges.insert(WrittenOff::KEYS, ());
         ranges.insert(Record::KEYS, ());
+        ranges.insert(SNAPSHOTS, ());
         (edition, ranges.ranges().collect())
     }
 
@@ -178,7 +189,11 @@ impl Shards {
             let assignment = self.assignment.wait_for(Clone::clone).await;
             let news = self.assignment.wait_until(|it| it.as_ref() != Some(&assignment));
             self.withdrawn.replace(store.borrow().held().without(assignment.ranges.ranges()));
-            if !self.withdrawn.borrow().is_empty() {
+            let has_surplus = !self.withdrawn.borrow().is_empty();
+            if has_surplus && assignment.snapshot.is_some_and(|it| self.shared.owes_snapshot(it)) {
+                probe("storage: kept its surplus for a snapshot");
+                _ = host.runtime.timeout(RETRY_AFTER, news).await;
+            } else if has_surplus {
                 match self.judge_surplus(&mut inquiry).await {
                     Some(permit) => self.drop_ranges(&permit),
                     None => _ = host.runtime.timeout(inquiry.retry_after(), news).await,

@@ -12,8 +12,10 @@ use ledgerline_client::Database;
 use ledgerline_protocol::ingest::Record;
 use ledgerline_protocol::messages::log::{ChunkedCommit, Entry};
 use ledgerline_protocol::shard_map::WrittenOff;
+use ledgerline_protocol::snapshots::{SNAPSHOTS, Snapshot};
 use ledgerline_protocol::{
-    BatchId, BatchNumber, ClusterState, Mutation, MutationKind, Mutations, Relation, Version,
+    BatchId, BatchNumber, ClusterState, Mutation, MutationKind, Mutations, Relation, SYSTEM_BEGIN,
+    Version,
 };
 use ledgerline_runtime::{Instant, Signal, probe, race, yield_now};
 
@@ -323,7 +325,11 @@ impl<'s> Follower<'s> {
             let mut applied = 0;
             for (index, entry) in entries.iter().enumerate() {
                 self.count_traffic(entry);
-                for write_off in write_offs_in(entry) {
+                for Mutation { key, operand, .. } in system_sets_in(entry) {
+                    if let Some(snapshot) = snapshot_created_by(key, operand, entry) {
+                        self.shared.store.borrow_mut().expect_snapshot(&snapshot);
+                    }
+                    let Some(write_off) = WrittenOff::decode(key, operand) else { continue };
                     applier.apply_all(&entries[applied..index]).await;
                     applied = index;
                     self.spare_rows(&write_off).await;
@@ -393,7 +399,14 @@ impl<'s> Follower<'s> {
     }
 }
 
-fn write_offs_in(entry: &Entry) -> impl Iterator<Item = WrittenOff> {
-    let sets = entry.mutations.iter().filter(|mutation| mutation.kind == MutationKind::Set);
-    sets.filter_map(|Mutation { key, operand, .. }| WrittenOff::decode(key, operand))
+fn system_sets_in(entry: &Entry) -> impl Iterator<Item = Mutation<'_>> {
+    entry
+        .mutations
+        .iter()
+        .filter(|it| it.key.starts_with(SYSTEM_BEGIN) && it.kind == MutationKind::Set)
+}
+
+fn snapshot_created_by(key: &[u8], value: &[u8], entry: &Entry) -> Option<Snapshot> {
+    let snapshot = SNAPSHOTS.contains(key).then(|| Snapshot::decode(value))?;
+    snapshot.filter(|it| it.id.version == entry.batch_id.version)
 }

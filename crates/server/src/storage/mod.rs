@@ -32,10 +32,12 @@ mod quarantine;
 mod range_map;
 mod reads;
 mod receipts;
+mod saved_snapshots;
 mod server;
 mod set_aside;
 mod shared;
 mod size_sample;
+mod snapshot_requests;
 mod store;
 mod stores;
 mod survey;
@@ -69,10 +71,12 @@ pub use self::header::{StoreHeader, Stranger};
 use self::persist::DISK_RETRY_AFTER;
 use self::quarantine::Quarantine;
 use self::reads::Read;
+use self::saved_snapshots::SavedSnapshots;
 use self::server::Server;
 use self::set_aside::SetAside;
 use self::shared::Ending;
 use self::size_sample::SizeSample;
+use self::snapshot_requests::SnapshotRequests;
 use self::store::Manifest;
 use self::stores::Stores;
 pub(crate) use self::survey::{Survey, SurveyError};
@@ -92,6 +96,7 @@ pub struct Storage {
     state: RefCell<State>,
     quarantine: Quarantine,
     set_aside: Rc<SetAside>,
+    snapshots: Rc<SnapshotRequests>,
 }
 
 #[derive(Clone)]
@@ -118,6 +123,9 @@ impl Storage {
         let stores = Rc::new(Stores::new(host.clone(), custody, engine.clone(), is_upgrading));
         tasks.spawn(stores.clone().finish_upgrade());
         let set_aside = Rc::new(SetAside::new(stores.clone()));
+        let saved = SavedSnapshots::new(host.clone(), &*engine, disk.clone());
+        let snapshots =
+            SnapshotRequests::start(host.clone(), tasks.clone(), database.clone(), saved);
         let quarantine = Quarantine::new(
             host.clone(),
             database.clone(),
@@ -137,6 +145,7 @@ impl Storage {
             state: RefCell::new(State::Opening(None)),
             quarantine,
             set_aside,
+            snapshots,
         });
         tasks.spawn(storage.clone().run());
         let Self { host, database, assignment, .. } = &*storage;
@@ -171,7 +180,8 @@ impl Storage {
     pub fn report(&self) -> StorageReport {
         let report = self.server().ok().map(|server| server.report());
         let (set_aside, unknown_folders) = (self.set_aside.names(), self.stores.strangers());
-        StorageReport { set_aside, unknown_folders, ..self.quarantine.add_to(report) }
+        let snapshots = self.snapshots.report(self.server().ok().map(|it| it.shared.clone()));
+        StorageReport { set_aside, unknown_folders, snapshots, ..self.quarantine.add_to(report) }
     }
 
     pub fn hot_prefixes(&self) -> Vec<HotPrefix> {
@@ -265,7 +275,7 @@ impl Storage {
                         .spawn(async move { responder.send(&set_aside.discard(&name).await) });
                 }
             }
-            _ => {}
+            _ => self.snapshots.handle(incoming, self.server().ok().map(|it| it.shared.clone())),
         }
     }
 
@@ -398,11 +408,16 @@ impl Storage {
             let error = "a store with deferred keys has been taken out of quarantine";
             return Err(EngineError::Corrupt(error.into()).into());
         }
-        let sizes = self.load_sizes().await?;
+        let last_snapshot = self.engine.get(vec![store::Store::LAST_SNAPSHOT_KEY.into()]);
+        let (sizes, last_snapshot) = futures::try_join!(self.load_sizes(), last_snapshot)?;
         Ok(Tasks::run(&self.host.runtime, async |tasks| {
             let host = self.host.clone();
             let bytes = host.settings.memory(Share::Window);
             let server = Server::new(host, tasks.clone(), own, manifest, sizes, bytes);
+            _ = server.shared.saved_snapshots.set(self.snapshots.saved.clone());
+            for row in last_snapshot.iter().flatten() {
+                server.shared.store.borrow_mut().load_last_snapshot(row);
+            }
             self.state.replace(State::Serving(server.clone()));
             let is_copying_halted = self.quarantine.is_copying_halted.clone();
             server.run(&self.database, metadata, &self.assignment, is_copying_halted).await

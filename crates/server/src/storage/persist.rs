@@ -137,6 +137,7 @@ impl Persister {
     async fn write_segments(&self, mut on_disk: Option<Vec<u8>>) -> Ending {
         let (mut written, runtime) = (self.durable(), &self.shared.host.runtime);
         loop {
+            self.shared.save_snapshot_at(written.position.version).await;
             self.shared.wait_for(|store| store.wants_write().then_some(())).await;
             let unwritten = self.shared.store.borrow_mut().begin_write().expect("it is due");
             if let Source::Stream { .. } = unwritten.source {
@@ -204,6 +205,10 @@ impl Persister {
                     Err(error) => error,
                 };
                 is_full = error == EngineError::DiskFull;
+                if is_full {
+                    // Merging segments across a snapshot may be the only way to get room.
+                    self.shared.store.borrow_mut().unsaved_snapshots.clear();
+                }
                 match self.reopen(error).await {
                     Ok(found) if found == on_disk || found.as_ref() == Some(&metadata) => {
                         on_disk = found;

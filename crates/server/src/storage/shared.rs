@@ -1,7 +1,7 @@
 //! The little that all the jobs of one server share: the store, the engine under it, and whether
 //! that engine can be trusted.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
@@ -12,6 +12,7 @@ use ledgerline_protocol::{ClusterState, KeyRange, Relation, Version, lineage::Br
 use ledgerline_runtime::{Instant, Signal};
 
 use super::gate::Permit;
+use super::saved_snapshots::SavedSnapshots;
 use super::store::Store;
 use super::stores::OwnStore;
 use super::traffic::Traffic;
@@ -54,6 +55,8 @@ pub struct Shared {
     /// reached them. A forced recovery may have kept the position, and dropped those.
     pub unchecked_snapshots: RefCell<BTreeSet<Version>>,
     pub store: RefCell<Store>,
+    /// Only the live store saves snapshots.
+    pub saved_snapshots: OnceCell<Rc<SavedSnapshots>>,
     /// Set when something other than plain progress of the stream happens to the store.
     pub changed: Signal<()>,
     /// Since when a large entry has been arriving, if one is.
@@ -130,6 +133,7 @@ impl Shared {
             ),
             unchecked_snapshots: RefCell::new(ahead),
             store: RefCell::new(store),
+            saved_snapshots: OnceCell::new(),
             changed: Signal::default(),
             large_entry_since: Signal::default(),
             traffic: RefCell::new(Traffic::new(host.runtime.clone())),
@@ -146,6 +150,24 @@ impl Shared {
     /// Waits until `look` finds something in the store.
     pub async fn wait_for<T>(&self, mut look: impl FnMut(&Store) -> Option<T>) -> T {
         self.changed.wait_for(|()| look(&self.store.borrow())).await
+    }
+
+    /// Saves the snapshot at `version`, if there is one. The engine must be at that version, and stay there meanwhile.
+    pub async fn save_snapshot_at(&self, version: Version) {
+        let Some(id) = self.store.borrow().unsaved_snapshots.get(&version).copied() else { return };
+        if let Some(saved) = self.saved_snapshots.get() {
+            saved.save(id).await;
+        }
+        self.store.borrow_mut().unsaved_snapshots.remove(&version);
+        self.changed.set(());
+    }
+
+    /// Whether the store has yet to save the snapshot at `version` or an older one, and has room for that.
+    pub fn owes_snapshot(&self, version: Version) -> bool {
+        let store = self.store.borrow();
+        (store.applied().version < version
+            || store.unsaved_snapshots.range(..=version).next().is_some())
+            && self.saved_snapshots.get().is_some_and(|saved| !saved.is_short_of_disk())
     }
 
     /// A copy must wait for this just before it begins, and before it takes in a chunk.

@@ -32,26 +32,29 @@ pub struct Shell {
 impl Shell {
     pub async fn run(self) -> Result<()> {
         let mut session = Session::new(self.cluster.connect()?, self.timeout);
-        match self.exec {
-            Some(script) => session.run(&script).await?,
-            None if io::stdin().is_terminal() => return converse(session).await,
-            None => {
-                while !session.is_over()
-                    && let Some(line) = read_line().await?
-                {
-                    session.run(&line).await?;
-                }
-            }
-        }
-        session.finish()
+        let outcome = match self.exec {
+            Some(script) => session.run(&script).await,
+            None if io::stdin().is_terminal() => converse(&mut session).await,
+            None => run_lines(&mut session).await,
+        };
+        outcome.and(session.finish().await)
     }
+}
+
+async fn run_lines(session: &mut Session) -> Result<()> {
+    while !session.is_over()
+        && let Some(line) = read_line().await?
+    {
+        session.run(&line).await?;
+    }
+    Ok(())
 }
 
 async fn read_line() -> Result<Option<String>> {
     Ok(tokio::task::spawn_blocking(|| io::stdin().lines().next().transpose()).await??)
 }
 
-async fn converse(mut session: Session) -> Result<()> {
+async fn converse(session: &mut Session) -> Result<()> {
     say!("Type `help` for the statements, Tab to complete one, and Ctrl-D to leave.")?;
     let prompt = Prompt::new()?;
     while !session.is_over()
@@ -65,5 +68,5 @@ async fn converse(mut session: Session) -> Result<()> {
             eprintln!("error: {error:#}");
         }
     }
-    session.finish()
+    Ok(())
 }

@@ -6,8 +6,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
-use ledgerline_client::{Database, Error, Options, Scan, SystemKeys, Transaction};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use ledgerline_client::{
+    Database, Error, KeyRange, Options, Scan, Snapshot, SystemKeys, Transaction,
+};
 
 use super::statement::{FORMS, Operation, Rows, SYNTAX, Statement};
 use crate::{
@@ -21,24 +23,30 @@ pub struct Session {
     options: Options,
     /// The transaction between `begin` and `commit`, and when it began.
     open: Option<(Transaction, Instant)>,
+    snapshot: Option<Snapshot>,
     over: bool,
 }
 
 impl Session {
     pub fn new(cluster: Cluster, timeout: Duration) -> Self {
         let options = Options { timeout: Some(timeout), ..Options::default() };
-        Self { cluster, options, open: None, over: false }
+        Self { cluster, options, open: None, snapshot: None, over: false }
     }
 
     pub fn prompt(&self) -> &'static str {
-        if self.open.is_some() { "ledgerline*> " } else { "ledgerline> " }
+        match (&self.open, &self.snapshot) {
+            (Some(_), _) => "ledgerline*> ",
+            (None, Some(_)) => "ledgerline@> ",
+            (None, None) => "ledgerline> ",
+        }
     }
 
     pub fn is_over(&self) -> bool {
         self.over
     }
 
-    pub fn finish(self) -> Result<()> {
+    pub async fn finish(mut self) -> Result<()> {
+        self.leave_snapshot().await;
         ensure!(self.open.is_none(), "the open transaction was not committed");
         Ok(())
     }
@@ -66,16 +74,49 @@ impl Session {
             Statement::Commit => return self.commit().await,
             Statement::Status => return Ok(Report(&self.cluster.status().await?).to_string()),
             Statement::Help(name) => return help(name.as_deref()),
-            Statement::Begin => {
-                ensure!(self.open.is_none(), "a transaction is open: `commit` or `rollback` it");
-                self.open = Some((self.database().begin(), Instant::now()));
+            Statement::Begin | Statement::Snapshot(_) | Statement::Present
+                if self.open.is_some() =>
+            {
+                bail!("a transaction is open: `commit` or `rollback` it")
             }
+            Statement::Begin => {
+                let at_snapshot = self.snapshot.as_ref().map(Snapshot::begin);
+                self.open =
+                    Some((at_snapshot.unwrap_or_else(|| self.database().begin()), Instant::now()));
+            }
+            Statement::Snapshot(name) => return self.enter_snapshot(name.as_deref()).await,
+            Statement::Present => self.leave_snapshot().await,
             Statement::Rollback => _ = self.open.take().context("no transaction is open")?,
             Statement::SystemKeys(true) => self.options.system_keys = SystemKeys::Read,
             Statement::SystemKeys(false) => self.options.system_keys = SystemKeys::Hidden,
             Statement::Exit => self.over = true,
         }
         Ok(String::new())
+    }
+
+    async fn enter_snapshot(&mut self, name: Option<&[u8]>) -> Result<String> {
+        let database = self.database();
+        let entering = async {
+            match name {
+                Some(name) => database.snapshot(&String::from_utf8_lossy(name)).await,
+                None => database.take_snapshot(KeyRange::ALL).await,
+            }
+        };
+        let snapshot = self.in_time(entering).await?;
+        self.leave_snapshot().await;
+        Ok(format!("reading at version {}\n", self.snapshot.insert(snapshot).version()))
+    }
+
+    /// An unnamed snapshot that is not deleted here lasts for another minute.
+    async fn leave_snapshot(&mut self) {
+        if let Some(own) = self.snapshot.take().filter(|it| it.record().name.is_none()) {
+            _ = self.in_time(own.delete()).await;
+        }
+    }
+
+    async fn in_time<T>(&self, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+        let timeout = self.options.timeout.expect("a session has one");
+        tokio::time::timeout(timeout, work).await.unwrap_or(Err(Error::TimedOut))
     }
 
     fn database(&self) -> Database {
@@ -91,7 +132,13 @@ impl Session {
     }
 
     async fn operate(&self, operation: &Operation) -> Result<String> {
-        Ok(match self.transaction() {
+        let at_snapshot = self.snapshot.as_ref().map(Snapshot::begin);
+        let at_snapshot = at_snapshot.inspect(|it| it.configure(|options| *options = self.options));
+        ensure!(
+            at_snapshot.is_none() || operation.is_read(),
+            "a snapshot is only for reading: `present` leaves it"
+        );
+        Ok(match self.transaction().or(at_snapshot) {
             Some(transaction) => perform(transaction, operation).await?,
             None => self.database().run(|transaction| perform(transaction, operation)).await?,
         })
@@ -109,6 +156,7 @@ impl Session {
 
     async fn watch(&self, key: &[u8]) -> Result<String> {
         ensure!(self.open.is_none(), "a watch cannot wait inside a transaction");
+        ensure!(self.snapshot.is_none(), "a snapshot never changes: `present` leaves it");
         // The timeout ends with the commit, where the watch begins.
         let changed = self.database().run(|transaction| ready(Ok(transaction.watch(key)))).await?;
         changed.await?;

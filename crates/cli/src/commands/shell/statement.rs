@@ -16,6 +16,9 @@ pub enum Statement {
     Begin,
     Commit,
     Rollback,
+    /// With its name, unless a new one is to be taken.
+    Snapshot(Option<Word>),
+    Present,
     SystemKeys(bool),
     Status,
     Help(Option<Word>),
@@ -62,6 +65,8 @@ pub const FORMS: &[Form] = &[
     form("begin", "", "open a transaction; once it has read, it has 5 s"),
     form("commit", "", "commit the open transaction"),
     form("rollback", "", "abandon the open transaction"),
+    form("snapshot", "[NAME]", "read at that snapshot, or a new one, with no limit of 5 s"),
+    form("present", "", "leave the snapshot"),
     form("system", "on|off", r"allow reading the system's keys, from \xff up"),
     form("status", "", "say how the cluster is doing"),
     form("help", "[STATEMENT]", "explain the statements"),
@@ -90,6 +95,8 @@ impl Statement {
             (b"begin", []) => Self::Begin,
             (b"commit", []) => Self::Commit,
             (b"rollback", []) => Self::Rollback,
+            (b"snapshot", [] | [_]) => Self::Snapshot(arguments.first().cloned()),
+            (b"present", []) => Self::Present,
             (b"system", [word]) if word == b"on" || word == b"off" => {
                 Self::SystemKeys(word == b"on")
             }
@@ -102,6 +109,10 @@ impl Statement {
 }
 
 impl Operation {
+    pub fn is_read(&self) -> bool {
+        matches!(self, Self::Get(_) | Self::Range(..) | Self::Prefix(..))
+    }
+
     fn recognize(name: &[u8], tokens: &[Token]) -> Option<Self> {
         Some(match (name, &words(tokens)[..]) {
             (b"get", [key]) => Self::Get(key.clone()),

@@ -6,6 +6,7 @@ use ledgerline_protocol::{
 };
 use serde_json::{Value, json};
 
+use super::snapshots;
 use crate::escape::Escaped;
 
 pub fn status(status: &Status) -> Value {
@@ -41,6 +42,7 @@ pub fn status(status: &Status) -> Value {
             "gaps": backup.gaps,
             "trouble": backup.trouble,
         })),
+        "snapshots": Value::from_iter(snapshots::shown(status).map(|it| snapshots::json(status, it))),
         "configuration": status.configuration,
         "safe_to_remove": status.safe_to_remove,
         "nodes": heard.chain(unheard).collect::<Value>(),

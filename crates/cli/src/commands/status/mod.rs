@@ -3,6 +3,7 @@
 pub mod json;
 pub mod keepers;
 pub mod releases;
+pub mod snapshots;
 mod text;
 mod zones;
 

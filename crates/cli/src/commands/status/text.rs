@@ -16,7 +16,7 @@ use ledgerline_protocol::{
 
 use super::{
     has_bad_disk, has_damaged_log, is_excluded, is_healthy, is_lagging, is_nearly_full,
-    is_rebuilding, is_starved, lag, machines_included, role_names,
+    is_rebuilding, is_starved, lag, machines_included, role_names, snapshots,
 };
 use crate::escape::Escaped;
 
@@ -88,6 +88,9 @@ impl Report<'_> {
             facts.extend([("Data", data), ("Moving", moving)]);
         }
         facts.extend(self.0.backup().map(|backup| ("Backup", describe_backup(backup))));
+        facts.extend(
+            snapshots::shown(self.0).map(|it| ("Snapshot", snapshots::describe(self.0, it))),
+        );
         let began = self.0.recoveries.last().filter(|last| last.generation == self.0.generation);
         let began = began.map_or(String::new(), |last| {
             let took = last.seal + last.copy_tail + last.swap;

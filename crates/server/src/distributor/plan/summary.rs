@@ -80,6 +80,7 @@ impl Planner {
             fallback_servers: fallback_servers.map(|server| server.replica.clone()).collect(),
             irreplaceable: self.irreplaceable().into_iter().collect(),
             oldest_hold: None,
+            snapshots: Vec::new(),
             are_holds_known: false,
             may_have_write_offs: false,
         }

@@ -22,7 +22,7 @@ use ledgerline_rpc::{Rpc, RpcError};
 use ledgerline_runtime::{Signal, probe};
 
 use self::allowance::Allowance;
-pub use self::source::CopyLimiter;
+pub use self::source::{CopyLimiter, IDLE_READS_PER_SECOND};
 use super::assignment::Shards;
 use super::gate::{self, Case, Permit};
 use super::lookup::{Job, look_up};

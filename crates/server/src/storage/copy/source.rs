@@ -12,7 +12,7 @@ use ledgerline_runtime::Instant;
 use crate::storage::shared::Shared;
 
 /// A server with fewer reads than this has nobody to disturb, and copies as fast as it can.
-const IDLE_READS_PER_SECOND: u64 = 100;
+pub const IDLE_READS_PER_SECOND: u64 = 100;
 /// A server may send this multiple of what it is being sent, on top of its own rate: a load must be
 /// spread faster than it arrives.
 const WRITTEN_FACTOR: u64 = 2;

@@ -21,6 +21,7 @@ use std::time::Duration;
 use ledgerline_protocol::limits::COPIES;
 use ledgerline_protocol::messages::storage::{Holding, HoldingsReport};
 use ledgerline_protocol::shard_map::{Replica, Shard, WrittenOff};
+use ledgerline_protocol::snapshots::SnapshotId;
 use ledgerline_protocol::{BatchNumber, KeyRange, NodeId, Version};
 
 use super::manifest::{Manifest, SEALED};
@@ -55,6 +56,9 @@ pub enum Case<'a> {
     MissedIngestion { ranges: &'a RangeSet },
     /// An operator's order to discard a store, and the names of those that are set aside.
     Order { name: &'a str, set_aside: &'a [String] },
+    /// A saved snapshot. The records, if they could be read since it was saved, say that these are `readable`.
+    /// It `is_given_up` if it is the oldest on a disk that is short of room.
+    Snapshot { id: SnapshotId, readable: Option<&'a [SnapshotId]>, is_given_up: bool },
 }
 
 /// What the cluster has said about some ranges, in the order of asking.
@@ -93,6 +97,7 @@ pub enum Scope {
     LiveStore,
     Quarantine,
     SetAside(String),
+    Snapshot(SnapshotId),
 }
 
 impl Permit {
@@ -194,6 +199,13 @@ pub fn judge(case: &Case) -> Verdict {
             allow(Scope::SetAside(name.into()), "an operator has discarded them")
         }
         Case::Order { .. } => Verdict::Keep(KeyRange::ALL),
+        Case::Snapshot { id, is_given_up: true, .. } => {
+            allow(Scope::Snapshot(id), "commits need the room")
+        }
+        Case::Snapshot { id, readable: Some(readable), .. } if !readable.contains(&id) => {
+            allow(Scope::Snapshot(id), "their snapshot has ended")
+        }
+        Case::Snapshot { .. } => Verdict::Keep(KeyRange::ALL),
     }
 }
 

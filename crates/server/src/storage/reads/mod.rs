@@ -23,7 +23,7 @@ use ledgerline_runtime::{ClientId, Instant, Signal, Tasks, probe, yield_now};
 
 use self::cold_queue::ColdQueue;
 use self::request::Raw;
-pub use self::request::Read;
+pub use self::request::{Read, packed};
 use crate::memory::Share;
 use crate::storage::shared::Shared;
 use crate::storage::window::{Progress, Scan};

@@ -140,7 +140,7 @@ impl Serialize for Raw<'_> {
 }
 
 /// Encodes as the rows of a scan's reply do.
-fn packed(rows: &Rows) -> impl Serialize {
+pub fn packed(rows: &Rows) -> impl Serialize {
     (Lengths(rows), Raw(rows.data()))
 }
 

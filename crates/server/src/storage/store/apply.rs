@@ -47,7 +47,7 @@ impl Store {
             }
             self.applied = entry.batch_id;
             // Whoever has waited for the end of an entry goes before the next.
-            if was_mid_entry || work.is_spent() || self.is_full() {
+            if self.freeze_at_snapshot() || was_mid_entry || work.is_spent() || self.is_full() {
                 break;
             }
         }

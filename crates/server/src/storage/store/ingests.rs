@@ -21,11 +21,13 @@ impl Store {
         [RECEIPT_PREFIX, &read_version.0.to_be_bytes(), &nonce.to_be_bytes()].concat()
     }
 
-    /// Whether the window has no write to `range` that would land on ingested rows. If it has, it is
-    /// written out now. Only between entries.
+    /// Whether the window has no write to `range` that would land on ingested rows, and no snapshot that those
+    /// would overtake. If it has, it is written out now. Only between entries.
     pub fn drain_to_ingest(&mut self, range: &KeyRange) -> bool {
         let is_written = |it: &KeyRange| self.window.written_until(&it.begin..&it.end).is_some();
-        let is_drained = !is_written(range) && !is_written(&size_sample::stored_for(range));
+        let is_drained = !is_written(range)
+            && !is_written(&size_sample::stored_for(range))
+            && self.unsaved_snapshots.is_empty();
         let is_due =
             |it: &Unwritten| matches!(it.source, Source::Stream { .. }) && self.is_ripe(it);
         if !is_drained && !self.unwritten.iter().any(is_due) {

@@ -13,10 +13,13 @@ use rustc_hash::FxHashSet;
 use super::{Store, Unwritten};
 
 impl Store {
-    /// The segments that would be due one after another, once those `begun` had been written.
+    /// The segments that would be due one after another, once those `begun` had been written. They end
+    /// at a snapshot.
     pub fn due_after(&self, begun: &[Unwritten]) -> Vec<Unwritten> {
+        let mut is_cut = begun.iter().any(|it| self.ends_at_snapshot(it));
         let begun = FxHashSet::from_iter(begun.iter().map(|it| Arc::as_ptr(&it.segment)));
         let rest = self.unwritten.iter().filter(|it| !begun.contains(&Arc::as_ptr(&it.segment)));
+        let rest = rest.take_while(|it| !std::mem::replace(&mut is_cut, self.ends_at_snapshot(it)));
         rest.take_while(|it| self.is_ripe(it)).cloned().collect()
     }
 }

@@ -17,15 +17,17 @@ pub mod early_clears;
 mod heavy;
 mod ingests;
 mod merged;
+mod snapshots;
 #[cfg(test)]
 mod tests;
 mod transfer;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
 
 use ledgerline_protocol::messages::storage::ReadError;
+use ledgerline_protocol::snapshots::SnapshotId;
 use ledgerline_protocol::{BatchId, KeyRange, Version};
 
 pub use self::bases::Bases;
@@ -70,6 +72,8 @@ pub struct Store {
     pub sizes: SizeSample,
     pub watches: Rc<Watches>,
     pub deferred: Deferred,
+    /// See [`snapshots`].
+    pub unsaved_snapshots: BTreeMap<Version, SnapshotId>,
     window_versions: u64,
     budget_bytes: usize,
     held: RangeMap<Version>,
@@ -154,6 +158,7 @@ impl Store {
             partial: None,
             watches: Rc::default(),
             deferred: Deferred::new(manifest.deferred),
+            unsaved_snapshots: BTreeMap::new(),
             oldest: manifest.position.version,
             top_ends: manifest.position.version.plus(window_versions),
             top_dropped: RangeSet::default(),

@@ -177,6 +177,19 @@ export function backup({ cluster: { available, backup } }) {
   ];
 }
 
+export function snapshots({ cluster }) {
+  if (cluster.shards == null) return note("Not known until the cluster has a distributor.");
+  if (!cluster.snapshots.length) return note("There are none. `ledgerline snapshot create` makes one.");
+  const rows = cluster.snapshots.map((it) => [
+    it.name ?? "(unnamed)",
+    it.ended ?? (it.name ? `expires in ${duration(it.expires_in_seconds)}` : "kept while it is read"),
+    `${it.version}`,
+    duration(it.age_seconds),
+    bytes(it.disk_bytes),
+  ]);
+  return table(["Name", "State", "#Version", "#Age", "#Disk held"], rows);
+}
+
 export function recoveries({ recoveries, time }) {
   if (!recoveries.length) return note("None that the present controller knows of.");
   const rows = recoveries.map((it) => [

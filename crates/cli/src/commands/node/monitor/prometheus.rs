@@ -15,10 +15,12 @@ use prometheus_client::{
 };
 use time::OffsetDateTime;
 
+use crate::commands::status::snapshots;
+
 pub const MEDIA_TYPE: &str = "text/plain; version=0.0.4";
 
 /// The counters, each with its line of help. The names are those in `NodeMetrics::counters`.
-const COUNTERS: [(&str, &str); 8] = [
+const COUNTERS: [(&str, &str); 9] = [
     ("committed_bytes", "Mutations committed, before copies."),
     ("read_versions", "Requests for a read version served."),
     ("early_reads", "Reads that clients sent before they had a read version."),
@@ -26,6 +28,7 @@ const COUNTERS: [(&str, &str); 8] = [
     ("transactions_started", "Transactions that were given a read version."),
     ("transactions_started_batch", "Those of them that had batch priority."),
     ("reads", "Gets and scans that storage received."),
+    ("snapshot_read_bytes", "Keys and values that storage read from saved snapshots."),
     ("recoveries", "Recoveries that this node led."),
 ];
 
@@ -170,12 +173,27 @@ impl Page<'_> {
             let age = backup.lag.map_or(f64::INFINITY, |lag| lag.as_secs() as f64);
             self.gauge("cluster_backup_lag_seconds", help, age)?;
         }
+        self.snapshots(status)?;
         let up = status.nodes.iter().filter(|node| node.down_for.is_none());
         let lags = up.filter_map(|node| {
             Some((node.info.process.address.as_str(), health::lag(status, node)?.as_secs_f64()))
         });
         let help = "How far behind each storage server is.";
         self.gauges("cluster_storage_lag_seconds", help, "node", lags)
+    }
+
+    fn snapshots(&mut self, status: &Status) -> fmt::Result {
+        let (readable, given_up): (Vec<_>, Vec<_>) =
+            snapshots::shown(status).partition(|it| it.snapshot.ended.is_none());
+        let help = "Snapshots that were ended in the last day, for want of disk.";
+        self.gauge("cluster_snapshots_given_up", help, given_up.len() as u64)?;
+        let labels = Vec::from_iter(readable.iter().map(|it| snapshots::label(&it.snapshot)));
+        let each = labels.iter().map(String::as_str).zip(readable);
+        let ages = each.clone().map(|(label, it)| (label, it.age.as_secs()));
+        self.gauges("cluster_snapshot_age_seconds", "The age of each snapshot.", "snapshot", ages)?;
+        let bytes = each.map(|(label, it)| (label, snapshots::disk_bytes(status, &it.snapshot)));
+        let help = "The disk space that each snapshot holds, on all nodes.";
+        self.gauges("cluster_snapshot_disk_bytes", help, "snapshot", bytes)
     }
 
     /// Writes a counter, whose name gains `_total`.

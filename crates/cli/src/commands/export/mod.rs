@@ -1,0 +1,219 @@
+//! `ledgerline export`: the keys of one moment, as files that other tools read.
+//!
+//! The keys are cut into parts, and the [`Contents`] are written before any row. Each part's file gets its name only
+//! once it is whole and durable. So the same command goes on after any interruption, at the same snapshot.
+
+pub mod contents;
+mod formats;
+pub mod parallel;
+
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use clap::Args;
+use ledgerline_client::{Database, Options, Scan, Snapshot};
+use ledgerline_protocol::{KeyRange, Trust, key_after};
+
+use self::{
+    contents::{Contents, LAYOUT, Part},
+    formats::Format,
+    parallel::{Job, PAGE_BYTES},
+};
+use super::{ClusterArgs, range::RangeArgs};
+use crate::{
+    escape::Escaped,
+    terminal::{note, say},
+};
+
+/// The keys are cut into about this many parts, unless those would be very small.
+const PARTS: u64 = 256;
+const PART_BYTES_MIN: u64 = 8 << 20;
+
+#[derive(Args)]
+#[command(after_help = "\
+If an export is interrupted, the same command goes on with it. `ledgerline import --from PATH` loads one.")]
+pub struct Export {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// A new folder, or one file if this ends in .jsonl or .parquet
+    #[arg(long, value_name = "PATH")]
+    to: PathBuf,
+    /// [default: as PATH ends, or else jsonl]
+    #[arg(long)]
+    format: Option<Format>,
+    /// Export this snapshot [default: a new one, which is deleted afterwards]
+    #[arg(long, value_name = "NAME")]
+    snapshot: Option<String>,
+    /// How long the new snapshot is kept if the export does not finish
+    #[arg(long, default_value = "24h", value_name = "TIME", value_parser = crate::units::duration)]
+    #[arg(conflicts_with = "snapshot")]
+    keep: Duration,
+    #[command(flatten)]
+    range: RangeArgs,
+}
+
+impl Export {
+    pub async fn run(self) -> Result<()> {
+        let (began, to, of_file) = (Instant::now(), self.to.display(), Format::of_file(&self.to));
+        let (format, wanted) =
+            (self.format.or(of_file).unwrap_or(Format::Jsonl), self.range.range()?);
+        ensure!(of_file.is_none_or(|it| it == format), "{to} is the name of another format");
+        let folder = &of_file.map_or(self.to.clone(), |_| self.to.with_added_extension("parts"));
+        ensure!(folder.is_dir() || !self.to.exists(), "{to} exists already");
+        // The read cache would only keep rows in memory that are never read again.
+        let options = Options { read_your_writes: false, ..Options::default() };
+        let database = self.cluster.connect_available().await?.with_options(options);
+        fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
+        let lock = File::open(folder)?;
+        lock.try_lock().with_context(|| format!("another export may be writing {to}"))?;
+        let (mut contents, snapshot) = match Contents::read(folder)? {
+            Some(contents) => {
+                self.resume(&database, contents, format, &wanted).await.with_context(|| {
+                    format!(
+                        "cannot go on with the export in {}: remove it to begin anew",
+                        folder.display()
+                    )
+                })?
+            }
+            None => {
+                ensure!(
+                    fs::read_dir(folder)?.next().is_none(),
+                    "{} is not empty",
+                    folder.display()
+                );
+                self.begin(&database, folder, format, &wanted).await?
+            }
+        };
+
+        let parts = contents.parts(folder)?;
+        let totals =
+            parallel::for_each(&parts, "Exported", |job, part| match part.path.exists() {
+                true => job.read(part, |_| Ok(())),
+                false => write_part(job, part, &snapshot),
+            })?;
+        contents.totals = Some(totals);
+        if of_file.is_some() {
+            write_whole(&self.to, |file| {
+                format.join(file, parts.iter().map(|it| File::open(&it.path)))
+            })?;
+            contents.bounds.drain(1..parts.len());
+        }
+        contents.write(&self.to)?;
+        if of_file.is_some() {
+            fs::remove_dir_all(folder)?;
+        }
+        if contents.owns_snapshot {
+            snapshot.delete().await?;
+        }
+        let (rows, bytes, version) =
+            (totals.rows, ByteSize(totals.bytes), contents.snapshot.version);
+        let seconds = began.elapsed().as_secs_f64();
+        Ok(say!(
+            "Exported {rows} rows, {bytes}, as of version {version} to {to}, in {seconds:.1} s."
+        )?)
+    }
+
+    async fn begin(
+        &self,
+        database: &Database,
+        folder: &Path,
+        format: Format,
+        wanted: &KeyRange,
+    ) -> Result<(Contents, Snapshot)> {
+        let is_client = self.cluster.load()?.1.is_some_and(|tls| tls.kind() == Trust::Client);
+        let snapshot = match &self.snapshot {
+            Some(name) => database.snapshot(name).await?,
+            None if is_client => database.take_snapshot(wanted.clone()).await?,
+            None => {
+                let name = format!("export-{:08x}", rand::random::<u32>());
+                let snapshot = database.create_snapshot(&name, wanted.clone(), self.keep).await?;
+                note(format_args!(
+                    "Reading the new snapshot `{name}`, which is kept until the export has finished."
+                ));
+                snapshot
+            }
+        };
+        let range = &range_of(&snapshot, wanted)?;
+        let part_bytes =
+            PART_BYTES_MIN.max(database.run(|tx| tx.estimated_size(range.clone())).await? / PARTS);
+        let mut bounds = database.run(|tx| tx.split_points(range.clone(), part_bytes)).await?;
+        bounds.sort();
+        bounds.dedup();
+        let contents = Contents {
+            layout: LAYOUT,
+            format,
+            snapshot: snapshot.record().id,
+            name: snapshot.record().name.clone(),
+            owns_snapshot: self.snapshot.is_none(),
+            bounds: bounds.iter().map(|key| Escaped(key).unquoted()).collect(),
+            totals: None,
+        };
+        contents.write(folder).map(|()| (contents, snapshot))
+    }
+
+    async fn resume(
+        &self,
+        database: &Database,
+        contents: Contents,
+        format: Format,
+        wanted: &KeyRange,
+    ) -> Result<(Contents, Snapshot)> {
+        ensure!(contents.totals.is_none(), "it has finished");
+        let name = contents
+            .name
+            .as_ref()
+            .context("its snapshot had no name, and ended with its command")?;
+        let is_same = self.snapshot.as_ref().map_or(contents.owns_snapshot, |it| it == name);
+        ensure!(is_same, "it is of the snapshot `{name}`");
+        ensure!(contents.format == format, "its format is {}", contents.format.extension());
+        let (snapshot, range) = (database.snapshot(name).await?, contents.range()?);
+        ensure!(
+            snapshot.record().id == contents.snapshot,
+            "`{name}` is now the name of another snapshot"
+        );
+        ensure!(range_of(&snapshot, wanted)? == range, "it is of the keys {range}");
+        note(format_args!("Going on with the export as of version {}.", snapshot.version()));
+        Ok((contents, snapshot))
+    }
+}
+
+/// Without a prefix or bounds, an export has all that its snapshot has.
+fn range_of(snapshot: &Snapshot, wanted: &KeyRange) -> Result<KeyRange> {
+    let record = snapshot.record();
+    let range =
+        record.range.intersection(wanted).filter(|it| it == wanted || *wanted == KeyRange::USER);
+    range.with_context(|| format!("{record} has only the keys {}", record.range))
+}
+
+fn write_part(job: &Job, part: &Part, snapshot: &Snapshot) -> Result<()> {
+    let (tx, mut rest, mut page) = (snapshot.begin(), part.range.clone(), Vec::new().into_iter());
+    let mut next = || {
+        if page.len() == 0 && !rest.is_empty() {
+            let found =
+                job.tokio.block_on(tx.get_range(Scan::from(&rest).bytes_target(PAGE_BYTES)))?;
+            job.count(&found.rows)?;
+            let last = found.rows.last().filter(|_| found.more);
+            rest.begin = last.map_or(rest.end.clone(), |(key, _)| key_after(key));
+            page = found.rows.into_iter();
+        }
+        anyhow::Ok(page.next())
+    };
+    write_whole(&part.path, |file| {
+        part.format.write(file, std::iter::from_fn(|| next().transpose()))
+    })
+}
+
+/// The file appears whole and durable, or not at all.
+fn write_whole(path: &Path, write: impl FnOnce(&File) -> Result<()>) -> Result<()> {
+    let (path, draft) = (std::path::absolute(path)?, path.with_added_extension("unfinished"));
+    let file = File::create(&draft)?;
+    write(&file).inspect_err(|_| _ = fs::remove_file(&draft))?;
+    file.sync_all()?;
+    fs::rename(draft, &path)?;
+    Ok(File::open(path.parent().expect("a file is in a folder"))?.sync_all()?)
+}

@@ -1,0 +1,83 @@
+//! Snapshots as `status`, `snapshot list`, the metrics and the console show them.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use ledgerline_protocol::{
+    KeyRange,
+    snapshots::{ListedSnapshot, Snapshot},
+    status::Status,
+};
+use serde_json::{Value, json};
+
+use crate::escape::Escaped;
+
+/// Those that can be read, and those that a node has given up in the last day.
+pub fn shown(status: &Status) -> impl Iterator<Item = &ListedSnapshot> + Clone {
+    let all = status.distribution.iter().flat_map(|map| &map.snapshots);
+    all.filter(|it| {
+        it.snapshot.ended.as_ref().is_none_or(|why| why.starts_with(Snapshot::GIVEN_UP))
+    })
+}
+
+/// Its name, or else its version.
+pub fn label(snapshot: &Snapshot) -> String {
+    snapshot.name.clone().unwrap_or_else(|| snapshot.id.version.0.to_string())
+}
+
+/// On all nodes. Space that several snapshots hold counts for each.
+pub fn disk_bytes(status: &Status, snapshot: &Snapshot) -> u64 {
+    status.keepers_of(snapshot.id).map(|(_, bytes)| bytes).sum()
+}
+
+/// How many nodes have a part of it, and how many of those are down.
+fn nodes(status: &Status, snapshot: &Snapshot) -> (usize, usize) {
+    let down = status.keepers_of(snapshot.id).filter(|(node, _)| node.down_for.is_some());
+    (status.keepers_of(snapshot.id).count(), down.count())
+}
+
+pub fn describe(
+    status: &Status,
+    ListedSnapshot { snapshot, age, expires_in }: &ListedSnapshot,
+) -> String {
+    let [age, left] =
+        [age, expires_in].map(|it| humantime::format_duration(Duration::from_secs(it.as_secs())));
+    let keys = if snapshot.range == KeyRange::ALL {
+        String::new()
+    } else {
+        format!(" of {}", snapshot.range)
+    };
+    let name = snapshot.name.as_deref().unwrap_or("(unnamed)");
+    let start = format!("{name}: version {}{keys}, {age} old", snapshot.id.version.0);
+    if let Some(why) = &snapshot.ended {
+        return format!("{start}, {why}");
+    }
+    let ((nodes, down), bytes) = (nodes(status, snapshot), ByteSize(disk_bytes(status, snapshot)));
+    let down = if down > 0 { format!(" ({down} DOWN)") } else { String::new() };
+    let end = if snapshot.name.is_some() {
+        format!("expires in {left}")
+    } else {
+        "kept while it is read".into()
+    };
+    format!("{start}, holds {bytes} on {nodes} nodes{down}, {end}")
+}
+
+/// Scripts depend on these names: add to them, but change none.
+pub fn json(
+    status: &Status,
+    ListedSnapshot { snapshot, age, expires_in }: &ListedSnapshot,
+) -> Value {
+    let (nodes, nodes_down) = nodes(status, snapshot);
+    json!({
+        "name": snapshot.name,
+        "version": snapshot.id.version,
+        "begin": Escaped(&snapshot.range.begin).unquoted(),
+        "end": Escaped(&snapshot.range.end).unquoted(),
+        "age_seconds": age.as_secs_f64(),
+        "expires_in_seconds": snapshot.ended.is_none().then_some(expires_in.as_secs_f64()),
+        "ended": snapshot.ended,
+        "disk_bytes": disk_bytes(status, snapshot),
+        "nodes": nodes,
+        "nodes_down": nodes_down,
+    })
+}

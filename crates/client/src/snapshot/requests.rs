@@ -1,0 +1,44 @@
+//! Requests about snapshots that any node answers.
+
+use std::time::Duration;
+
+use ledgerline_protocol::{
+    messages::{Call, snapshots::ManageSnapshots},
+    snapshots::ListedSnapshot,
+};
+
+use crate::{Error, ErrorKind, Priority, Result, backoff::Backoff, cluster::Cluster};
+
+/// How long a node may be silent before another is asked. It doubles each time, up to the second.
+pub(super) const SILENCE: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(16));
+pub(super) const RETRY: Backoff = Backoff::from_millis(5, 1000);
+
+pub(crate) async fn manage(
+    cluster: &Cluster,
+    request: &ManageSnapshots,
+) -> Result<Vec<ListedSnapshot>> {
+    ask_any_node(cluster, request).await?.map_err(Error::Snapshot)
+}
+
+/// Waits out any outage, as a transaction does.
+pub(super) async fn ask_any_node<R: Call + Sync>(
+    cluster: &Cluster,
+    request: &R,
+) -> Result<R::Reply> {
+    let (runtime, mut silence, mut backoff) = (cluster.runtime(), SILENCE.0, RETRY);
+    loop {
+        match cluster.read_versions.ask_again(Priority::System).get().await {
+            Err(error) if error.kind() == ErrorKind::Fatal => return Err(error),
+            _ => {}
+        }
+        let view = cluster.view.wait_for(Clone::clone).await;
+        let nodes =
+            Vec::from_iter(view.cluster_state.coordinators.addresses().chain(&view.map_holders));
+        let reply = cluster.rpc.call(nodes[runtime.random_below(nodes.len())], request);
+        match runtime.patiently(silence, reply).await {
+            Ok(Ok(reply)) => return Ok(reply),
+            Ok(Err(_)) => backoff.wait(runtime).await,
+            Err(_) => silence = SILENCE.1.min(2 * silence),
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! Making snapshots, and transactions that read one.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{FutureExt, channel::oneshot, future::ready};
+use ledgerline_protocol::{
+    messages::snapshots::ManageSnapshots,
+    snapshots::{self, ListedSnapshot, SnapshotId},
+};
+use ledgerline_runtime::race;
+
+use crate::{
+    Database, Error, KeyRange, Result, Transaction, Version,
+    snapshot::{Copies, Opened, Opening, check_readable, manage},
+};
+
+/// An unnamed snapshot outlives a reader that has died by this long.
+const LEASE: Duration = Duration::from_secs(60);
+const RENEW_EVERY: Duration = Duration::from_secs(5);
+
+/// The data as it was at one version, readable for hours. Clones are handles to the same snapshot.
+///
+/// ```
+/// use futures::TryStreamExt;
+/// use ledgerline_client::{Database, KeyRange, Result, Scan};
+///
+/// async fn count_notes(db: &Database) -> Result<u64> {
+///     let snapshot = db.take_snapshot(KeyRange::prefix(b"notes/")).await?;
+///     let notes = snapshot.begin().scan(Scan::prefix("notes/"));
+///     notes.try_fold(0, async |count, _| Ok(count + 1)).await
+/// }
+/// ```
+#[derive(Clone)]
+pub struct Snapshot {
+    database: Database,
+    opened: Arc<Opened>,
+}
+
+/// A snapshot that is found, or taken, only when a transaction first reads it.
+#[derive(Clone)]
+pub struct LazySnapshot(Opening);
+
+impl LazySnapshot {
+    pub fn new(snapshot: impl Future<Output = Result<Snapshot>> + Send + 'static) -> Self {
+        Self(async { Ok(snapshot.await?.opened) }.boxed().shared())
+    }
+
+    /// Has `tx`, which must not have read yet, read this snapshot. One that is at a snapshot already stays there.
+    pub fn apply_to(&self, tx: &Transaction) {
+        tx.read_at(self.0.clone());
+    }
+}
+
+impl Snapshot {
+    /// Every commit up to this version is in the snapshot, and no other.
+    pub fn version(&self) -> Version {
+        self.record().id.version
+    }
+
+    pub fn record(&self) -> &snapshots::Snapshot {
+        &self.opened.copies.record
+    }
+
+    /// A transaction that has no time limit, needs no retries, and cannot commit a write. Its reads wait out failures,
+    /// and fail with [`Error::Snapshot`] if the snapshot has ended or lost some keys.
+    pub fn begin(&self) -> Transaction {
+        let (tx, lazy) = (self.database.begin(), LazySnapshot::new(ready(Ok(self.clone()))));
+        lazy.0.clone().now_or_never();
+        lazy.apply_to(&tx);
+        tx
+    }
+
+    /// Frees its disk space now. Reads that are under way may fail.
+    pub async fn delete(self) -> Result<()> {
+        self.database.delete_snapshot(self.record().id).await
+    }
+}
+
+impl Database {
+    /// A snapshot of `range` as it is now, which lasts for `keep` unless it is deleted. Takes an operator's certificate.
+    pub async fn create_snapshot(
+        &self,
+        name: &str,
+        range: KeyRange,
+        keep: Duration,
+    ) -> Result<Snapshot> {
+        snapshots::check_name(name).map_err(Error::Snapshot)?;
+        Ok(self.open_snapshot(self.new_record(Some(name.into()), range, keep).await?, None))
+    }
+
+    /// An unnamed snapshot of `range` as it is now, which lasts until its last handle and transaction are dropped.
+    pub async fn take_snapshot(&self, range: KeyRange) -> Result<Snapshot> {
+        let record = self.new_record(None, range, LEASE).await?;
+        let (lease, dropped) = oneshot::channel();
+        self.runtime().spawn(self.clone().keep_lease(record.id, dropped));
+        Ok(self.open_snapshot(record, Some(lease)))
+    }
+
+    /// The snapshot that has this name now.
+    pub async fn snapshot(&self, name: &str) -> Result<Snapshot> {
+        let mut all = self.snapshots().await?.into_iter().map(|listed| listed.snapshot);
+        let Some(record) = all.rfind(|it| it.name.as_deref() == Some(name)) else {
+            return Err(Error::Snapshot(format!("there is no snapshot `{}`", name.escape_debug())));
+        };
+        check_readable(&record).map(|()| self.open_snapshot(record, None))
+    }
+
+    /// Oldest first, with those that have lately ended.
+    pub async fn snapshots(&self) -> Result<Vec<ListedSnapshot>> {
+        self.manage_snapshots(ManageSnapshots::List).await
+    }
+
+    /// Does nothing if the snapshot has ended. For a named one, it takes an operator's certificate.
+    pub async fn delete_snapshot(&self, id: SnapshotId) -> Result<()> {
+        self.manage_snapshots(ManageSnapshots::Delete(id)).await.map(drop)
+    }
+
+    async fn new_record(
+        &self,
+        name: Option<String>,
+        range: KeyRange,
+        keep: Duration,
+    ) -> Result<snapshots::Snapshot> {
+        snapshots::check_range(&range).map_err(Error::Snapshot)?;
+        let nonce = self.runtime().random();
+        let all =
+            self.manage_snapshots(ManageSnapshots::Create { nonce, name, range, keep }).await?;
+        let record = all.into_iter().map(|it| it.snapshot).find(|it| it.id.nonce == nonce);
+        record.ok_or_else(|| Error::Snapshot("the new snapshot has been deleted at once".into()))
+    }
+
+    fn open_snapshot(
+        &self,
+        record: snapshots::Snapshot,
+        _lease: Option<oneshot::Sender<()>>,
+    ) -> Snapshot {
+        let copies = Copies::new(&self.connection.cluster, record);
+        Snapshot { database: self.clone(), opened: Arc::new(Opened { copies, _lease }) }
+    }
+
+    async fn keep_lease(self, id: SnapshotId, dropped: oneshot::Receiver<()>) {
+        let renewing = async {
+            loop {
+                self.runtime().sleep(RENEW_EVERY).await;
+                let all =
+                    self.manage_snapshots(ManageSnapshots::Renew(id)).await.unwrap_or_default();
+                if !all.iter().any(|it| it.snapshot.id == id && it.snapshot.ended.is_none()) {
+                    break;
+                }
+            }
+        };
+        race(dropped.map(drop), renewing).await;
+        _ = self.runtime().timeout(LEASE, self.delete_snapshot(id)).await;
+    }
+
+    async fn manage_snapshots(&self, request: ManageSnapshots) -> Result<Vec<ListedSnapshot>> {
+        manage(&self.connection.cluster, &request).await
+    }
+}

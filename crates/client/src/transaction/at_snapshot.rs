@@ -1,0 +1,41 @@
+//! Transactions that read a snapshot, or an old version that may be one.
+
+use std::sync::Arc;
+
+use super::{Transaction, attempt::Attempt};
+use crate::{
+    Error,
+    cluster::ReadVersion,
+    snapshot::{Opening, Source},
+};
+
+impl Transaction {
+    pub(crate) fn read_at(&self, opening: Opening) {
+        self.change(|attempt, _| match attempt.source.as_deref() {
+            Some(Source::Snapshot(_)) => Ok(()),
+            _ if attempt.read_version.is_some() => Err(Error::ReadVersionAlreadySet),
+            _ => {
+                attempt.stay_at(Some(Arc::new(Source::Snapshot(opening))));
+                Ok(())
+            }
+        });
+    }
+}
+
+impl Attempt {
+    /// Takes over the `source` of the attempt before, if that was told to read a snapshot.
+    pub fn stay_at(&mut self, source: Option<Arc<Source>>) {
+        let Some(Source::Snapshot(opening)) = source.as_deref() else { return };
+        self.read_version = Some(match (opening.peek(), opening.clone()) {
+            (Some(Ok(opened)), _) => ReadVersion::Given(opened.copies.record.id.version),
+            (_, opening) => {
+                ReadVersion::later(async { Ok(opening.await?.copies.record.id.version) })
+            }
+        });
+        self.source = source;
+    }
+
+    pub fn is_at_snapshot(&self) -> bool {
+        self.source.as_deref().is_some_and(Source::is_snapshot)
+    }
+}

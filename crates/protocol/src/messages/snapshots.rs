@@ -1,0 +1,30 @@
+//! To any node: making, finding and reading [snapshots](crate::snapshots).
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::storage::Scan;
+use crate::{KeyRange, snapshots::SnapshotId};
+
+/// Each is answered with all records as they are afterwards, oldest first, and may be repeated. Changing a named
+/// snapshot takes an operator's certificate.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ManageSnapshots {
+    List,
+    Create { nonce: u64, name: Option<String>, range: KeyRange, keep: Duration },
+    Renew(SnapshotId),
+    Delete(SnapshotId),
+}
+
+/// Which ranges does the node have of a snapshot? They are in order, and no two touch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LocateSnapshot(pub SnapshotId);
+
+/// Reads the snapshot that has this nonce and the scan's version. A server that has yet to save it answers
+/// [`Behind`](super::storage::ReadError::Behind), and may still have the version in its window.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadSnapshot {
+    pub nonce: u64,
+    pub scan: Scan,
+}

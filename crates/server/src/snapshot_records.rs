@@ -1,0 +1,146 @@
+//! The records of [snapshots](ledgerline_protocol::snapshots): making, renewing and ending them.
+//!
+//! Every change reads all records, so the changes form one order, and no two snapshots share a version. A snapshot
+//! that has ended never begins again.
+
+use std::time::Duration;
+
+use ledgerline_client::{Result, Transaction};
+use ledgerline_protocol::{
+    Trust, Version,
+    messages::snapshots::ManageSnapshots,
+    snapshots::{
+        ListedSnapshot, SNAPSHOTS, SNAPSHOTS_MAX, Snapshot, SnapshotId, UNNAMED_MAX, check_name,
+        check_range,
+    },
+};
+use ledgerline_runtime::probe;
+
+use crate::{cursor::Leaps, host::Host};
+
+/// The record of a snapshot that has ended stays for this long, unless there are more than so many.
+const ENDED_KEPT_FOR: Duration = Duration::from_hours(24);
+const ENDED_MAX: usize = 16;
+
+/// Oldest first.
+pub async fn read(tx: &Transaction) -> Result<Vec<Snapshot>> {
+    let rows = tx.get_range(SNAPSHOTS).await?.rows;
+    let mut all = Vec::from_iter(rows.iter().filter_map(|(_, value)| Snapshot::decode(value)));
+    all.sort_by_key(|snapshot| snapshot.id);
+    Ok(all)
+}
+
+/// Those that have not ended, oldest first.
+pub async fn readable(tx: &Transaction) -> Result<Vec<SnapshotId>> {
+    Ok(read(tx).await?.iter().filter(|it| it.ended.is_none()).map(|it| it.id).collect())
+}
+
+pub async fn list(tx: &Transaction) -> Result<Vec<ListedSnapshot>> {
+    let (all, leaps) = futures::try_join!(read(tx), Leaps::read(tx))?;
+    Ok(with_ages(all, &leaps))
+}
+
+pub fn with_ages(all: Vec<Snapshot>, leaps: &Leaps) -> Vec<ListedSnapshot> {
+    let with_age = |snapshot: Snapshot| {
+        let unrenewed_for = leaps.age(snapshot.renewed.max(snapshot.id.version));
+        let expires_in = snapshot.keep.saturating_sub(unrenewed_for);
+        ListedSnapshot { age: leaps.age(snapshot.id.version), expires_in, snapshot }
+    };
+    all.into_iter().map(with_age).collect()
+}
+
+/// Ends the snapshots whose time is up, and removes the records that have been kept long enough.
+pub async fn expire(tx: Transaction) -> Result<()> {
+    for ListedSnapshot { snapshot, expires_in, .. } in list(&tx).await? {
+        if expires_in.is_zero() && snapshot.ended.is_some() {
+            tx.clear(snapshot.key());
+        } else if expires_in.is_zero() {
+            probe("snapshots: one expired");
+            mark_ended(&tx, snapshot, "has expired".into()).await?;
+        }
+    }
+    Ok(())
+}
+
+/// `reason` follows the snapshot's name in a sentence.
+pub async fn end(tx: Transaction, id: SnapshotId, reason: String) -> Result<()> {
+    match read(&tx).await?.into_iter().find(|it| it.id == id && it.ended.is_none()) {
+        Some(snapshot) => mark_ended(&tx, snapshot, reason).await,
+        None => Ok(()),
+    }
+}
+
+async fn mark_ended(tx: &Transaction, snapshot: Snapshot, reason: String) -> Result<()> {
+    let (renewed, keep) = (tx.read_version().await?, ENDED_KEPT_FOR);
+    tx.set(snapshot.key(), Snapshot { ended: Some(reason), renewed, keep, ..snapshot }.value());
+    Ok(())
+}
+
+/// The inner error says why the request is refused.
+pub async fn change(
+    tx: Transaction,
+    host: &Host,
+    request: &ManageSnapshots,
+    trust: Trust,
+) -> Result<Result<(), String>> {
+    let (all, present) = futures::try_join!(read(&tx), tx.read_version())?;
+    let snapshot = match request.clone() {
+        ManageSnapshots::List => None,
+        ManageSnapshots::Create { nonce, name, range, keep } => {
+            let id = SnapshotId { version: Version(0), nonce };
+            let new = Snapshot { id, name, range, keep, renewed: present, ended: None };
+            Some(new).filter(|_| all.iter().all(|it| it.id.nonce != nonce))
+        }
+        ManageSnapshots::Renew(id) | ManageSnapshots::Delete(id) => {
+            all.iter().find(|it| it.id == id).cloned()
+        }
+    };
+    let Some(snapshot) = snapshot else { return Ok(Ok(())) };
+    match request {
+        _ if snapshot.name.is_some() && trust == Trust::Client => {
+            return Ok(Err("changing a named snapshot takes an operator's certificate".into()));
+        }
+        ManageSnapshots::Create { .. } => {
+            return Ok(admit(host, &snapshot, &all, present).map(|()| add(&tx, &snapshot, all)));
+        }
+        ManageSnapshots::Delete(_) if snapshot.name.is_none() && snapshot.ended.is_none() => {
+            tx.clear(snapshot.key())
+        }
+        _ if snapshot.ended.is_some() => {}
+        ManageSnapshots::Delete(_) => mark_ended(&tx, snapshot, "was deleted".into()).await?,
+        _ => tx.set(snapshot.key(), Snapshot { renewed: present, ..snapshot }.value()),
+    }
+    Ok(Ok(()))
+}
+
+fn add(tx: &Transaction, new: &Snapshot, mut others: Vec<Snapshot>) {
+    const STAMP_OFFSET: [u8; 4] = [0; 4];
+    tx.set_versionstamped_value(new.key(), [&new.value()[..], &STAMP_OFFSET].concat());
+    others.retain(|it| it.ended.is_some());
+    others.sort_by_key(|it| it.renewed);
+    others.iter().rev().skip(ENDED_MAX).for_each(|it| tx.clear(it.key()));
+}
+
+fn admit(host: &Host, new: &Snapshot, all: &[Snapshot], present: Version) -> Result<(), String> {
+    new.name.as_deref().map_or(Ok(()), check_name)?;
+    check_range(&new.range)?;
+    let readable = || all.iter().filter(|it| it.ended.is_none());
+    let namesakes = readable().filter(|it| it.name == new.name).count();
+    // A lock that is placed after `present` comes with a recovery, which this commit would not survive.
+    let is_locked = host.cluster_state().is_some_and(|cluster_state| {
+        cluster_state.configuration.locks.hidden_at(present).any(|it| it.intersects(&new.range))
+    });
+    Err(if new.keep.is_zero() {
+        "a snapshot must be kept for some time".into()
+    } else if new.name.is_some() && namesakes > 0 {
+        format!("{new} exists already")
+    } else if readable().count() >= SNAPSHOTS_MAX {
+        format!("there are {SNAPSHOTS_MAX} snapshots, which is the limit: delete one first")
+    } else if namesakes >= UNNAMED_MAX {
+        format!("there are {UNNAMED_MAX} unnamed snapshots, which is the limit: share a named one")
+    } else if is_locked {
+        "some of these keys are being restored: wait for that, or choose another prefix".into()
+    } else {
+        return Ok(());
+    })
+}
