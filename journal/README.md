@@ -13,6 +13,7 @@ Figures belong to the commit and the machine named beside them.
 | clients | [client-transactions](client-transactions.md), [client-routing](client-routing.md), [read-versions](read-versions.md), [early-reads](early-reads.md), [round-trips](round-trips.md), [c-api-threads](c-api-threads.md), [client-cpu](client-cpu.md), [client-handover](client-handover.md), [client-batches](client-batches.md), [many-clients](many-clients.md), [c-api-conformance](c-api-conformance.md), [outside-programs](outside-programs.md), [read-cache](read-cache.md) |
 | operating | [security](security.md), [hostile-clients](hostile-clients.md), [zones](zones.md), [operating](operating.md), [upgrades](upgrades.md), [stop-and-restart](stop-and-restart.md), [footprint](footprint.md), [console](console.md) |
 | reading the logs | [log-cursor](log-cursor.md), [backup](backup.md), [backup-at-scale](backup-at-scale.md), [ingestion](ingestion.md), [backup-review](backup-review.md) |
+| reading one moment | [snapshots](snapshots.md) |
 | knowing that it works | [simulator](simulator.md), [model-check](model-check.md), [independent-check](independent-check.md), [promise-checks](promise-checks.md), [four-rules-review](four-rules-review.md), [bugs](bugs.md), [each bug since 3cd6cf4](bugs/README.md), [leads](leads.md), [source-tree](source-tree.md) |
 | measuring | [quillbox-benchmark](quillbox-benchmark.md), [test-bed](test-bed.md), [cost-model](cost-model.md), [baseline](baseline.md), [loopback](loopback.md), [beside-foundationdb](beside-foundationdb.md), [four-rules-cost](four-rules-cost.md), [first-speed-work](first-speed-work.md) |
 

@@ -12,6 +12,7 @@ A write-off erases nothing that is left: stores with such rows are set aside, fo
 | the quarantined stores | For each of their ranges: the node's own live store has it; or, if the node is no owner, as for a range; or, if it is one, two others have also read it back |
 | one value in quarantine | Its checksum fails, or another replica has read it since this one stopped answering for it |
 | a range that is started empty | An operator's write-off names the range and this node |
+| a [snapshot](snapshots.md) | Its record has ended or is gone, or it is the oldest on a disk that is short of room |
 | a store that is set aside | An operator's command names it |
 
 ## The problem

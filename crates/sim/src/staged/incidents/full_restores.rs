@@ -270,3 +270,17 @@ fn a_restore_is_exact_after_a_forced_recovery() {
         });
     });
 }
+
+#[test]
+fn ingested_rows_do_not_overtake_a_snapshot_that_has_yet_to_be_saved() {
+    let mut scenario = scenario();
+    scenario.settings.window_versions = 5_000_000;
+    stage(scenario, async |cluster, story| {
+        let drill = Drill::new(cluster, story).await;
+        cluster.sleep(12 * SECOND).await;
+        let snapshot = drill.site.database.take_snapshot(KeyRange::ALL).await.unwrap();
+        drill.restore().await.unwrap();
+        cluster.sleep(6 * SECOND).await;
+        assert_eq!(snapshot.begin().get_range(KeyRange::USER).await.unwrap().rows, []);
+    });
+}

@@ -661,3 +661,25 @@ fn an_expiry_keeps_its_versions_although_the_next_worker_misses_the_last_manifes
         assert!(!site.catalog().await.windows()[0].contains(&kept), "stopped expiring");
     });
 }
+
+#[test]
+fn a_snapshot_is_read_through_a_restore_and_none_is_taken_of_half_restored_keys() {
+    stage(scenario(), async |cluster, story| {
+        let (site, database) =
+            (Site::with_stopped_backup(cluster, story).await, application(cluster));
+        site.write(|tx| tx.clear_range("k1", "k15")).await;
+        let (rows, before) = (site.rows().await, database.take_snapshot(keys()).await.unwrap());
+        site.stall_restore(Moment::Newest, 1).await;
+        let refusal = database.take_snapshot(KeyRange::ALL).await.err().unwrap();
+        assert!(refusal.to_string().contains("being restored"), "{refusal}");
+        database.take_snapshot(KeyRange::prefix(b"j")).await.unwrap();
+        for _ in 0..2 {
+            let by_version = application(cluster).begin();
+            by_version.set_read_version(before.version());
+            for tx in [before.begin(), by_version] {
+                assert_eq!(tx.get_range(keys()).await.unwrap().rows, rows);
+            }
+            site.until_restores_end().await;
+        }
+    });
+}

@@ -1,0 +1,55 @@
+# Snapshots by hard links
+
+**As it stands.** A snapshot is a record among the system keys. Each storage server ends a segment at its version, and once the engine has that segment, hard-links the
+engine's files into a second store. Snapshots do not move: a client asks all nodes what they have. [The guide](../docs/snapshots.md) has the rest.
+
+## The problem
+
+A transaction has five seconds, and an export of 1 GB by one failed at 515 MB on every attempt. A cluster that never exports must not pay for the cure.
+
+## The options
+
+Only the chosen ones were built, so the others have reasons and no figures.
+
+| to keep old rows | verdict |
+|---|---|
+| Versions in the keys, as in CockroachDB and TiKV | Every write and scan pays, always |
+| Undo records | Our writes do not read what they replace, and a range clear would copy its range |
+| A reference to the engine's index in memory | Lost at a restart |
+| **Hard links** | Nothing is done until a snapshot is asked for, and then no row is copied |
+
+| when to link | verdict |
+|---|---|
+| At once, after writing the window early | Every transaction under way would become too old |
+| At once, with the unwritten window added to the snapshot | Writes ten seconds of commits twice, on all nodes together |
+| **Five seconds later, when the segment is due anyway** | The window answers meanwhile, and the logs make the snapshot durable from its commit on |
+
+| to find a copy | verdict |
+|---|---|
+| The shard map at that version | It names addresses that `readdress` changes, and owners that may have been rebuilding. It would need three more copies of its own |
+| **Ask every node** | One request a node for each reader, and again when a copy fails. Too many for thousands of short-lived readers on a thousand nodes |
+
+Reads have a message of their own, with the snapshot's random nonce. Reusing `Get` and `Scan` would have put a lookup on every read, and after `force-recover`
+an ordinary read could have met a dropped history's snapshot at the same version.
+
+## What makes it safe
+
+A read is exact by the rule that every store keeps: the snapshot's own manifest must be at the version, and have the range from then or earlier. Copied chunks, heavy slices and early clears
+that overtake the segment are all ahead in that manifest, and so are refused. The other rules only keep copies from being lost.
+
+| rule | mutant |
+|---|---|
+| A snapshot answers only for ranges that it had by its version | `snapshot-serves-later-ranges` |
+| The journal's segment is closed before it is linked | `snapshot-replays-later-writes` |
+| None is taken of keys that a restore has locked | `snapshot-of-locked-keys` |
+| The segment has a row that names the snapshot, so a server that crashes before linking still does. A note in the manifest would have changed its format | `snapshot-forgotten-by-a-crash` |
+| A server keeps a shard that it has lost until it has saved every earlier snapshot. Having applied that version is not enough, since a new copy of the range can overtake the segment | `snapshot-surplus-dropped-early` |
+| The gate erases one only if the records, read after it was saved, lack it, or if the disk is short | `snapshot-erased-unasked` |
+| A machine with one is not safe to remove | `snapshot-machine-safe-to-remove` |
+
+## What is weak
+
+- A copy that is lost is not made up. That includes one whose owner was rebuilding, or whose disk failed during the linking.
+- A prefix saves nothing on a node that has any of its keys, since all files are linked.
+- A snapshot's first opening replays the journal in an eighth of the engine's memory, and never merges the runs that this writes.
+- One scan has one request under way. Only `export` reads in parallel.
