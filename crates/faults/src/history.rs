@@ -28,6 +28,7 @@ pub enum Event {
     Audited,
     Changes(Changes),
     Restored(Restored),
+    SnapshotRead(SnapshotRead),
     Fault(Micros, String),
     /// Something that the harness saw for itself, such as a node's panic.
     Complaint(Promise, String),
@@ -53,6 +54,7 @@ pub enum Promise {
     Healing,
     ChangeFeeds,
     Backups,
+    LongReads,
     Zones,
     Monitoring,
 }
@@ -234,6 +236,14 @@ pub struct Restored {
     pub version: Version,
     pub rows: Vec<(Key, Value)>,
     pub receipts: Vec<(AttemptId, Stamp)>,
+}
+
+/// A read of a snapshot that was asked for when `began` says, and was given this version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SnapshotRead {
+    pub began: Micros,
+    pub version: Version,
+    pub read: Read,
 }
 
 pub fn load(path: &Path) -> Result<Vec<Event>> {

@@ -379,3 +379,16 @@ fn a_restore_is_not_the_snapshot_at_its_version() {
     expect(broken, restore(|restored| restored.rows[3].1 = Value::Counter(19)));
     expect(broken, restore(|restored| restored.rows.push((41, A))));
 }
+
+#[test]
+fn a_snapshot_has_a_later_row_or_lacks_an_earlier_commit() {
+    let snapshot = |began, value| {
+        move |story: &mut Story| {
+            let (version, read) = (stamp(0).0, get(2, Some(value)));
+            story.last.push(Event::SnapshotRead(SnapshotRead { began, version, read }));
+        }
+    };
+    expect(&[], snapshot(60, A));
+    expect(&[Promise::LongReads], snapshot(60, B));
+    expect(&[Promise::LongReads], snapshot(160, A));
+}

@@ -11,7 +11,7 @@ fn a_real_cluster_keeps_its_promises() {
     let folder = tempfile::tempdir().unwrap();
     let status = Command::new(env!("CARGO_BIN_EXE_ledgerline-faults"))
         .args(["--machines", "5", "--nodes-per-machine", "1", "--faults", FAULTS])
-        .args(["--keys", "10000", "--clients", "50", "--rate", "500", "--dir"])
+        .args(["--keys", "10000", "--clients", "50", "--rate", "500", "--snapshots", "--dir"])
         .arg(folder.path().join("run"))
         .status()
         .unwrap();

@@ -35,6 +35,7 @@ mod performance;
 mod probes;
 mod run;
 mod scenario;
+mod snapshot_drill;
 mod staged;
 mod stale_proxy;
 mod story;

@@ -35,6 +35,8 @@ pub struct Scenario {
     pub backup: bool,
     /// Whether a client follows a change feed.
     pub change_feed: bool,
+    /// Whether snapshots are made and read.
+    pub snapshots: bool,
     /// What the operator gets wrong after the storm.
     pub mistake: Option<Mistake>,
 }
@@ -86,6 +88,7 @@ impl Scenario {
             lasting_fault: false,
             backup: false,
             change_feed: false,
+            snapshots: false,
             mistake: None,
         }
     }
@@ -116,6 +119,7 @@ impl Scenario {
             lasting_fault: rng.chance(0.2),
             backup: false,
             change_feed: false,
+            snapshots: rng.peek().is_multiple_of(4),
             mistake: None,
         };
         // A run's data is small, and a cache that holds it all hides the engine.

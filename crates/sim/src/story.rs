@@ -19,7 +19,9 @@ use crate::{
     mistakes::Stage,
     model::{self, History, Row, Snapshots},
     operator::Operator,
-    probes, stale_proxy,
+    probes,
+    snapshot_drill::SnapshotDrill,
+    stale_proxy,
 };
 
 /// How long the cluster gets for each thing that it owes us once nothing is wrong.
@@ -42,10 +44,12 @@ pub async fn tell(cluster: Rc<Cluster>, history: History) -> Result<(), String> 
     let backup =
         cluster.scenario.backup.then(|| BackupDrill::new(&cluster, &story.operator.database));
     let follower = cluster.scenario.change_feed.then(|| Follower::new(&cluster));
+    let drill = cluster.scenario.snapshots.then(|| SnapshotDrill::new(&cluster, &story.operator));
     let readers = async {
         let backup = OptionFuture::from(backup.as_ref().map(BackupDrill::disturb));
         let follower = follower.as_ref().map(|follower| follower.follow(Version(u64::MAX)));
-        futures::join!(backup, OptionFuture::from(follower));
+        let drill = OptionFuture::from(drill.as_ref().map(SnapshotDrill::run));
+        futures::join!(backup, OptionFuture::from(follower), drill);
         std::future::pending().await
     };
     let provocations =
@@ -68,6 +72,9 @@ pub async fn tell(cluster: Rc<Cluster>, history: History) -> Result<(), String> 
     if let Some(follower) = follower {
         story.within(TIME_LIMIT, "bring a change feed up to date", follower.catch_up()).await?;
         follower.check(&snapshots)?;
+    }
+    if let Some(drill) = drill {
+        drill.conclude(&story, &snapshots).await?;
     }
     match backup {
         Some(backup) => backup.conclude(&story, &snapshots, &contents).await,

@@ -1,10 +1,11 @@
-//! Holds the store's two ways of copying itself, change feeds and backups, against the replay.
+//! Holds the store's ways of copying itself, change feeds, backups and snapshots, against the replay.
 
 use std::fmt::Debug;
 
+use super::order::Frontier;
 use super::replay::Model;
 use super::{Commit, History, Report};
-use crate::history::{AttemptId, Changed, Changes, Promise, Restored, Stamp};
+use crate::history::{AttemptId, Changed, Changes, Promise, Restored, SnapshotRead, Stamp};
 
 /// A client may merge a transaction's writes, so they are compared by their effect. Receipts are compared one by one.
 pub(super) fn check_feed(history: &History, commits: &[Commit], report: &mut Report) {
@@ -61,6 +62,32 @@ pub(super) fn check_restores(history: &History, commits: &[Commit], report: &mut
         if let Some(mistake) = mistake.or_else(|| difference(rows, &model.rows())) {
             report
                 .violate(Promise::Backups, format!("a restore to version {version} has {mistake}"));
+        }
+    }
+}
+
+pub(super) fn check_snapshots(
+    history: &History,
+    commits: &[Commit],
+    frontier: &Frontier,
+    report: &mut Report,
+) {
+    let (mut model, mut commits) = (Model::default(), commits.iter().peekable());
+    let mut reads = history.snapshot_reads.clone();
+    reads.sort_by_key(|it| it.version);
+    for SnapshotRead { began, version, read } in reads {
+        while let Some(commit) = commits.next_if(|commit| commit.stamp.0 <= *version) {
+            model.apply(commit);
+        }
+        let missed = frontier.owed_at(*began).filter(|owed| owed.0 > *version);
+        let missed =
+            missed.map(|owed| format!("missed {owed:?}, which was seen before it was asked for"));
+        if let Some(mistake) = missed.or_else(|| difference(&read.rows, &model.answer(read.query)))
+        {
+            report.violate(
+                Promise::LongReads,
+                format!("the snapshot at version {version} has {mistake}"),
+            );
         }
     }
 }

@@ -15,8 +15,8 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use crate::history::{
-    Attempt, AttemptId, Changes, Demand, Event, Micros, Outcome, Promise, Restored, Stamp, Steady,
-    Watch, WatchEnd,
+    Attempt, AttemptId, Changes, Demand, Event, Micros, Outcome, Promise, Restored, SnapshotRead,
+    Stamp, Steady, Watch, WatchEnd,
 };
 
 /// One mistake often has many consequences. These are enough to find it.
@@ -82,6 +82,7 @@ struct History<'a> {
     receipts: BTreeMap<AttemptId, Vec<Stamp>>,
     changes: Vec<&'a Changes>,
     restores: Vec<&'a Restored>,
+    snapshot_reads: Vec<&'a SnapshotRead>,
     audited: bool,
 }
 
@@ -105,6 +106,7 @@ pub fn check(events: &[Event]) -> Report {
             Event::Audited => history.audited = true,
             Event::Changes(changes) => history.changes.push(changes),
             Event::Restored(restored) => history.restores.push(restored),
+            Event::SnapshotRead(read) => history.snapshot_reads.push(read),
             Event::Fault(..) => {}
             Event::Complaint(promise, text) => report.violate(*promise, text.clone()),
         }
@@ -119,6 +121,7 @@ pub fn check(events: &[Event]) -> Report {
         replay::check_without_versions(&history, &commits, &frontier, &mut report);
         copies::check_feed(&history, &commits, &mut report);
         copies::check_restores(&history, &commits, &mut report);
+        copies::check_snapshots(&history, &commits, &frontier, &mut report);
         liveness::check_watches(&history, &commits, &mut report);
     } else {
         report.violate(
@@ -154,6 +157,10 @@ fn describe(event: &Event) -> &'static str {
         Event::Audited => "audits",
         Event::Changes(_) => "answers of the change feed",
         Event::Restored(_) => "restores",
+        Event::SnapshotRead(it) if it.read.asked > it.began + OLD => {
+            "reads of snapshots, after five seconds"
+        }
+        Event::SnapshotRead(_) => "reads of snapshots, within five seconds",
         Event::Fault(..) => "steps of faults",
         Event::Complaint(..) => "complaints",
     }

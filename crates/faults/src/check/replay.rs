@@ -149,7 +149,7 @@ impl Model {
         }
     }
 
-    fn answer(&self, query: Query) -> Vec<(Key, Value)> {
+    pub(super) fn answer(&self, query: Query) -> Vec<(Key, Value)> {
         match query {
             Query::Get(key) => self.get(key).map(|value| (key, value)).into_iter().collect(),
             Query::Scan { begin, end, limit, reverse } => {

@@ -190,7 +190,7 @@ impl Client {
         Ok(())
     }
 
-    async fn read(
+    pub async fn read(
         &self,
         transaction: &Transaction,
         query: Query,

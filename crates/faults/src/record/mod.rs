@@ -11,6 +11,7 @@ mod large;
 mod load;
 mod lone;
 mod plan;
+mod snapshots;
 
 use std::fs::File;
 use std::io::{self, BufWriter, Write as _};
@@ -64,6 +65,9 @@ pub struct Settings {
     /// Have the change feed place a hold, and stay away for longer than changes are kept without one
     #[arg(long)]
     pub held_feed: bool,
+    /// Take one snapshot after another, and read each for 25 seconds
+    #[arg(long)]
+    pub snapshots: bool,
 }
 
 /// The history file, with the clock and the names that its events share.
@@ -110,6 +114,7 @@ pub struct Recorder {
     runtime: Handle,
     load: Load,
     feed: JoinHandle<()>,
+    snapshots: Option<JoinHandle<()>>,
     /// The version through which the feed is complete.
     followed: watch::Receiver<Version>,
 }
@@ -146,6 +151,9 @@ impl Recorder {
             ensure!(filled, "the cluster took no commit for {time_limit:?}");
         }
         let load = Load::start(&clients, settings, rng.random());
+        let read_snapshots =
+            || tokio::spawn(snapshots::keep_reading(clients[2].clone(), settings.keys));
+        let snapshots = settings.snapshots.then(read_snapshots);
         let runtime = Handle::current();
         Ok(Recorder {
             history_writer,
@@ -155,6 +163,7 @@ impl Recorder {
             runtime,
             load,
             feed,
+            snapshots,
             followed,
         })
     }
@@ -246,6 +255,7 @@ impl Recorder {
         self.demand_service(Promise::Progress, "after the last fault").await;
         let Recorder { history_writer, clients, settings, time_limit, load, .. } = self;
         load.stop().await;
+        self.snapshots.iter().for_each(JoinHandle::abort);
         for page in pages(settings.keys) {
             if !insist(&clients[0], Plan::scan(page), *time_limit).await {
                 return;

@@ -5,6 +5,7 @@
 //! if it is a write, torn: any of its sectors may be old, new or rubbish.
 
 use std::{
+    cell::Cell,
     collections::{BTreeMap, BTreeSet, VecDeque},
     io,
     rc::Rc,
@@ -73,6 +74,7 @@ pub struct Drive {
     folder: Folder,
     engine: ModelDisk,
     cold_chance: f64,
+    has_had_trouble: Cell<bool>,
 }
 
 #[derive(Clone)]
@@ -129,7 +131,12 @@ impl Drive {
             has_lost_label: false,
             overwritten: VecDeque::new(),
         };
-        Self { folder: Folder(Arc::new(Mutex::new(state))), engine: ModelDisk::new(), cold_chance }
+        Self {
+            folder: Folder(Arc::new(Mutex::new(state))),
+            engine: ModelDisk::new(),
+            cold_chance,
+            has_had_trouble: false.into(),
+        }
     }
 
     /// See [`ModelDisk::add_native_twin`].
@@ -172,12 +179,23 @@ impl Drive {
 
     pub fn set_trouble(&self, trouble: Option<DiskTrouble>) {
         self.folder.0.lock().trouble = trouble;
+        self.has_had_trouble
+            .update(|it| it || !matches!(trouble, None | Some(DiskTrouble::Slow(_))));
         self.engine.heal();
         match trouble {
             Some(DiskTrouble::Full(0)) => self.engine.inject(Fault::Full),
             Some(DiskTrouble::Failing(1.0)) => self.engine.inject(Fault::Io),
             _ => {}
         }
+    }
+
+    /// Whether the drive has ever been full, failed or been replaced, or its live store was damaged or set aside.
+    pub fn has_been_harmed(&self) -> bool {
+        self.has_had_trouble.get() || self.engine.has_been_harmed()
+    }
+
+    pub fn saved_snapshots(&self) -> Vec<ModelDisk> {
+        self.engine.saved_snapshots()
     }
 
     pub fn image(&self) -> DiskImage {
