@@ -29,3 +29,31 @@ Only a restore of all keys ingests. Owners must first write the restore's clear 
 A feed without a hold is known only to its node. That node says so when it sees the lock, half a second before the first row. If it is later than that, the feed ends with an error at the first record.
 
 **Wrong guess.** A server took rows if it could answer a read of their range at the transaction's read version. It can do that for a range that it has since dropped. An assertion caught it in one of 1,400 seeds.
+
+## Measured
+
+`scripts/measure-backup --size 4GB --workers 8 --restore-to FOLDER`: 12 nodes on 16 cores of a quiet machine, with one disk and the native engine. The builds ran in turn, twice, and Quillbox's audit passed each time. A third pair timed out in the script's audit, and its figures were lost.
+
+| | first | second |
+|---|---|---|
+| 815b729a, MB/s from start to end | 119 | 136 |
+| with both changes | 368 | 334, on a host that was short of processors |
+
+Six `dd` at once wrote 1,724 MB/s to that disk. Three copies at 368 MB/s are 64% of it, so **the target of 70% is missed**. The two changes were not measured apart.
+With 1.5 GB, the owners wrote three copies, and each log 3 to 4% of one.
+
+On a busy machine, with 1.5 GB in memory, one run each:
+
+| workers | 1 | 2 | 4 | 8 |
+|---|---|---|---|---|
+| a restore, MB/s | 193 | 290 | 370 | 185 |
+| a snapshot | | 559 | | 1,942 |
+| catching up with the log | | 739 | | 562 |
+
+**Only the snapshot grows 1.7 times for each doubling.** About a second of each restore passes before its first row. What binds the log was not found.
+With eight workers, five such restores took 3.8, 5.6, 6.1, 8.7 and 9.8 s, the second and third on disk. The two slow ones are not explained. They began the moment that their cluster was up, so one timeout of five seconds is the suspect.
+
+`scripts/measure-backup --size 325MB --cost 400` runs the main job without a backup, twice with one, and without again. It gave 32,111, 27,972, 29,348 and 24,840 saves a second, and on a starved host 6,457, 11,552, 11,152 and 12,608.
+That is too noisy to show a cost of 5%. The lag never passed 3.9 s.
+
+`ledgerline-bench sink` checked 687 MB/s of snapshots on the busy machine. Its own limit was not measured.
