@@ -19,7 +19,8 @@ pub const ALL: [(&str, Shape); 7] = [
 ];
 
 /// Rows of 50 bytes.
-const SMALL: Layout = Layout { prefix_bytes: 8, suffix_bytes: 0, value_bytes: 34 };
+const SMALL: Layout =
+    Layout { prefix_bytes: 8, suffix_bytes: 0, value_bytes: 34, small_rows_between: 0 };
 const BATCH_BYTES: usize = 2 << 20;
 const READS_MAX: u64 = 200_000;
 

@@ -22,6 +22,8 @@ pub struct Layout {
     pub prefix_bytes: usize,
     pub suffix_bytes: usize,
     pub value_bytes: usize,
+    /// So many rows whose values have eight bytes follow each other row.
+    pub small_rows_between: u64,
 }
 
 impl Layout {
@@ -33,23 +35,31 @@ impl Layout {
         key
     }
 
+    fn value_bytes(self, row: u64) -> usize {
+        if self.small_rows_between == 0 || row.is_multiple_of(self.small_rows_between + 1) {
+            self.value_bytes
+        } else {
+            8
+        }
+    }
+
     fn value(self, row: u64, random: &mut SmallRng) -> Vec<u8> {
-        let mut value = vec![0; self.value_bytes];
+        let mut value = vec![0; self.value_bytes(row)];
         random.fill_bytes(&mut value);
         value[..8].copy_from_slice(&row.to_be_bytes());
         value
     }
 
     fn check(self, row: u64, value: &[u8]) {
-        assert_eq!((value.len(), &value[..8]), (self.value_bytes, &row.to_be_bytes()[..]));
+        assert_eq!((value.len(), &value[..8]), (self.value_bytes(row), &row.to_be_bytes()[..]));
     }
 }
 
 /// What a phase cost for each row.
-pub struct Phase {
-    pub name: &'static str,
-    pub wall_micros: f64,
-    pub cpu_micros: f64,
+struct Phase {
+    name: &'static str,
+    wall_micros: f64,
+    cpu_micros: f64,
 }
 
 pub struct Trial {
@@ -58,7 +68,7 @@ pub struct Trial {
     writes: u64,
     pub layout: Layout,
     pub random: SmallRng,
-    pub phases: Vec<Phase>,
+    phases: Vec<Phase>,
 }
 
 impl Trial {
@@ -88,8 +98,23 @@ impl Trial {
         (0..count).map(|_| self.random.random_range(0..rows)).collect()
     }
 
+    pub fn print_phases(&mut self, shape: &str) {
+        for Phase { name, wall_micros, cpu_micros } in self.phases.drain(..) {
+            println!("{shape:<14}{name:<30}{wall_micros:>13.3}{cpu_micros:>13.3}");
+        }
+    }
+
     pub fn restart(&mut self) {
+        self.crash();
+        self.open();
+    }
+
+    pub fn crash(&mut self) {
         block_on(self.engine.make_durable()).unwrap();
+        block_on(self.engine.close()).unwrap();
+    }
+
+    pub fn open(&mut self) {
         block_on(self.engine.open()).unwrap();
     }
 
