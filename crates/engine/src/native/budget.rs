@@ -15,9 +15,10 @@ impl Budget {
         self.memory_bytes - (self.memory_bytes / 12).min(64 * MIB)
     }
 
-    /// The most for the layers. An index that is far from fitting leaves more to the cache, which has its hot leaves.
-    pub fn layer_bytes_max(self, index_bytes: usize) -> usize {
-        let sixteenths = if index_bytes > 2 * self.memory_bytes { 10 } else { 15 };
+    /// The most for the layers. A store that is far beyond memory leaves more to the cache: a value that is
+    /// not there costs a request to the disk, while the kernel often has a leaf that is paged out.
+    pub fn layer_bytes_max(self, is_beyond_memory: bool) -> usize {
+        let sixteenths = if is_beyond_memory { 10 } else { 15 };
         self.kept_bytes() / 16 * sixteenths
     }
 

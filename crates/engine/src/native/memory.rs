@@ -59,7 +59,7 @@ impl Writer {
 
     /// The bound on [`Memory::used`].
     pub fn memory_limit(&self) -> usize {
-        let limit = self.budget.layer_bytes_max(self.memory.used + self.memory.paged_out);
+        let limit = self.budget.layer_bytes_max(self.index.records.files.is_direct());
         // A store that is far too large for its memory must still be able to buffer writes.
         limit.max(self.memory.fixed + limit / 4)
     }
