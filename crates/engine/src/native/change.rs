@@ -16,8 +16,8 @@ use crate::values::{Cache, FileNumber};
 pub struct Change<'a> {
     /// The collector's changes have none.
     pub metadata: Option<&'a [u8]>,
-    /// The value file that has grown, and its new length.
-    pub file: Option<(FileNumber, u64)>,
+    /// The value files that have grown, and their new lengths.
+    pub files: Vec<(FileNumber, u64)>,
     pub clears: Vec<(&'a [u8], &'a [u8])>,
 }
 

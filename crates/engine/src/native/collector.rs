@@ -276,6 +276,11 @@ fn repoint(
             store.index.records.files.cache().relocate(old, new);
             (key, Entry::Pointer(new))
         }));
-        store.commit(journal, &Change { file: synced.file(), ..Change::default() }, &rows, synced)
+        store.commit(
+            journal,
+            &Change { files: Vec::from_iter(synced.file()), ..Change::default() },
+            &rows,
+            vec![synced],
+        )
     })
 }

@@ -98,7 +98,7 @@ impl Store {
                 let change = record.map(|it| Change::decode(it).0).unwrap_or_default();
                 if sequence > checkpointed {
                     change.metadata.inspect(|metadata| writer.metadata = Some(metadata.to_vec()));
-                    if let Some((number, bytes)) = change.file {
+                    for &(number, bytes) in &change.files {
                         writer.files.entry(number).or_default().bytes = bytes;
                         writer.next_file = writer.next_file.max(number + 1);
                     }

@@ -15,15 +15,13 @@ use super::index::Index;
 use super::journal::{self, Journal};
 use super::leaf::{Entry, Row};
 use super::records::Diagnose;
-use super::streams::{Stream, Synced};
+use super::streams::Synced;
 use super::upkeep::{Progress, Upkeep};
 use super::writer::Writer;
 use crate::files::Folder;
 use crate::values::Removed;
 use crate::{Batch, EngineError, Result};
 
-/// A value of this size goes to a value file, and a smaller one stays in its leaf.
-const SEPARATE_BYTES_MIN: usize = 256;
 /// Once the collector's debt is this fraction of the live bytes, writes wait for it.
 const DEBT_DIVISOR: u64 = 8;
 
@@ -119,23 +117,10 @@ impl Store {
         let entries =
             batch.rows().map(|(key, value)| (key, value.map_or(Entry::Deleted, Entry::Inline)));
         let mut rows = Vec::from_iter(entries);
-        let appended = self.append(Stream::NewValues, batch.bytes() as u64, |appends| {
-            for (key, entry) in &mut rows {
-                if let Entry::Inline(value) = *entry
-                    && value.len() >= SEPARATE_BYTES_MIN
-                {
-                    let pointer = appends.appender()?.append(key, value)?;
-                    self.index.records.files.cache().insert_written(pointer, value, || {
-                        self.index.partition_of(key).layer.get(key)?.pointer()
-                    });
-                    *entry = Entry::Pointer(pointer);
-                }
-            }
-            Ok(())
-        });
-        let ((), synced) = appended.inspect_err(|error| self.stop(error))?;
+        let synced = self.separate_values(&mut rows).inspect_err(|error| self.stop(error))?;
         let clears = batch.clears().map(|clear| (clear.start, clear.end)).collect();
-        let change = Change { metadata: Some(metadata), file: synced.file(), clears };
+        let files = synced.iter().filter_map(Synced::file).collect();
+        let change = Change { metadata: Some(metadata), files, clears };
         self.with_journal(|journal| self.commit(journal, &change, &rows, synced))
     }
 
@@ -144,14 +129,14 @@ impl Store {
         journal: &mut Journal,
         change: &Change,
         rows: &[Row],
-        synced: Synced,
+        synced: Vec<Synced>,
     ) -> Result<()> {
         let record = Arc::new(change.encode(rows));
         let segment_bytes = self.writer.lock().journal_bytes_max() / journal::SEGMENTS;
         journal.append(segment_bytes, &record, change.overhead_bytes())?;
         let (mut writer, sequence) = (self.writer.lock(), journal.extent.last);
         writer.journal.clone_from(&journal.extent);
-        writer.take_back(synced);
+        synced.into_iter().for_each(|it| writer.take_back(it));
         writer.apply(sequence, &change.clears, rows, |_| true);
         change.metadata.inspect(|metadata| writer.metadata = Some(metadata.to_vec()));
         writer.watchers.retain(|watcher| watcher.send((sequence, record.clone())).is_ok());

@@ -5,15 +5,22 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use super::leaf::{Entry, Row};
 use super::store::Store;
 use super::writer::Writer;
 use crate::Result;
 use crate::values::{Appender, FileNumber, Retired};
 
+/// A value of this size goes to a value file, and a smaller one stays in its leaf.
+const SEPARATE_BYTES_MIN: usize = 256;
+const RECENT_FILES_DIVISOR: u64 = 16;
+
 /// Each kind of record has files of its own, since they become garbage at different rates.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stream {
     NewValues,
+    /// New values that replace recent ones. Most are soon replaced too, so their files die with little to copy.
+    HotValues,
     MovedValues,
     Runs,
 }
@@ -57,6 +64,43 @@ impl Synced {
 }
 
 impl Store {
+    /// Writes the large values of `rows` to files, and puts pointers in their places.
+    pub fn separate_values(&self, rows: &mut [Row]) -> Result<Vec<Synced>> {
+        let large = Vec::from_iter(rows.iter_mut().filter_map(|row| match row.1 {
+            Entry::Inline(value) if value.len() >= SEPARATE_BYTES_MIN => {
+                let replaced =
+                    self.index.partition_of(row.0).layer.get(row.0).and_then(Entry::pointer);
+                Some((row, value, replaced))
+            }
+            _ => None,
+        }));
+        let (free_bytes, writer) = (self.folder.free_bytes()?, self.writer.lock());
+        let recent = writer.first_recent_file(free_bytes).filter(|_| self.is_sound());
+        // Fewer are not worth a sync of their own.
+        let hot_bytes_min = writer.budget.step_bytes() / 32;
+        drop(writer);
+        let (mut hot, mut rest): (Vec<_>, Vec<_>) =
+            large.into_iter().partition(|(.., replaced)| {
+                replaced.zip(recent).is_some_and(|(it, first)| it.file >= first)
+            });
+        if hot.iter().map(|it| it.1.len()).sum::<usize>() < hot_bytes_min {
+            rest.append(&mut hot);
+        }
+        let append = |(stream, values): (_, Vec<(&mut Row, &[u8], _)>)| {
+            let bytes = values.iter().map(|it| it.1.len() as u64).sum();
+            let appended = self.append(stream, bytes, |appends| {
+                for ((key, entry), value, replaced) in values {
+                    let pointer = appends.appender()?.append(key, value)?;
+                    self.index.records.files.cache().insert_written(pointer, value, replaced);
+                    *entry = Entry::Pointer(pointer);
+                }
+                Ok(())
+            });
+            appended.map(|((), synced)| synced)
+        };
+        [(Stream::NewValues, rest), (Stream::HotValues, hot)].into_iter().map(append).collect()
+    }
+
     /// Syncs what `fill` appends. After a failure nothing more is written to that file.
     pub fn append<T>(
         &self,
@@ -115,6 +159,12 @@ impl Writer {
         if appender.len() < self.file_bytes() || appender.has_unused_blocks() {
             self.streams.open.insert(stream, appender);
         }
+    }
+
+    /// The first of the files that were begun lately, if the disk has room for a stream of hot values.
+    pub fn first_recent_file(&self, free_bytes: u64) -> Option<FileNumber> {
+        let recent = self.files.len() as u64 / RECENT_FILES_DIVISOR;
+        (recent > 0 && !self.is_short_of_room(free_bytes)).then(|| self.next_file - recent)
     }
 
     /// Runs are always read through the kernel's cache, where memory that the machine has to spare does most good.

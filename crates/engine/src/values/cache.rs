@@ -86,14 +86,8 @@ impl Cache {
 
     /// For a value that has just been written. Many are never read here, since other replicas serve their keys. So
     /// a full cache takes one only in place of the `replaced` value.
-    pub fn insert_written(
-        &self,
-        pointer: Pointer,
-        value: &[u8],
-        replaced: impl FnOnce() -> Option<Pointer>,
-    ) {
-        if self.has_room_for(pointer)
-            || replaced().is_some_and(|it| self.lock().remove(it).is_some())
+    pub fn insert_written(&self, pointer: Pointer, value: &[u8], replaced: Option<Pointer>) {
+        if self.has_room_for(pointer) || replaced.is_some_and(|it| self.lock().remove(it).is_some())
         {
             self.insert(pointer, value);
         }
