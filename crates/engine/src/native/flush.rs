@@ -246,6 +246,13 @@ fn packed(partition: &Partition, layer: Layer) -> Layer {
     packed
 }
 
+/// The shortest key that parts two leaves. Each checkpoint has all bounds, and so has memory.
+fn shortest_bound(before: &[u8], after: &[u8]) -> Vec<u8> {
+    let (mut decoded, first) = (Decoded::default(), leaf::first_key(after));
+    let (last, _) = decoded.rows(before, &[]..KEY_END).next_back().expect("no leaf is empty");
+    first[..=leaf::shared_bytes(last, first)].into()
+}
+
 /// Resident partitions without runs, which share the range of `old` and the rows of `layer`.
 fn split(old: &Partition, layer: Layer, partition_bytes: usize) -> Vec<Partition> {
     let leaves = Vec::from_iter(layer.leaves());
@@ -254,7 +261,7 @@ fn split(old: &Partition, layer: Layer, partition_bytes: usize) -> Vec<Partition
     let bound = |part: usize| match part {
         0 => old.range.start.clone(),
         _ if part == count => old.range.end.clone(),
-        _ => leaf::first_key(leaves[place(part)]).into(),
+        _ => shortest_bound(leaves[place(part) - 1], leaves[place(part)]),
     };
     let part = |part: usize| {
         let mut new = Partition::new(bound(part)..bound(part + 1), Vec::new());

@@ -7,8 +7,10 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use super::wave::Wave;
-use super::{Pointer, ValueFile, hash_key};
+use super::{Cache, Pointer, ValueFile, hash_key};
 use crate::{EngineError, Result};
+
+const BULK_BYTES_MIN: usize = 256 << 10;
 
 /// Values that are wanted.
 #[derive(Clone, Default)]
@@ -46,10 +48,16 @@ impl Reads {
 
     /// Like [`Self::run`], and it puts the values in their cache.
     pub fn run_and_cache(self, mut deliver: impl FnMut(usize, &[u8])) -> Result<()> {
+        let keep = self.caching();
         self.each(|read, value| {
-            read.file.cache.insert(read.pointer, value);
+            keep(&read.file.cache, read.pointer, value);
             deliver(read.slot, value);
         })
+    }
+
+    /// A long scan would flood the cache, with values that were cheap to read together.
+    pub(super) fn caching(&self) -> fn(&Cache, Pointer, &[u8]) {
+        if self.bytes() > BULK_BYTES_MIN { Cache::offer } else { Cache::insert }
     }
 
     fn each(self, mut deliver: impl FnMut(&Read, &[u8])) -> Result<()> {

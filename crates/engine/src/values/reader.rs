@@ -30,14 +30,14 @@ impl Default for Reader {
 impl Reader {
     /// Like [`Reads::run`], but it does not block, and puts the values in their cache. It may be dropped at any time.
     pub async fn run(&self, reads: Reads, mut deliver: impl FnMut(usize, &[u8])) -> Result<()> {
-        let mut reads = reads.sorted();
+        let (keep, mut reads) = (reads.caching(), reads.sorted());
         while let Some(mut wave) = reads.next_wave() {
             match reads.are_on_a_real_disk() {
                 true => wave = self.read(wave).await?,
                 false => wave.read_rest()?,
             }
             reads.deliver(wave, |read, value| {
-                read.file.cache.insert(read.pointer, value);
+                keep(&read.file.cache, read.pointer, value);
                 deliver(read.slot, value);
             })?;
         }
