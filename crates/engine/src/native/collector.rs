@@ -29,7 +29,9 @@ const GARBAGE_SHARE_MAX: f64 = 0.34;
 /// On a disk that is nearly full.
 const GARBAGE_SHARE_MAX_WHEN_SHORT: f64 = 0.05;
 /// A lap copies at most one in so many of the live bytes.
-const LAP_DIVISOR: u64 = 24;
+const LAP_DIVISOR: u64 = 48;
+/// A debt of this fraction of the live bytes is worked off at full speed.
+const LUMP_DIVISOR: u64 = 24;
 
 pub struct Collector {
     claim: Claim,
@@ -40,11 +42,19 @@ pub struct Collector {
 struct Lap {
     /// What its victims have for each live byte.
     garbage_share: f64,
+    /// What was live in them after the last step.
+    last_live_bytes: u64,
     /// Whether the last step was put off. The next is not, so that a lap ends without writes too.
     has_rested: bool,
     victims: BTreeSet<FileNumber>,
     /// No row or run before this key is in a victim.
     position: Vec<u8>,
+}
+
+impl Lap {
+    fn live_bytes(&self, writer: &Writer) -> u64 {
+        self.victims.iter().filter_map(|it| writer.files.get(it)).map(|it| it.live_bytes).sum()
+    }
 }
 
 /// What a step has found in the victims.
@@ -88,7 +98,12 @@ impl Collector {
             upkeep.flush(&places, Merge::Whole, usize::MAX)?;
         }
         let mut writer = store.writer.lock();
-        writer.collected_bytes += (moved_bytes as f64 * self.lap.garbage_share) as u64;
+        // What has been moved is garbage too now, and goes with the victims.
+        let live_bytes = self.lap.live_bytes(&writer);
+        let died_bytes =
+            std::mem::replace(&mut self.lap.last_live_bytes, live_bytes).saturating_sub(live_bytes);
+        writer.collected_bytes += died_bytes + (moved_bytes as f64 * self.lap.garbage_share) as u64;
+        writer.earned_bytes = writer.earned_bytes.saturating_sub(moved_bytes);
         self.lap.position = found.end;
         if self.lap.position == KEY_END {
             writer.collected_bytes = 0;
@@ -107,7 +122,10 @@ impl Collector {
         let may_collect = store.is_sound() && is_writable(&store.writer.lock());
         if may_collect && let Some(step_bytes) = self.step_within_room(store)? {
             let (free_bytes, writer) = (store.folder.free_bytes()?, store.writer.lock());
-            let may_rest = writer.debt_bytes() == 0 && !writer.is_short_of_room(free_bytes);
+            // Merges and clears bring garbage in lumps, which are worked off over several writes.
+            let tolerated =
+                if writer.earned_bytes == 0 { writer.live_bytes() / LUMP_DIVISOR } else { 0 };
+            let may_rest = writer.debt_bytes() <= tolerated && !writer.is_short_of_room(free_bytes);
             self.lap.has_rested = may_rest && !self.lap.has_rested;
             return Ok((!self.lap.has_rested).then_some(step_bytes));
         }
@@ -119,10 +137,10 @@ impl Collector {
             writer.collected_bytes = 0;
             let victims = writer.choose_victims(free_bytes);
             writer.streams.open.retain(|_, appender| !victims.contains(&appender.number));
-            let files = || victims.iter().map(|number| writer.files[number]);
-            let garbage_share = files().map(|it| it.bytes - it.live_bytes).sum::<u64>() as f64
-                / files().map(|it| it.live_bytes).sum::<u64>().max(1) as f64;
-            self.lap = Lap { garbage_share, victims, ..Lap::default() };
+            let bytes = victims.iter().map(|number| writer.files[number].bytes).sum::<u64>();
+            self.lap.victims = victims;
+            self.lap.last_live_bytes = self.lap.live_bytes(&writer);
+            self.lap.garbage_share = bytes as f64 / self.lap.last_live_bytes.max(1) as f64 - 1.0;
         }
         self.step_within_room(store)
     }
@@ -132,8 +150,7 @@ impl Collector {
             return Ok(None);
         }
         let (free_bytes, writer) = (store.folder.free_bytes()?, store.writer.lock());
-        let live_in = |number| writer.files.get(number).map_or(0, |file| file.live_bytes);
-        let to_move = self.lap.victims.iter().map(live_in).sum::<u64>();
+        let to_move = self.lap.live_bytes(&writer);
         if to_move == 0 {
             return Ok(None);
         }

@@ -46,6 +46,8 @@ mod snapshot;
 mod snapshot_folders;
 mod store;
 mod streams;
+#[cfg(test)]
+mod tests;
 #[cfg(feature = "rocksdb")]
 mod threads;
 mod twin;

@@ -205,6 +205,7 @@ impl Writer {
             files: checkpoint.files,
             streams: Streams::default(),
             collected_bytes: 0,
+            earned_bytes: 0,
             dead_files: BTreeMap::new(),
             next_file,
             metadata: checkpoint.metadata,

@@ -94,8 +94,9 @@ impl Store {
 
     /// Waits for the collector and for upkeep, if they have fallen behind.
     fn make_room(&self, batch: &dyn Batch) -> Result<()> {
-        let writer = self.writer.lock();
+        let mut writer = self.writer.lock();
         writer.check()?;
+        writer.earned_bytes = batch.bytes() as u64 * 3 / 2;
         let debt_max = (writer.live_bytes() / DEBT_DIVISOR).max(4 * writer.budget.file_bytes(0));
         let steps = 2 * batch.bytes().div_ceil(writer.budget.step_bytes());
         let steps_owed = if writer.debt_bytes() > debt_max { steps } else { 0 };

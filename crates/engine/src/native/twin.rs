@@ -188,6 +188,17 @@ impl Twin {
     }
 }
 
+pub(super) fn setting(folder: &Arc<MemoryFolder>, budget: Budget) -> Setting {
+    Setting {
+        folder: folder.clone(),
+        budget,
+        condition: Condition::Sound,
+        diagnose: Arc::new(|read| read()),
+        claim: Box::new(|_, _| Ok(true)),
+        free: Box::new(drop),
+    }
+}
+
 /// Returns the number of the last write too.
 fn open(folder: &Arc<MemoryFolder>, random: &mut Rng) -> Result<(Store, usize)> {
     open_as(Condition::Sound, folder, random)
@@ -199,17 +210,8 @@ fn open_as(
     random: &mut Rng,
 ) -> Result<(Store, usize)> {
     let disk_reserve_bytes = if random.u8(..4) == 0 { 1 << 40 } else { 0 };
-    let store = Store::open(
-        Setting {
-            folder: folder.clone(),
-            budget: Budget { memory_bytes: 8 << random.u8(10..18), disk_reserve_bytes },
-            condition,
-            diagnose: Arc::new(|read| read()),
-            claim: Box::new(|_, _| Ok(true)),
-            free: Box::new(drop),
-        },
-        None,
-    )?;
+    let budget = Budget { memory_bytes: 8 << random.u8(10..18), disk_reserve_bytes };
+    let store = Store::open(Setting { condition, ..setting(folder, budget) }, None)?;
     let metadata = store.metadata();
     Ok((
         store,

@@ -36,6 +36,8 @@ pub struct Writer {
     pub streams: Streams,
     /// The share of its victims' garbage that the collector's lap has paid for.
     pub collected_bytes: u64,
+    /// How much the collector may copy before the next write, while its debt is small.
+    pub earned_bytes: u64,
     /// Files that nothing needs, and their lengths. The next checkpoint gives them up.
     pub dead_files: BTreeMap<FileNumber, u64>,
     pub next_file: FileNumber,
