@@ -269,6 +269,9 @@ mod tests {
                 for direction in [Direction::Forward, Direction::Reverse] {
                     let (range, limit) =
                         (range(random), Limit { rows: 1 << random.u8(..12), bytes: usize::MAX });
+                    let rows = &mut Rows::default();
+                    let push = &mut |key: &[u8], value: &[u8]| rows.push(key, value, limit);
+                    engine.scan_cached(&range.start..&range.end, direction, push).unwrap();
                     block_on(engine.scan(&range.start..&range.end, direction, limit)).unwrap();
                 }
             }
