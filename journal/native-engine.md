@@ -17,7 +17,7 @@ Runs are records of value files, so checksums, batched reads, the cache and the 
 | torn tail or damage | a second file says how far the journal was synced | a mark in the journal, which the same damage can take |
 | finding a victim's live values | exact counts for each file, and one walk of the index for several victims, in memory where it is resident | lists of keys in value files: converted files have none, and a paged-out index would cost a read for each value |
 | where runs go | shared files | a file for each partition: a sync for each flush, and a descriptor for each megabyte |
-| the simulator | a twin beside the model in a third of the random seeds, on a failing disk of its own, with every answer compared | replacing the model, whose faults are ranges of keys. So the simulator never damages this engine's bytes: the conformance tests do |
+| the simulator | in a third of the random seeds it runs on a failing disk of its own, and decides which reads are cold and which writes survive a crash. The model checks every answer | replacing the model, whose faults are ranges of keys. So the simulator never damages this engine's bytes: the conformance tests do |
 
 ## Figures
 
@@ -52,7 +52,14 @@ A queue's row costs 2.6 / 0.6, and a row in a clear of eight 2.5 / 0.2. Overwrit
 Each write added up the memory of all partitions several times, and woke upkeep, which ranked them all. Now memory is a running total, and upkeep surveys 256 partitions for each write, on average, or all when it is idle or the disk is nearly full.
 A write of one row, to 160 MB in partitions of 16 kB on tmpfs, took 466 to 690 µs of CPU before and 96 to 142 after, in three alternating runs each on a busy machine.
 
-A flush's runs are now used before they are synced, since only a checkpoint needs that. Upkeep syncs them without the writer's lock. A failed sync stops the store until it is opened again. We did not measure what this gains, and the tables above are from before both changes.
+The tables above are from before this change, and before those to [its load on the disk](engine-disk-load.md).
+
+## Conversion without the old engine
+
+A first conversion copied the index and then removed it. Stores that were damaged or short of room stayed with RocksDB's engine, so its 4,000 lines had to stay too.
+Now the old index is the oldest run of each partition, and is read in place. One scan cuts it into partitions and counts live bytes. A quarantined store skips the scan, and stays one partition.
+Tables are emptied as the conversion passes them, so a test converts 31 MB of index with 10 MiB free. We rejected copying what is readable of a damaged index: that needs room, and cannot find the end of a bad block.
+The old engine is [a patch](patches/rocksdb-engine.patch).
 
 ## Earlier releases
 
@@ -68,8 +75,8 @@ With both files removed they still exit, but 7f152596 first renames the store to
 
 ## Limits
 
-- Several bad sectors in one record of the journal, after the last checkpoint, make the whole store unreadable, even in quarantine. RocksDB loses some blocks of a table. See [the bug](bugs/native-journal-damage-hides-all-rows.md).
-- Flushes and loads hold the writer's lock while they read and write, a few megabytes at a time. A checkpoint holds it for its syncs too. Reads never wait for them, and the collector copies without it.
+- Several bad sectors in one record of the journal, after the last checkpoint, leave a store to `salvage` alone. RocksDB lost some blocks of a table. See [the bug](bugs/native-journal-damage-hides-all-rows.md).
 - A resident partition is flushed whole, and the journal has 256 MB at most. So an index of gigabytes in memory is written many times for each byte of changes.
-- Nothing was run at fifty times memory, or near a terabyte. Each flush and checkpoint looks at every partition, and each write at every value file.
-- A quarantined store of RocksDB's is never converted, nor is one without room for a second index. Both need RocksDB, and so does conversion itself.
+- Each flush and checkpoint looks at every partition, and each write at every value file.
+- Conversion is part of the first opening, and reads the old index twice. We have not timed it on a large store.
+- The simulator does not give this engine's I/O its own time, and keeps quarantined stores in the model.

@@ -1,0 +1,55 @@
+# The engine's load on the disk
+
+**As it stands:** flushes and the collector advance with the writes, and none of their I/O holds the writer's lock. Paged-out leaves are read from the kernel's cache on the event loop, and values get three eighths of the memory.
+A save takes 1.1 requests to the disk, where it took 1.5 to 1.7. **That did not bring p99 within 25 ms at 20,000 saves a second**: once the collector runs, the bytes fill the test machine's one disk.
+
+## The problem
+
+[The native engine](native-engine.md) saved a third of the CPU, but its p99 was worse than RocksDB's in five steps of six, and it made more requests. We found four causes.
+
+- Writes at random change every partition. So all fell due together at the journal's bound, and the whole index was flushed in one burst, on every node at about the same time.
+- A lap of the collector copied a twenty-fourth of the store at full speed.
+- An index that nearly fitted took fifteen sixteenths of the memory. Every written value went into the rest, though a replica serves only a third of its keys.
+- Each read of a paged-out leaf went to a thread, and to the device if its run had been written directly.
+
+## Bursts and bytes
+
+`native/tests.rs` plays a load like Quillbox's on a store of 67 MB, with no threads, so its counts repeat exactly. A burst is the most that one write sets off, over the mean.
+Bytes are those appended to value files, for each that is written by the owner. Space is the peak of those files over the data.
+
+| | burst | bytes | space |
+|---|---|---|---|
+| before | 35.0 | 2.12 | 1.49 |
+| **as it stands** | **4.5** | **2.01** | **1.48** |
+| without flushing ahead | 12.7 | 1.92 | 1.51 |
+| without pacing the collector | 16.7 | 2.23 | 1.43 |
+| without a stream for hot values | 5.3 | 2.12 | 1.49 |
+| with laps twice as long | 3.0 | 1.96 | 1.53 |
+
+A value is *hot* if it replaces one in a recent file. We worked out a gain of a sixth for keeping those apart, and got a twentieth.
+
+## The main job
+
+`real-conditions --rate 20000` at full size on a quiet machine, for 35 to 60 s each, in this order on one set of data. These are single runs, and **the disk was saturated in all**, at 3.5 to 11 ms a request.
+So only requests, bytes and CPU can be compared. The new build lacked the hot stream, and its collector was not yet paced as it should be.
+
+| build | the index's share | saves a second | save p99, s | requests a save | kB written | µs of CPU | largest node, MiB |
+|---|---|---|---|---|---|---|---|
+| old, on fresh data | 15/16 | 20,260 | 4.9 | 1.53 | 23.5 | 444 | 247 |
+| new | 15/16 | 17,489 | 5.6 | 1.53 | 27.5 | 413 | 230 |
+| **new** | **10/16** | 17,279 | 5.2 | **1.10** | 30.6 | 464 | 231 |
+| new | 6/16 | 17,913 | 5.8 | 1.10 | 30.7 | 489 | 233 |
+| old | 15/16 | 16,619 | 7.1 | 1.74 | 28.7 | 460 | 237 |
+| new, caching every written value | 10/16 | 18,971 | 2.5 | 1.06 | 29.5 | 431 | 232 |
+| new, with no pacing | 10/16 | 16,739 | 7.5 | 1.18 | 33.4 | 461 | 231 |
+| new, reusing no file | 10/16 | 18,487 | 6.0 | 1.12 | 29.4 | 422 | 231 |
+| **new** | **10/16** | 18,812 | 4.4 | **1.12** | 29.4 | 434 | 233 |
+
+The logs wrote 13 kB of a save's bytes. On three storage nodes of the same size, the rest was 7.6 kB of new values, 7.7 of copies, 1.1 of runs and 0.6 of journal. A save had 0.37 cold reads.
+
+## Wrong guesses
+
+- **That the first pacing of the collector worked.** A step's own copies counted as new debt, so laps ran at full speed. Only the test above showed that.
+- **That discards stall this device, and that unread values flood the cache.** Reusing dead files, and caching a written value only in place of a cached one, show no gain above. They stay because they spare discards and copying.
+- **That the index must be made smaller.** Clients read a third of a replica's keys, and those partitions stay resident. The others cost a save 0.25 reads of the kernel's cache. So we did not compact it, and the split has two settings and no feedback.
+- **That the collector needs lists of keys in place of its sweep.** The sweep took about 1% of the servers' CPU, with laps twice as long as now. A list would cost a search for every value, dead or live.
