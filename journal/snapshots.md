@@ -53,3 +53,4 @@ that overtake the segment are all ahead in that manifest, and so are refused. Th
 - A prefix saves nothing on a node that has any of its keys, since all files are linked.
 - A snapshot's first opening replays the journal in an eighth of the engine's memory, and never merges the runs that this writes.
 - One scan has one request under way. Only `export` reads in parallel.
+- `export` cuts its parts by the live data's sizes. Keys that have been cleared since the snapshot become one long part.

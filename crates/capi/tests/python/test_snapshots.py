@@ -42,8 +42,8 @@ if os.environ.get("LEDGERLINE_SNAPSHOT") == "missing":
     assert error_of(rows) == 2011
     sys.exit()
 if "LEDGERLINE_SNAPSHOT" in os.environ:
-    second = db.create_transaction()
-    second.set_read_version(db.create_transaction().get_read_version().wait())
+    first, second = db.create_transaction(), db.create_transaction()
+    second.set_read_version(first.get_read_version().wait())
     assert rows(db) == rows(second) == OLD
     assert error_of(write_after_reading) == 2023
     sys.exit()
@@ -55,7 +55,8 @@ tagged.options.set_tag("ledgerline:long")
 plain.options.set_tag("other")
 assert tagged[b"k001"] == plain[b"k001"] == b"old 1"
 del db[b"k":b"k2"]
-stale = db.create_transaction().get_read_version().wait()
+afterwards = db.create_transaction()
+stale = afterwards.get_read_version().wait()
 time.sleep(6)
 
 assert rows(tagged) == OLD

@@ -92,7 +92,7 @@ async fn an_export_goes_on_after_an_interruption_and_is_loaded_only_if_it_is_who
     export("", &[]).await.fails_with(&["is not empty"]);
 
     fixture.run(&["snapshot", "create", "s"]).await.output();
-    fixture.shell("clearrange bulk/1 bulk/5; set later 1").await.output();
+    fixture.shell("clearrange bulk/5 bulk/6; set later 1").await.output();
     export("folder", &["--snapshot", "s"]).await.output();
     let mut contents: Value =
         serde_json::from_slice(&fs::read(path("folder/_export.json")).unwrap()).unwrap();

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
+
 use super::{Transaction, attempt::Attempt};
 use crate::{
-    Error,
+    Error, Version,
     cluster::ReadVersion,
     snapshot::{Opening, Source},
 };
@@ -33,6 +35,17 @@ impl Attempt {
             }
         });
         self.source = source;
+    }
+
+    /// Says whether the attempt was told to read a snapshot. If so, its reads fail unless that has `version`.
+    pub fn demand_version_of_snapshot(&mut self, version: Version) -> bool {
+        let Some(Source::Snapshot(opening)) = self.source.as_deref() else { return false };
+        let checked = opening.clone().map(move |opened| {
+            let opened = Some(opened?).filter(|it| it.copies.record.id.version == version);
+            opened.ok_or(Error::ReadVersionAlreadySet)
+        });
+        self.stay_at(Some(Arc::new(Source::Snapshot(checked.boxed().shared()))));
+        true
     }
 
     pub fn is_at_snapshot(&self) -> bool {

@@ -136,14 +136,10 @@ impl Transaction {
     pub fn set_read_version(&self, version: Version) {
         let source = Source::at_version(version, self.layer_cache());
         self.change(|attempt, _| {
-            if let Some(set) = &attempt.read_version {
-                let is_same = matches!(set.peek(), Some(Ok(it)) if it == version);
-                let is_implied = matches!(attempt.source.as_deref(), Some(Source::Snapshot(_)));
-                return if is_same && is_implied {
-                    Ok(())
-                } else {
-                    Err(Error::ReadVersionAlreadySet)
-                };
+            if attempt.demand_version_of_snapshot(version) {
+                return Ok(());
+            } else if attempt.read_version.is_some() {
+                return Err(Error::ReadVersionAlreadySet);
             }
             attempt.source = Some(source.into());
             attempt.read_version = Some(ReadVersion::Given(version));
