@@ -1,10 +1,10 @@
 //! Keeps any one client from holding a range for more than a sixth of the time.
 //!
-//! A quick turn that ends in a write is what every transaction in its line needs, and is free. Any
-//! other time in a turn is time that others lose, and costs five times as long without turns.
+//! A quick turn that ends in a write is what every transaction in its line needs, and is free. So is
+//! one that hinders nobody. Any other time in a turn is time that others lose, and costs five times as long without turns.
 //! Transactions without turns still run, and back off when they conflict.
 //!
-//! The *connection* pays that at once, for every range. A client may have any number of connections,
+//! The *connection* pays that at once, for every range, and once for turns that overlap. A client may have any number of connections,
 //! so it pays too. But thousands of honest ones may share its certificate and host. So it pays only
 //! for the keys that were held, and on credit: its turns there get shorter, and stop once it owes more
 //! than one connection ever could.
@@ -30,7 +30,8 @@ pub struct Penalties {
 /// When each penalty ends.
 #[derive(Default)]
 struct State {
-    connections: BTreeMap<CallerId, Instant>,
+    /// With when it was last charged.
+    connections: BTreeMap<CallerId, (Instant, Instant)>,
     /// By where each range begins, with where it ends. One client's ranges are disjoint.
     clients: BTreeMap<(ClientId, Key), (Key, Instant)>,
     charges_until_cleanup: usize,
@@ -45,7 +46,8 @@ impl Penalties {
     /// How long a turn `caller` can still pay for, unless it may have none.
     pub fn credit(&self, caller: CallerId, ranges: &[KeyRange], now: Instant) -> Option<Duration> {
         let state = self.state.borrow();
-        if state.connections.get(&caller).is_some_and(|until| *until - now > PENALTY_TOLERATED) {
+        if state.connections.get(&caller).is_some_and(|(until, _)| *until - now > PENALTY_TOLERATED)
+        {
             return None;
         }
         self.client_credit(caller.client, ranges, now)
@@ -68,8 +70,9 @@ impl Penalties {
         }
         self.charge_client(caller.client, ranges, held, now);
         let connections = &mut self.state.borrow_mut().connections;
-        let until = connections.entry(caller).or_default();
-        *until = now.max(*until) + held * PENALTY_FACTOR;
+        let (until, charged) = connections.entry(caller).or_default();
+        let since_last = held.min(now - std::mem::replace(charged, now));
+        *until = (*until + since_last * PENALTY_FACTOR).max(now + held * PENALTY_FACTOR);
     }
 
     pub fn charge_client(
@@ -117,7 +120,7 @@ impl State {
     /// Seldom enough that each charge pays for looking at one penalty.
     fn forget_ended(&mut self, now: Instant) {
         if self.charges_until_cleanup == 0 {
-            self.connections.retain(|_, until| *until > now);
+            self.connections.retain(|_, (until, _)| *until > now);
             self.clients.retain(|_, (_, until)| *until > now);
             self.charges_until_cleanup = 1 + self.connections.len().max(self.clients.len()) / 2;
         }
@@ -130,4 +133,29 @@ fn shortened(KeyRange { begin, end }: &KeyRange) -> KeyRange {
     let cut = |key: &Key| key[..key.len().min(KEY_BYTES_MAX)].to_vec();
     let beyond = (end.len() > KEY_BYTES_MAX).then_some(u8::MAX);
     KeyRange::new(cut(begin), Vec::from_iter(cut(end).into_iter().chain(beyond)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// For how many milliseconds a connection goes without turns after 100 of 20 ms, on different keys.
+    fn penalty(gap_millis: u64) -> u64 {
+        let penalties = Penalties::new(Duration::from_secs(1));
+        let caller = CallerId { client: ClientId(1), connection: 1 };
+        let at = |millis| Instant(Duration::from_millis(1000 + millis));
+        for turn in 1..=100 {
+            let range = KeyRange::single(&[turn as u8]);
+            penalties.charge(caller, &[range], Duration::from_millis(20), at(turn * gap_millis));
+        }
+        let has_credit =
+            |wait: &u64| penalties.credit(caller, &[], at(100 * gap_millis + wait)).is_some();
+        (0..).find(has_credit).unwrap() + PENALTY_TOLERATED.as_millis() as u64
+    }
+
+    #[test]
+    fn one_stall_of_a_client_costs_one_penalty_however_many_turns_it_held() {
+        assert_eq!(penalty(0), 100);
+        assert_eq!(penalty(20), 100 * 100 - 99 * 20);
+    }
 }

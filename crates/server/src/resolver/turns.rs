@@ -96,7 +96,7 @@ impl Resolver {
         let limit = left.map_or(credit, |left| left.min(credit));
         let length =
             last_took.saturating_mul(TURN_ATTEMPTS).min(limit).clamp(TURN_BOUNDS.0, TURN_BOUNDS.1);
-        let outcome = self.give_turn(&place, ranges, &held, feed, length).await;
+        let outcome = self.give_turn(&place, &request, &held, feed, length).await;
         if place.is_in_several_lines() {
             let mut idle = place.lines_held_up();
             idle.retain(|it| self.checked_if_written_after(from_ref(it), checked).is_none());
@@ -177,7 +177,7 @@ impl Resolver {
     async fn give_turn(
         &self,
         place: &Place,
-        ranges: &[KeyRange],
+        AwaitTurn { ranges, is_exclusive, .. }: &AwaitTurn,
         held: &[KeyRange],
         feed: &Feed<AwaitTurn>,
         length: Duration,
@@ -190,6 +190,8 @@ impl Resolver {
         probe("resolver: gave a turn");
 
         let free = match feed.while_open(runtime.timeout(length, written)).await {
+            // It has kept nobody waiting, and nobody out.
+            _ if !is_exclusive && place.lines_held_up().is_empty() => Duration::MAX,
             _ if place.holds_up_bystanders() => Duration::ZERO,
             Ok(Ok(())) => self.quick_turn(),
             // A write across several lines ends the turn in only one, but spoils them all.
