@@ -32,6 +32,8 @@ For batching, one cluster had the settings switched between steps of 2.5 s:
 | 1 | 1 | 44,700; 153 | |
 | 2 | 1 | 44,300; 136 | |
 
+At 42,000 saves a second in an open loop, in four pairs of steps, lingering took a save from 196 to 204 µs down to 185 to 190. Its p99 was 23 to 38 ms with it, and 28 to 74 without.
+
 So 130 can nearly be bought, with about 2 ms on every sync. We did not: the servers got no cheaper, and the clients' cores were not full.
 Rounds of 0.25 ms would pass the number of requests up to which [clients confirm their own read versions](client-confirms.md), which saves more.
 
@@ -48,6 +50,9 @@ Rounds of 0.25 ms would pass the number of requests up to which [clients confirm
 | saves a second | 40,900, 45,000, 46,100 | 43,000, 44,800, 45,100 |
 
 **The 255 µs of [earlier runs](first-speed-work.md) were at 33,000 a second on another host.** The fall to 182 is none of this work's doing.
+
+A program that blocks on each future gains no CPU that we could measure. With the Python binding on loopback, in three runs in turn, one get took 172 to 203 µs before and 173 to 242 after, and each of 100 at once 13 to 17 and 12 to 16.
+The later build also asks the logs for its read versions, which costs it six more messages.
 
 **Tried, with no gain:** waiting for a round's timer before its first transaction, so that this need not wake the network thread: 312 and 290 µs, against 309 and 312.
 **Not built:** running the load generator's transactions inside their callbacks. It would spare the benchmark its second thread, and gain no program anything.

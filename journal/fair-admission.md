@@ -34,3 +34,15 @@ And beside a client that makes 1,000 appends a second, a flood of plain writes i
 
 A connection paid five times the length of each slow turn, and the penalties added up. So one stall of a client that held a hundred turns took its turns away for a hundred times as long, and its conflicts fell back on waits of up to a second.
 Turns that overlap now cost one penalty, and one that has kept nobody waiting and nobody out is free. Each range is still held for at most a sixth of the time.
+
+`ledgerline-bench quillbox --rate 100000 --clients 1500,4000`, with steps of 3 or 4 s and data on tmpfs, one run each. Other changes lie between the two builds, and each overload had one recovery.
+
+| | saves a second | p50, ms | p99 | p99.9 | slowest | attempts |
+|---|---|---|---|---|---|---|
+| 4,000 clients, before | 53,000 | 32 | 176 | 2,695 | 8,290 | 1.09 |
+| after | 47,200 | 38 | 123 | 185 | 432 | 1.05 |
+| 100,000 a second offered, before | 43,100 | 2,918 | 4,098 | 4,497 | 7,574 | 1.14 |
+| after | 46,900 | 1,989 | 2,812 | 3,348 | 4,202 | 1.13 |
+
+On the later build, `ledgerline-bench hot --length 2s --rate 25000` gave one key 232 commits a second, while the others kept 101% of their rate at 1.14 times their p99. **The target of 350 is missed.**
+A turn is three round trips and a sync, so it needs [the value to come with the turn](hot-ranges.md#sending-the-value-with-the-turn), which gave 266 when we had it.
