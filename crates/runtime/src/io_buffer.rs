@@ -12,6 +12,8 @@ use parking_lot::Mutex;
 pub const CONTIGUOUS_BYTES_MAX: usize = 1 << 20;
 /// A smaller buffer has so few pages that it comes from the heap.
 const CONTIGUOUS_BYTES_MIN: usize = 64 << 10;
+/// The same for [`IoBuffer::new`]. A crowd's reads are smaller, so they cannot take the parts that writers need.
+const LARGE_BYTES_MIN: usize = 256 << 10;
 
 /// Unused parts of huge pages, of [`CONTIGUOUS_BYTES_MAX`] each.
 static FREE_PARTS: Mutex<Vec<&'static mut [u8]>> = Mutex::new(Vec::new());
@@ -27,7 +29,8 @@ pub struct IoBuffer {
 
 impl IoBuffer {
     pub fn new(bytes: usize, alignment: usize) -> Self {
-        Self::contiguous(bytes).unwrap_or_else(|| Self::on_heap(bytes, alignment))
+        let large = (bytes >= LARGE_BYTES_MIN).then_some(bytes);
+        large.and_then(Self::contiguous).unwrap_or_else(|| Self::on_heap(bytes, alignment))
     }
 
     /// `None` if the size is out of bounds, or if no huge page has room. It is aligned for any disk.
