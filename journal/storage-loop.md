@@ -60,11 +60,24 @@ One segment alone, the old and the new in turn in one process, in ns for each ro
 **So some things in the window are slower**: a get of a long key that shares long parts with others takes twice as long, a cleared row up to 45 ns more, and a key in a tree that is all cached about 30 ns more.
 Long keys take a third less memory. The first table predates the search in two rounds, below.
 
+## Long keys, later
+
+Ties are now settled by a binary search with branches, so that the next key loads while one is compared, and a key of over 80 bytes skips the finger, which mostly failed.
+In ns for a put and a get, the best of 28 on a busy machine, where runs differed twofold:
+
+| | 7f152596 | before | with branches | and no finger |
+|---|---|---|---|---|
+| paths of three 60-byte parts | 644, 906 | 1,187, 1,477 | 897, 1,091 | 705, 806 |
+| 1 kB keys that differ early | 401, 324 | 350, 525 | 365, 599 | 326, 496 |
+| 1 kB keys that differ late | 385, 273 | 656, 523 | 649, 606 | 573, 483 |
+
+Paths are level again, and **gets of 1 kB keys are still 0.2 µs slower**. In a later profile the window was under a tenth of the loop, and sleeping and waking a fifth.
+
 ## What failed
 
 - **We expected the new tree to cost a third of the old one.** It costs four fifths. Prefetching a node's 17 lines stalls for about as long as the miss that it saves.
 - **A binary search of whole slots, without branches,** compiled to 200 instructions that waited for each other. Two rounds of independent comparisons of their high halves take 10 to 25% less for short keys.
-- **Nothing that we tried cured long keys**: a compact copy of the separators, prefetching all tied keys, or hashing only a key's ends. We believe that they wait for keys which are now scattered among the writes.
+- **These did not cure long keys**: a compact copy of the separators, prefetching all tied keys, or hashing only a key's ends. We believe that they wait for keys which are now scattered among the writes.
 - **Nodes of 16 slots**, to halve those lines, took the window from 27 to 35 in memory, and from 22 to 26 beyond it. The tree is deeper, and the finger on the last parent fails twice as often.
 - **The first filter cost 3 µs in inserts alone**, since each missed the cache. A key's word is now prefetched, and set four keys later. Lookups still cost 2.5.
 

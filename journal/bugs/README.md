@@ -9,7 +9,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [busy-node-taken-for-dead](busy-node-taken-for-dead.md) | On overbooked cores, a node that worked on a large commit could be taken for dead | fixed |
 | [busy-queues-slow-hot-key](busy-queues-slow-hot-key.md) | A hot key is hardly served while thousands of transactions wait for a saturated client or cluster | open |
 | [choose-skips-test-of-life](choose-skips-test-of-life.md) | `history choose` and `read-out` went on without frozen logs | fixed |
-| [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | A clear of older rows did not help storage that had no room for the rows before it. Clears of single keys still do not | partly fixed |
+| [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | A clear of older rows did not help storage that had no room for the rows before it. Behind a full window, clears of single keys still do not | partly fixed |
 | [every-node-starved](every-node-starved.md) | Nothing commits while every node gets a processor only once in a second or two | open |
 | [full-queue-taken-for-loss](full-queue-taken-for-loss.md) | On narrow links with short queues, large commits got a sound node taken for lossy | fixed |
 | [hidden-crowd](hidden-crowd.md) | Many nodes that cannot see that they share cores may keep losing their controller | open |

@@ -1,6 +1,6 @@
 # clear-behind-unwritten-rows
 
-**As it stands:** open in part. A clear of the very rows that do not fit now helps, and so does a range clear of older ones. So does a large range clear behind a full window. Clears of single keys do not. It is what is left of [load-passes-reserve](load-passes-reserve.md).
+**As it stands:** open in part. A clear of the very rows that do not fit now helps, and so do clears of older ones, by range or key by key. Behind a full window, only a large range clear does. It is what is left of [load-passes-reserve](load-passes-reserve.md).
 
 **How it shows.** Something other than Ledgerline takes the room that storage needed for commits which were already admitted. Storage then reports a full disk, and a clear of rows that it has written earlier did not help.
 Nor did any clear once its window was full, since it then applies nothing. Nothing is lost. It goes on once space is freed, or nodes are added to which its shards can move.
@@ -15,6 +15,9 @@ A range clear of older rows is written early ([`early_clears.rs`](../../crates/s
 Its manifest keeps the position, and makes each range a snapshot at the last segment's version, like a copied chunk. So after a crash, older reads of it are refused and older mutations skipped. Dropped ranges go the same way.
 Ranges that have been given over 16 kB since their clear come last, since those rows go along. Before each later attempt, the engine then has three seconds to collect, and what it has done is made durable. No format changes.
 
+Such a range need not be one clear. It is a *span* of neighbouring clears, of ranges or of single keys, that is given at most 16 kB in all. The 64 spans that take most rows from the sample of sizes go first.
+A span may have untouched rows in it. By reading, a forced recovery that ends before its snapshot seals those too.
+
 Behind a full window, a second cursor reads on in the logs ([`look_ahead.rs`](../../crates/server/src/storage/look_ahead.rs)). It keeps the 64 largest ranges that some batch leaves empty, until they free a sixteenth of the window's budget.
 Each is written as an empty snapshot at that batch's version, and the server starts again from its disk, so the window need not forget anything. Keys that the same batch writes after the clear are left out.
 A snapshot one version earlier would spare that, and would answer a read at exactly that version wrongly. The search stops at a write-off, and sees no clear inside a chunk of a large commit.
@@ -23,14 +26,16 @@ A snapshot one version earlier would spare that, and would answer a read at exac
 After an early clear, all that was due must fit in one write, which is a window at most. That is tried every four seconds, and not every second.
 
 **What is left to try.** None of these has been tried.
-- Clears of single keys are not written early, since the manifest would have to list each. Nor are the clears of a disk that has no room even for them.
-- Only 64 ranges are taken for each segment that falls due, in key order. By reading, a steady stream of small clears at lower keys keeps a large one waiting. Those that free most should go first.
+- Looking ahead sees no clear of a single key. It would have to know that nothing between two of them has been written since the disk's position. Or the manifest could name a version below which nothing is read, while replay still applies everything.
+- Single keys that are cleared among many new rows make short spans, of which 64 are taken for each segment that falls due.
+- Nothing is written early on a disk that has no room even for the clears.
 
 **Tests.** `a_clear_frees_storage_that_has_no_room_for_the_rows_before_it` failed before. `merged_segments_leave_the_engine_as_they_would_one_by_one` is new, and the simulator provokes merging. All that is on the model engine.
 `merged_segments_leave_rocksdb_as_they_leave_the_model_one_by_one` has merged writes on the real one, with value files and restarts, though not on a full disk.
 `a_clear_of_older_rows_makes_room_for_those_that_wait` was expected to fail. Another story cuts the power between the two writes, and `after_an_early_clear_and_a_restart_no_read_gets_another_versions_value` has the mutant `storage-early-clear-keeps-old-version`.
 On real processes, the scenario `unwritten` leaves 8 MiB to a storage disk with 96 MB of rows, writes 32 MB, and clears the older ones. At de3fcf10 the server was still stuck after a minute. Now it went on after 16 s, and after 23 s with `restart=True`, which kills it meanwhile.
 `a_clear_frees_storage_whose_window_is_full` was expected to fail. `a_clear_ahead_of_a_full_window_loses_nothing_and_repeats_nothing` has the mutant `storage-clear-ahead-ignores-its-batch`. Looking ahead has run only on the model engine, and has had no second reader.
+`clears_of_single_keys_make_room_for_the_rows_that_wait` and `a_large_clear_does_not_wait_behind_small_ones` failed before spans, which have likewise run only in the simulator, and have had no second reader.
 
 **Second reader,** of merging. Read only: a chunk that takes over a drop while segments are being merged, a failed write that had reached the disk, and what RocksDB's writer does with a merged batch. Nothing was found.
 
