@@ -47,6 +47,37 @@ that overtake the segment are all ahead in that manifest, and so are refused. Th
 | The gate erases one only if the records, read after it was saved, lack it, or if the disk is short | `snapshot-erased-unasked` |
 | A machine with one is not safe to remove | `snapshot-machine-safe-to-remove` |
 
+## Figures
+
+At 555b6ee3, on one shared 32-core machine, with nine nodes of 256 MiB on loopback, by `scripts/measure-snapshots`. All are far below the sizes and times that matter.
+
+With `export faults --size 1GB --rate 3000 --churn-seconds 15 --scan-seconds 80`, once:
+
+| | |
+|---|---|
+| Create, and read one row, as two commands | 38 and 47 ms. With 400 to 700 MB it was 30 to 49 ms |
+| Export of 3.4 million rows as Parquet | 1.5 s with the first opening, and then 1.2 s: 690 and 870 MB/s. `fio` read 543 MB/s in random 4 KiB blocks, and 2,829 MB/s in order |
+| The same as JSON lines | 3.2 s |
+| The same as one Parquet file, with two nodes dead | 5.8 s. How much of that is the joining was not measured |
+| One Python scan of 80 s beside the main job, while two nodes were killed and their shards repaired | Exactly the rows of its moment. DuckDB read the same from the export |
+
+With `cost --size 400MB --rate 12000 --seconds 6 --churn-seconds 1 --rounds 1`, three times: the p99 of saves in the median second, and in the worst, in ms.
+
+| none | one made and held | scanned at 40 MB/s | deleted |
+|---|---|---|---|
+| 7.0, 10 | 8.2, 10 | 6.6, 15 | 8.2, 13 |
+| 9.1, 55 | 6.3, 9 | 7.0, 13 | 7.2, 11 |
+| 6.1, 8 | 8.1, 10 | 12.7, 33 | 10.1, 37 |
+
+**This neither shows nor refutes the aims of 5% and 15%:** the two columns without a snapshot differ by up to 66%. A first try beside running compilers was noisier still,
+and worse for the scan: 17, 55 and 20 ms with none, 13, 19 and 22 held, and 41, 20 and 136 scanned. The cost with no snapshot was not measured against the build before.
+By reading, it is a lookup in an empty map for each batch, one more range in each subscription, and one more read in two background transactions.
+
+## Wrong guesses
+
+- A transaction that was given its own snapshot's version seemed easy to accept, by comparing with the version that it had. But under `LEDGERLINE_SNAPSHOT` it may have none yet. The comparison now waits for the lookup.
+- A snapshot seemed to need a mode of its own in the engine. Once a quarantined store could replay in little memory, it was just that.
+
 ## What is weak
 
 - A copy that is lost is not made up. That includes one whose owner was rebuilding, or whose disk failed during the linking.
