@@ -53,3 +53,20 @@ The logs wrote 13 kB of a save's bytes. On three storage nodes of the same size,
 - **That discards stall this device, and that unread values flood the cache.** Reusing dead files, and caching a written value only in place of a cached one, show no gain above. They stay because they spare discards and copying.
 - **That the index must be made smaller.** Clients read a third of a replica's keys, and those partitions stay resident. The others cost a save 0.25 reads of the kernel's cache. So we did not compact it, and the split has two settings and no feedback.
 - **That the collector needs lists of keys in place of its sweep.** The sweep took about 1% of the servers' CPU, with laps twice as long as now. A list would cost a search for every value, dead or live.
+
+## Other shapes
+
+`cargo bench --workspace --bench shapes`, in turn with 7f152596's engine under the same benchmark, three times each on a busy machine. Cells are medians in µs of CPU for a row, old; new.
+The old server's cache of pages is not in the benchmark, so it overstates what a server gains on rows that are read often.
+
+| | load | overwrite | get | get, skewed | scan ten | scan all | in reverse |
+|---|---|---|---|---|---|---|---|
+| 50 bytes, five times memory | 1.29; 0.35 | 2.7; 1.05 | 32; 7.5 | 37; 3.3 | 6.7; 1.5 | 0.25; 0.13 | 0.33; 0.14 |
+| 50 bytes, in memory | 0.55; 0.37 | 1.02; 0.94 | 21; 0.63 | 12; 0.67 | 4.6; 0.16 | 0.28; 0.03 | 0.57; 0.05 |
+| values of 100 kB | 94; 62 | 236; 109 | 81; 27 | 64; 14 | 50; 45 | 52; 25 | 40; 25 |
+| keys of 2 kB | 8.4; 4.4 | 14.2; 13.8 | 47; 4.0 | 31; 2.0 | 12; 1.3 | 4.0; 1.6 | 4.8; 1.3 |
+
+A queue's row costs 7.4; 0.87, and a row in a clear of eight 2.3; 0.31. Of 50 phases, one takes more CPU: a row in a clear of 9,998, at 0.043; 0.049.
+
+**Overwriting keys of 2 kB takes nearly twice the wall time**, 7.6; 14.6. Each byte goes to the journal and to several runs, and writes wait for the one thread that flushes.
+Eight more phases take 2 to 44% more wall time. Four of them are short scans, which the old engine spread over eight threads.
