@@ -28,6 +28,9 @@ Bytes are those appended to value files, for each that is written by the owner. 
 
 A value is *hot* if it replaces one in a recent file. We worked out a gain of a sixth for keeping those apart, and got a twentieth.
 
+With half the memory, most of the index is paged out, and garbage shows only at merges: burst, bytes and space were 20.1, 2.36 and 1.52. Such a store now merges a partition once an eighth of it may be garbage, not a third, which gives 3.7, 2.55 and 1.45.
+The other figures here, and those of filling a store, are from before that change.
+
 ## The main job
 
 `real-conditions --rate 20000` at full size on a quiet machine, for 35 to 60 s each, in this order on one set of data. These are single runs, and **the disk was saturated in all**, at 3.5 to 11 ms a request.

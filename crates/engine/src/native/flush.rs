@@ -53,6 +53,7 @@ impl Upkeep<'_> {
             merge,
             partition_bytes: self.budget.partition_bytes(),
             keeps_cached: self.memory.used + self.memory.paged_out > self.memory_limit() / 2,
+            merge_divisor_max: if self.memory.paged_out > 2 * self.memory.used { 8 } else { 3 },
             work_bytes: 0,
         };
         let write = |appends: &mut Appends| {
@@ -148,6 +149,7 @@ struct Flush<'a> {
     store: &'a Store,
     merge: Merge,
     partition_bytes: usize,
+    merge_divisor_max: u64,
     /// Whether the index may come to be paged out, and so is worth keeping in the kernel's cache.
     keeps_cached: bool,
     /// How much it has read or written.
@@ -166,7 +168,7 @@ impl Flush<'_> {
             (0, 0)
         } else if self.store.is_sound() {
             let cleared_rows = old.cleared_rows(records)?;
-            (runs_to_keep(old, cleared_rows), cleared_rows)
+            (runs_to_keep(old, cleared_rows, self.merge_divisor_max), cleared_rows)
         } else {
             (old.runs.len(), 0)
         };
@@ -210,8 +212,9 @@ impl Flush<'_> {
 }
 
 /// Size-tiered merging: a run is merged once the newer ones add up to its size. All are merged once the newer
-/// ones may have made a third of the oldest garbage, large values included.
-fn runs_to_keep(partition: &Partition, cleared_rows: u64) -> usize {
+/// ones may have made a third of the oldest garbage, large values included. The collector cannot see that garbage,
+/// so a store that is mostly paged out merges sooner, where its runs are small beside their values.
+fn runs_to_keep(partition: &Partition, cleared_rows: u64, divisor_max: u64) -> usize {
     let (oldest, newer) = partition.runs.split_first().expect("it is paged out");
     let (mut deleted_rows, mut new_bytes) = (cleared_rows, partition.layer.bytes() as u64);
     for entry in partition.layer.leaves().flat_map(|leaf| leaf::entries(leaf)) {
@@ -223,7 +226,8 @@ fn runs_to_keep(partition: &Partition, cleared_rows: u64) -> usize {
         new_bytes += run.bytes + run.value_bytes;
     }
     let old_bytes = oldest.bytes + oldest.value_bytes;
-    if 3 * (new_bytes + deleted_rows * (old_bytes / oldest.rows)) >= old_bytes {
+    let divisor = (old_bytes / oldest.bytes.max(1) / 2).clamp(3, divisor_max);
+    if divisor * (new_bytes + deleted_rows * (old_bytes / oldest.rows)) >= old_bytes {
         return 0;
     }
     let (mut kept, mut bytes) = (partition.runs.len(), partition.layer.bytes() as u64);

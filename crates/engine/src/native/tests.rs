@@ -21,8 +21,8 @@ const EDITORS: usize = 300;
 const WRITES: usize = 3000;
 
 /// For each write and the steps that follow it, the bytes that value files have grown by, and all their bytes.
-fn appended_bytes() -> Vec<(u64, u64)> {
-    let budget = Budget { memory_bytes: 3 << 20, disk_reserve_bytes: 0 };
+fn appended_bytes(memory_bytes: usize) -> Vec<(u64, u64)> {
+    let budget = Budget { memory_bytes, disk_reserve_bytes: 0 };
     let store = Store::open(setting(&Arc::default(), budget), None).unwrap();
     let (mut random, mut lengths) = (Rng::with_seed(1), BTreeMap::new());
     let mut write = |notes: &[u32], stamp: usize| {
@@ -61,13 +61,23 @@ fn appended_bytes() -> Vec<(u64, u64)> {
 
 #[test]
 fn the_disk_gets_few_bytes_and_no_bursts() {
-    let (appended, all): (Vec<_>, Vec<_>) = appended_bytes().into_iter().skip(WRITES / 3).unzip();
+    check(3 << 20, 2.07);
+}
+
+#[test]
+fn the_disk_holds_little_garbage_although_the_index_is_paged_out() {
+    check(3 << 19, 2.6);
+}
+
+fn check(memory_bytes: usize, written_max: f64) {
+    let (appended, all): (Vec<_>, Vec<_>) =
+        appended_bytes(memory_bytes).into_iter().skip(WRITES / 3).unzip();
     let mean = appended.iter().sum::<u64>() as f64 / appended.len() as f64;
     let written = mean / (NOTES_IN_A_WRITE * NOTE_BYTES) as f64;
     let burst = *appended.iter().max().unwrap() as f64 / mean;
     let space = *all.iter().max().unwrap() as f64 / (NOTES as usize * NOTE_BYTES) as f64;
     assert!(
-        written < 2.07 && burst < 8.0 && space < 1.5,
+        written < written_max && burst < 8.0 && space < 1.5,
         "written {written:.2}, bursts of {burst:.1}, space {space:.2}"
     );
 }
