@@ -21,6 +21,7 @@ mod early_reads;
 mod erasing;
 mod fence;
 mod generation;
+mod handover;
 mod register;
 mod subscription;
 

@@ -210,7 +210,7 @@ impl Coordinators {
     }
 }
 
-/// What an operator has asked for. Counts that are `None` follow the cluster's size and load.
+/// What an operator has asked for. Counts that are `None` follow the load.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Configuration {
     pub proxies: Option<u32>,
@@ -254,7 +254,8 @@ impl fmt::Display for GenerationId {
     }
 }
 
-/// One commit pipeline. When any part of it fails, a recovery replaces all of it.
+/// One commit pipeline. When any part of it fails, a recovery replaces all of it. Its proxies and
+/// resolvers also change with the load, without one.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Generation {
     pub sequencer: Process,
@@ -270,6 +271,11 @@ pub struct Generation {
 impl Generation {
     pub fn id(&self) -> GenerationId {
         self.logs.generation
+    }
+
+    /// Whether the only proxy shares the sequencer's process.
+    pub fn has_lone_front(&self) -> bool {
+        self.proxies == std::slice::from_ref(&self.sequencer)
     }
 
     /// Every process with a role, once for each role.

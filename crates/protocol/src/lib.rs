@@ -21,6 +21,7 @@ mod mutation;
 mod prefixed;
 mod range_list;
 pub mod release;
+pub mod routing;
 pub mod shard_map;
 pub mod share;
 pub mod snapshots;

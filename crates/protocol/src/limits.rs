@@ -30,3 +30,6 @@ pub const WINDOW_VERSIONS: u64 = 5 * VERSIONS_PER_SECOND;
 pub fn key_bytes_max(key: &[u8]) -> usize {
     if key >= crate::SYSTEM_BEGIN { SYSTEM_KEY_BYTES_MAX } else { KEY_BYTES_MAX }
 }
+
+/// The most proxies, resolvers or teams of logs that a generation has at once.
+pub const ROLES_MAX: usize = 256;

@@ -13,7 +13,7 @@ use crate::{KeyRange, codec::DecodeError};
 type Stops = [u8; 8];
 
 /// Disjoint ranges, in order. Cheap to clone.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "(Bytes, Bytes)")]
 pub struct RangeList {
     bounds: Bytes,

@@ -93,6 +93,8 @@ pub struct NodeReport {
     pub watermark: BatchId,
     /// How long the oldest commit at the node's proxy has waited for a batch.
     pub commit_wait: Duration,
+    /// The mutations that the node has committed as a proxy, since the process started.
+    pub committed_bytes: u64,
     pub storage: Option<StorageReport>,
     pub resolver: Option<ResolverReport>,
     /// From the node that runs the backup, if one is running.

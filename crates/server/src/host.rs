@@ -6,7 +6,7 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    Address, ClusterState, GenerationId, Machine, View,
+    Address, ClusterState, Generation, GenerationId, Machine, View,
     messages::{
         control::Directives,
         coordinator::{AskCoordinator, Question},
@@ -95,6 +95,16 @@ impl Host {
         mut look: impl FnMut(&Arc<ClusterState>) -> Option<T>,
     ) -> T {
         self.view.wait_for(|view| look(&view.as_ref()?.cluster_state)).await
+    }
+
+    /// Waits until `look` finds something in this generation, whose proxies and resolvers may change.
+    pub async fn wait_for_generation<T>(
+        &self,
+        id: GenerationId,
+        mut look: impl FnMut(&Generation) -> Option<T>,
+    ) -> T {
+        self.wait_for_cluster_state(|it| look(it.generation.as_ref().filter(|it| it.id() == id)?))
+            .await
     }
 
     /// Ends once the node knows that a generation after this one is chosen.

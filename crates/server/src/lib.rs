@@ -45,7 +45,7 @@ pub use history::VERSION_EPOCH;
 pub use metrics::COMMIT_STEPS;
 use metrics::{Histogram, Metrics};
 pub use node::{Exit, Hardware, NodeError, NodeHandle, NodeOptions, Observation, run};
-pub use proxy::{Partitions, unlisted_writes};
+pub use proxy::{Partitions, split, unlisted_writes};
 pub use settings::Settings;
 
 /// The decisions that are plain functions, which `ledgerline-models` drives through every history.

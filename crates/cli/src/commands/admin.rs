@@ -172,7 +172,7 @@ impl Include {
 pub struct ConfigureCounts {
     #[command(flatten)]
     cluster: ClusterArgs,
-    /// How many proxies, or `auto` to follow the cluster's size and load
+    /// How many proxies, or `auto` to follow the load
     #[arg(long, value_name = "COUNT", value_parser = parse_count)]
     proxies: Option<Count>,
     /// How many resolvers, or `auto`

@@ -17,9 +17,13 @@
 //!
 //! Relays, and resolvers that are asked for turns, are watched in the same way.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use futures::future::{join, join_all, pending};
+use futures::{
+    StreamExt,
+    future::{join, join_all, pending},
+    stream::FuturesUnordered,
+};
 use ledgerline_rpc::RpcError;
 use ledgerline_runtime::{Instant, probe, race};
 
@@ -46,14 +50,35 @@ const FAULT_REMEMBERED: Duration = Duration::from_secs(60);
 /// Relays that have not answered for this long are no reason to avoid a link that does.
 const RELAY_SILENCE_MAX: Duration = Duration::from_secs(1);
 const REDIAL_DELAY: Duration = Duration::from_millis(200);
+/// Routes that have been replaced are checked this often for requests that still use them.
+const OLD_ROUTES_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) async fn watch_links(pipeline: &Pipeline) {
+    let mut watches = FuturesUnordered::new();
     loop {
-        let proxies = &*pipeline.last_known_proxies().await;
-        let watches =
-            join_all(proxies.watched().map(|server| Watcher { pipeline, proxies, server }.run()));
-        race(pipeline.generation_after(proxies.ordinal), async { _ = watches.await }).await;
+        let proxies = pipeline.last_known_proxies().await;
+        watches.push(watch_routes(pipeline, proxies.clone()));
+        let watching = async {
+            while watches.next().await.is_some() {}
+            pending().await
+        };
+        race(pipeline.routes_after(&proxies), watching).await;
     }
+}
+
+/// Ends with their generation, or once no request can be waiting on them.
+async fn watch_routes(pipeline: &Pipeline, proxies: Arc<Proxies>) {
+    let proxies = &*proxies;
+    let watches =
+        join_all(proxies.watched().map(|server| Watcher { pipeline, proxies, server }.run()));
+    let unused = async {
+        pipeline.routes_after(proxies).await;
+        while proxies.are_routes_shared() {
+            pipeline.runtime().sleep(OLD_ROUTES_INTERVAL).await;
+        }
+    };
+    race(race(pipeline.generation_after(proxies.ordinal), unused), async { _ = watches.await })
+        .await;
 }
 
 struct Watcher<'a> {

@@ -14,7 +14,7 @@ use std::{
 
 use futures::future::pending;
 use ledgerline_protocol::{
-    Address, Key, View,
+    Address, Key, Process, ResolverPartition, View,
     messages::{Call, proxy::Refusal},
 };
 use ledgerline_rpc::Rpc;
@@ -62,6 +62,8 @@ pub(super) struct Proxies {
 
 /// The routes into one generation's pipeline.
 struct Routes {
+    /// The cluster state's proxies and resolvers, which change with the load.
+    source: (Vec<Process>, Vec<ResolverPartition>),
     proxies: Vec<Arc<Server>>,
     /// Other nodes, which pass requests on.
     relays: Vec<Arc<Server>>,
@@ -94,6 +96,11 @@ impl Proxies {
         let refusal = servers.is_none().then(|| routes.refusal()).flatten();
         let servers = servers.unwrap_or_else(|| routes.proxies.clone());
         Arc::new(Self { ordinal, routes, servers, refusal, last_to_answer: AtomicUsize::new(0) })
+    }
+
+    /// Whether anything but this copy has its routes.
+    pub fn are_routes_shared(&self) -> bool {
+        Arc::strong_count(&self.routes) > 1
     }
 
     pub fn has_relay_answered_since(&self, moment: Instant, except: &Server) -> bool {
@@ -129,7 +136,11 @@ impl Pipeline {
     pub fn adopt(&self, view: &View) {
         let Some(generation) = &view.cluster_state.generation else { return };
         let ordinal = generation.id().ordinal;
-        if self.state.read(|state| state.ordinal() >= ordinal) {
+        let source = (generation.proxies.clone(), generation.resolvers.clone());
+        let is_known = |known: &Arc<Proxies>| {
+            known.ordinal > ordinal || known.ordinal == ordinal && known.routes.source == source
+        };
+        if self.state.read(|state| state.proxies.iter().any(is_known)) {
             return;
         }
         self.confirmations.adopt(&self.rpc, &generation.logs);
@@ -137,6 +148,7 @@ impl Pipeline {
         let relays =
             view.cluster_state.coordinators.addresses().filter(|a| proxies().all(|p| p != *a));
         let routes = Routes {
+            source,
             proxies: self.servers_at(proxies()),
             relays: self.servers_at(relays),
             resolvers: (generation.resolvers.iter())
@@ -181,9 +193,16 @@ impl Pipeline {
         self.state.wait_for(look).await
     }
 
-    /// Like [`Self::proxies`], but also for a client that is refused.
+    /// Like [`Self::proxies`], but a copy of its own, and also for a client that is refused.
     pub async fn last_known_proxies(&self) -> Arc<Proxies> {
-        self.state.wait_for(|state| state.proxies.clone()).await
+        let shared = self.state.wait_for(|state| state.proxies.clone()).await;
+        Proxies::new(shared.ordinal, shared.routes.clone())
+    }
+
+    /// Ends once there are other routes than those of `known`, in any generation.
+    pub async fn routes_after(&self, known: &Proxies) {
+        let is_other = |it: &Arc<Proxies>| !Arc::ptr_eq(&it.routes, &known.routes);
+        self.state.wait_until(|state| state.proxies.iter().any(is_other)).await;
     }
 
     /// Also ends if the client is broken, since it would then never hear of one.

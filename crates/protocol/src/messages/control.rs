@@ -202,6 +202,8 @@ pub struct Directives {
     pub payload_room_bytes: usize,
     /// How busy the cluster is, which sets the length of rounds.
     pub load_percent: u8,
+    /// A log sends each subscriber about one message in this time. Zero in all but large clusters.
+    pub stream_interval: Duration,
 }
 
 /// How much proxies may let in. System transactions always pass.

@@ -4,25 +4,32 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BatchId, ConflictRanges, GenerationId, KeyRange, PrefixedRanges, Version, early_reads::Probes,
+    BatchId, BatchNumber, ConflictRanges, GenerationId, KeyRange, PrefixedRanges, Version,
+    early_reads::Probes, routing::Duty,
 };
 
-/// Every resolver gets every batch, in any order, and checks them in number order. It answers with
-/// the transactions that must abort, by the index in their versionstamps.
+/// Every resolver of the routing gets every batch, in any order, and checks them in number order. It
+/// answers with the transactions that must abort, by the index in their versionstamps.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckBatch {
     pub generation: GenerationId,
     pub batch_id: BatchId,
+    /// The last batch that this resolver was sent, or else the generation's opening.
+    pub previous: BatchNumber,
+    /// The resolver's duty from this batch on, if the routing has changed since that one.
+    pub duty: Option<Duty>,
     /// For each payload, the index of its first transaction, and this resolver's
-    /// [share](crate::share).
+    /// [share](crate::share). A resolver that is in several maps has as many.
     pub shares: Vec<(u16, Bytes)>,
 }
 
-/// From a proxy, for a round of read versions. The resolver answers at once, for its own keys, with a
+/// From a proxy, for a round of read versions. The resolver answers at once, for the keys of `range`, with a
 /// proof for each of the first so many that it has time for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Prove {
     pub generation: GenerationId,
+    /// The resolver's partition, as the proxy knows it.
+    pub range: KeyRange,
     pub probes: Vec<Probes>,
 }
 

@@ -4,10 +4,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{log::PayloadId, proxy::Abort};
-use crate::{Address, BatchId, GenerationId, Version};
+use crate::{
+    Address, BatchId, GenerationId, Version,
+    routing::{Routing, RoutingId},
+};
 
-/// Asks for a payload to be put in a batch, once three of its team's logs hold it. Sent once, and
-/// answered when the watermark has reached that batch.
+/// Asks for a payload to be put in a batch, once three of its team's logs hold it. It is answered
+/// when the watermark has reached that batch, and is sent again only after [`Dropped::Rerouted`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Order {
     pub generation: GenerationId,
@@ -24,7 +27,8 @@ pub struct Order {
     pub is_chunked: bool,
     /// The last version at which the payload may commit.
     pub deadline: Option<Version>,
-    /// For each resolver, a [share](crate::share), which only that one opens.
+    pub routing: RoutingId,
+    /// For each of that routing's seats, a [share](crate::share), which only its resolver opens.
     pub shares: Vec<Bytes>,
 }
 
@@ -37,12 +41,14 @@ pub struct Ordered {
     pub aborts: Vec<(u16, Abort)>,
 }
 
-/// Why the payload is in no batch, and never will be.
+/// Why the order has put its payload in no batch, and never will.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Dropped {
     /// The payload has not reached three logs in time. The address is of a log that lacks it.
     Unstaged(Address),
     PastDeadline,
+    /// The order's routing is not the sequencer's, which is this one.
+    Rerouted(Routing),
 }
 
 /// Asks for room in the memory of the logs and the sequencer, for a payload that is yet to be sent.

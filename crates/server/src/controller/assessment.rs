@@ -70,6 +70,8 @@ impl Controller {
             let least = cluster_state.pipeline().map(room).min().flatten();
             self.assessment.borrow_mut().payload_room_bytes = least.unwrap_or(0);
             self.assessment.borrow_mut().load_percent = shape::load_percent(roster, cluster_state);
+            self.assessment.borrow_mut().stream_interval =
+                shape::stream_interval(roster, cluster_state);
             has_news
         });
         if has_news {

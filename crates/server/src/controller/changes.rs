@@ -5,7 +5,7 @@ use std::{convert::Infallible, rc::Rc};
 use ledgerline_protocol::{ClusterState, messages::control::Configure};
 use ledgerline_runtime::probe;
 
-use super::{paxos::Deposed, state::Controller, upkeep};
+use super::{paxos::Deposed, roster::Roster, state::Controller, upkeep};
 
 impl Controller {
     /// Ends with the reason to resign.
@@ -53,6 +53,14 @@ impl Controller {
                 probe("controller: changing the coordinators");
                 self.change_cluster_state(next).await.map_err(deposed)?;
                 return Err("there are new coordinators".into());
+            } else if let Some(next) = self.with_better_front(&cluster_state) {
+                probe("controller: changed the proxies or resolvers");
+                let counts =
+                    next.generation.as_ref().map(|it| (it.proxies.len(), it.resolvers.len()));
+                let (proxies, resolvers) = counts.unwrap_or_default();
+                tracing::info!(proxies, resolvers, "the front follows the load");
+                self.change_cluster_state(next).await.map_err(deposed)?;
+                self.roster.update(Roster::forget_load);
             } else {
                 self.await_news(&mut seen).await;
             }

@@ -141,6 +141,7 @@ impl Controller {
             admission: self.throttle.borrow().admission.clone(),
             payload_room_bytes: assessment.payload_room_bytes,
             load_percent: assessment.load_percent,
+            stream_interval: assessment.stream_interval,
         }
     }
 

@@ -33,7 +33,8 @@ const LAG_UNREADABLE: Duration = Duration::from_secs(5);
 const LAG_PROVEN_AFTER: Duration = Duration::from_secs(2);
 /// Long enough for the load to be known, and for a recovery that is optional.
 const AUTOMATIC_AFRESH: Duration = Duration::from_secs(60);
-const LOAD_PERIOD: Duration = Duration::from_secs(10);
+/// Resolvers change at most once in the short one, so that the past maps that are kept span the window.
+const LOAD_PERIODS: [Duration; 2] = [Duration::from_millis(2500), Duration::from_secs(10)];
 /// A node's recent load is averaged over about this long, so a pause in commits hardly shows in it.
 const LOAD_RECENT: Duration = Duration::from_secs(3);
 
@@ -102,14 +103,34 @@ pub struct Member {
     last_full: Option<Instant>,
     /// Since when its storage has been behind by [`LAG_UNREADABLE`].
     behind_since: Option<Instant>,
-    pub load: LoadAverage,
+    pub load: LoadAverages,
     /// How busy it has been in the last few seconds, whatever the generation.
     pub recent_load: f32,
+    /// The bytes a second that it has committed in that time, as a proxy.
+    pub commit_rate: f32,
 }
 
-/// How busy a node has been, over the last whole period in this generation.
+/// How busy a node has been since the roles last changed.
 #[derive(Clone, Copy, Default)]
-pub struct LoadAverage {
+pub struct LoadAverages([LoadAverage; 2]);
+
+impl LoadAverages {
+    pub fn short(&self) -> Option<f32> {
+        self.0[0].last
+    }
+
+    pub fn long(&self) -> Option<f32> {
+        self.0[1].last
+    }
+
+    fn add(&mut self, busy: f32, now: Instant) {
+        self.0.iter_mut().zip(LOAD_PERIODS).for_each(|(it, period)| it.add(busy, period, now));
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct LoadAverage {
+    /// Over the last whole period.
     last: Option<f32>,
     since: Option<Instant>,
     sum: f32,
@@ -117,13 +138,9 @@ pub struct LoadAverage {
 }
 
 impl LoadAverage {
-    pub fn average(&self) -> Option<f32> {
-        self.last
-    }
-
-    fn add(&mut self, busy: f32, now: Instant) {
+    fn add(&mut self, busy: f32, period: Duration, now: Instant) {
         (self.sum, self.reports) = (self.sum + busy, self.reports + 1);
-        if now - *self.since.get_or_insert(now) >= LOAD_PERIOD {
+        if now - *self.since.get_or_insert(now) >= period {
             *self = Self { last: Some(self.sum / self.reports as f32), ..Self::default() };
         }
     }
@@ -215,6 +232,12 @@ impl Roster {
             let weight = (now - old.heard).div_duration_f32(LOAD_RECENT).min(1.0);
             old.recent_load + (report.busy - old.recent_load) * weight
         });
+        let commit_rate = old.map_or(0.0, |old| {
+            let bytes = report.committed_bytes.saturating_sub(old.report.committed_bytes) as f32;
+            let (elapsed, period) = (now - old.heard, LOAD_RECENT.max(now - old.heard));
+            old.commit_rate * (1.0 - elapsed.div_duration_f32(period))
+                + bytes / period.as_secs_f32()
+        });
         let is_disabled = report.disk_error.is_some() && report.voting.is_none();
         let disabled_since =
             is_disabled.then(|| old.and_then(|old| old.disabled_since).unwrap_or(now));
@@ -242,6 +265,7 @@ impl Roster {
             behind_since,
             load,
             recent_load,
+            commit_rate,
         };
         if new.report.watermark > self.committed {
             self.committed = new.report.watermark;
@@ -342,7 +366,7 @@ impl Roster {
     /// What was measured under one placement says little about the next.
     pub fn forget_load(&mut self) {
         self.proxies_given_back = None;
-        self.members.values_mut().for_each(|member| member.load = LoadAverage::default());
+        self.members.values_mut().for_each(|member| member.load = LoadAverages::default());
     }
 
     pub fn mark_down(&mut self, process: &Process, now: Instant) {

@@ -1,32 +1,54 @@
 //! How many proxies, resolvers and teams of logs a cluster should have.
 //!
-//! The cluster's size sets the minimum. Load adds to that only on nodes of the pipeline class, whose
-//! load is all their role's, and only while more such nodes are idle. Every change costs a
-//! recovery, so the thresholds are far apart and the load is a long average. Proxies cannot wait
-//! that long: see [`Load::proxies`].
+//! Every further role lengthens every commit, so the counts follow the load, and not the cluster's size.
+//! A cluster begins with a *lone front*, where one node is sequencer, proxy and resolver, and one team.
+//! Counts grow on the load of a few seconds, as far as there are spare nodes. They shrink on a longer
+//! average, and the thresholds are far apart.
 //!
-//! Every role costs work even at rest, and each team sends every storage server a message in every
-//! round. So where many nodes share few cores, the size is that which the cores can bear, and load
-//! adds nothing: a node that waits for a core looks busy, and more roles would only make it wait longer.
+//! Where many nodes share few cores, nothing grows: a node that waits for a core looks busy, and more
+//! roles would only make it wait longer.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use ledgerline_protocol::{
     ClusterState, Generation, Process, limits::LOG_TEAM_SIZE, status::NodeClass,
 };
 
 use super::roster::{Member, Roster};
-use crate::pacing::rounds::{self, NodeLoad};
+use crate::{
+    health::probation::Charge,
+    pacing::{
+        rounds::{self, NodeLoad},
+        stream,
+    },
+};
 
 /// A role's nodes are overworked or underworked beyond these shares of their time.
-pub const LOAD_HIGH: f32 = 0.85;
+pub const LOAD_HIGH: f32 = 0.7;
 const LOAD_LOW: f32 = 0.3;
 /// What a change aims for.
-const LOAD_WANTED: f32 = 0.6;
-/// No more nodes than this for each core count towards a cluster's size.
+const LOAD_WANTED: f32 = 0.5;
+/// A resolver away from the sequencer costs a round trip, and another team a recovery, so those wait for this load.
+const LOAD_FULL: f32 = 0.85;
+/// Rounds keep a lone front busy at half of what it can carry, and to part it costs two round trips. So it
+/// parts only on two of three signs: this load, several seconds at a full one, and a queue of commits.
+const LOAD_SATURATED: f32 = 0.94;
+/// A node is no spare if those that share its cores are busy for more than this part of them.
+const SHARED_CORES_LOAD_MAX: f32 = 0.4;
+/// A node with shards takes no role above this load.
+const LOAD_OF_A_SPARE_MAX: f32 = 0.6;
+/// Committed bytes a second, since a network card or a disk can fill before a thread. A proxy sends
+/// each byte four times.
+const PROXY_BYTES: Thresholds = Thresholds { low: 25e6, wanted: 50e6, high: 65e6 };
+const TEAM_BYTES: Thresholds = Thresholds { low: 20e6, wanted: 80e6, high: 110e6 };
+/// No role grows beyond this by itself. The sequencer has messages for each in every round.
+const AUTOMATIC_MAX: usize = 64;
+/// With more nodes than this for each core, and more than [`CROWD_NODES_MIN`] in all, nothing grows.
 const NODES_FOR_EACH_CORE_MAX: usize = 4;
-/// But so many always do, which gives the sequencer a node without a proxy.
-const NODES_ALWAYS_COUNTED: usize = 28;
+const CROWD_NODES_MIN: usize = 28;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Shape {
@@ -36,63 +58,24 @@ pub struct Shape {
 }
 
 impl Shape {
-    /// Each pipeline role can keep a certain number of storage servers busy. The caps bound the
-    /// messages that one batch costs.
-    fn for_size(nodes: usize) -> Self {
-        let count = |nodes_for_each: usize, cap: usize| (nodes / nodes_for_each).clamp(1, cap);
-        Self { proxies: count(14, 24), resolvers: count(200, 8), teams: count(28, 16) }
-    }
-
-    /// As [`Self::for_size`], but a cluster keeps what it has until a quarter of its nodes are
-    /// gone. A failure must not take a proxy away as well, just when there is a backlog to clear.
-    fn following(generation: &Generation, nodes: usize) -> Self {
-        let (least, most) = (Self::for_size(nodes), Self::for_size(nodes + nodes / 3));
-        Self {
-            proxies: generation.proxies.len().clamp(least.proxies, most.proxies),
-            resolvers: generation.resolvers.len().clamp(least.resolvers, most.resolvers),
-            teams: generation.logs.teams.len().clamp(least.teams, most.teams),
-        }
-    }
+    const LEAST: Self = Self { proxies: 1, resolvers: 1, teams: 1 };
 
     pub fn wanted(roster: &Roster, cluster_state: &ClusterState) -> Self {
-        let configuration = &cluster_state.configuration;
-        let staying = || roster.up().filter(|member| !member.is_draining(configuration));
-        let (nodes, generation) = (size(staying()), cluster_state.generation.as_ref());
-        let mut shape = generation.map_or(Self::for_size(nodes), |it| Self::following(it, nodes));
-        // Thresholds that are far apart keep a number which size or load has chosen, not an operator's.
-        if roster.proxies_given_back.is_some() {
-            shape.proxies = Self::for_size(nodes).proxies;
-        }
-        if let Some(generation) = generation.filter(|_| nodes == staying().count()) {
-            let employed: BTreeSet<_> = generation.processes().collect();
-            let free = || staying().filter(|member| !employed.contains(member.process()));
-            let mut load = Load { roster, idle: free().filter(|it| is_dedicated(it)).count() };
-            let has_time =
-                |it: &&Member| it.info.class == NodeClass::Any && it.recent_load < LOAD_WANTED;
-            let resolvers: Vec<_> =
-                generation.resolvers.iter().map(|s| s.process.clone()).collect();
-            shape.proxies = shape
-                .proxies
-                .max(load.proxies(&generation.proxies, free().filter(has_time).count()));
-            shape.teams =
-                shape.teams.max(load.groups_needed(&generation.logs.teams.concat(), LOG_TEAM_SIZE));
-            // A resolver that shares the only proxy's node gets its own when a second proxy comes.
-            if generation.proxies.len() > 1 {
-                shape.resolvers = shape.resolvers.max(load.groups_needed(&resolvers, 1));
-                // A lone resolver shares the sequencer's node, which must have room for both.
-                let both = resolvers.iter().chain([&generation.sequencer]);
-                if resolvers.len() > 1 && load.total(both).is_some_and(|it| it > LOAD_WANTED) {
-                    shape.resolvers = shape.resolvers.max(2);
-                }
-            }
-        }
-        let count = |configured: Option<u32>, automatic| {
-            configured.map_or(automatic, |count| count as usize)
-        };
+        let automatic = cluster_state.generation.as_ref().map_or(Self::LEAST, |generation| {
+            let spares =
+                if is_crowded(roster) { Vec::new() } else { spares(roster, cluster_state) };
+            Load { roster, generation }.shape(&spares)
+        });
+        automatic.unless_configured(cluster_state)
+    }
+
+    /// With an operator's counts in place of its own.
+    pub fn unless_configured(self, ClusterState { configuration, .. }: &ClusterState) -> Self {
+        let count = |configured: Option<u32>, own| configured.map_or(own, |count| count as usize);
         Self {
-            proxies: count(configuration.proxies, shape.proxies),
-            resolvers: count(configuration.resolvers, shape.resolvers),
-            teams: count(configuration.log_teams, shape.teams),
+            proxies: count(configuration.proxies, self.proxies),
+            resolvers: count(configuration.resolvers, self.resolvers),
+            teams: count(configuration.log_teams, self.teams),
         }
     }
 
@@ -103,93 +86,197 @@ impl Shape {
     }
 }
 
+/// The nodes that have no role in the pipeline, and could take one.
+pub fn spares<'a>(roster: &'a Roster, cluster_state: &ClusterState) -> Vec<&'a Member> {
+    let employed = BTreeSet::from_iter(cluster_state.pipeline());
+    let mut busy = BTreeMap::<_, f32>::new();
+    roster.up().for_each(|it| *busy.entry(it.report.cores).or_default() += it.recent_load);
+    let has_core = |Member { report, recent_load, .. }: &Member| {
+        let others = busy[&report.cores] - recent_load;
+        report.cores.is_none_or(|cores| others <= SHARED_CORES_LOAD_MAX * cores.count as f32)
+    };
+    let has_time = |member: &Member| {
+        has_core(member)
+            && match member.info.class {
+                NodeClass::Pipeline => true,
+                NodeClass::Any => member.recent_load < LOAD_OF_A_SPARE_MAX,
+                NodeClass::Storage => false,
+            }
+    };
+    let is_well = |member: &Member| {
+        roster.problem_to_avoid(member).is_none()
+            && !member.is_draining(&cluster_state.configuration)
+            && roster.probations.blame_of(&member.process().machine) < Charge::Stuck.blame()
+    };
+    roster
+        .up()
+        .filter(|it| !employed.contains(it.process()) && has_time(it) && is_well(it))
+        .collect()
+}
+
 /// See [`rounds::load_percent`].
 pub fn load_percent(roster: &Roster, cluster_state: &ClusterState) -> u8 {
     let pipeline = BTreeSet::from_iter(cluster_state.pipeline());
+    // With many roles, short rounds alone fill the sequencer, so its load counts at once.
+    let parted = cluster_state.generation.as_ref().filter(|it| !it.has_lone_front());
+    let busy = |member: &Member| match parted.is_some_and(|it| it.sequencer == *member.process()) {
+        true => member.recent_load.max(member.report.busy),
+        false => member.recent_load,
+    };
     rounds::load_percent(&Vec::from_iter(roster.up().map(|member| NodeLoad {
-        busy: member.recent_load,
+        busy: busy(member),
         is_in_pipeline: pipeline.contains(member.process()),
         cores: member.report.cores,
     })))
 }
 
-/// How many of the nodes count, given the cores that they share.
-fn size<'a>(members: impl Iterator<Item = &'a Member>) -> usize {
+/// See [`stream::interval`].
+pub fn stream_interval(roster: &Roster, cluster_state: &ClusterState) -> Duration {
+    let servers = roster.up().filter(|member| member.report.storage.is_some()).count();
+    let teams = cluster_state.generation.as_ref().map_or(1, |it| it.logs.teams.len());
+    let cores = roster.up().map(|member| member.report.cores).collect::<Option<BTreeSet<_>>>();
+    stream::interval(servers, teams, cores.map(|all| all.iter().map(|it| it.count).sum()))
+}
+
+fn is_crowded(roster: &Roster) -> bool {
     let mut sharing = BTreeMap::<_, usize>::new();
-    members.for_each(|member| *sharing.entry(member.report.cores).or_default() += 1);
-    let counted = sharing.iter().map(|(cores, &nodes)| {
-        cores.map_or(nodes, |it| nodes.min(NODES_FOR_EACH_CORE_MAX * it.count as usize))
-    });
-    counted.sum::<usize>().max(NODES_ALWAYS_COUNTED.min(sharing.values().sum()))
+    roster
+        .up()
+        .filter_map(|it| it.report.cores)
+        .for_each(|it| *sharing.entry(it).or_default() += 1);
+    roster.up().count() > CROWD_NODES_MIN
+        && sharing
+            .iter()
+            .any(|(cores, &nodes)| nodes > NODES_FOR_EACH_CORE_MAX * cores.count as usize)
 }
 
 /// How many of a cluster's nodes to keep free of shards. In a small cluster that would leave too
 /// few for storage, but from ten nodes up, commits that queue behind reads cost more.
 pub fn pipeline_nodes_wanted(nodes: usize) -> usize {
-    let Shape { proxies, resolvers, teams } = Shape::for_size(nodes);
-    // With room for the second proxy that load may call for.
-    let front = proxies.max(2) + resolvers + usize::from(resolvers > 1);
-    if nodes < 10 { 0 } else { (front + teams * LOG_TEAM_SIZE).min(nodes / 2) }
+    // A team, and a front that has parted.
+    const LEAST: usize = LOG_TEAM_SIZE + 3;
+    // About as many as one sequencer can keep busy.
+    const MOST: usize = 94;
+    if nodes < 10 { 0 } else { (nodes / 5).clamp(LEAST, MOST).min(nodes / 2) }
+}
+
+/// For the work of one proxy, resolver or team.
+#[derive(Clone, Copy)]
+struct Thresholds {
+    low: f32,
+    wanted: f32,
+    high: f32,
+}
+
+impl Thresholds {
+    const fn of_time(high: f32) -> Self {
+        Self { low: LOAD_LOW, wanted: LOAD_WANTED, high }
+    }
+
+    /// How many there should be in place of `count`, which have had so much work in all over a short
+    /// and a long period, if that is known.
+    fn count(self, count: usize, [short, long]: [Option<f32>; 2]) -> usize {
+        let fitting = |work: f32| ((work / self.wanted).ceil() as usize).max(1);
+        match (short, long) {
+            (Some(short), _) if short >= self.high * count as f32 => {
+                fitting(short).min(AUTOMATIC_MAX).max(count)
+            }
+            (Some(short), Some(long)) if short.max(long) < self.low * count as f32 => {
+                fitting(short.max(long))
+            }
+            _ => count,
+        }
+    }
 }
 
 struct Load<'a> {
     roster: &'a Roster,
-    /// The dedicated nodes that have no role, and that no other role has claimed yet.
-    idle: usize,
+    generation: &'a Generation,
 }
 
 impl Load<'_> {
-    fn total<'p>(&self, holders: impl Iterator<Item = &'p Process>) -> Option<f32> {
-        holders.map(|holder| self.roster.get(&holder.address)?.load.average()).sum()
-    }
-
-    /// How many proxies there should be, if so many nodes that are not dedicated can take one.
-    ///
-    /// A full proxy holds back the whole cluster, and a lone one fills first. So proxies grow on the
-    /// load of the last few seconds, and on nodes of any class.
-    fn proxies(&mut self, proxies: &[Process], borrowable: usize) -> usize {
-        let members = proxies.iter().filter_map(|proxy| self.roster.get(&proxy.address));
-        let (now, recent) = (proxies.len(), members.map(|it| it.recent_load).sum::<f32>());
-        if recent < LOAD_HIGH * now as f32 {
-            let total = self.total(proxies.iter()).map(|average| average.max(recent));
-            if self.roster.proxies_given_back.is_some() && total.is_some_and(|it| it < LOAD_HIGH) {
-                return 1;
-            }
-            // The last two may have parted for their networks' sake, so they join only when idle.
-            let fewer = |total| nodes_for(total).max(if total < LOAD_LOW { 1 } else { 2 });
-            return total.filter(|&it| it < LOAD_LOW * now as f32).map_or(now, fewer);
-        }
-        let more = (nodes_for(recent) - now).min(self.idle + borrowable);
-        self.idle = self.idle.saturating_sub(more);
-        now + more
-    }
-
-    /// How many groups of `group` nodes should do the work of `holders`. Zero if there is no
-    /// telling.
-    fn groups_needed(&mut self, holders: &[Process], group: usize) -> usize {
-        let members = holders.iter().map(|holder| self.roster.get(&holder.address));
-        if members.flatten().any(|member| !is_dedicated(member)) {
-            return 0;
-        }
-        let now = holders.len().div_ceil(group);
-        let Some(total) = self.total(holders.iter()) else { return now };
-        let fitting = nodes_for(total / group as f32);
-        match total / holders.len() as f32 {
-            LOAD_HIGH.. => {
-                let more = fitting.saturating_sub(now).min(self.idle / group);
-                self.idle -= more * group;
-                now + more
-            }
-            LOAD_LOW.. => now,
-            _ => fitting,
+    fn shape(&self, spares: &[&Member]) -> Shape {
+        let Generation { proxies, resolvers, logs, .. } = self.generation;
+        // A log competes with shards for the disk, so few nodes that have shards count for a team.
+        let with_shards = spares.iter().filter(|it| it.info.class == NodeClass::Any).count();
+        let mut left = spares.len();
+        let mut within_spares = |wanted: usize, count: usize, nodes: usize, kept: usize| {
+            let wanted = wanted.min(count + left.saturating_sub(kept) / nodes);
+            left -= wanted.saturating_sub(count) * nodes;
+            wanted
+        };
+        Shape {
+            resolvers: within_spares(self.resolvers(), resolvers.len(), 1, 0),
+            proxies: within_spares(self.proxies(), proxies.len(), 1, 0),
+            teams: within_spares(
+                self.teams(),
+                logs.teams.len(),
+                LOG_TEAM_SIZE,
+                with_shards * 3 / 4,
+            ),
         }
     }
-}
 
-fn nodes_for(load: f32) -> usize {
-    (load / LOAD_WANTED).ceil() as usize
-}
+    /// How busy the `holders` are together, over the short and the long period.
+    fn time_of<'p>(&self, holders: impl Iterator<Item = &'p Process> + Clone) -> [Option<f32>; 2] {
+        let loads = holders.map(|holder| self.roster.get(&holder.address).map(|it| it.load));
+        [loads.clone().map(|it| it?.short()).sum(), loads.map(|it| it?.long()).sum()]
+    }
 
-fn is_dedicated(member: &Member) -> bool {
-    member.info.class == NodeClass::Pipeline
+    /// The committed bytes a second, for each period in which `time` is known.
+    fn bytes(&self, time: [Option<f32>; 2]) -> [Option<f32>; 2] {
+        let rate = self.roster.up().map(|member| member.commit_rate).sum();
+        time.map(|known| known.and(Some(rate)))
+    }
+
+    fn proxies(&self) -> usize {
+        let proxies = &self.generation.proxies;
+        let (count, time) = (proxies.len(), self.time_of(proxies.iter()));
+        let is_under = |load| time.iter().all(|it| it.is_some_and(|it| it < load));
+        if let [only] = &proxies[..] {
+            let Some(member) = self.roster.get(&only.address) else { return 1 };
+            let has_queue = !member.report.commit_wait.is_zero();
+            let signs =
+                [time[0] >= Some(LOAD_SATURATED), member.recent_load >= LOAD_FULL, has_queue];
+            let is_full = signs.into_iter().filter(|&sign| sign).count() >= 2;
+            return if is_full { PROXY_BYTES.count(2, self.bytes(time)).max(2) } else { 1 };
+        }
+        // The last two may have parted for their networks' sake, so they join only when idle. But
+        // thresholds that are far apart keep a number which load has chosen, not an operator's.
+        if is_under(if self.roster.proxies_given_back.is_some() { LOAD_FULL } else { LOAD_LOW }) {
+            return 1;
+        }
+        let by_time = Thresholds::of_time(LOAD_HIGH).count(count, time);
+        by_time.max(PROXY_BYTES.count(count, self.bytes(time))).max(2)
+    }
+
+    fn resolvers(&self) -> usize {
+        let Generation { sequencer, proxies, resolvers, .. } = self.generation;
+        let (count, holders) = (resolvers.len(), resolvers.iter().map(|it| &it.process));
+        let time = self.time_of(holders.clone());
+        if count == 1 {
+            // It shares the sequencer's node, which first gives up its proxy.
+            return if proxies.len() == 1 {
+                1
+            } else {
+                Thresholds::of_time(LOAD_FULL).count(1, time)
+            };
+        }
+        let [_, both] = self.time_of(holders.chain([sequencer]));
+        let least = if both.is_some_and(|it| it < LOAD_HIGH) { 1 } else { 2 };
+        Thresholds::of_time(LOAD_HIGH).count(count, time).max(least)
+    }
+
+    fn teams(&self) -> usize {
+        let teams = &self.generation.logs.teams;
+        let logs = teams.iter().flatten();
+        let time = self.time_of(logs.clone()).map(|all| Some(all? / LOG_TEAM_SIZE as f32));
+        let by_bytes = TEAM_BYTES.count(teams.len(), self.bytes(time));
+        // The time of a node with shards says nothing of its log.
+        let mut members = logs.filter_map(|log| self.roster.get(&log.address));
+        match members.all(|member| member.info.class == NodeClass::Pipeline) {
+            true => by_bytes.max(Thresholds::of_time(LOAD_FULL).count(teams.len(), time)),
+            false => by_bytes,
+        }
+    }
 }

@@ -83,6 +83,7 @@ pub struct Assessment {
     pub core_wait: Duration,
     pub payload_room_bytes: usize,
     pub load_percent: u8,
+    pub stream_interval: Duration,
     pub suspects: Vec<Process>,
 }
 
@@ -140,6 +141,7 @@ impl Controller {
                 core_wait: directives.core_wait,
                 payload_room_bytes: directives.payload_room_bytes,
                 load_percent: directives.load_percent,
+                stream_interval: directives.stream_interval,
                 suspects: Vec::new(),
             }),
             distribution: RefCell::default(),

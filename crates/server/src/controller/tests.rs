@@ -298,44 +298,76 @@ fn a_resolver_returns_to_the_sequencer_only_if_one_node_has_room_for_both() {
     assert_eq!([0.1, 0.5].map(resolvers_after), [1, 2]);
 }
 
-#[test]
-fn roles_are_no_more_than_shared_cores_can_bear_however_busy_they_look() {
-    let shape_on = |hosts: u64, count: u32| {
-        let mut roster = Roster::default();
-        for (second, node) in (0..=30).step_by(10).flat_map(|s| (0..200).map(move |n| (s, n))) {
-            let mut heartbeat = heartbeat(process(node, node), NodeClass::Pipeline);
-            heartbeat.report.cores = Some(Cores { id: node % hosts, count });
-            heartbeat.report.busy = 1.0;
-            roster.hear(heartbeat, Instant(Duration::from_secs(second)));
-        }
-        let Placement { sequencer, proxies, resolvers, teams } =
-            place(&roster, Configuration::default()).unwrap();
-        let logs = LogSet { teams, ..logs(1) };
-        let generation = Some(Generation { sequencer, proxies, resolvers, logs });
-        let cluster_state = ClusterState { generation, ..cluster_state(Configuration::default()) };
-        let Shape { proxies, teams, .. } = Shape::wanted(&roster, &cluster_state);
-        (proxies, teams)
-    };
-    assert_eq!([shape_on(1, 1), shape_on(1, 8), shape_on(2, 8)], [(2, 1), (2, 1), (4, 2)]);
-    assert_eq!(shape_on(25, 8), (24, 12));
+/// What a cluster of 200 nodes wants that has the `present` shape, once every node has been reporting so.
+fn shape_after(present: [u32; 3], report: impl Fn(&mut NodeReport, u64, bool, u64)) -> [usize; 3] {
+    let [proxies, resolvers, log_teams] = present.map(Some);
+    let mut roster = roster(200, 200);
+    let configuration = Configuration { proxies, resolvers, log_teams, ..Default::default() };
+    let placement = place(&roster, configuration).unwrap();
+    for (second, node) in (1..=40).flat_map(|second| (0..200).map(move |node| (second, node))) {
+        let mut heartbeat = heartbeat(process(node, node), NodeClass::Pipeline);
+        let is_in_front = placement.front().any(|it| *it == heartbeat.info.process);
+        report(&mut heartbeat.report, node, is_in_front, second);
+        roster.hear(heartbeat, Instant(Duration::from_secs(second)));
+    }
+    let Placement { sequencer, proxies, resolvers, teams } = placement;
+    let generation =
+        Some(Generation { sequencer, proxies, resolvers, logs: LogSet { teams, ..logs(1) } });
+    let cluster_state = ClusterState { generation, ..cluster_state(Configuration::default()) };
+    let Shape { proxies, resolvers, teams } = Shape::wanted(&roster, &cluster_state);
+    [proxies, resolvers, teams]
 }
 
 #[test]
-fn a_cluster_that_loses_two_machines_keeps_its_proxies() {
-    let Placement { sequencer, proxies, resolvers, teams } =
-        place(&roster(30, 15), Configuration::default()).unwrap();
+fn an_idle_cluster_of_any_size_has_one_of_each_role() {
+    for present in [[1, 1, 1], [9, 4, 3]] {
+        assert_eq!(shape_after(present, |_, _, _, _| ()), [1, 1, 1]);
+    }
+}
+
+#[test]
+fn roles_are_no_more_than_shared_cores_can_bear_however_busy_they_look() {
+    let shape_on = |hosts: u64, count: u32, others_busy: f32| {
+        shape_after([2, 2, 1], |report, node, is_in_front, _| {
+            report.cores = Some(Cores { id: node % hosts, count });
+            report.busy = if is_in_front { 1.0 } else { others_busy };
+        })
+    };
+    assert_eq!([shape_on(1, 1, 1.0), shape_on(1, 32, 0.0), shape_on(25, 8, 0.8)], [[2, 2, 1]; 3]);
+    assert_eq!(shape_on(25, 8, 0.2), [4, 4, 1]);
+}
+
+#[test]
+fn teams_and_proxies_follow_the_bytes() {
+    let shape_at = |present, megabytes: u64| {
+        shape_after(present, |report, node, is_in_front, second| {
+            report.busy = if is_in_front { 0.25 } else { 0.0 };
+            report.committed_bytes = if node == 0 { second * megabytes * 1_000_000 } else { 0 };
+        })
+    };
+    assert_eq!(shape_at([2, 1, 1], 100), [2, 1, 1]);
+    assert_eq!(shape_at([2, 1, 1], 390), [8, 1, 5]);
+    assert_eq!(shape_at([8, 1, 5], 210), [8, 1, 5]);
+    assert_eq!(shape_at([8, 1, 5], 90), [4, 1, 2]);
+}
+
+#[test]
+fn a_cluster_that_loses_machines_keeps_the_proxies_that_its_load_needs() {
+    let two = Configuration { proxies: Some(2), ..Configuration::default() };
+    let Placement { sequencer, proxies, resolvers, teams } = place(&roster(30, 15), two).unwrap();
     let logs = LogSet { teams, ..logs(1) };
     let generation = Some(Generation { sequencer, proxies, resolvers, logs });
     let cluster_state = ClusterState { generation, ..cluster_state(Configuration::default()) };
     let proxies_with = |nodes| {
         let mut roster = Roster::default();
         for (second, node) in [0, 60].into_iter().flat_map(|s| (0..nodes).map(move |n| (s, n))) {
-            let heartbeat = heartbeat(process(node, node), NodeClass::Any);
+            let mut heartbeat = heartbeat(process(node, node), NodeClass::Any);
+            heartbeat.report.busy = 0.2;
             roster.hear(heartbeat, Instant(Duration::from_secs(second)));
         }
         Shape::wanted(&roster, &cluster_state).proxies
     };
-    assert_eq!([30, 26, 21, 20].map(proxies_with), [2, 2, 2, 1]);
+    assert_eq!([30, 26, 20, 3].map(proxies_with), [2; 4]);
 }
 
 #[test]
@@ -347,7 +379,8 @@ fn a_large_cluster_short_of_pipeline_nodes_borrows_storage_nodes() {
             roster.hear(heartbeat(process(node + 2, node / 2), class), Instant::default());
         }
         roster.charge(&process(blamed + 2, 0).address, Charge::Stuck, Instant::default());
-        let placement = place(&roster, Configuration::default()).unwrap();
+        let two = Configuration { proxies: Some(2), ..Configuration::default() };
+        let placement = place(&roster, two).unwrap();
         assert_ne!(placement.proxies[0].machine, placement.proxies[1].machine);
         assert_eq!(placement.processes().len(), 7, "four logs, two proxies and a resolver");
     }

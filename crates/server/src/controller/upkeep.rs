@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use ledgerline_protocol::{
     Address, ClusterState, Configuration, Generation, Process,
-    limits::COPIES,
+    limits::{COPIES, ROLES_MAX},
     messages::control::Configure,
     status::{NodeClass, Problem},
 };
@@ -14,16 +14,10 @@ use ledgerline_runtime::probe;
 use super::{
     placement::Placement,
     roster::{Health, Member, Roster},
-    shape::LOAD_HIGH,
     state::Controller,
 };
 use crate::health::probation;
 
-const ROLES_MAX: u32 = 256;
-/// Resolvers' ranges are cut anew when one's node is overworked, and it has at least this much work,
-/// and nearly all there is or twice its share.
-const RESOLVER_BUSY_RANGES_PER_SECOND: u64 = 300_000;
-const RECUT_INTERVAL: Duration = Duration::from_secs(10);
 /// Where the failure timeout has had to grow, recoveries are slow too. So an optional one waits, from
 /// the last, for this many times that growth. To move roles off a node with a problem is optional
 /// only while most machines are slow, so there only the present counts.
@@ -63,6 +57,11 @@ impl Controller {
             let (before, after) = (current.processes(), better.processes());
             let is_risky = after.difference(&before).any(|process| !roster.is_trusted(process));
             let avoided = problem_avoided(roster, &current, &better);
+            // That takes no recovery, and placements of different shapes do not compare.
+            let Configuration { proxies, resolvers, .. } = cluster_state.configuration;
+            let is_front_changing = better.teams.len() == current.teams.len()
+                && (proxies.is_none() && better.proxies.len() != current.proxies.len()
+                    || resolvers.is_none() && better.resolvers.len() != current.resolvers.len());
             // Clients may be unable to commit at all, so this cannot wait for a rest.
             let is_urgent = matches!(avoided, Some((_, Problem::Unreachable)));
             if new.draining < old.draining {
@@ -76,7 +75,10 @@ impl Controller {
             } else if let Some((node, problem)) = avoided.filter(|_| may_avoid || is_urgent) {
                 probe("controller: moving roles off a node with a problem");
                 Some(format!("{node} {problem}"))
-            } else if !is_rested_for(self.failure_timeout()) || !roster.has_settled(now) || is_risky
+            } else if !is_rested_for(self.failure_timeout())
+                || !roster.has_settled(now)
+                || is_risky
+                || is_front_changing
             {
                 None
             } else if new < old {
@@ -86,11 +88,7 @@ impl Controller {
                 self.improvable_since.set(waits.then_some(since));
                 (!waits).then(|| self.unless_put_off(roster, "the roles can be placed better"))?
             } else {
-                let rested = now - self.last_recovery.get() > RECUT_INTERVAL;
-                let mut partitions = better.resolvers.iter().zip(&generation.resolvers);
-                let recut = partitions.any(|(new, old)| new.begin != old.begin);
-                (rested && recut && new == old && resolvers_are_lopsided(roster, generation))
-                    .then(|| self.unless_put_off(roster, "one resolver has most of the work"))?
+                None
             }
         })
     }
@@ -148,20 +146,6 @@ fn problem_avoided<'a>(
     relieved.copied().filter(|_| after.len() < before.len())
 }
 
-fn resolvers_are_lopsided(roster: &Roster, generation: &Generation) -> bool {
-    let members = generation.resolvers.iter().filter_map(|it| roster.get(&it.process.address));
-    let work = |it: &Member| Some((it.report.resolver.as_ref()?.ranges_per_second, it.recent_load));
-    let work = Vec::from_iter(members.filter_map(work));
-    let total = work.iter().map(|(ranges, _)| ranges).sum::<u64>() as f64;
-    let share_max = (2.0 / work.len() as f64).min(0.85);
-    let is_overloaded = |&(ranges, load): &(u64, f32)| {
-        load >= LOAD_HIGH
-            && ranges > RESOLVER_BUSY_RANGES_PER_SECOND
-            && ranges as f64 > total * share_max
-    };
-    work.len() > 1 && work.iter().any(is_overloaded)
-}
-
 /// The configuration after an operator's change, or the reason to refuse it.
 pub fn configured(
     roster: &Roster,
@@ -171,7 +155,9 @@ pub fn configured(
     let mut new = old.clone();
     let count = |count: Option<u32>| match count {
         Some(0) => Err("there must be at least one".to_string()),
-        Some(count) if count > ROLES_MAX => Err(format!("there can be at most {ROLES_MAX}")),
+        Some(count) if count as usize > ROLES_MAX => {
+            Err(format!("there can be at most {ROLES_MAX}"))
+        }
         _ => Ok(count),
     };
     match change {

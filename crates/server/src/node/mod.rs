@@ -181,6 +181,7 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
         admission: Admission::default(),
         payload_room_bytes: 0,
         load_percent: 0,
+        stream_interval: Duration::ZERO,
     };
     Host {
         runtime: rpc.runtime().clone(),

@@ -3,7 +3,7 @@
 
 use std::{rc::Rc, time::Duration};
 
-use ledgerline_protocol::{Generation, GenerationId};
+use ledgerline_protocol::{Generation, GenerationId, Process};
 use ledgerline_runtime::{Scope, Signal, Tasks, yield_now};
 
 use super::load;
@@ -12,13 +12,13 @@ use crate::{host::Host, proxy::Proxy, resolver::Resolver, sequencer::Sequencer};
 /// How long a request waits for this node to hear of the generation that it names.
 const NEWS_TIMEOUT: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Pipeline {
     generation: Option<GenerationId>,
     pub sequencer: Option<Rc<Sequencer>>,
     pub proxy: Option<Rc<Proxy>>,
     pub resolver: Option<Rc<Resolver>>,
-    _tasks: Option<Scope>,
+    tasks: Option<Rc<Scope>>,
 }
 
 impl Pipeline {
@@ -47,36 +47,54 @@ impl Pipelines {
     /// has forgotten what its sequencer gave out and what its resolver saw.
     pub(super) async fn follow_generations(self: Rc<Self>) {
         loop {
-            let ordinal = self.current.read(|pipeline| pipeline.ordinal());
-            let generation = self.host.wait_for_cluster_state(|cluster_state| {
-                cluster_state
-                    .generation
-                    .as_ref()
-                    .filter(|_| cluster_state.ordinal() > ordinal)
-                    .cloned()
+            let current = self.get();
+            let news = self.host.wait_for_cluster_state(|cluster_state| {
+                let generation = cluster_state.generation.as_ref()?;
+                let (proxy_place, is_resolver) = self.roles_in(generation);
+                let has_new_role = proxy_place.is_some() && current.proxy.is_none()
+                    || is_resolver && current.resolver.is_none();
+                let is_same = current.generation == Some(generation.id());
+                (cluster_state.ordinal() > current.ordinal() || is_same && has_new_role)
+                    .then(|| (generation.clone(), cluster_state.revision, is_same))
             });
-            let pipeline = Rc::new(self.start_roles(&generation.await));
-            self.current.set(pipeline);
+            let (generation, revision, is_same) = news.await;
+            let running = if is_same { Pipeline::clone(&current) } else { Pipeline::default() };
+            self.current.set(Rc::new(self.start_roles(running, &generation, revision)));
         }
     }
 
-    fn start_roles(&self, generation: &Generation) -> Pipeline {
-        let (host, own) = (&self.host, &self.host.info.process);
-        let scope = self.tasks.scope();
-        let slot = generation.resolvers.iter().position(|slot| slot.process == *own);
+    fn is_own(&self, process: &Process) -> bool {
+        *process == self.host.info.process
+    }
+
+    /// This node's place among the proxies, and whether it is a resolver.
+    fn roles_in(&self, generation: &Generation) -> (Option<usize>, bool) {
+        let place = generation.proxies.iter().position(|proxy| self.is_own(proxy));
+        (place, generation.resolvers.iter().any(|partition| self.is_own(&partition.process)))
+    }
+
+    /// Adds to the `running` roles. A role that has been taken away runs until its generation ends: a
+    /// resolver still checks old reads, and a proxy serves the clients that have not heard.
+    fn start_roles(&self, running: Pipeline, generation: &Generation, revision: u64) -> Pipeline {
+        let Pipeline { sequencer, proxy, resolver, tasks, .. } = running;
+        let (host, scope) = (&self.host, tasks.unwrap_or_else(|| self.tasks.scope().into()));
+        let tasks = || Tasks::clone(&scope);
+        let (place, is_resolver) = self.roles_in(generation);
+        let is_sequencer = self.is_own(&generation.sequencer);
         // Other roles get more cores from more nodes, without the cost of handing bytes over.
-        if generation.sequencer == *own || generation.proxies.contains(own) {
+        if (is_sequencer || place.is_some()) && sequencer.is_none() && proxy.is_none() {
             scope.spawn(load::relieve_when_busy(host.runtime.clone()));
         }
+        let start_sequencer = || Sequencer::start(host.clone(), tasks(), generation, revision);
+        let start_proxy =
+            |place| Proxy::start(host.clone(), self.tasks.clone(), generation, revision, place);
+        let start_resolver = || Resolver::start(host.clone(), tasks(), generation);
         Pipeline {
             generation: Some(generation.id()),
-            sequencer: (generation.sequencer == *own)
-                .then(|| Sequencer::start(host.clone(), scope.clone(), generation)),
-            proxy: (generation.proxies.iter().position(|proxy| proxy == own))
-                .map(|slot| Proxy::start(host.clone(), self.tasks.clone(), generation, slot)),
-            resolver: slot
-                .map(|slot| Resolver::start(host.clone(), scope.clone(), generation, slot)),
-            _tasks: Some(scope),
+            sequencer: sequencer.or_else(|| is_sequencer.then(start_sequencer)),
+            proxy: proxy.or_else(|| place.map(start_proxy)),
+            resolver: resolver.or_else(|| is_resolver.then(start_resolver)),
+            tasks: Some(scope),
         }
     }
 

@@ -48,6 +48,7 @@ impl Node {
                 .as_ref()
                 .map(|proxy| proxy.commit_wait())
                 .unwrap_or_default(),
+            committed_bytes: self.host.metrics.committed_bytes.get(),
             storage,
             backup: self.backup.report(),
             resolver: pipeline.resolver.as_ref().map(|resolver| resolver.report()),

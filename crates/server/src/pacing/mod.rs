@@ -16,3 +16,4 @@ pub mod heavy_hitter;
 pub mod queueing_delay;
 pub mod rate_limiter;
 pub mod rounds;
+pub mod stream;

@@ -12,7 +12,7 @@ use ledgerline_runtime::Instant;
 const INTERVAL_MIN: Duration = Duration::from_micros(500);
 /// Each proxy's round costs the one sequencer some messages.
 const FOR_EACH_FURTHER_PROXY: Duration = Duration::from_micros(125);
-/// Each team sends every storage server a message in every round.
+/// Each team costs the sequencer eight messages in every round.
 const FOR_EACH_FURTHER_TEAM: Duration = Duration::from_micros(250);
 /// Between these loads, an interval grows by its own length and by [`GROWTH`].
 const LOAD_PERCENT_LOW: u8 = 50;

@@ -173,10 +173,7 @@ impl Proxy {
         let (units, refusal) = if cost > for_backlog {
             probe("proxy: paced a commit for a serious backlog");
             let units_max = (rate_limiter::RATE_MIN * SHUT_MAX.as_secs_f64()) as usize;
-            (
-                (cost * self.generation.proxies.len()).div_ceil(ORDINARY_COST).min(units_max),
-                FAR_BEHIND,
-            )
+            ((cost * self.routes.proxies.get()).div_ceil(ORDINARY_COST).min(units_max), FAR_BEHIND)
         } else if flow.is_heavy && cost > HEAVY_HITTERS_ALLOWANCE && !is_spaced_out() {
             probe("proxy: paced a heavy hitter's commit");
             (cost.div_ceil(ORDINARY_COST), OVERLOADED)

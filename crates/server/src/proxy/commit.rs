@@ -15,7 +15,7 @@ use ledgerline_protocol::{
         proxy::{Abort, CommitOutcome, Refusal},
         sequencer::{Dropped, GetWatermark, Order, Ordered},
     },
-    share,
+    routing::RoutingId,
 };
 use ledgerline_rpc::Peer;
 use ledgerline_runtime::{probe, provoke, race};
@@ -23,7 +23,7 @@ use ledgerline_runtime::{probe, provoke, race};
 use super::{
     Failed, Proxy, admission::OVERLOADED, queue::Queue, refused, transaction::Transaction,
 };
-use crate::{memory::Share, pause_if_large, payload_room::RECALL_INTERVAL};
+use crate::{memory::Share, payload_room::RECALL_INTERVAL};
 
 /// The sequencer has better evidence of who holds a commit up, so it gets to complain first.
 const ORDER_TIMEOUTS: f32 = 6.0;
@@ -131,6 +131,7 @@ impl Proxy {
             is_urgent: transactions.iter().any(|transaction| transaction.holds_turn),
             is_chunked,
             deadline,
+            routing: RoutingId::default(),
             shares: Vec::new(),
         };
 
@@ -152,11 +153,7 @@ impl Proxy {
                     begun.inspect_err(|_| this.queue.update(settle_unordered))?
                 }
             };
-            pause_if_large(bytes).await;
-            let shares = this.partitions.partition(checks.into_iter()).into_iter();
-            pause_if_large(bytes).await;
-            let shares = shares.map(|checks| share::encode(&checks)).collect();
-            pause_if_large(bytes).await;
+            let (routing, shares) = this.split(&checks, bytes).await;
             if let Some(begun) = &transfer {
                 let staged = this.await_transfer(begun, &mut room, time_left).await;
                 this.queue.update(|queue| queue.bytes_in_pieces -= bytes);
@@ -167,7 +164,7 @@ impl Proxy {
                     return Err(unordered);
                 }
             }
-            let reply = this.sequencer.call(&Order { shares, ..order });
+            let reply = this.order(Order { routing, shares, ..order }, &checks);
             let reply = race(reply, async { match this.watch_sequencer().await {} });
             let failure = |error| this.fail(&this.sequencer, format!("{error}, as sequencer"));
             let reply = this.unless_failed(reply.map_err(failure)).await;
@@ -188,6 +185,7 @@ impl Proxy {
                     this.fail(&this.host.rpc.peer(&log), "gets no payloads, as log".into());
                     Err(Unordered::Never)
                 }
+                Ok(Err(Dropped::Rerouted(_))) => unreachable!("such an order is sent again"),
                 Err(Failed) => Err(Unordered::Unknown),
             }
         }

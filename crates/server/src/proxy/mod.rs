@@ -17,6 +17,7 @@ mod queue;
 mod read_version;
 mod resolve;
 mod room;
+mod routes;
 mod shares;
 mod transaction;
 
@@ -31,6 +32,7 @@ use std::{
 
 use ledgerline_protocol::{
     BatchId, Generation, GenerationId,
+    limits::ROLES_MAX,
     messages::proxy::{Abort, CommitOutcome, Refusal},
 };
 use ledgerline_rpc::Peer;
@@ -38,13 +40,14 @@ use ledgerline_runtime::{Pacer, Signal, Tasks, race, seldom};
 use tokio::sync::{Mutex, Semaphore};
 
 use self::{
-    admission::AdmissionQueues, queue::Queue, read_version::Readers, transaction::Transaction,
+    admission::AdmissionQueues, queue::Queue, read_version::Readers, routes::Routes,
+    transaction::Transaction,
 };
 pub use self::{
     admission::permitted,
     probes::unlisted_writes,
     resolve::ClientLines,
-    shares::Partitions,
+    shares::{Partitions, split},
     transaction::{Inspected, validate},
 };
 use crate::{
@@ -61,13 +64,12 @@ pub struct Proxy {
     host: Rc<Host>,
     /// The node's own, because commits under way are answered after the generation has ended.
     tasks: Tasks,
-    generation: Generation,
-    /// Its place among the generation's proxies.
+    generation: GenerationId,
+    /// No other proxy of the generation has this number, or ever had.
     index: usize,
     complainer: Complainer,
     sequencer: Peer,
-    partitions: Partitions,
-    resolvers: Vec<Peer>,
+    routes: Routes,
     log_teams: Vec<Vec<Peer>>,
     /// For each log, the line of the payloads that go to it in [`pieces`].
     transfer_lines: Vec<Vec<Mutex<()>>>,
@@ -99,19 +101,23 @@ pub struct Proxy {
 struct Failed;
 
 impl Proxy {
-    pub fn start(host: Rc<Host>, tasks: Tasks, generation: &Generation, index: usize) -> Rc<Self> {
+    /// It has this `place` among the proxies in the cluster state of `revision`.
+    pub fn start(
+        host: Rc<Host>,
+        tasks: Tasks,
+        generation: &Generation,
+        revision: u64,
+        place: usize,
+    ) -> Rc<Self> {
         let peer = |process: &ledgerline_protocol::Process| host.rpc.peer(&process.address);
         let teams = generation.logs.teams.iter();
         let this = Rc::new(Self {
             tasks: tasks.clone(),
-            generation: generation.clone(),
-            index,
+            generation: generation.id(),
+            index: revision as usize * ROLES_MAX + place,
             complainer: Complainer { host: host.clone(), generation: generation.id() },
             sequencer: peer(&generation.sequencer),
-            resolvers: generation.resolvers.iter().map(|it| peer(&it.process)).collect(),
-            partitions: Partitions(
-                generation.resolvers.iter().map(|index| index.begin.clone()).collect(),
-            ),
+            routes: Routes::new(&host, generation, revision),
             transfer_lines: teams
                 .clone()
                 .map(|it| it.iter().map(|_| Mutex::new(())).collect())
@@ -142,7 +148,8 @@ impl Proxy {
     async fn run(self: Rc<Self>) {
         let work = async {
             let rounds = race(seldom(self.serve_confirming_readers()), seldom(self.begin_rounds()));
-            match race(rounds, seldom(self.drive_admission_queues())).await {}
+            let upkeep = race(seldom(self.drive_admission_queues()), seldom(self.follow_routes()));
+            match race(rounds, upkeep).await {}
         };
         let failed = self.failed.wait_until(|failed| *failed);
         race(seldom(race(self.host.superseded(self.id()), failed)), work).await;
@@ -160,13 +167,13 @@ impl Proxy {
     /// A round takes the read versions and the commits that wait, so that both share their writes to
     /// the sequencer and the logs.
     async fn begin_rounds(self: &Rc<Self>) -> Infallible {
-        let full_bytes = self.host.settings.batch_bytes.min(self.partitions.payload_bytes_max());
         let mut pacer = Pacer::new(&self.host.runtime, Duration::ZERO);
         loop {
+            let full_bytes = self.host.settings.batch_bytes.min(self.payload_bytes_max());
             let commits = self.queue.wait_until(|queue| queue.can_send(full_bytes));
             race(self.readers.wait_until(Readers::can_begin_round), commits).await;
             let load_percent = self.host.directives.read(|directives| directives.load_percent);
-            pacer.set_interval(rounds::of_proxy(self.generation.proxies.len(), load_percent));
+            pacer.set_interval(rounds::of_proxy(self.routes.proxies.get(), load_percent));
             pacer.wait_unless(self.queue.wait_until(|queue| queue.must_send(full_bytes))).await;
             self.rounds.update(|rounds| rounds + 1);
             if self.readers.read(Readers::can_begin_round) {
@@ -203,7 +210,7 @@ impl Proxy {
             self.queue.read(Queue::bytes_in_flight) > self.host.settings.batch_bytes / 2;
         let is_slow = self.last_confirmation.get() > CONGESTED_CONFIRMATION;
         match is_sending {
-            true if is_slow && self.generation.proxies.len() == 1 => 1.0,
+            true if is_slow && self.routes.proxies.get() == 1 => 1.0,
             true => 0.5,
             false => 0.0,
         }
@@ -218,7 +225,7 @@ impl Proxy {
     }
 
     fn id(&self) -> GenerationId {
-        self.generation.id()
+        self.generation
     }
 
     /// The team that this round's messages go to.

@@ -29,16 +29,23 @@ impl Proxy {
         &self,
         round: &mut [Reader],
     ) -> impl Future<Output = Vec<(usize, Proof)>> + use<> {
-        let asked = self.take_probes(round);
-        let calls = self.resolvers.iter().enumerate().filter_map(|(partition, resolver)| {
-            let own = asked.iter().map(|(_, probes)| probes).enumerate();
-            let own = own.filter(|(_, probes)| self.partitions.has_any(partition, &probes.ranges));
-            let (places, probes): (Vec<_>, Vec<_>) = own.map(|(at, it)| (at, it.clone())).unzip();
-            let request = (!probes.is_empty()).then(|| Prove { generation: self.id(), probes })?;
-            let reply =
-                (resolver.unsent_bytes() < ROUND_BYTES_MAX).then(|| resolver.call(&request));
-            Some(async move { (places, async { reply?.await.ok() }.await.unwrap_or_default()) })
-        });
+        let (asked, map) = (self.take_probes(round), self.routes.map.borrow());
+        let calls =
+            map.resolvers.iter().enumerate().filter_map(|(partition, (range, resolver))| {
+                let own = asked.iter().map(|(_, probes)| probes).enumerate();
+                let own =
+                    own.filter(|(_, probes)| map.partitions.has_any(partition, &probes.ranges));
+                let (places, probes): (Vec<_>, Vec<_>) =
+                    own.map(|(at, it)| (at, it.clone())).unzip();
+                let request = (!probes.is_empty()).then(|| Prove {
+                    generation: self.id(),
+                    range: range.clone(),
+                    probes,
+                })?;
+                let reply =
+                    (resolver.unsent_bytes() < ROUND_BYTES_MAX).then(|| resolver.call(&request));
+                Some(async move { (places, async { reply?.await.ok() }.await.unwrap_or_default()) })
+            });
         let replies = join_all(calls);
         let mut proofs = Vec::from_iter(asked.iter().map(|&(at, _)| (at, Proof::UNOPPOSED)));
         async move {

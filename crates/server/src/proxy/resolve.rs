@@ -136,7 +136,7 @@ impl Proxy {
     /// Commits a fence for `ids`. Every resolver gets all of it, so a long one goes in parts, each of
     /// which fits in a payload. Returns the versionstamp of the first.
     async fn fence(&self, ids: &[CommitId]) -> Result<Versionstamp, Refusal> {
-        let ids_max = self.partitions.payload_bytes_max() / FENCE_BYTES_FOR_EACH_ATTEMPT;
+        let ids_max = self.payload_bytes_max() / FENCE_BYTES_FOR_EACH_ATTEMPT;
         let (mut rest, mut first) = (ids, None);
         loop {
             let part;

@@ -55,7 +55,7 @@ impl Room {
 impl Proxy {
     /// The room that can be had without waiting.
     pub(super) fn take_room(&self, bytes: usize) -> Option<Room> {
-        if self.generation.proxies.len() == 1 {
+        if self.routes.proxies.get() == 1 {
             return Some(Room::Unlimited);
         }
         let fits = self.fits_own_room(self.own_room_used.get(), bytes);
@@ -125,7 +125,7 @@ impl Proxy {
     }
 
     fn fits_own_room(&self, used: usize, bytes: usize) -> bool {
-        used + bytes <= PayloadRoom::known_to(&self.host).own_bytes(self.generation.proxies.len())
+        used + bytes <= PayloadRoom::known_to(&self.host).own_bytes(self.routes.proxies.get())
     }
 
     fn take_own_room(&self, bytes: usize) -> Room {

@@ -16,7 +16,8 @@
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use ledgerline_protocol::{
-    ConflictRange, ConflictRanges, KEYSPACE_END, Key, Mutation, Version, Versionstamp, share::Check,
+    ConflictRange, ConflictRanges, KEYSPACE_END, Key, Mutation, ResolverPartition, Version,
+    Versionstamp, routing::Routing, share::Check,
 };
 
 /// A bound up to this long is copied as it is. No partition's edge is longer.
@@ -24,10 +25,26 @@ const COPIED_BOUND_BYTES_MAX: usize = if cfg!(test) { 2 } else { 128 };
 /// Short ranges can still go to every resolver, so a payload is full at this, divided among them.
 const SHARES_BYTES_MAX: usize = 8 << 20;
 
+/// One share for each of the routing's seats.
+pub fn split(routing: &Routing, checks: &[Check]) -> Vec<Vec<Check>> {
+    let past = routing.past.iter().flat_map(|map| {
+        let older = checks.iter().filter(|it| it.read_version.is_some_and(|read| read < map.until));
+        Partitions::of(&map.partitions).partition(older.map(|check| {
+            let Check { place, read_version, ref reads, .. } = *check;
+            Check { place, read_version, reads: reads.clone(), ..Check::default() }
+        }))
+    });
+    past.chain(Partitions::of(&routing.present).partition(checks.iter().cloned())).collect()
+}
+
 /// The first key of each resolver, in order, beginning with the empty key.
 pub struct Partitions(pub Vec<Key>);
 
 impl Partitions {
+    pub fn of(map: &[ResolverPartition]) -> Self {
+        Self(map.iter().map(|partition| partition.begin.clone()).collect())
+    }
+
     /// The most that a payload should hold, besides its last transaction.
     pub fn payload_bytes_max(&self) -> usize {
         SHARES_BYTES_MAX / self.0.len()

@@ -53,6 +53,11 @@ impl Checker {
         Self { lists: Lists::new(bytes), ..self }
     }
 
+    /// Read versions below `floor` are too old from now on.
+    pub fn refuse_below(&mut self, floor: Version) {
+        self.window.floor = self.window.floor.max(floor);
+    }
+
     /// A transaction also conflicts with those that passed before it in the same batch.
     pub fn check(&mut self, version: Version, transactions: &[Footprint]) -> Vec<Verdict> {
         self.check_unless(version, transactions, |_| None)

@@ -18,7 +18,7 @@ const KEY_BYTES_MAX: usize = 128;
 
 pub struct Meter {
     /// The first key of this resolver's partition.
-    partition_begin: Key,
+    pub partition_begin: Key,
     transactions: u64,
     /// Those of them that read their fence key here, which each attempt does at one resolver.
     attempts: u64,

@@ -7,6 +7,7 @@
 //!
 //! With several resolvers, each sees only its own keys, so it may record the writes of a
 //! transaction that another refuses. That can cause a needless conflict later, never a missed one.
+//! Which keys those are may change from one batch to the next: see [`ledgerline_protocol::routing`].
 
 mod checker;
 mod directory;
@@ -32,11 +33,12 @@ use std::{
 pub use checker::Checker;
 use fairness::Penalties;
 use ledgerline_protocol::{
-    BatchId, BatchNumber, Generation, GenerationId, Versionstamp,
+    BatchId, BatchNumber, Generation, GenerationId, Key, Versionstamp,
     messages::{
         proxy::Abort,
         resolver::{CheckBatch, Footprint, Verdict},
     },
+    routing::Duty,
     share,
     status::ResolverReport,
 };
@@ -73,23 +75,21 @@ pub struct Resolver {
 
 struct State {
     checked: BatchId,
-    /// Batches that overtook the one after `checked`. The sequencer bounds how many are in flight.
+    duty: Duty,
+    /// Batches that overtook another, by their `previous`. The sequencer bounds how many are in flight.
     early: BTreeMap<BatchNumber, (CheckBatch, Responder<CheckBatch>)>,
     checker: Checker,
     meter: Meter,
 }
 
 impl Resolver {
-    pub fn start(
-        host: Rc<Host>,
-        tasks: Tasks,
-        generation: &Generation,
-        partition: usize,
-    ) -> Rc<Self> {
+    /// It has no keys until a batch brings its duty.
+    pub fn start(host: Rc<Host>, tasks: Tasks, generation: &Generation) -> Rc<Self> {
         let opening = generation.logs.opening;
         let history_bytes_max = host.settings.memory(Share::Resolver) as u64;
         let state = State {
             checked: opening,
+            duty: Duty::default(),
             early: BTreeMap::new(),
             checker: Checker::new(
                 opening.version,
@@ -97,7 +97,7 @@ impl Resolver {
                 history_bytes_max,
             )
             .listing_from(host.settings.list_bytes_min),
-            meter: Meter::new(generation.resolvers[partition].begin.clone()),
+            meter: Meter::new(Key::new()),
         };
         let resolver = Rc::new(Self {
             tasks: tasks.clone(),
@@ -105,7 +105,7 @@ impl Resolver {
             sequencer: host.rpc.peer(&generation.sequencer.address),
             state: state.into(),
             horizon: Signal::default(),
-            prover: Prover::new(generation, partition),
+            prover: Prover::default(),
             lines: Lines::default(),
             reservations: Reservations::default(),
             penalties: Penalties::new(turns::TURN_BOUNDS.1),
@@ -121,16 +121,21 @@ impl Resolver {
 
     pub fn on_check(&self, batch: CheckBatch, responder: Responder<CheckBatch>) {
         let state = &mut *self.state.borrow_mut();
-        let number = batch.batch_id.number;
-        if number <= state.checked.number {
+        if batch.previous < state.checked.number {
             return;
         }
-        if number > state.checked.number.next() {
+        if batch.previous > state.checked.number {
             probe("resolver: a batch came early");
         }
-        state.early.entry(number).or_insert((batch, responder));
-        while let Some((batch, responder)) = state.early.remove(&state.checked.number.next()) {
+        state.early.entry(batch.previous).or_insert((batch, responder));
+        while let Some((batch, responder)) = state.early.remove(&state.checked.number) {
             let Some((indexes, transactions)) = unpack(&batch) else { return };
+            if let Some(duty) = batch.duty {
+                state.checker.refuse_below(duty.floor);
+                let begin = duty.range.as_ref().map(|range| range.begin.clone());
+                state.meter.partition_begin = begin.unwrap_or_default();
+                state.duty = duty;
+            }
             let version = batch.batch_id.version;
             self.reservations.note_senders(&transactions, version);
             self.reservations.call_starving(version);

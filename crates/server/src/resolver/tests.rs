@@ -26,6 +26,8 @@ fn check(read_version: u64, reads: &[KeyRange], writes: &[KeyRange]) -> Check {
 /// As the resolver gets it, at `Version(7)` and behind three others.
 fn received(check: &Check) -> Footprint {
     let batch = CheckBatch {
+        previous: Default::default(),
+        duty: None,
         generation: GenerationId { ordinal: 1, attempt: 0 },
         batch_id: BatchId { number: BatchNumber(1), version: Version(7) },
         shares: vec![(3, share::encode(std::slice::from_ref(check)))],

@@ -5,7 +5,8 @@
 //! nothing is left for its proxy to do: its conflict ranges are here, and three logs hold its
 //! mutations ([`pending`]). From then on, only small messages move ([`round`]), and the first three
 //! logs of each team to sync are enough. A slow proxy delays only its own clients, and a slow log
-//! nobody. The sequencer also lends the proxies room for large payloads ([`loans`]).
+//! nobody. The sequencer also lends the proxies room for large payloads ([`loans`]), and moves
+//! key ranges between [`resolvers`].
 //!
 //! Invariants:
 //!
@@ -16,6 +17,7 @@
 
 mod loans;
 mod pending;
+mod resolvers;
 mod round;
 
 use std::{
@@ -26,11 +28,12 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    Address, BatchId, Generation, GenerationId, LogSet, Process, ResolverPartition, Version,
+    Address, BatchId, Generation, GenerationId, LogSet, Process, Version,
     messages::{
         log::{Advance, FollowStaged},
         sequencer::{AdvanceVersion, Dropped, FollowWatermark, GetWatermark, Order, Ordered},
     },
+    routing::Routing,
 };
 use ledgerline_rpc::{Feed, Peer, Responder};
 use ledgerline_runtime::{Instant, Pacer, Signal, Tasks, probe, provoke};
@@ -38,6 +41,7 @@ use ledgerline_runtime::{Instant, Pacer, Signal, Tasks, probe, provoke};
 use self::{
     loans::Loans,
     pending::{Pending, Request},
+    resolvers::Resolvers,
 };
 use crate::{
     health::{Complainer, Laggards},
@@ -56,15 +60,15 @@ const ROUNDS_IN_FLIGHT_MAX: usize = 32;
 /// A batch takes no more payloads once it has the bytes of so many full ones.
 const FULL_PAYLOADS_IN_A_BATCH: usize = 4;
 const REFOLLOW_DELAY: Duration = Duration::from_millis(50);
+/// A proxy that has lost its role serves the clients that have not heard so, for about this long.
+const PROXY_LINGERS_FOR: Duration = Duration::from_secs(2);
 
 pub struct Sequencer {
     host: Rc<Host>,
     tasks: Tasks,
     logs: LogSet,
     complainer: Complainer,
-    resolvers: Vec<Peer>,
-    /// By each resolver.
-    batches_checked: Vec<Cell<u64>>,
+    resolvers: RefCell<Resolvers>,
     teams: Vec<Vec<Peer>>,
     /// By each log of each team.
     batches_appended: Vec<Vec<Cell<u64>>>,
@@ -97,13 +101,14 @@ struct Answer {
 }
 
 impl Sequencer {
-    pub fn start(host: Rc<Host>, tasks: Tasks, generation: &Generation) -> Rc<Self> {
+    /// `revision` is that of the cluster state which has `generation`.
+    pub fn start(host: Rc<Host>, tasks: Tasks, generation: &Generation, revision: u64) -> Rc<Self> {
         let peer = |process: &Process| host.rpc.peer(&process.address);
-        let resolver = |it: &ResolverPartition| host.resolver_rpc.peer(&it.process.address);
         let logs = generation.logs.clone();
         let batch_bytes = FULL_PAYLOADS_IN_A_BATCH * host.settings.batch_bytes;
-        let is_local = generation.proxies == [generation.sequencer.clone()];
-        let pending = Pending::new(generation.proxies.len(), logs.teams.len(), batch_bytes);
+        let is_local = generation.has_lone_front();
+        let pending = Pending::new(logs.teams.len(), batch_bytes, is_local);
+        let routing = Routing::first(revision, generation.resolvers.clone(), logs.opening.version);
         let version_min = match logs.opening {
             BatchId::ORIGIN => history::first_version(host.runtime.unix_time()),
             _ => Version(0),
@@ -111,11 +116,10 @@ impl Sequencer {
         let this = Rc::new(Self {
             tasks: tasks.clone(),
             complainer: Complainer { host: host.clone(), generation: generation.id() },
-            resolvers: generation.resolvers.iter().map(resolver).collect(),
-            batches_checked: vec![Cell::default(); generation.resolvers.len()],
+            resolvers: Resolvers::new(routing).into(),
             teams: logs.teams.iter().map(|team| team.iter().map(peer).collect()).collect(),
             batches_appended: logs.teams.iter().map(|it| vec![Cell::default(); it.len()]).collect(),
-            pending: Signal::new(pending.with_local_proxy(is_local)),
+            pending: Signal::new(pending),
             loans: Loans::default(),
             in_flight: Signal::default(),
             watermark: Signal::new(logs.opening),
@@ -130,9 +134,8 @@ impl Sequencer {
             logs,
             host,
         });
-        for (team, members) in this.teams.iter().enumerate().filter(|_| !is_local) {
-            (0..members.len()).for_each(|at| tasks.spawn(this.clone().follow_staged(team, at)));
-        }
+        tasks.spawn(this.clone().follow_proxies());
+        tasks.spawn(this.clone().follow_maps());
         tasks.spawn(this.clone().begin_rounds());
         tasks.spawn(this.clone().expire_unstaged());
         tasks.spawn(this.clone().report_fault());
@@ -148,10 +151,8 @@ impl Sequencer {
     }
 
     pub fn on_order(&self, order: Order, reply: Responder<Order>) {
-        if order.shares.len() == self.resolvers.len() {
-            let request = Request { order, reply, arrival: self.host.runtime.now() };
-            self.pending.update(|pending| pending.on_order(request));
-        }
+        let request = Request { order, reply, arrival: self.host.runtime.now() };
+        self.pending.update(|pending| pending.on_order(request));
     }
 
     pub fn on_advance_version(&self, to: Version, responder: Responder<AdvanceVersion>) {
@@ -190,6 +191,27 @@ impl Sequencer {
 
     fn generation(&self) -> GenerationId {
         self.logs.generation
+    }
+
+    /// Has the logs tell of the payloads that they hold, whenever there are proxies on other nodes.
+    async fn follow_proxies(self: Rc<Self>) {
+        let (host, id) = (&self.host, self.generation());
+        let front_is = |lone: bool| {
+            host.wait_for_generation(id, move |it| (it.has_lone_front() == lone).then_some(()))
+        };
+        loop {
+            if self.pending.read(|pending| pending.is_local) {
+                front_is(false).await;
+            }
+            self.pending.update(|pending| pending.is_local = false);
+            let scope = self.tasks.scope();
+            for (team, logs) in self.teams.iter().enumerate() {
+                (0..logs.len()).for_each(|at| scope.spawn(self.clone().follow_staged(team, at)));
+            }
+            front_is(true).await;
+            host.runtime.sleep(PROXY_LINGERS_FOR).await;
+            self.pending.update(Pending::make_local);
+        }
     }
 
     async fn follow_staged(self: Rc<Self>, team: usize, member: usize) {
@@ -232,7 +254,8 @@ impl Sequencer {
             let rounds_max =
                 if provoke("sequencer: held a round back") { 1 } else { ROUNDS_IN_FLIGHT_MAX };
             self.in_flight.wait_until(|rounds| rounds.len() < rounds_max).await;
-            let now = runtime.now();
+            let (now, window_versions) = (runtime.now(), self.host.settings.window_versions);
+            self.resolvers.borrow_mut().update_routing(clock.last.version, window_versions);
             let batch_ids = self.teams.iter().map(|_| clock.next(now, self.version_min.get()));
             let batches = self.pending.update(|pending| {
                 batch_ids
@@ -241,7 +264,7 @@ impl Sequencer {
             });
             let round = InFlight { end: clock.last, answers: None };
             self.in_flight.update(|rounds| rounds.push_back(round));
-            self.tasks.spawn(self.clone().commit_round(batches));
+            self.tasks.spawn(self.commit_round(batches));
         }
     }
 

@@ -3,7 +3,7 @@
 //! A payload is *ready* once its proxy's [`Order`] has come and three logs have said that they hold
 //! it. Those messages arrive in any order, and a log's may be late or repeated.
 //!
-//! A small cluster's only proxy shares the sequencer's process. It cannot stall by itself, and its
+//! A lone proxy shares the sequencer's process. It cannot stall by itself, and its
 //! payloads reach the logs ahead of the decisions, so they are ready at once.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -28,12 +28,13 @@ pub struct Request<R> {
 }
 
 pub struct Pending<R> {
-    proxies: Vec<FromProxy<R>>,
+    /// By name. A node is a proxy under at most one name in a generation.
+    proxies: BTreeMap<usize, FromProxy<R>>,
     /// The ready payloads of each team, oldest first. Bounded by what the proxies keep in flight.
     ready: Vec<VecDeque<Request<R>>>,
     batch_bytes: usize,
     /// The only proxy is in this process.
-    is_local: bool,
+    pub is_local: bool,
 }
 
 struct FromProxy<R> {
@@ -51,23 +52,28 @@ struct Staged<R> {
 }
 
 impl<R> Pending<R> {
-    pub fn new(proxies: usize, teams: usize, batch_bytes: usize) -> Self {
-        let proxy = |_| FromProxy { settled_below: 0, staged: BTreeMap::new() };
-        Self {
-            proxies: (0..proxies).map(proxy).collect(),
-            ready: (0..teams).map(|_| VecDeque::new()).collect(),
-            batch_bytes,
-            is_local: false,
+    pub fn new(teams: usize, batch_bytes: usize, is_local: bool) -> Self {
+        let ready = (0..teams).map(|_| VecDeque::new()).collect();
+        Self { proxies: BTreeMap::new(), ready, batch_bytes, is_local }
+    }
+
+    /// The logs will tell of no more payloads, so those that wait for their word are ready too.
+    pub fn make_local(&mut self) {
+        self.is_local = true;
+        let staged = self.proxies.values_mut().flat_map(|proxy| proxy.staged.values_mut());
+        for request in staged.filter_map(|staged| staged.request.take()) {
+            self.ready[request.order.team].push_back(request);
         }
     }
 
-    pub fn with_local_proxy(self, is_local: bool) -> Self {
-        Self { is_local, ..self }
+    fn proxy_of(&mut self, payload: PayloadId) -> &mut FromProxy<R> {
+        let unheard = || FromProxy { settled_below: 0, staged: BTreeMap::new() };
+        self.proxies.entry(payload.proxy).or_insert_with(unheard)
     }
 
     pub fn on_order(&mut self, request: Request<R>) {
         let Order { payload, settled_below, team, .. } = request.order;
-        let Some(proxy) = self.proxies.get_mut(payload.proxy) else { return };
+        let proxy = self.proxy_of(payload);
         proxy.settled_below = proxy.settled_below.max(settled_below);
         proxy.staged.retain(|&sequence, _| sequence >= settled_below);
         if team < self.ready.len() {
@@ -81,12 +87,14 @@ impl<R> Pending<R> {
     }
 
     fn change(&mut self, payload: PayloadId, change: impl FnOnce(&mut Staged<R>)) {
-        let proxy = self.proxies.get_mut(payload.proxy);
-        let Some(proxy) = proxy.filter(|it| payload.sequence >= it.settled_below) else { return };
+        let (is_local, proxy) = (self.is_local, self.proxy_of(payload));
+        if payload.sequence < proxy.settled_below {
+            return;
+        }
         let unheard = Staged { request: None, holders: 0, timeouts: 0 };
         let staged = proxy.staged.entry(payload.sequence).or_insert(unheard);
         change(staged);
-        if (self.is_local || staged.holders.count_ones() as usize >= COPIES)
+        if (is_local || staged.holders.count_ones() as usize >= COPIES)
             && let Some(request) = staged.request.take()
         {
             self.ready[request.order.team].push_back(request);
@@ -101,7 +109,7 @@ impl<R> Pending<R> {
     /// only proxy has done the waiting.
     pub fn is_urgent(&self) -> bool {
         self.ready.iter().any(|team| {
-            team.iter().any(|request| request.order.is_urgent || self.proxies.len() == 1)
+            team.iter().any(|request| request.order.is_urgent || self.is_local)
                 || team.iter().map(|it| it.order.bytes).sum::<usize>() >= self.batch_bytes
         })
     }
@@ -135,15 +143,17 @@ impl<R> Pending<R> {
     }
 
     fn holders_of(&self, payload: PayloadId) -> u8 {
-        let heard = self.proxies[payload.proxy].staged.get(&payload.sequence);
-        heard.filter(|_| !self.is_local).map_or(u8::MAX, |it| it.holders)
+        let heard = self.proxies[&payload.proxy].staged.get(&payload.sequence);
+        // One that became ready without the logs' word counts as held by all.
+        let holders = heard.map(|it| it.holders).filter(|it| it.count_ones() as usize >= COPIES);
+        holders.unwrap_or(u8::MAX)
     }
 
     /// Call it once in each failure timeout. Returns the requests that have waited too long for
     /// their logs, each with a member that lacks its payload. Only a proxy's oldest is counted,
     /// since the others queue behind it.
     pub fn expire(&mut self) -> Vec<(Request<R>, usize)> {
-        let expired = self.proxies.iter_mut().filter_map(|proxy| {
+        let expired = self.proxies.values_mut().filter_map(|proxy| {
             let oldest = proxy.staged.values_mut().find(|it| it.request.is_some())?;
             oldest.timeouts += 1;
             let allowed = |it: &Request<R>| TIMEOUTS_MAX + it.order.bytes / BYTES_FOR_EACH_TIMEOUT;
@@ -188,6 +198,7 @@ mod tests {
             is_urgent: false,
             is_chunked,
             deadline: None,
+            routing: Default::default(),
             shares: Vec::new(),
         };
         Request { order, reply: (), arrival: Instant::default() }
@@ -209,7 +220,7 @@ mod tests {
 
     #[test]
     fn a_payload_waits_for_three_logs_and_holds_up_no_other() {
-        let mut pending = Pending::new(2, 1, 1000);
+        let mut pending = Pending::new(1, 1000, false);
         pending.on_order(request(id(0, 0), false));
         [0, 2, 2].into_iter().for_each(|member| pending.on_staged(id(0, 0), member));
         (1..4).for_each(|member| pending.on_staged(id(1, 0), member));
@@ -226,7 +237,7 @@ mod tests {
 
     #[test]
     fn payloads_share_a_batch_only_if_three_logs_hold_them_all() {
-        let mut pending = Pending::new(3, 1, 1000);
+        let mut pending = Pending::new(1, 1000, false);
         for (proxy, holders) in [0..3, 1..4, 0..4].into_iter().enumerate() {
             pending.on_order(request(id(proxy, 0), false));
             holders.for_each(|member| pending.on_staged(id(proxy, 0), member));
@@ -237,7 +248,7 @@ mod tests {
 
     #[test]
     fn a_chunked_commit_comes_first_and_alone() {
-        let mut pending = Pending::new(3, 1, 1000);
+        let mut pending = Pending::new(1, 1000, false);
         for (proxy, is_chunked) in [false, true, true].into_iter().enumerate() {
             pending.on_order(request(id(proxy, 0), is_chunked));
             (0..COPIES).for_each(|member| pending.on_staged(id(proxy, 0), member));

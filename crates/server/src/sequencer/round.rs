@@ -4,7 +4,7 @@
 //! can revive it. Nothing here is retried. If a batch cannot be completed, the watermark stops
 //! before it, and a complaint brings the recovery that decides its fate.
 
-use std::{collections::BTreeMap, convert::Infallible, rc::Rc};
+use std::{collections::BTreeMap, rc::Rc};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use ledgerline_protocol::{
@@ -13,12 +13,11 @@ use ledgerline_protocol::{
     messages::{
         log::{Append, Decision, LogError},
         proxy::Abort,
-        resolver::CheckBatch,
         sequencer::{Dropped, Order, Ordered},
     },
 };
 use ledgerline_rpc::Responder;
-use ledgerline_runtime::{probe, provoke, race};
+use ledgerline_runtime::{probe, provoke};
 
 use super::{Answer, Sequencer, pending};
 
@@ -30,20 +29,26 @@ const WHOLE_TEAM_TIMEOUTS: f32 = 3.0;
 type Request = pending::Request<Responder<Order>>;
 
 impl Sequencer {
-    pub(super) async fn commit_round(self: Rc<Self>, batches: Vec<(BatchId, Vec<Request>)>) {
+    /// Sends the batches to the resolvers now, by the present routing. The future does the rest.
+    pub(super) fn commit_round(
+        self: &Rc<Self>,
+        batches: Vec<(BatchId, Vec<Request>)>,
+    ) -> impl Future<Output = ()> + use<> {
         let (end, _) = *batches.last().expect("a batch for each team");
         let answers =
             batches.into_iter().map(|(batch_id, requests)| self.commit_batch(batch_id, requests));
-        self.on_durable(end, join_all(answers).await.into_iter().flatten().collect());
+        let (answers, this) = (join_all(answers), self.clone());
+        async move { this.on_durable(end, answers.await.into_iter().flatten().collect()) }
     }
 
-    /// Ends once the batch is durable, with the answers that are due when it is committed. Losers
-    /// too are answered only then, so that their retry sees what beat them.
-    async fn commit_batch(
+    /// The future ends once the batch is durable, with the answers that are due when it is committed.
+    /// Losers too are answered only then, so that their retry sees what beat them.
+    fn commit_batch(
         self: &Rc<Self>,
         batch_id: BatchId,
         mut requests: Vec<Request>,
-    ) -> Vec<Answer> {
+    ) -> impl Future<Output = Vec<Answer>> + use<> {
+        self.return_misrouted(&mut requests);
         if requests.len() > 1 && provoke("sequencer: took one of a batch's payloads for late") {
             requests[0].order.deadline = Some(Default::default());
         }
@@ -55,7 +60,30 @@ impl Sequencer {
         assert_eq!(requests.len(), first_indexes.len(), "logs would count transactions otherwise");
         let (stages, now) = (&self.host.metrics.stages, self.host.runtime.now());
         requests.iter().for_each(|request| stages.sequence.record(now - request.arrival));
-        let check = self.check(batch_id, &requests, &first_indexes);
+        let orders = first_indexes.iter().copied().zip(requests.iter().map(|it| &it.order));
+        let check = self.check(batch_id, &Vec::from_iter(orders));
+        self.clone().decide(batch_id, requests, first_indexes, check)
+    }
+
+    /// Takes out the payloads whose shares were not made for the present routing.
+    fn return_misrouted(&self, requests: &mut Vec<Request>) {
+        let routing = &self.resolvers.borrow().routing;
+        let expected = (routing.id, routing.seats().count());
+        let is_misrouted = |it: &mut Request| (it.order.routing, it.order.shares.len()) != expected;
+        for request in requests.extract_if(.., is_misrouted) {
+            probe("sequencer: returned a payload that was split by another routing");
+            request.reply.send(&Err(Dropped::Rerouted(routing.clone())));
+        }
+    }
+
+    async fn decide(
+        self: Rc<Self>,
+        batch_id: BatchId,
+        requests: Vec<Request>,
+        first_indexes: Vec<u16>,
+        check: impl Future<Output = BTreeMap<u16, Abort>>,
+    ) -> Vec<Answer> {
+        let stages = &self.host.metrics.stages;
         let mut aborts = self.host.timed(&stages.resolve, check).await;
         let payloads = requests.iter().map(|request| request.order.payload).collect();
         let decision = Decision { batch_id, payloads, aborted: aborts.keys().copied().collect() };
@@ -69,50 +97,6 @@ impl Sequencer {
             Answer { reply: request.reply, ordered, durable_since }
         };
         last_first.map(answer).collect()
-    }
-
-    /// A transaction needs every resolver's consent.
-    async fn check(
-        &self,
-        batch_id: BatchId,
-        requests: &[Request],
-        first_indexes: &[u16],
-    ) -> BTreeMap<u16, Abort> {
-        let replies = self.resolvers.iter().enumerate().map(|(partition, resolver)| {
-            let shares = requests.iter().map(|request| request.order.shares[partition].clone());
-            let shares = first_indexes.iter().copied().zip(shares).collect();
-            let reply =
-                resolver.call(&CheckBatch { generation: self.generation(), batch_id, shares });
-            async move {
-                let stuck = async { match self.watch_resolver(partition).await {} };
-                let reply = race(reply, stuck).await;
-                self.batches_checked[partition].update(|count| count + 1);
-                match reply {
-                    Ok(aborts) => return aborts,
-                    Err(error) => self.on_fault(resolver, format!("{error}, as resolver")),
-                }
-                std::future::pending().await
-            }
-        });
-        let mut aborts = BTreeMap::new();
-        for (index, abort) in join_all(replies).await.into_iter().flatten() {
-            if abort == Abort::TooOld || !aborts.contains_key(&index) {
-                aborts.insert(index, abort);
-            }
-        }
-        aborts
-    }
-
-    /// One that is still receiving a large batch shows that by signs of life. One in this process
-    /// would be no quicker anywhere else.
-    async fn watch_resolver(&self, partition: usize) -> Infallible {
-        let (peer, checked) = (&self.resolvers[partition], &self.batches_checked[partition]);
-        if peer.address() == self.host.address() {
-            return std::future::pending().await;
-        }
-        let symptom = "keeps the sequencer waiting, as resolver";
-        let (checked, signs) = (|| checked.get(), || peer.signs_of_life());
-        self.complainer.watch_queue(peer.address(), symptom, 1.0, checked, signs).await
     }
 
     /// Ends once three logs have the batch on disk.

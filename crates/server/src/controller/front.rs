@@ -1,0 +1,171 @@
+//! Changing a generation's proxies and resolvers as the load changes, without a recovery.
+//!
+//! The controller only names them in the cluster state. Each node starts the roles that name it, and
+//! the sequencer [hands the key ranges over](ledgerline_protocol::routing). An operator's counts are
+//! left to a recovery, which can place every role anew.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledgerline_protocol::{
+    ClusterState, Generation, Key, Process, ResolverPartition, status::NodeClass,
+};
+use ledgerline_runtime::provoke;
+
+use super::{
+    roster::{Health, Member, Roster},
+    shape::{self, LOAD_HIGH, Shape},
+    state::Controller,
+};
+
+/// The ranges are cut anew when an overworked resolver has this many times its share of the work.
+const LOPSIDED: f64 = 1.4;
+/// A provoked change comes at one in so many of the controller's passes, and has up to so many of a role.
+const PROVOKED_ONE_IN: usize = 8;
+const PROVOKED_COUNT_MAX: usize = 3;
+
+impl Controller {
+    /// The cluster state with the proxies and resolvers that the load calls for, if those are others.
+    pub(super) fn with_better_front(&self, cluster_state: &ClusterState) -> Option<ClusterState> {
+        let generation = cluster_state.generation.as_ref()?;
+        let next = self.roster.read(|roster| {
+            let is_whole = generation.processes().all(|it| roster.health(it) == Health::Up);
+            is_whole.then(|| self.better_front(roster, cluster_state, generation))?
+        });
+        let next = next.filter(|next| next != generation)?;
+        Some(ClusterState { generation: Some(next), ..cluster_state.clone() })
+    }
+
+    fn better_front(
+        &self,
+        roster: &Roster,
+        cluster_state: &ClusterState,
+        generation: &Generation,
+    ) -> Option<Generation> {
+        let Generation { sequencer, proxies, resolvers, logs } = generation;
+        let (runtime, teams) = (&self.host.runtime, logs.teams.len());
+        let present = Shape { proxies: proxies.len(), resolvers: resolvers.len(), teams };
+        let is_provoked = provoke("controller: changed the front for no reason")
+            && runtime.random_below(PROVOKED_ONE_IN) == 0;
+        let any_count = || 1 + runtime.random_below(PROVOKED_COUNT_MAX);
+        let wanted = match is_provoked {
+            true => Shape { proxies: any_count(), resolvers: any_count(), teams },
+            false => Shape::wanted(roster, cluster_state),
+        };
+        let configuration = &cluster_state.configuration;
+        let wanted = Shape {
+            proxies: configuration.proxies.map_or(wanted.proxies, |_| present.proxies),
+            resolvers: configuration.resolvers.map_or(wanted.resolvers, |_| present.resolvers),
+            teams,
+        };
+        let is_recut =
+            wanted.resolvers != present.resolvers || is_lopsided(roster, resolvers) || is_provoked;
+        if wanted == present && !is_recut {
+            return None;
+        }
+        let spares = &mut self.spares_in_order(roster, cluster_state).into_iter();
+        let mut next = generation.clone();
+        if is_recut {
+            let holders = Vec::from_iter(resolvers.iter().map(|it| it.process.clone()));
+            let mut holders = resized(holders, wanted.resolvers, sequencer, spares);
+            holders.rotate_left(usize::from(is_provoked));
+            let begins = resolver_begins(roster, cluster_state, holders.len());
+            let partition = |(begin, process)| ResolverPartition { begin, process };
+            next.resolvers = begins.into_iter().zip(holders).map(partition).collect();
+        }
+        next.proxies = resized(proxies.clone(), wanted.proxies, sequencer, spares);
+        Some(next)
+    }
+
+    /// The best first: without shards, and on a machine that has few roles.
+    fn spares_in_order(&self, roster: &Roster, cluster_state: &ClusterState) -> Vec<Process> {
+        let (timeout, now) = (self.failure_timeout(), self.host.runtime.now());
+        let mut roles = BTreeMap::<_, usize>::new();
+        cluster_state.pipeline().for_each(|it| *roles.entry(&it.machine).or_default() += 1);
+        let mut spares = shape::spares(roster, cluster_state);
+        spares.retain(|member| !member.is_absent(timeout, now));
+        spares.sort_by(|a, b| a.recent_load.total_cmp(&b.recent_load));
+        spares.sort_by_cached_key(|&member| {
+            let Process { address, machine, .. } = member.process();
+            let roles = roles.entry(machine).or_default();
+            *roles += 1;
+            let has_shards = member.info.class != NodeClass::Pipeline;
+            (
+                !roster.is_trusted(member.process()),
+                has_shards,
+                *roles,
+                address == self.host.address(),
+            )
+        });
+        spares.into_iter().map(|member| member.process().clone()).collect()
+    }
+}
+
+/// Up to `count` nodes for a role, with as many of its `holders` as can stay. A single one shares the
+/// sequencer's node, which saves round trips. Of several, one does so only for want of spares.
+fn resized(
+    mut holders: Vec<Process>,
+    count: usize,
+    sequencer: &Process,
+    spares: &mut impl Iterator<Item = Process>,
+) -> Vec<Process> {
+    if count == holders.len() {
+        return holders;
+    }
+    if count == 1 {
+        return vec![sequencer.clone()];
+    }
+    holders.retain(|holder| holder != sequencer);
+    holders.into_iter().chain(spares).chain([sequencer.clone()]).take(count).collect()
+}
+
+/// Whether an overworked resolver has far more than its share, and of keys that can be divided.
+fn is_lopsided(roster: &Roster, resolvers: &[ResolverPartition]) -> bool {
+    let members = resolvers.iter().filter_map(|it| roster.get(&it.process.address));
+    let work =
+        members.filter_map(|it: &Member| Some((it.report.resolver.as_ref()?, it.load.short()?)));
+    let total = work.clone().map(|(report, _)| report.ranges_per_second).sum::<u64>() as f64;
+    work.into_iter().any(|(report, load)| {
+        load >= LOAD_HIGH
+            && report.ranges_per_second as f64 > LOPSIDED * total / resolvers.len() as f64
+            && 2 * BTreeSet::from_iter(&report.quantiles).len() > report.quantiles.len()
+    })
+}
+
+/// Cuts the key space so that each resolver gets an equal part of the recent work.
+pub(super) fn resolver_begins(
+    roster: &Roster,
+    cluster_state: &ClusterState,
+    resolvers: usize,
+) -> Vec<Key> {
+    let partitions = cluster_state.generation.iter().flat_map(|generation| &generation.resolvers);
+    let reports =
+        partitions.clone().filter_map(|s| roster.get(&s.process.address)?.report.resolver.as_ref());
+    let mut samples = Vec::new();
+    for report in reports {
+        let weight = report.ranges_per_second as f64 / (report.quantiles.len() + 1) as f64;
+        samples.extend(report.quantiles.iter().map(|key| (key, weight)));
+    }
+    samples.sort_by_key(|&(key, _)| key);
+    let total: f64 = samples.iter().map(|(_, weight)| weight).sum();
+
+    let mut begins = vec![Key::new()];
+    let mut passed = 0.0;
+    for (key, weight) in samples {
+        passed += weight;
+        let due = passed >= total * begins.len() as f64 / resolvers as f64;
+        if due && begins.len() < resolvers && Some(key) > begins.last() {
+            begins.push(key.clone());
+        }
+    }
+    if begins.len() == resolvers {
+        return begins;
+    }
+    if partitions.clone().count() == resolvers {
+        return partitions.map(|partition| partition.begin.clone()).collect();
+    }
+    // With nothing to go by, cut evenly by the first two bytes.
+    let cut = |partition: usize| {
+        Key::from(((partition * 0xff00 / resolvers) as u16).to_be_bytes().to_vec())
+    };
+    [Key::new()].into_iter().chain((1..resolvers).map(cut)).collect()
+}

@@ -1,0 +1,93 @@
+//! Proxies and resolvers that follow the load within one generation.
+
+use std::{cell::Cell, time::Duration};
+
+use futures::future::join_all;
+use ledgerline_client::{Error, Transaction};
+use ledgerline_protocol::status::NodeClass;
+use ledgerline_runtime::race;
+
+use super::{SECOND, application, stage};
+use crate::{
+    scenario::{Costs, Scenario},
+    staged::inspect::view,
+    world::CpuCosts,
+};
+
+/// Throughout, transactions read a key and commit three seconds later. Each must conflict if its key was
+/// written meanwhile, and commit if it was not, however many maps it has outlived.
+#[test]
+fn the_front_grows_and_shrinks_with_no_recovery_and_no_wrong_verdict() {
+    let mut scenario = Scenario::calm(20);
+    scenario.machines[..16].fill(vec![NodeClass::Pipeline]);
+    let cpu = CpuCosts { received_kilobyte: Duration::from_millis(1), ..CpuCosts::default() };
+    scenario.hardware.costs = Some(Costs { cpu: CpuCosts::default(), bytes_per_second: 1 << 30 });
+    stage(scenario, async move |cluster, story| {
+        cluster.sleep(5 * SECOND).await;
+        let (rng, before) = (cluster.rng.fork(), story.operator.generation());
+        let generation = || view(story).cluster_state.generation.clone().unwrap();
+        let counts = || (generation().proxies.len(), generation().resolvers.len());
+        let price_front = async {
+            loop {
+                let generation = generation();
+                let resolvers = generation.resolvers.iter().map(|it| &it.process);
+                let front =
+                    Vec::from_iter(resolvers.chain(&generation.proxies).map(|it| &it.address));
+                for node in cluster.nodes() {
+                    let costs =
+                        if front.contains(&&node.address) { cpu } else { CpuCosts::default() };
+                    node.process().unwrap().charge_for_cpu(costs);
+                }
+                cluster.sleep(SECOND / 20).await;
+            }
+        };
+        let key = || (rng.u64() >> 2).to_be_bytes();
+        let databases = Vec::from_iter((0..16).map(|_| application(cluster)));
+        let work = async |worker: usize| loop {
+            let write = async |transaction: Transaction| {
+                transaction.add_write_conflict_key(key().repeat(250));
+                transaction.clear(key());
+                Ok::<_, Error>(())
+            };
+            cluster.sleep(rng.millis(1.0, 60.0)).await;
+            databases[worker % databases.len()].run(write).await.unwrap();
+        };
+
+        let (witness, verdicts) = (application(cluster), Cell::new(0));
+        let judge = async |lane: u32| {
+            cluster.sleep(SECOND * lane / 4).await;
+            loop {
+                let (transaction, key, is_written) =
+                    (witness.begin(), key(), lane.is_multiple_of(2));
+                transaction.get(key).await.unwrap();
+                let write = async |other: Transaction| {
+                    other.set(key, "other");
+                    Ok::<_, Error>(())
+                };
+                let meanwhile = async {
+                    if is_written {
+                        witness.run(write).await.unwrap()
+                    }
+                };
+                futures::join!(meanwhile, cluster.sleep(3 * SECOND));
+                transaction.set(key, "own");
+                match transaction.commit().await {
+                    Ok(_) => assert!(!is_written, "a conflict was missed"),
+                    Err(error) => assert!(is_written, "refused for nothing: {error}"),
+                }
+                verdicts.update(|count| count + 1);
+            }
+        };
+        let play = async {
+            race(cluster.sleep(20 * SECOND), async { _ = join_all((0..40).map(work)).await })
+                .await;
+            let (proxies, resolvers) = counts();
+            assert!(proxies >= 3 && resolvers >= 3, "{proxies} proxies and {resolvers} resolvers");
+            cluster.sleep(35 * SECOND).await;
+            assert_eq!(counts(), (1, 1), "the front has not joined again");
+        };
+        race(play, race(price_front, async { _ = join_all((0..12).map(judge)).await })).await;
+        assert!(verdicts.get() > 100);
+        assert_eq!(story.operator.generation(), before, "there was a recovery");
+    });
+}
