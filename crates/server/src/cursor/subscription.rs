@@ -208,7 +208,7 @@ impl Subscription {
     fn choose_member(&mut self, team: usize, reader: &impl Reader, now: Instant) {
         let lane = &mut self.lanes[team];
         let (stay, waited) = (now - lane.since, lane.slowness.unwrap_or_default().1);
-        if stay >= STAY_MIN && waited >= reader.hedges().delay(now) * SLOWNESS_HEDGES_MAX {
+        if stay >= STAY_MIN && waited >= hedge_delay(&self.host, reader) * SLOWNESS_HEDGES_MAX {
             probe("cursor: left a slow log");
             let slow = lane.current;
             lane.leave(now);
@@ -267,7 +267,7 @@ impl Subscription {
                 let left = (began + HEDGE_UNPROMPTED_AFTER) - runtime.now();
                 _ = runtime.timeout(left, race(reader.wants_more(), overtaken)).await;
             }
-            let delay = reader.hedges().delay(runtime.now());
+            let delay = hedge_delay(&self.host, reader);
             runtime.sleep(backoff.max(if are_all_well { delay } else { RETRY_ONE_AFTER })).await;
             if let Some(member) = announcer.take() {
                 probe("cursor: waited for a large entry");
@@ -319,6 +319,12 @@ impl Subscription {
         let stream = peer.paced_stream(&self.request);
         self.lanes[team].streams.push((member, stream));
     }
+}
+
+/// A log that is well may hold an entry back for an [interval](crate::pacing::stream), and a busy one for two.
+fn hedge_delay(host: &Host, reader: &impl Reader) -> Duration {
+    let interval = host.directives.read(|directives| directives.stream_interval);
+    reader.hedges().delay(host.runtime.now()) + 2 * interval
 }
 
 impl Lane {

@@ -8,7 +8,7 @@
 use std::{
     cell::{Cell, RefCell},
     collections::BTreeMap,
-    ops::Range,
+    ops::{Range, RangeInclusive},
 };
 
 use ledgerline_protocol::{
@@ -19,8 +19,9 @@ use ledgerline_runtime::{probe, provoke};
 
 /// Sorting a batch costs about as much as reading it this many times.
 const READERS_WORTH_A_SORT: u32 = 8;
-/// Subscribers that keep up are all within a few batches of each other.
-const BATCHES_REMEMBERED: usize = 8;
+/// Subscribers that keep up are all within an [interval](crate::pacing::stream) of each other. Beyond the
+/// first number, batches are remembered only while their indexes together are no larger than one may be.
+const BATCHES_REMEMBERED: RangeInclusive<usize> = 8..=64;
 /// Sorting more would hold up the node's thread. Other tasks get in between two subscribers' reads.
 const SORTED_MUTATIONS_MAX: usize = 40_000;
 
@@ -51,7 +52,7 @@ impl MutationFilter {
     pub fn select(&self, batch: &Batch, ranges: &RangeList) -> Mutations {
         let Batch { batch_id, mutations, .. } = batch;
         let mut recent = self.recent.borrow_mut();
-        if recent.len() == BATCHES_REMEMBERED && !recent.contains_key(&batch_id.number) {
+        while !recent.contains_key(&batch_id.number) && is_full(&recent) {
             let oldest = recent.first_entry().expect("there are several");
             if batch_id.number < *oldest.key() {
                 return read_through(mutations, ranges);
@@ -71,6 +72,13 @@ impl MutationFilter {
         }
         index.get_or_insert_with(|| Index::of(mutations)).select(mutations, ranges)
     }
+}
+
+fn is_full(recent: &BTreeMap<BatchNumber, Recent>) -> bool {
+    let sorted = recent.values().flat_map(|it| &it.index).map(|index| index.points.len());
+    recent.len() >= *BATCHES_REMEMBERED.end()
+        || recent.len() >= *BATCHES_REMEMBERED.start()
+            && sorted.sum::<usize>() > SORTED_MUTATIONS_MAX
 }
 
 impl Index {

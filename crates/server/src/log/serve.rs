@@ -11,12 +11,14 @@ use ledgerline_rpc::{Feed, StreamClosed};
 use ledgerline_runtime::{provoke, yield_now};
 
 use super::{Log, STRAGGLER_TIMEOUT, filter::filter_chunk, replica::Replica};
-use crate::pause_if_large;
+use crate::{pacing::stream, pause_if_large};
 
 /// A subscriber that is catching up gives way to commits after scanning this much.
 const SCAN_BYTES_MAX: usize = 256 << 10;
 /// What a batch counts toward [`SCAN_BYTES_MAX`], beyond its mutations.
 const SCAN_OVERHEAD_BYTES: usize = 128;
+/// A reply smaller than this goes on after giving way, so that an [interval](stream) takes one message.
+const GATHERED_BYTES_MAX: usize = 16 << 10;
 /// A larger reply follows an empty one, so that its subscriber does not ask other logs meanwhile.
 const UNANNOUNCED_BYTES_MAX: usize = 512 << 10;
 /// A search for commits may go through all that the log keeps, so a step ends after this many.
@@ -34,6 +36,7 @@ impl Log {
             return self.refuse(feed, request.from, Unserved::Missing).await;
         };
         let mut next = replica.stripe.number_from(request.from);
+        let phase = stream::phase(&request.ranges);
         loop {
             let committed = match request.last {
                 Some(last) if next > last => return Ok(()),
@@ -46,8 +49,9 @@ impl Log {
                 }
             };
             let turn = feed.turn().await?;
+            let interval = self.host.directives.read(|directives| directives.stream_interval);
             let (entries, obstacle) =
-                entries(&replica, &mut next, committed, &request.ranges).await;
+                entries(&replica, &mut next, committed, &request.ranges, interval).await;
             if entries.is_empty() {
                 drop(turn);
                 // The other three logs can commit a batch a moment before it comes here.
@@ -68,9 +72,12 @@ impl Log {
                 // So that it leaves in a write of its own.
                 self.host.runtime.sleep(Duration::ZERO).await;
             }
+            let pause = stream::pause(interval, replica.watermark.get().version, phase);
             feed.send_in(turn, Ok(entries), bytes).await?;
             if next <= committed {
                 yield_now().await;
+            } else if request.last.is_none() && !pause.is_zero() {
+                self.host.runtime.sleep(pause).await;
             }
         }
     }
@@ -145,9 +152,20 @@ async fn entries(
     next: &mut BatchNumber,
     committed: BatchNumber,
     ranges: &RangeList,
+    interval: Duration,
 ) -> (Vec<Entry>, Unserved) {
     let (mut entries, mut scanned) = (Vec::new(), 0);
-    while *next <= committed && scanned < SCAN_BYTES_MAX {
+    while *next <= committed {
+        if scanned >= SCAN_BYTES_MAX {
+            let bytes: usize = entries.iter().map(Entry::bytes).sum();
+            if interval.is_zero()
+                || bytes + entries.len() * SCAN_OVERHEAD_BYTES > GATHERED_BYTES_MAX
+            {
+                break;
+            }
+            scanned = 0;
+            yield_now().await;
+        }
         let batch = match replica.try_batch(*next).await {
             Ok(batch) => batch,
             Err(obstacle) => return (entries, obstacle),
