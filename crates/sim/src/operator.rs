@@ -121,6 +121,20 @@ impl Operator {
     }
 
     /// The newest generation that the operator's client has heard of, or zero.
+    /// Sets the counts of roles, and waits until the cluster has them and has had time to place them.
+    #[cfg(test)]
+    pub async fn reshape(&self, proxies: u32, log_teams: u32) {
+        assert!(self.configure(Configure::Proxies(Some(proxies))).await);
+        assert!(self.configure(Configure::LogTeams(Some(log_teams))).await);
+        self.database.runtime().sleep(Duration::from_secs(5)).await;
+        let view = self.database.view().get().expect("it has reached the controller");
+        let generation = view.cluster_state.generation.as_ref().expect("the cluster is founded");
+        assert_eq!(
+            [generation.proxies.len(), generation.logs.teams.len()],
+            [proxies as usize, log_teams as usize]
+        );
+    }
+
     pub fn generation(&self) -> u64 {
         self.database.view().get().map_or(0, |view| view.cluster_state.ordinal())
     }

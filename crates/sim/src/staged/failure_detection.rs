@@ -266,6 +266,7 @@ fn a_large_noisy_cluster_has_no_recovery_and_no_election() {
     scenario.hardware.network = Latency { typical, spike_chance: 0.01, spike_max };
     scenario.hardware.disk = Latency { typical, spike_chance: 0.01, spike_max: SECOND / 10 };
     stage(scenario, async |cluster, story| {
+        story.operator.reshape(8, 4).await;
         let (rng, before) = (cluster.rng.fork(), view(story));
         let hiccups = async |machine: Rc<Machine>| {
             loop {

@@ -80,7 +80,7 @@ fn a_crowd_has_few_roles_and_keeps_a_controller_that_waits_for_a_core() {
     stage(Scenario::calm(100), async |cluster, story| {
         crowd_on_one_core(cluster, story).await;
         let generation = view(story).cluster_state.generation.clone().unwrap();
-        assert_eq!((generation.proxies.len(), generation.logs.teams.len()), (2, 1));
+        assert_eq!((generation.proxies.len(), generation.logs.teams.len()), (1, 1));
 
         let (ballot, controller) = (view(story).edition.0, controller(cluster, story));
         race(cluster.sleep(5 * SECOND), flap(cluster, &controller, SECOND * 3 / 5, SECOND / 20))
@@ -93,6 +93,7 @@ fn a_crowd_has_few_roles_and_keeps_a_controller_that_waits_for_a_core() {
 #[test]
 fn any_two_machines_of_a_crowd_may_flap() {
     stage(Scenario::calm(100), async |cluster, story| {
+        story.operator.reshape(2, 1).await;
         crowd_on_one_core(cluster, story).await;
         let (rng, generation) = (cluster.rng.fork(), view(story).cluster_state.generation.clone());
         let generation = generation.unwrap();
@@ -113,6 +114,7 @@ fn any_two_machines_of_a_crowd_may_flap() {
 #[test]
 fn any_two_machines_of_a_crowd_may_have_bad_links_or_disks() {
     stage(Scenario::calm(100), async |cluster, story| {
+        story.operator.reshape(2, 1).await;
         crowd_on_one_core(cluster, story).await;
         let (rng, state) = (cluster.rng.fork(), view(story).cluster_state.clone());
         let generation = state.generation.clone().unwrap();
