@@ -41,7 +41,7 @@ pub async fn run(nodes: usize, bytes: u64, rate: f64) -> Result<()> {
     measure_idling(&rig, "with data").await?;
     let scenario = async {
         job.saves_for(3).await;
-        println!("without faults: {}", job.saves_for(5).await);
+        println!("without faults: {}", job.saves_for(10).await);
         let status = rig.status().await;
         let log = status.nodes.iter().find(|node| node.roles.contains(&Role::Log));
         let log = rig.index_of(log.context("there is no log")?);
@@ -59,6 +59,15 @@ pub async fn run(nodes: usize, bytes: u64, rate: f64) -> Result<()> {
     for recovery in rig.status().await.recoveries {
         println!("  generation {}: {}", recovery.generation, recovery.reason);
     }
+    let began = Instant::now();
+    rig.restart_all().await?;
+    let listening = began.elapsed();
+    rig.wait_for_full_strength().await;
+    println!(
+        "every node is killed: all listen after {listening:.1?}, and the cluster is whole after {:.1?}",
+        began.elapsed()
+    );
+    job.audit().await?;
     rig.check().await
 }
 

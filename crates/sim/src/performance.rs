@@ -92,6 +92,9 @@ pub struct Experiment {
     /// Machines that hold no shards [default: as many as the roles need]
     #[arg(long, value_name = "COUNT")]
     pipeline_nodes: Option<usize>,
+    /// Divide the prices of the sequencer's node for sockets by this, as if so many threads did that work
+    #[arg(long, default_value = "1", value_parser = clap::value_parser!(u32).range(1..))]
+    socket_threads: u32,
     /// [default: the cluster's choice]
     #[arg(long)]
     proxies: Option<u32>,
@@ -153,18 +156,6 @@ impl Bench {
     ) -> Result<Self, String> {
         let story = Story::found(cluster.clone(), history).await?;
         story.heal().await?;
-        let Experiment { proxies, resolvers, log_teams, .. } = experiment;
-        let counts = [
-            proxies.map(|count| Configure::Proxies(Some(count))),
-            resolvers.map(|count| Configure::Resolvers(Some(count))),
-            log_teams.map(|count| Configure::LogTeams(Some(count))),
-        ];
-        for change in counts.into_iter().flatten() {
-            while !story.operator.configure(change.clone()).await {
-                story.operator.look_again().await;
-            }
-        }
-
         let bytes = experiment.data * 1_000_000;
         let job = Arc::new(Quillbox::new(cluster.rng.u64(), Shape::with_bytes(bytes)));
         let top_rate = experiment.rate.iter().max().copied().unwrap_or(0);
@@ -188,10 +179,37 @@ impl Bench {
             bench.cluster.sleep(3 * SECOND).await;
             bench.story.heal().await?;
         }
+        bench.set_counts().await?;
         let shards = bench.story.operator.with_status(|it| Some(it.distribution.as_ref()?.shards));
         let (megabytes, shards) = (bytes / 1_000_000, shards.flatten().unwrap_or(0));
         println!("{count} clients loaded {megabytes} MB, which lie in {shards} shards");
         Ok(bench)
+    }
+
+    /// Sets the counts of roles under a light load, by whose keys the resolvers' ranges are cut.
+    async fn set_counts(&self) -> Result<(), String> {
+        let Experiment { proxies, resolvers, log_teams, .. } = self.experiment;
+        let counts = [
+            resolvers.map(|count| Configure::Resolvers(Some(count))),
+            proxies.map(|count| Configure::Proxies(Some(count))),
+            log_teams.map(|count| Configure::LogTeams(Some(count))),
+        ];
+        let configure = async {
+            self.cluster.sleep(2 * SECOND).await;
+            for change in counts.into_iter().flatten() {
+                while !self.story.operator.configure(change.clone()).await {
+                    self.story.operator.look_again().await;
+                }
+            }
+            Ok(())
+        };
+        let pace = Pace::Open { rate: 500.0, in_flight_max: 1000, burst: None };
+        let plan = Plan { pace, length: 3 * SECOND, grace: 60 * SECOND };
+        let drive = self.on_all(move |worker| worker.drive_exactly(plan).boxed_local());
+        futures::try_join!(drive, configure)?;
+        self.clients.iter().for_each(|client| drop(client.worker.progress().take_samples()));
+        self.cluster.sleep(SECOND).await;
+        Ok(())
     }
 
     /// Prints how fast that went, and how evenly the data lay once half of it was in.
@@ -291,6 +309,11 @@ impl Bench {
                 roles if roles.contains(&Role::Resolver) => RESOLVER_CPU,
                 _ => CPU,
             };
+            let is_sequencer = self.roles_at(&node.address).contains(&Role::Sequencer);
+            let threads = if is_sequencer { self.experiment.socket_threads } else { 1 };
+            let [send, receive, sent_kilobyte] =
+                [costs.send, costs.receive, costs.sent_kilobyte].map(|price| price / threads);
+            let costs = CpuCosts { send, receive, sent_kilobyte, ..costs };
             node.process().expect("none is killed").charge_for_cpu(costs);
         }
     }

@@ -147,6 +147,19 @@ impl LocalCluster {
         self.write_nodes_file()
     }
 
+    /// Kills every node, and then starts them all again at once.
+    pub async fn restart_all(&mut self) -> Result<()> {
+        self.nodes.iter_mut().for_each(|node| node.signal(Signal::KILL));
+        for index in 0..self.nodes.len() {
+            self.nodes[index].kill();
+            self.nodes[index] = LocalNode::start(&self.plan, index)?;
+        }
+        for index in 0..self.nodes.len() {
+            self.wait_until_listening(index).await?;
+        }
+        self.write_nodes_file()
+    }
+
     /// The binary for nodes that start from now on.
     pub fn set_program(&mut self, program: PathBuf) {
         self.plan.program = program;
