@@ -42,7 +42,7 @@ const SHARED_CORES_LOAD_MAX: f32 = 0.4;
 const LOAD_OF_A_SPARE_MAX: f32 = 0.6;
 /// Committed bytes a second, since a network card or a disk can fill before a thread. A proxy sends
 /// each byte four times.
-const PROXY_BYTES: Thresholds = Thresholds { low: 25e6, wanted: 50e6, high: 65e6 };
+const PROXY_BYTES: Thresholds = Thresholds { low: 18e6, wanted: 36e6, high: 45e6 };
 const TEAM_BYTES: Thresholds = Thresholds { low: 20e6, wanted: 80e6, high: 110e6 };
 /// No role grows beyond this by itself. The sequencer has messages for each in every round.
 const AUTOMATIC_MAX: usize = 64;

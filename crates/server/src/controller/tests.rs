@@ -345,8 +345,8 @@ fn teams_and_proxies_follow_the_bytes() {
             report.committed_bytes = if node == 0 { second * megabytes * 1_000_000 } else { 0 };
         })
     };
-    assert_eq!(shape_at([2, 1, 1], 100), [2, 1, 1]);
-    assert_eq!(shape_at([2, 1, 1], 390), [8, 1, 5]);
+    assert_eq!(shape_at([2, 1, 1], 85), [2, 1, 1]);
+    assert_eq!(shape_at([2, 1, 1], 390), [11, 1, 5]);
     assert_eq!(shape_at([8, 1, 5], 210), [8, 1, 5]);
     assert_eq!(shape_at([8, 1, 5], 90), [4, 1, 2]);
 }
