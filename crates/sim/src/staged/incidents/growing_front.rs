@@ -79,8 +79,7 @@ fn the_front_grows_and_shrinks_with_no_recovery_and_no_wrong_verdict() {
             }
         };
         let play = async {
-            race(cluster.sleep(20 * SECOND), async { _ = join_all((0..40).map(work)).await })
-                .await;
+            race(cluster.sleep(20 * SECOND), async { _ = join_all((0..40).map(work)).await }).await;
             let (proxies, resolvers) = counts();
             assert!(proxies >= 3 && resolvers >= 3, "{proxies} proxies and {resolvers} resolvers");
             cluster.sleep(35 * SECOND).await;
