@@ -1,9 +1,9 @@
 # Scale
 
-**As it stands:** roles grow in number with the cluster, and nothing relays between them. That has held 250,000 saves a second on 120 storage machines for five minutes, with eight resolvers set by hand and a p99 of 1.5 s.
-Latency at this size is still twice what we want. [The fifth attempt](#a-fifth-attempt) is the present code's.
+**As it stands:** roles now [follow the load](shape-by-load.md). While they grew with the cluster's size, it held 250,000 saves a second on 120 storage machines for five minutes, with eight resolvers set by hand and a p99 of 1.5 s.
+Latency at this size is still twice what we want. [The fifth attempt](#a-fifth-attempt) is the last on 120 machines.
 
-[docs/capacity.md](../docs/capacity.md) has the final figures, and describes the machines. They were noisy:
+[capacity-runs](capacity-runs.md) has the final figures, and describes the machines. They were noisy:
 the same build on two sets of twelve saturated at 35,000 and at 50,000 saves a second. Each figure below is one run.
 
 The first half of this entry tells of the build that ran on 120 machines. [The second](#a-second-attempt) tells what we did about it.
@@ -149,11 +149,11 @@ One was not: the 3.5 s belongs to the power loss before that partition ([admissi
 A slow disk took 23 s, partly because its log moved to the other node on that disk. So a machine's nodes now share a charge of slowness (6c4bda1).
 **That cost us at 40 and 75 machines,** where such charges are frequent near saturation and each now benches two nodes. We could not run them again without it.
 Since then a log that is less than ten times slower than its team is replaced only if no other machine is benched already, or there are spare pipeline nodes.
-[The capacity page](../docs/capacity.md#pauses) has the last run.
+[The capacity page](capacity-runs.md#pauses) has the last run.
 
 ## A third attempt
 
-We could get 70 machines, so 120 storage servers went on 30 of them, a core each. [The capacity page](../docs/capacity.md#120-servers-beside-12) has the figures, at 934c718.
+We could get 70 machines, so 120 storage servers went on 30 of them, a core each. [The capacity page](capacity-runs.md#120-servers-beside-12) has the figures, at 934c718.
 
 - **Slow logs are no longer the limit.** There was one verdict, during the bulk load, and no recovery in any step, overload included.
   The last attempt had nine in two minutes. That was on other machines and at a higher rate, so it does not prove the new rule.
@@ -209,7 +209,7 @@ What we would try next: a second resolver for each range, with the first answer 
 
 ## A fifth attempt
 
-Two sets of machines, an hour apart. [The capacity page](../docs/capacity.md#on-120-machines) has the figures of the second.
+Two sets of machines, an hour apart. [The capacity page](capacity-runs.md#on-120-machines) has the figures of the second.
 
 | build | resolvers | saves a second | outcome |
 |---|---|---|---|

@@ -30,3 +30,35 @@ An operator's counts still go by a recovery, which can move the sequencer and th
 ## Question for separate machines
 
 Do the defaults part the front and add a team in time when the load quadruples in a minute, with TLS and a backup, where the network fills before a thread does? On one machine they never part, since the cores are shared. And how far are the simulator's prices off there?
+
+[The capacity page](../docs/capacity.md#measured-on-12-storage-machines) has the answer, from 35 machines in six minutes. The roles followed, with no error, and no recovery but those for teams. What was wrong:
+
+- **The front parts late.** Its tunnel was full from 13,000 saves a second, and it parted at 17,600. From cold it took seven seconds. A second after it parted, commits paused for 0.6 s, for no cause that we found.
+- **Two proxies stayed at 40,000 a second for 25 s,** just under both thresholds. So a proxy is now added at 45 MB/s, not 65. That has not run on separate machines.
+- Clients took four seconds to spread over the new proxies. A bulk load brings a team and its pause takes it away, each by a recovery.
+
+| cores at 25,000 saves a second, with four proxies | storage | log | proxy | sequencer and resolver | save p50, ms |
+|---|---|---|---|---|---|
+| measured, with TLS and a backup | 0.41 | 0.50 | 0.44 | 0.49 | 26.6 |
+| modelled, with neither | 0.42 | 0.39 | 0.41 | 0.59 | 13.9 |
+
+Ranges are cut by their number, not their cost. A story whose long keys all lay on one side left one resolver full and the other idle, and nothing moved. That is still so.
+
+## What binds beyond that
+
+The capacity page has three modelled sizes. Storage, logs and proxies cost the same for each node at all three, and a resolver a third more as proxies double.
+
+**The sequencer's messages bind, not its bytes.** At 200,000 saves a second, sends, receives, polls and wake-ups take 0.67 of its core, and bytes 0.14. It stays near 0.8 only because rounds lengthen with the counts, so the median goes from 10.5 ms to 12.6 and 17.3: about 50 at a million, in a straight line.
+
+| tried at 100,000 a second | save p50, ms | the sequencer's core |
+|---|---|---|
+| rounds that do not lengthen with the counts | 12.9 | 1.00 |
+| rounds that do | 12.9 | 1.00 |
+| and its load lengthens them at once, not after seconds: **kept** | 12.6 | 0.84 |
+| and its sockets at a quarter of their price, as with threads | 12.0 | 0.68 |
+
+We had planned to delete that lengthening. It gained nothing, and a full sequencer has no room for a burst, so it stays. The counts are now small unless the load is large.
+
+**Check first, order second is not the next step.** It removes the 0.14, the logs' notices and the resolvers' messages, but leaves eight messages for each team in every round, and adds one for each proxy and resolver.
+Bytes alone would take 0.7 at a million, so it is needed there, but after fewer and larger roles: logs and proxies that each carry several times as much, and rounds that leave out teams with nothing to write.
+One front with only its sockets made cheap did 39,000 of 50,000, since its resolver and proxy still share a thread. Neither is built.
