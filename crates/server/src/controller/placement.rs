@@ -6,7 +6,7 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    Address, ClusterState, Generation, LogTeam, Process, ResolverPartition,
+    Address, ClusterState, Generation, Key, LogTeam, Process, ResolverPartition,
     limits::{COPIES, LOG_TEAM_SIZE},
     shard_map::Replica,
     spread,
@@ -15,7 +15,6 @@ use ledgerline_protocol::{
 use ledgerline_runtime::Instant;
 
 use super::{
-    front::resolver_begins,
     roster::{Member, Roster},
     shape::Shape,
     zones,
@@ -358,6 +357,45 @@ impl<'a> Assignment<'a> {
             teams[team].extend(fourth.into_iter().flatten());
         }
     }
+}
+
+/// Cuts the key space so that each resolver gets an equal part of the recent work.
+pub(super) fn resolver_begins(
+    roster: &Roster,
+    cluster_state: &ClusterState,
+    resolvers: usize,
+) -> Vec<Key> {
+    let partitions = cluster_state.generation.iter().flat_map(|generation| &generation.resolvers);
+    let reports =
+        partitions.clone().filter_map(|s| roster.get(&s.process.address)?.report.resolver.as_ref());
+    let mut samples = Vec::new();
+    for report in reports {
+        let weight = report.ranges_per_second as f64 / (report.quantiles.len() + 1) as f64;
+        samples.extend(report.quantiles.iter().map(|key| (key, weight)));
+    }
+    samples.sort_by_key(|&(key, _)| key);
+    let total: f64 = samples.iter().map(|(_, weight)| weight).sum();
+
+    let mut begins = vec![Key::new()];
+    let mut passed = 0.0;
+    for (key, weight) in samples {
+        passed += weight;
+        let due = passed >= total * begins.len() as f64 / resolvers as f64;
+        if due && begins.len() < resolvers && Some(key) > begins.last() {
+            begins.push(key.clone());
+        }
+    }
+    if begins.len() == resolvers {
+        return begins;
+    }
+    if partitions.clone().count() == resolvers {
+        return partitions.map(|partition| partition.begin.clone()).collect();
+    }
+    // With nothing to go by, cut evenly by the first two bytes.
+    let cut = |partition: usize| {
+        Key::from(((partition * 0xff00 / resolvers) as u16).to_be_bytes().to_vec())
+    };
+    [Key::new()].into_iter().chain((1..resolvers).map(cut)).collect()
 }
 
 /// Three storage servers on different machines, and if possible in different zones.
