@@ -1,6 +1,6 @@
 # A review of backups in parts, and of restores
 
-**As it stands:** a reading of [that design](backup-at-scale.md) by somebody who had not written it, with stories for each suspicion, found two bugs and no wrong row. [Ingestion](ingestion.md) came later, and has had no such review.
+**As it stands:** a reading of [that design](backup-at-scale.md) by somebody who had not written it, with stories for each suspicion, found two bugs and no wrong row. [Ingestion](ingestion.md) came later, and has a review of its own.
 
 | tried | outcome |
 |---|---|

@@ -22,3 +22,18 @@ The mutant `read-client-unconfirmed` has the client use such an answer without t
 It costs six messages for each of a client's rounds, where the proxy's four requests ride with its payloads. So invitations end under load, and with many clients.
 
 **Not built.** With the sequencer as a fifth member of the quorum, two logs would do. But a recovery would then have to seal three of the five.
+
+## Review
+
+Somebody who had not written it read the code for a stale read version, and found none.
+
+| suspicion | why it fails |
+|---|---|
+| A confirmation from before the transaction, or shared between rounds | Each round asks the logs after it has closed, and keeps their replies to itself |
+| A proxy of another generation answers, by a hedge, a retry or a relay | It leaves out its own confirmation only if both the ordinal and the attempt are its own |
+| Logs of mixed teams or generations | The three peers and the generation are taken under one lock. Only retired teams get new members |
+| A log that has restarted, perhaps with an old disk | It loads every stripe as sealed |
+| A forced recovery, or a clone | A client names its founding as a proxy does, and a stopped node answers neither |
+| Early reads | A version and its proof come in one answer, and the fallback replaces both |
+
+Each of 30 random seeds took this path, and 23 took the fallback. The model check has no proxy: its reader collects the watermark and the confirmations in any order, which covers both ways.

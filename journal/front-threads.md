@@ -56,3 +56,8 @@ The socket now closes with its pipe, which the model check asserts.
 - **Parting the front did not help on shared cores.** At 38,000 a second, one front had a p99 of 136 ms on 10 cores. Once parted, most steps had 600 to 1,700 ms, on about 12. We have not found why.
 - The clients took 10 of their 12 cores at 42,000, so they may have been the limit.
 - A thread for the resolver would split the one write to each log again. We did not build it.
+
+## Review of connections that move
+
+A reading by somebody else found no lost or reordered frame. Frames count as unhandled until the node's thread has dealt with them, so a reader that comes back cannot overtake its inbox, and one that fails waits for it to empty.
+Both threads check trust and size in one function. The founding, a restore's locks and the priority are still checked on the node's thread. The simulator takes the inbox's path in about a third of its seeds, but has no real threads.

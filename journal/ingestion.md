@@ -30,6 +30,17 @@ A feed without a hold is known only to its node. That node says so when it sees 
 
 **Wrong guess.** A server took rows if it could answer a read of their range at the transaction's read version. It can do that for a range that it has since dropped. An assertion caught it in one of 1,400 seeds.
 
+## Review
+
+Somebody who had not written it read it for a wrong restore, and staged two suspicions. Both were bugs: [a moving shard could lose its copies](bugs/restore-into-moving-shard.md), and [a receipt could vouch for a later copy](bugs/restore-receipt-outlasts-rows.md).
+A moving shard could have been ingested by its destinations too. But each refuses until it has its copy, after the owners have written the rows in vain. The figures below are from before those fixes.
+
+Reading found nothing wrong with a late request, a crash between a drop and its new copy, quarantine, a full disk's early clears, early reads, watches, feeds or backups.
+If all three owners of a shard come back with disks from before the fill, the logs cannot replay it, and the shard has no copy.
+
+The stories caught three of the four mutants. That of an abandoned restore was caught on 4 of 12 seeds, so its story now plays nine.
+No story fails without the rule that a destination must pass the last record, and the model check knows nothing of ingestion.
+
 ## Measured
 
 `scripts/measure-backup --size 4GB --workers 8 --restore-to FOLDER`: 12 nodes on 16 cores of a quiet machine, with one disk and the native engine. The builds ran in turn, twice, and Quillbox's audit passed each time. A third pair timed out in the script's audit, and its figures were lost.

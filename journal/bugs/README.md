@@ -207,6 +207,8 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [restore-rewinds-change-log](restore-rewinds-change-log.md) | After a restore, a device that had synced further never heard of the restored records | fixed |
 | [restore-time-resume](restore-time-resume.md) | An interrupted `restore --time` did not resume while the backup ran | fixed |
 | [restore-time-too-early](restore-time-too-early.md) | `restore --time` was early by the length of an outage | fixed |
+| [restore-into-moving-shard](restore-into-moving-shard.md) | A shard that moved during a restore of all keys could lose its copies | fixed |
+| [restore-receipt-outlasts-rows](restore-receipt-outlasts-rows.md) | A lagging replica that lost a restored shard and got it back could lack its rows | fixed |
 | [restore-keeps-stale-store](restore-keeps-stale-store.md) | A restore hung once its folder had been mounted anew | fixed |
 | [restore-ignores-write-off](restore-ignores-write-off.md) | A restore reported success although some of its rows had been written off | fixed |
 | [s3-blip-ends-restore](s3-blip-ends-restore.md) | A second of trouble in S3 ended a restore | fixed |

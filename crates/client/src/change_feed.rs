@@ -25,7 +25,7 @@ const DROPS_BEFORE_ANY_NODE: u32 = 8;
 pub enum ChangeFeedError {
     #[error(
         "the reader is too far behind: the cluster no longer has all changes after version {0}, \
-         or that version is of another cluster, is from before an `init`, or was dropped by `force-recover`. Read the keys afresh, and follow them from that read's version"
+         or that version is of another cluster, is from before an `init` or a restore of all keys, or was dropped by `force-recover`. Read the keys afresh, and follow them from that read's version"
     )]
     TooFarBehind(Version),
     #[error("a change feed's range must hold some key, and lie below \\xff")]

@@ -6,7 +6,9 @@
 //!
 //! - A server that holds the range but has no receipt drops it there, and copies it from one that has. That
 //!   covers destinations, former owners, and disks that come back old.
-//! - No move ends until its destinations have passed the last record, so the owners with receipts stay until then.
+//! - A shard that is moving gets no record, and no move ends until its destinations have passed the last record
+//!   before it. So the owners with receipts stay until then.
+//! - No copy is older than the last record before its assignment, since a receipt outlasts a drop of its rows.
 //! - A change feed or a backup cannot pass a record. While one is known, restores go through the logs.
 //!
 //! Without a record, replicas may differ. The range is [locked](crate::locks) meanwhile, and the restore either

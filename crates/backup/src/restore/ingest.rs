@@ -89,7 +89,7 @@ pub async fn clear_announced(tx: &Transaction, id: u64) -> Result<()> {
 }
 
 /// Gives the owners of the first shard of `range` their `rows`, and writes the record. Returns where
-/// that shard's part ends, or `None` if an owner has not taken them.
+/// that shard's part ends, or `None` if it is moving, or an owner has not taken them.
 pub async fn first_shard(
     tx: &Transaction,
     rpc: &Rpc,
@@ -98,6 +98,8 @@ pub async fn first_shard(
 ) -> Result<Option<Key>> {
     let shard = shard_at(tx, &range.begin).await;
     let shard = match shard {
+        // A destination may already count as complete, with a copy that lacks these rows.
+        Ok(shard) if shard.moving.is_some() => return Ok(None),
         Ok(shard) if shard.owners.len() >= COPIES => shard,
         // A new cluster may have no map yet.
         Ok(_) | Err(ledgerline_client::Error::CorruptShardMap) => return Ok(None),

@@ -168,6 +168,7 @@ impl Shards {
             tracing::debug!(stamp = assignment.stamp, "storage has a new assignment");
             let assigned = assignment.ranges.clone();
             self.withdrawn.replace_with(|withdrawn| withdrawn.without(assigned.ranges()));
+            self.shared.store.borrow_mut().note_record(assignment.last_ingestion);
             self.assignment.set(Some(assignment));
             let mut store = self.shared.store.borrow_mut();
             store.cancel_copies(|range| assigned.max_over(range).is_none());

@@ -71,11 +71,17 @@ impl Store {
         })
     }
 
+    /// No copy begins before `version`, which has a record. A receipt outlasts a drop of its rows, and would
+    /// vouch for an older copy.
+    pub fn note_record(&mut self, version: Version) {
+        self.last_record = self.last_record.max(version);
+    }
+
     /// To be called before the entry at `version`, which has a record of `range`. No copy goes on from an
     /// older version. Returns the parts that are held as of one.
     pub fn before_record(&mut self, range: &KeyRange, version: Version) -> RangeSet {
         self.cancel_copies(|copied| copied.intersects(range));
-        self.last_record = version;
+        self.note_record(version);
         let mut held = self.held.around(range);
         held.retain(|snapshot| snapshot < version);
         held.within([range])

@@ -95,7 +95,7 @@ pub struct Store {
     /// The engine is being given one of them.
     is_writing: bool,
     transfers: Vec<Transfer>,
-    /// The version of the last record of an ingestion, which may be the next to be applied.
+    /// The version of the last record of an ingestion, which may not be applied yet.
     last_record: Version,
 }
 

@@ -13,21 +13,28 @@ use ledgerline_client::{
 };
 use ledgerline_protocol::{
     KeyRange, MutationKind, ProtocolRange, Version,
+    messages::control::Configure,
     shard_map::{SHARDS, Shard},
     status::NodeClass,
 };
 use ledgerline_runtime::race;
 
 use super::{
-    SECOND, application, last_copies::with_owners_and_spares, play_in_parallel, restores::Site,
-    seed, stage, stage_on, write_offs::lose,
+    SECOND, application,
+    last_copies::{users_shard, with_owners_and_spares, with_owners_and_spares_on},
+    play_in_parallel,
+    restores::Site,
+    seed, stage, stage_on,
+    write_offs::lose,
 };
 use crate::{
     audit, backup,
     cluster::{Cluster, Machine},
     model::Row,
     operator::Operator,
+    probes,
     scenario::Scenario,
+    staged::inspect::links_between,
     story::Story,
     untested::CarryOut,
     world::DiskImage,
@@ -114,6 +121,15 @@ fn restart_with(cluster: &Rc<Cluster>, machine: &Machine, image: &DiskImage) {
     cluster.restore_power(machine);
 }
 
+async fn exclude(story: &Story, machines: &[Rc<Machine>]) {
+    let names = machines.iter().map(|it| it.name.clone()).collect();
+    assert!(story.operator.configure(Configure::Exclude(names)).await);
+}
+
+fn hold_back(machine: &Machine, lag: Duration) {
+    machine.nodes[0].handle().unwrap().hold_storage_back(lag);
+}
+
 #[test]
 fn shards_are_spread_before_their_first_row_is_restored() {
     stage(scenario(), async |cluster, story| {
@@ -166,6 +182,79 @@ fn ingested_rows_survive_moves_and_power_cuts() {
             drill.assert_replicas_have(&drill.rows).await;
         });
         assert!(probes.contains_key("storage: ingested rows"));
+    });
+}
+
+/// One destination has copied the shard while it was empty, and the move waits for the other.
+#[test]
+fn a_shard_that_was_moving_while_it_was_restored_survives_the_loss_of_two_owners() {
+    play_in_parallel(1..6, |seed| {
+        with_owners_and_spares_on(seed, async |cluster, story, owners, spares| {
+            let (drill, [early, late]) = (Drill::new(cluster, story).await, spares) else {
+                panic!()
+            };
+            drill.begin(0).await;
+            cluster.sleep(5 * SECOND).await;
+            let links = links_between(late, owners.iter().chain([early]).map(|it| it.id));
+            cluster.network.cut(&links);
+            exclude(story, &owners[1..]).await;
+            cluster.sleep(5 * SECOND).await;
+            assert_eq!(users_shard(story).await.destinations().count(), 2);
+
+            hold_back(early, 60 * SECOND);
+            assert!(drill.end().await.is_none());
+            cluster.network.heal(&links);
+            while users_shard(story).await.assignees().count() > 3 {
+                cluster.sleep(SECOND).await;
+            }
+            cluster.sleep(3 * SECOND).await;
+            [&owners[0], late].into_iter().for_each(|machine| cluster.destroy(machine));
+            hold_back(early, Duration::ZERO);
+            let read = audit::read_all(&drill.site.database, KeyRange::USER);
+            let rows = story.within(30 * SECOND, "serve the last copy", read).await.unwrap();
+            assert!(rows == Ok(drill.rows));
+        });
+    });
+}
+
+/// An owner takes the rows, loses the shard, and gets it back, all before it has come to the record.
+/// The only source that it reaches is as far behind, and has an old disk.
+#[test]
+fn a_receipt_does_not_vouch_for_a_later_copy_that_lacks_its_rows() {
+    with_owners_and_spares(async |cluster, story, owners, spares| {
+        let drill = Drill::new(cluster, story).await;
+        let [returning, old, sound] = owners else { panic!() };
+        let taken_by = async |servers| {
+            while probes::count("storage: ingested rows") < servers {
+                cluster.sleep(SECOND / 5000).await;
+            }
+        };
+        drill.begin(0).await;
+        cluster.sleep(12 * SECOND).await;
+        let image = old.nodes[0].drive.borrow().image();
+        hold_back(returning, 2 * SECOND);
+        cluster.bucket.limit_file_reads(None);
+        taken_by(2).await;
+        cluster.sleep(SECOND / 10).await;
+        restart_with(cluster, old, &image);
+        taken_by(3).await;
+        [returning, old].into_iter().for_each(|machine| hold_back(machine, 300 * SECOND));
+        cluster.sleep(SECOND).await;
+        exclude(story, &[returning.clone(), spares[1].clone()]).await;
+        let drops = probes::count("storage: dropped a range");
+        while probes::count("storage: dropped a range") == drops {
+            cluster.sleep(SECOND / 100).await;
+        }
+
+        let links = links_between(returning, [sound.id, spares[0].id]);
+        cluster.network.cut(&links);
+        assert!(story.operator.configure(Configure::Include(vec![returning.name.clone()])).await);
+        exclude(story, &spares[..1]).await;
+        cluster.sleep(12 * SECOND).await;
+        cluster.network.heal(&links);
+        [returning, old].into_iter().for_each(|machine| hold_back(machine, Duration::ZERO));
+        assert!(drill.end().await.is_none());
+        drill.assert_replicas_have(&drill.rows).await;
     });
 }
 
