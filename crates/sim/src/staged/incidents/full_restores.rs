@@ -260,18 +260,20 @@ fn a_receipt_does_not_vouch_for_a_later_copy_that_lacks_its_rows() {
 
 #[test]
 fn replicas_agree_after_a_restore_is_abandoned_with_rows_that_only_some_have() {
-    stage(scenario(), async |cluster, story| {
-        let drill = Drill::new(cluster, story).await;
-        drill.begin(0).await;
-        cluster.sleep(3 * SECOND).await;
-        let late = drill.first_owners().await[0].nodes[0].handle().unwrap();
-        late.hold_storage_back(5 * SECOND);
-        cluster.bucket.limit_file_reads(None);
-        cluster.sleep(SECOND / 3).await;
-        abandon(&drill.site.database, &KeyRange::USER).await.unwrap().unwrap();
-        late.hold_storage_back(Duration::ZERO);
-        let rows = audit::read_all(&drill.site.database, KeyRange::USER).await.unwrap();
-        drill.assert_replicas_have(&rows).await;
+    play_in_parallel(1..10, |seed| {
+        stage_on(seed, scenario(), async |cluster, story| {
+            let drill = Drill::new(cluster, story).await;
+            drill.begin(0).await;
+            cluster.sleep(3 * SECOND).await;
+            let late = drill.first_owners().await[0].nodes[0].handle().unwrap();
+            late.hold_storage_back(5 * SECOND);
+            cluster.bucket.limit_file_reads(None);
+            cluster.sleep(SECOND / 3).await;
+            abandon(&drill.site.database, &KeyRange::USER).await.unwrap().unwrap();
+            late.hold_storage_back(Duration::ZERO);
+            let rows = audit::read_all(&drill.site.database, KeyRange::USER).await.unwrap();
+            drill.assert_replicas_have(&rows).await;
+        });
     });
 }
 
