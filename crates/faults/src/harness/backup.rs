@@ -9,6 +9,8 @@ use rand::seq::IndexedRandom;
 use rustix::process::Signal;
 use serde::Deserialize;
 
+use super::faults::Fault;
+use super::foundings;
 use super::rig::Rig;
 use crate::history::{Promise, Version};
 
@@ -46,7 +48,7 @@ pub fn restore(rig: &mut Rig) -> Result<()> {
         }
     }
     let Some(newest) = windows.last() else { return Ok(()) };
-    restore_version(rig, newest.to)?;
+    restore_version(rig, newest.to, strike_workers)?;
     for round in 0..RANDOM_VERSIONS {
         let window = windows.choose(&mut rig.rng).expect("not empty");
         let version = rig.rng.random_range(window.from..=window.to);
@@ -56,7 +58,11 @@ pub fn restore(rig: &mut Rig) -> Result<()> {
         {
             rig.complain(Promise::Backups, format!("{error}"));
         }
-        restore_version(rig, version)?;
+        restore_version(rig, version, strike_workers)?;
+    }
+    if Fault::ForceRecover.lacks(rig.cluster).is_none() {
+        foundings::await_no_fallback(rig)?;
+        restore_version(rig, newest.to, force_a_recovery)?;
     }
     Ok(())
 }
@@ -80,6 +86,31 @@ pub fn store_outage(rig: &mut Rig) -> Result<()> {
     Ok(())
 }
 
+/// The command may fail. Either way, every version from the chosen one on must stay restorable.
+pub fn expire_running(rig: &mut Rig, victims: &[usize]) -> Result<()> {
+    let Some(Window { from, to }) = await_present(rig)?.pop() else { return Ok(()) };
+    let version = rig.rng.random_range(from..=to);
+    rig.note(format!("expire the backup before version {version}"));
+    let command = ["backup", "expire", "--yes", "--before", &version.to_string()];
+    let expiry = rig.cluster.start_command(&command);
+    rig.wait_up_to(300);
+    match rig.rng.random() {
+        true => rig.kill(victims),
+        false => rig.freeze(victims)?,
+    }
+    let outcome = expiry.join().expect("it only waits for a process");
+    rig.note(outcome.unwrap_or_else(|error| error.to_string()));
+    rig.revive(victims)?;
+    let after = await_present(rig)?;
+    if !after.iter().any(|window| window.from <= version && to <= window.to) {
+        rig.complain(Promise::Backups, format!("expiry before {version} left only {after:?}"));
+    }
+    if let Err(error) = rig.command(&["backup", "verify"]) {
+        rig.complain(Promise::Backups, format!("{error}"));
+    }
+    Ok(())
+}
+
 /// What can be restored, once that includes every commit.
 fn await_present(rig: &mut Rig) -> Result<Vec<Window>> {
     let present = rig.runtime.block_on(rig.recorder.version())?;
@@ -96,40 +127,55 @@ fn await_present(rig: &mut Rig) -> Result<Vec<Window>> {
     Ok(Vec::new())
 }
 
-/// Once the `restore` writes, freezes a machine until its part has gone to another, so that both work on it.
-fn freeze_a_writer<T>(rig: &mut Rig, dead: &[usize], restore: &JoinHandle<T>) -> Result<()> {
+/// Waits until the `restore` writes. False if it ends before that is seen.
+fn await_writing<T>(rig: &Rig, restore: &JoinHandle<T>) -> bool {
     let is_writing = |status: String| status.contains("\"writing\"");
     while !restore.is_finished() {
         if rig.cluster.command(&["restore", "status", "--json"]).is_ok_and(is_writing) {
-            let others = Vec::from_iter(rig.all().into_iter().filter(|it| !dead.contains(it)));
-            let frozen = [*others.choose(&mut rig.rng).expect("only one is dead")];
-            rig.freeze(&frozen)?;
-            sleep(OUTAGE);
-            return rig.revive(&frozen);
+            return true;
         }
     }
-    Ok(())
+    false
 }
 
-/// A machine dies in the middle of it. It stays dead to the end, unless commits need it.
-fn restore_version(rig: &mut Rig, version: Version) -> Result<()> {
-    rig.await_whole()?;
-    let (url, text) = (rig.cluster.backup_url(), version.to_string());
-    let command = ["restore", "--from", &url, "--version", &text, "--overwrite"];
+/// A machine dies, and stays dead unless commits need it. Another may freeze until its part has gone to a
+/// third, so that both work on it.
+fn strike_workers<T>(rig: &mut Rig, restore: &JoinHandle<T>) -> Result<()> {
     let (victims, delay) = (rig.victims(1), rig.rng.random_range(100..1000));
-    rig.note(format!("restore version {version}, and kill {victims:?} after {delay} ms"));
-    let restore = rig.cluster.start_command(&command);
     sleep(Duration::from_millis(delay));
     rig.kill(&victims);
     if rig.cluster.machines.len() <= 3 {
         sleep(OUTAGE);
         rig.revive(&victims)?;
     }
-    if rig.rng.random_ratio(1, 3) {
-        freeze_a_writer(rig, &victims, &restore)?;
+    if rig.rng.random_ratio(1, 3) && await_writing(rig, restore) {
+        let others = Vec::from_iter(rig.all().into_iter().filter(|it| !victims.contains(it)));
+        let frozen = [*others.choose(&mut rig.rng).expect("only one is dead")];
+        rig.freeze(&frozen)?;
+        sleep(OUTAGE);
+        rig.revive(&frozen)?;
     }
+    Ok(())
+}
+
+fn force_a_recovery<T>(rig: &mut Rig, restore: &JoinHandle<T>) -> Result<()> {
+    if await_writing(rig, restore) { foundings::lose_coordinators(rig) } else { Ok(()) }
+}
+
+/// `strike` runs beside the first attempt.
+fn restore_version(
+    rig: &mut Rig,
+    version: Version,
+    strike: fn(&mut Rig, &JoinHandle<Result<String>>) -> Result<()>,
+) -> Result<()> {
+    rig.await_whole()?;
+    let (url, text) = (rig.cluster.backup_url(), version.to_string());
+    let command = ["restore", "--from", &url, "--version", &text, "--overwrite"];
+    rig.note(format!("restore version {version}"));
+    let restore = rig.cluster.start_command(&command);
+    strike(rig, &restore)?;
     let mut result = restore.join().expect("it only waits for a process");
-    rig.revive(&victims)?;
+    rig.revive(&rig.all())?;
     for _ in 1..RESTORE_ATTEMPTS {
         result = result.or_else(|error| {
             rig.note(format!("{error}"));

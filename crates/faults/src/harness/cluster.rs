@@ -54,6 +54,7 @@ pub struct Shape {
     pub zones: usize,
     pub memory_mib: u32,
     pub tls: bool,
+    pub has_backup: bool,
     /// Disks that can hang are slower, so only runs that need them have them.
     pub disks_may_hang: bool,
 }

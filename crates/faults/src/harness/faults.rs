@@ -103,6 +103,8 @@ pub enum Fault {
     ForceRecover,
     /// Lose one machine, the controller, and all but two, and check status and /ready each time
     QuestionStatus,
+    /// Expire part of the running backup, and kill or freeze one or two machines meanwhile
+    ExpireBackup,
 }
 
 impl Fault {
@@ -135,6 +137,7 @@ impl Fault {
             ZoneLoss if cluster.shape.zones < 3 => Some("three zones"),
             RenewCertificates if !cluster.shape.tls => Some("--tls"),
             StoreOutage if cluster.s3.is_none() => Some("--s3-server"),
+            ExpireBackup if !cluster.shape.has_backup => Some("--backup"),
             ForceRecover if cluster.shape.pipeline_machines < 5 => Some("five pipeline machines"),
             PowerCut | Rejoin => None,
             _ if cluster.machines.len() < 5 => Some("five machines"),
@@ -187,6 +190,7 @@ impl Fault {
             Fault::QuietLoss => return quiet::loss(rig, &victims),
             Fault::RenewCertificates => renew_certificates(rig, &victims)?,
             Fault::StoreOutage => return backup::store_outage(rig),
+            Fault::ExpireBackup => return backup::expire_running(rig, &victims),
             Fault::Readdress => return foundings::readdress(rig),
             Fault::ForceRecover => return foundings::force_recover(rig),
             Fault::QuestionStatus => return truth::question(rig, victims[0]),

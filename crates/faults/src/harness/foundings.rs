@@ -22,12 +22,20 @@ pub fn readdress(rig: &mut Rig) -> Result<()> {
     found_again(rig, &["readdress"].into_iter().chain(addresses).collect::<Vec<_>>())
 }
 
-/// The command "may lose data", but here every commit has a copy left, so it must lose none.
 pub fn force_recover(rig: &mut Rig) -> Result<()> {
+    await_no_fallback(rig)?;
+    lose_coordinators(rig)
+}
+
+pub fn await_no_fallback(rig: &mut Rig) -> Result<()> {
     rig.await_status("only storage machines hold shards", |_, status| {
         status.healthy && status.fallback_servers.is_empty()
     })?;
-    rig.await_whole()?;
+    rig.await_whole()
+}
+
+/// `force-recover` "may lose data", but here every commit has a copy left, so it must lose none.
+pub fn lose_coordinators(rig: &mut Rig) -> Result<()> {
     let (mut coordinators, logs) = (rig.holders("coordinator"), rig.holders("log"));
     let storage_machines = rig.cluster.shape.storage_machines();
     let draw = |_| {

@@ -113,6 +113,7 @@ pub fn run(settings: &Settings, runtime: &Handle) -> Result<Report> {
         zones: settings.zones,
         memory_mib: settings.memory_mib,
         tls: settings.tls,
+        has_backup: settings.backup,
         disks_may_hang: settings.faults().iter().any(|fault| fault.hangs_disks()),
     };
     ensure!(shape.storage_machines() >= 3, "three machines must be left for storage");
