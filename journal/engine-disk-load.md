@@ -20,13 +20,15 @@ Bytes are those appended to value files, for each that is written by the owner. 
 | | burst | bytes | space |
 |---|---|---|---|
 | before | 35.0 | 2.12 | 1.49 |
-| **as it stands** | **4.5** | **2.01** | **1.48** |
+| **as it stands** | **3.3** | **1.93** | **1.47** |
+| when recent files were victims like any other, as in all rows below | 4.5 | 2.01 | 1.48 |
 | without flushing ahead | 12.7 | 1.92 | 1.51 |
 | without pacing the collector | 16.7 | 2.23 | 1.43 |
 | without a stream for hot values | 5.3 | 2.12 | 1.49 |
 | with laps twice as long | 3.0 | 1.96 | 1.53 |
 
-A value is *hot* if it replaces one in a recent file. We worked out a gain of a sixth for keeping those apart, and got a twentieth.
+A value is *hot* if it replaces one in a recent file. We worked out a gain of a sixth for keeping those apart, and got an eleventh.
+**At first it was a loss on real nodes**: with 1.1 GB each, storage wrote 2.11 times what it was sent, against 1.94. Short laps emptied hot files before their values had died. Recent files, the newest eighth, are now the last victims.
 
 With half the memory, most of the index is paged out, and garbage shows only at merges: burst, bytes and space were 20.1, 2.36 and 1.52. Such a store now merges a partition once an eighth of it may be garbage, not a third, which gives 3.7, 2.55 and 1.45.
 The other figures here, and those of filling a store, are from before that change.

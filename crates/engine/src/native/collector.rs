@@ -245,7 +245,14 @@ impl Writer {
                 && file.bytes - file.live_bytes
                     > (file.bytes / 24).max(padding(number, file.live_bytes))
         }));
-        files.sort_by_key(|(_, file)| file.live_bytes * 1024 / file.bytes);
+        // Recent files are still dying by themselves, so they come last unless they are nearly dead.
+        let recent = self.first_recent_file(free_bytes).unwrap_or(FileNumber::MAX);
+        files.sort_by_key(|(number, file)| {
+            (
+                **number >= recent && 4 * file.live_bytes > file.bytes,
+                file.live_bytes * 1024 / file.bytes,
+            )
+        });
         let (lap_bytes, mut moved_bytes, mut victims) =
             (self.live_bytes() / LAP_DIVISOR, 0, BTreeSet::new());
         for (number, file) in files {

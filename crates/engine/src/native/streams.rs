@@ -13,7 +13,7 @@ use crate::values::{Appender, FileNumber, Retired};
 
 /// A value of this size goes to a value file, and a smaller one stays in its leaf.
 const SEPARATE_BYTES_MIN: usize = 256;
-const RECENT_FILES_DIVISOR: u64 = 16;
+const RECENT_FILES_DIVISOR: u64 = 8;
 
 /// Each kind of record has files of its own, since they become garbage at different rates.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -61,12 +61,12 @@ fn appended_bytes(memory_bytes: usize) -> Vec<(u64, u64)> {
 
 #[test]
 fn the_disk_gets_few_bytes_and_no_bursts() {
-    check(3 << 20, 2.07);
+    check(3 << 20, 1.97);
 }
 
 #[test]
 fn the_disk_holds_little_garbage_although_the_index_is_paged_out() {
-    check(3 << 19, 2.6);
+    check(3 << 19, 2.52);
 }
 
 fn check(memory_bytes: usize, written_max: f64) {
