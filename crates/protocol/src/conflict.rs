@@ -33,8 +33,13 @@ impl<'a> ConflictRange<'a> {
     }
 
     /// Whether this holds any key from `bound` up.
+    #[inline]
     pub fn reaches(self, bound: &[u8]) -> bool {
+        let (Self::Key(last) | Self::Span { end: last, .. }) = self;
+        // Most bounds are the ends of the key space, so a first byte decides. For an empty slice,
+        // glibc's `memcmp` takes 100 ns on processors with AVX-512.
         match self {
+            _ if last.first() != bound.first() => last.first() > bound.first(),
             Self::Key(key) => key >= bound,
             Self::Span { end, .. } => end > bound,
         }

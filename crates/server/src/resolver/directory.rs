@@ -8,6 +8,11 @@ use ledgerline_protocol::ConflictRange;
 type Head = [u128; 2];
 
 fn head(key: &[u8]) -> Head {
+    if !cfg!(test)
+        && let [high, low, ..] = *key.as_chunks().0
+    {
+        return [high, low].map(u128::from_be_bytes);
+    }
     // Tests use short keys, and should meet equal heads too.
     let length = key.len().min(if cfg!(test) { 2 } else { size_of::<Head>() });
     let mut padded = [[0; 16]; 2];
@@ -41,7 +46,7 @@ impl Directory {
     pub fn touching(&mut self, range: ConflictRange<'_>) -> (usize, usize) {
         let first = self.index_of(range.begin());
         match range {
-            ConflictRange::Span { end, .. } if self.end(first).is_some_and(|own| own < end) => {
+            ConflictRange::Span { end, .. } if self.order(first + 1, end, head(end)).is_lt() => {
                 let last = self.index_of(end);
                 (first, last - usize::from(self.begin(last) == end))
             }
@@ -60,14 +65,16 @@ impl Directory {
         self.finger = 0;
     }
 
+    /// Of a bucket's beginning and `key`. The bucket after the last begins above every key.
+    #[inline]
+    fn order(&self, index: usize, key: &[u8], key_head: Head) -> Ordering {
+        let Some(head) = self.heads.get(index) else { return Ordering::Greater };
+        head.cmp(&key_head).then_with(|| self.begin(index).cmp(key))
+    }
+
     fn index_of(&mut self, key: &[u8]) -> usize {
         let key_head = head(key);
-        let begun = |index: usize| {
-            self.heads.get(index).is_some_and(|head| match head.cmp(&key_head) {
-                Ordering::Equal => self.begin(index) <= key,
-                order => order.is_lt(),
-            })
-        };
+        let begun = |index| self.order(index, key, key_head).is_le();
         if !begun(self.finger) || begun(self.finger + 1) {
             let (mut low, mut high) = (0, self.heads.len());
             while high - low > 1 {
