@@ -59,7 +59,8 @@ pub trait Environment: Send + Sync + 'static {
     fn side_thread(&self) -> Option<Runtime> {
         None
     }
-    /// Whether other threads should run the connections, if the process has any for that.
+    /// Whether other threads should run the connections, if the process has any for that. Call it a few
+    /// times a second while they should, since each call fits their number to their load.
     fn use_socket_threads(&self, _are_wanted: bool) {}
     fn random(&self) -> u64;
     fn connect(&self, address: &Address) -> BoxFuture<'static, std::io::Result<Box<dyn Socket>>>;

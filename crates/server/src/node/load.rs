@@ -18,7 +18,7 @@ pub(super) async fn relieve_when_busy(runtime: Runtime) {
         match load.busy_share(&runtime) {
             SOCKET_THREADS_FROM.. if relief.is_none() => relief = Some(Relief::begin(&runtime)),
             ..SOCKET_THREADS_UNTIL => relief = None,
-            _ => {}
+            _ => runtime.use_socket_threads(relief.is_some()),
         }
     }
 }
