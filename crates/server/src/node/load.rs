@@ -7,7 +7,7 @@ use ledgerline_runtime::{Instant, Runtime};
 const LOAD_INTERVAL: Duration = Duration::from_millis(200);
 /// Socket threads take over above the first of these loads, until it is below the second. They take a
 /// quarter of the event loop's work and cost up to a core, so they are only for a loop that is nearly full.
-const SOCKET_THREADS_FROM: f32 = 0.85;
+const SOCKET_THREADS_FROM: f32 = 0.9;
 const SOCKET_THREADS_UNTIL: f32 = 0.6;
 
 /// Has socket threads relieve the event loop whenever it is busy, until this is dropped.

@@ -48,8 +48,9 @@ impl Invitations {
     const PERIOD: Duration = Duration::from_millis(100);
     /// In one period. So many take about a quarter of a log's thread.
     const REQUESTS_MAX: u32 = 1500;
-    /// Invitations end at the second load, and resume below the first.
-    const LOAD_PERCENT: (u8, u8) = (60, 80);
+    /// Invitations end at the second load, and resume below the first. They add nothing to the front's
+    /// own, which is mostly the highest.
+    const LOAD_PERCENT: (u8, u8) = (90, 100);
 
     /// Counts a request for a read version, and says whether to invite its client.
     pub fn on_request(&mut self, now: Instant, load_percent: u8) -> bool {

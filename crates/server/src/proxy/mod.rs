@@ -36,7 +36,7 @@ use ledgerline_protocol::{
     messages::proxy::{Abort, CommitOutcome, Refusal},
 };
 use ledgerline_rpc::Peer;
-use ledgerline_runtime::{Pacer, Signal, Tasks, race, seldom};
+use ledgerline_runtime::{Instant, Pacer, Signal, Tasks, race, seldom};
 use tokio::sync::{Mutex, Semaphore};
 
 use self::{
@@ -95,6 +95,7 @@ pub struct Proxy {
     last_commit_wait: Cell<Duration>,
     /// How long the last round of read versions took.
     last_confirmation: Cell<Duration>,
+    next_sample: Cell<Instant>,
 }
 
 /// The proxy has failed, and has already complained.
@@ -139,6 +140,7 @@ impl Proxy {
             queue: Signal::default(),
             last_commit_wait: Cell::default(),
             last_confirmation: Cell::default(),
+            next_sample: Cell::default(),
             host,
         });
         tasks.spawn(this.clone().run());

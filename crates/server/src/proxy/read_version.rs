@@ -32,6 +32,9 @@ const WAITING_WITH_PROBES_MAX: usize = 512;
 /// A read version waits for its proofs as long again as it took, within these bounds. So a resolver
 /// that is slow or frozen stops no reader.
 const PROOF_WAIT: (Duration, Duration) = (Duration::from_millis(1), Duration::from_millis(4));
+/// Only its own confirmations show a proxy that its network is full. So while it sends much, it makes
+/// one this often even if no client needs that.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 
 /// A request for a read version.
 pub(super) struct Reader {
@@ -77,10 +80,14 @@ impl Proxy {
         let load_percent = self.host.directives.read(|directives| directives.load_percent);
         let is_invited = self.invitations.borrow_mut().on_request(arrival, load_percent)
             && priority == Priority::Normal
-            // Only its own confirmations show a proxy that its network is full.
-            && self.network_load() == 0.0
+            && self.network_load() < 1.0
             && self.sequencer.address() == self.host.address();
-        Reader { reply, probes, arrival, is_confirming: confirming == Some(self.id()), is_invited }
+        let is_sample = self.network_load() > 0.0 && arrival >= self.next_sample.get();
+        if is_sample {
+            self.next_sample.set(arrival + SAMPLE_INTERVAL);
+        }
+        let is_confirming = confirming == Some(self.id()) && !is_sample;
+        Reader { reply, probes, arrival, is_confirming, is_invited }
     }
 
     pub(super) fn admit_reader(&self, reader: Reader) {
