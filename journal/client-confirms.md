@@ -19,7 +19,11 @@ The mutant `read-client-unconfirmed` has the client use such an answer without t
 | 15,000 | the proxy | 4.09 | 9.01 | 5.15 | 6.22 | 5.31 |
 | | the client | 2.27 | 7.33 | 3.45 | 6.84 | 5.62 |
 
-It costs six messages for each of a client's rounds, where the proxy's four requests ride with its payloads. So invitations end under load, and with many clients.
+It costs six messages for each of a client's rounds, where the proxy's four requests ride with its payloads. So invitations end with many clients, and at saturation.
+
+**Two wrong guesses.** Invitations first ended at 80% load. But that load is the front's, which they do not change, and it is there at 15,000 a second already.
+And a client first waited for the proxy's answer before it judged the logs late. Behind a large commit on a narrow network, it then went through the front's queue twice.
+In about 1,700 seeds of that story, two small commits passed its limit of 2 s, against none in 1,800 before. Now the logs have a time limit of their own.
 
 **Not built.** With the sequencer as a fifth member of the quorum, two logs would do. But a recovery would then have to seal three of the five.
 

@@ -7,9 +7,9 @@
 //!
 //! If the logs are late or refuse, the proxy is asked again, for a version that it has confirmed.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
-use futures::future::pending;
+use futures::future::{maybe_done, pending};
 use ledgerline_protocol::{
     GenerationId, LogSet,
     limits::COPIES,
@@ -26,6 +26,9 @@ use parking_lot::Mutex;
 const INVITATION_LENGTH: Duration = Duration::from_millis(100);
 /// The logs are late once they have taken this much longer than the proxy.
 const LATE_AFTER: Duration = Duration::from_millis(1);
+/// Or once they have taken twice as long as last time, and this long. A client that waited for a slow
+/// proxy before it asked again would go through the same queue twice.
+const PATIENCE_MIN: Duration = Duration::from_millis(20);
 /// After the logs have failed it, a client leaves them to the proxy for a time that doubles within these.
 const PAUSE: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(30));
 
@@ -40,6 +43,7 @@ struct Team {
     invited_until: Instant,
     paused_until: Instant,
     pause: Duration,
+    patience: Duration,
 }
 
 type Asked = [(Peer, PendingReply<Result<(), LogError>>); COPIES];
@@ -51,7 +55,14 @@ impl Confirmations {
             let mut logs = Vec::from_iter(team.iter().map(|log| rpc.peer(&log.address)));
             logs.rotate_left(rpc.runtime().random_below(team.len()));
             let (invited_until, paused_until) = Default::default();
-            Team { generation: *generation, logs, invited_until, paused_until, pause: PAUSE.0 }
+            Team {
+                generation: *generation,
+                logs,
+                invited_until,
+                paused_until,
+                pause: PAUSE.0,
+                patience: PATIENCE_MIN,
+            }
         });
     }
 
@@ -62,57 +73,89 @@ impl Confirmations {
         runtime: &Runtime,
         ask: impl Fn(Option<GenerationId>) -> F,
     ) -> Result<Granted, E> {
-        let asked = self.ask_logs(runtime.now());
-        let granted = ask(asked.as_ref().map(|(generation, _)| *generation)).await?;
-        if let Some(team) = &mut *self.0.lock() {
-            team.invited_until = runtime.now() + INVITATION_LENGTH * granted.invites.into();
-        }
-        let Some((_, asked)) = asked.filter(|_| !granted.is_confirmed) else { return Ok(granted) };
-
-        let mut silent = None;
-        let by_logs = async {
-            for (log, reply) in asked {
-                silent = Some(log);
-                if reply.await != Ok(Ok(())) {
-                    pending::<()>().await;
-                }
+        let outcome = match self.ask_logs(runtime.now()) {
+            Some((generation, patience, asked)) => {
+                let ask = |is_confirming: bool| ask(is_confirming.then_some(generation));
+                self.confirm(runtime, asked, patience, ask).await
             }
-            probe("client: had the logs confirm a read version");
-            silent = None;
-            Ok(granted)
+            None => ask(None).await,
         };
-        let by_proxy = async {
-            runtime.sleep(LATE_AFTER).await;
-            Box::pin(ask(None)).await
-        };
-        let outcome = race(by_logs, by_proxy).await;
-        if let Some(team) = &mut *self.0.lock() {
-            team.on_outcome(silent, runtime.now());
+        if let (Ok(granted), Some(team)) = (&outcome, &mut *self.0.lock()) {
+            team.invited_until = runtime.now() + INVITATION_LENGTH * granted.invites.into();
         }
         outcome
     }
 
-    fn ask_logs(&self, now: Instant) -> Option<(GenerationId, Asked)> {
+    async fn confirm<E, F: Future<Output = Result<Granted, E>>>(
+        &self,
+        runtime: &Runtime,
+        asked: Asked,
+        patience: Duration,
+        ask: impl Fn(bool) -> F,
+    ) -> Result<Granted, E> {
+        let (began, mut silent) = (runtime.now(), None);
+        let (outcome, has_asked_again) = {
+            let mut version = pin!(maybe_done(ask(true)));
+            let mut logs = pin!(maybe_done(async {
+                for (log, reply) in asked {
+                    silent = Some(log);
+                    if reply.await != Ok(Ok(())) {
+                        pending::<()>().await;
+                    }
+                }
+                probe("client: had the logs confirm a read version");
+                silent = None;
+            }));
+            let late_or_needless = async {
+                version.as_mut().await;
+                if let Some(Ok(Granted { is_confirmed: false, .. })) = version.as_mut().output_mut()
+                {
+                    runtime.sleep(LATE_AFTER).await;
+                }
+            };
+            _ = runtime.timeout(patience, race(logs.as_mut(), late_or_needless)).await;
+            let are_in_time = logs.as_mut().output_mut().is_some();
+            let first = async {
+                version.as_mut().await;
+                let outcome = version.as_mut().take_output().expect("it has just ended");
+                if outcome.as_ref().is_ok_and(|granted| !granted.is_confirmed) {
+                    logs.await;
+                }
+                (outcome, false)
+            };
+            match are_in_time {
+                true => first.await,
+                false => race(first, async { (Box::pin(ask(false)).await, true) }).await,
+            }
+        };
+        match (&mut *self.0.lock(), silent) {
+            (Some(team), None) => {
+                (team.pause, team.patience) =
+                    (PAUSE.0, PATIENCE_MIN.max(2 * (runtime.now() - began)))
+            }
+            (Some(team), Some(silent)) if has_asked_again => team.on_silent(&silent, runtime.now()),
+            _ => {}
+        }
+        outcome
+    }
+
+    fn ask_logs(&self, now: Instant) -> Option<(GenerationId, Duration, Asked)> {
         let team = self.0.lock();
-        let Team { generation, ref logs, .. } =
+        let Team { generation, patience, ref logs, .. } =
             *team.as_ref().filter(|it| (it.paused_until..it.invited_until).contains(&now))?;
         let ask = |at: usize| (logs[at].clone(), logs[at].call(&ConfirmUnsealed { generation }));
-        Some((generation, std::array::from_fn(ask)))
+        Some((generation, patience, std::array::from_fn(ask)))
     }
 }
 
 impl Team {
     /// Rounds that were under way together fail together, and count once.
-    fn on_outcome(&mut self, silent: Option<Peer>, now: Instant) {
-        match silent {
-            None => self.pause = PAUSE.0,
-            Some(_) if now < self.paused_until => {}
-            Some(silent) => {
-                probe("client: went back to the proxy for a confirmation");
-                self.logs.sort_by_key(|log| log.address() == silent.address());
-                self.paused_until = now + self.pause;
-                self.pause = PAUSE.1.min(2 * self.pause);
-            }
+    fn on_silent(&mut self, silent: &Peer, now: Instant) {
+        if now >= self.paused_until {
+            probe("client: went back to the proxy for a confirmation");
+            self.logs.sort_by_key(|log| log.address() == silent.address());
+            self.paused_until = now + self.pause;
+            self.pause = PAUSE.1.min(2 * self.pause);
         }
     }
 }
