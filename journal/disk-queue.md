@@ -57,6 +57,9 @@ while the client has 32 requests at that server and the server goes on answering
 
 These two were reasoned from the trace, and measured only together with the rest.
 
+**One storage disk that stops for 2 s is felt for a moment.** We held one node of four to two requests a second with a blkio control group, at 5,000 saves a second, once, before the engine's rework.
+The rate did not move. A save's p99 was 73 ms in the first second and 26 as it ended, against a calm 12 to 16. The reads that are caught wait out their hedges' renewals.
+
 ## Afterwards, on a busy host
 
 The same kind of VM ran all of that with the engine's rework, as of 1f7ef359. **Its host withheld 3 to 5 cores during every run of the main job,** against 0.2 at most above, so these latencies say little.
