@@ -2,6 +2,7 @@
 
 **As it stands:** large direct reads and writes use a few huge pages, so each takes one slot of the device's queue (`runtime/src/io_buffer.rs`).
 A backlog of cold gets waits in storage and not in the kernel, and later gets pass it (`storage/reads/cold_queue.rs`). A client does not hedge a burst that its server is working through.
+**20,000 saves a second still miss their p99 by seconds.**
 
 ## The problem
 
@@ -62,7 +63,7 @@ The rate did not move. A save's p99 was 73 ms in the first second and 26 as it e
 
 ## Afterwards, on a busy host
 
-The same kind of VM ran all of that with the engine's rework, as of 1f7ef359. **Its host withheld 3 to 5 cores during every run of the main job,** against 0.2 at most above, so these latencies say little.
+The same kind of VM ran all of that with the engine's rework, as of 1f7ef359. **Its host withheld 3 to 5 cores during every run of the main job,** against 0.2 at most in the first table, so these latencies say little.
 
 | | result |
 |---|---|
@@ -77,6 +78,24 @@ The same kind of VM ran all of that with the engine's rework, as of 1f7ef359. **
 **This disk's bytes do not bind.** With the cluster stopped, fio overwrote 2.9 GB/s beside 20,000 reads a second, and did 142,000 reads alone.
 At 620 MB/s from two steady writers, huge pages only took a read's p99 from 0.9 to 0.7 ms. Yet at 20,000 saves a second a flush took 2 to 6 ms, and at 16,000 it took 0.3 to 0.9, for more bytes.
 We believe that the host's side of the disk runs short of CPU, and have not shown that.
+
+## 400 s at 20,000, on a quiet host
+
+One run of ffaa9cb2, whose host withheld 0.14 cores. It loaded 98 MB/s. Every answer was right, the audit passed, and there was no recovery and no pause of the disk.
+
+    ledgerline-bench real-conditions --rate 20000 --length 400s --pause 10s --timeline
+
+| | result | target |
+|---|---|---|
+| saves a second | 19,994 | 20,000 for ten minutes |
+| save p50 / p99 / p99.9, ms | 23 / **4,891** / **6,525** | 25 and 100 |
+| sync, likewise | 8 / **4,395** / **5,718** | 25 and 100 |
+| server µs; disk requests; kB written, for a save | **479**; 1.20; **27.5** | 300; 1.2; 26 |
+| files over data; the largest node's MiB | 1.44; 233 | 1.5; 256 |
+
+**The tail comes in waves.** Most calm stretches of 3 s had a worst p99 of 15 to 27 ms. Nine times, about 40 s apart, the cluster fell 3 to 8 s behind, for 10 to 30 s, and then caught up.
+During one wave the collector took 2.5 cores, the writers 1.2 and the event loops 7.5, and a quarter of the 16 were idle. The slowest saves waited in the client's queue and in retries, and 82 ms for their last commit.
+We suspect that all nodes' collectors work in step. A trace of one wave's start would tell, and has not been made.
 
 ## What failed
 
