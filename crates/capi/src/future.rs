@@ -54,7 +54,8 @@ thread_local! {
 
 /// All that the network thread uses of a read's future comes first, here and in [`State`].
 #[derive(Default)]
-#[repr(C)]
+// The condition hides the layout from cbindgen, which would otherwise leave this type out of the header.
+#[cfg_attr(true, repr(C))]
 pub struct FDBFuture {
     ready: Condvar,
     /// Set under the lock. Programs ask often, and should need no lock for it.
