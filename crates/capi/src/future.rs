@@ -52,7 +52,7 @@ thread_local! {
     static NESTING: Cell<u32> = const { Cell::new(0) };
 }
 
-/// All that the network thread uses of a read's future comes first, here and in [`State`].
+// All that the network thread uses of a read's future comes first, here and in `State`.
 #[derive(Default)]
 // The condition hides the layout from cbindgen, which would otherwise leave this type out of the header.
 #[cfg_attr(true, repr(C))]
