@@ -306,7 +306,12 @@ def restore_twice(folder, rounds=6):
         rig.say(
             f"the second exits with {result.returncode} {result.stderr[-200:]}; the first with {frozen.poll()}: {said}"
         )
-        if result.returncode == 0 and target.rows() != before:
+        if result.returncode != 0:  # The nodes went on with the first, without its command.
+            rig.demand("B14", frozen.returncode == 0, "the second restore failed, and so did the first")
+            rig.demand("B8", len(target.rows(b"filling/")) == 600, "the first restore is not whole")
+            target.record(versions[0])
+            del target.db[b"filling/":b"filling0"]
+        elif target.rows() != before:
             # It may have been frozen before it began, and is then simply a later restore.
             is_whole = frozen.returncode == 0 and len(target.rows(b"filling/")) == 600
             if rig.demand("B8", is_whole, "the first restore woke, and wrote a part over the second"):

@@ -208,8 +208,24 @@ def damage_row(store, kind, key, value):
         file.write(changed)
 
 
+def write_row_in_a_run(rig: Rig) -> tuple[bytes, bytes]:
+    """Writes a value so small that the index holds it, and then more than a journal of others, so that it is flushed."""
+    db, key, value = rig.database(), b"cold/small", random.randbytes(200)
+    db[key] = value
+    import fdb
+
+    @fdb.transactional
+    def fill(tr: fdb.Transaction, first: int) -> None:
+        for n in range(first, first + 200):
+            tr[b"filling/%06d" % n] = hashlib.shake_128(b"%d" % n).digest(200)
+
+    for first in range(0, 200_000, 200):
+        fill(db, first)
+    return key, value
+
+
 @scenario
-def damage(folder, kinds=("forged", "flipped", "cached", "index", "cut", "missing")):
+def damage(folder, kinds=("forged", "flipped", "cached", "index", "cut", "missing", "run")):
     """One replica's files are damaged. `check` must find that, so that it can then be the only copy (O6, D4)."""
     rig = Rig(folder, 7, classes={m: "storage" if m < 3 else "pipeline" for m in range(7)}, clients=1, tuning="")
     db, rows = rig.database(), {b"cold/%04d" % n: model.blob(-n, 3000) for n in range(1000)}
@@ -217,6 +233,9 @@ def damage(folder, kinds=("forged", "flipped", "cached", "index", "cut", "missin
         db[key] = value
     for kind in kinds:
         m, (key, value), version = random.randrange(3), random.choice(list(rows.items())), rig.status()["version"]
+        if kind == "run":
+            key, value = write_row_in_a_run(rig)
+            rows[key], version = value, rig.status()["version"]
         assert rig.wait(
             "the engine", lambda: (rig.node(m).get("storage") or {}).get("durable_version", 0) > version, 90
         )
