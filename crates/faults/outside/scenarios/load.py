@@ -2,6 +2,8 @@
 
 import contextlib
 import json
+import random
+import signal
 import subprocess
 import sys
 from time import monotonic as now
@@ -120,6 +122,56 @@ def short_queues(folder, rate="100mbit", queue="20ms", seconds=20):
     return rig
 
 
+def compile_ranges(folder: str) -> None:
+    include = f"{HERE}/../../capi/include"
+    subprocess.run(
+        f"cc -O2 -I{include} {HERE}/ranges.c -L{BIN} -lfdb_c -pthread -o {folder}/ranges", shell=True, check=True
+    )
+
+
+@scenario
+def growing_front(folder: str, rounds: int = 5, machines: int = 12, threads: int = 16) -> Rig:
+    """Load adds proxies or resolvers with no recovery. Then one is killed or frozen just as they change (G31, G1)."""
+    compile_ranges(folder)
+    rig = Rig(folder, machines, tuning="", classes=dict.fromkeys(range(3, machines), "pipeline"))
+    argv = [f"{folder}/ranges", rig.file, "conflicts", "1000", str(threads), "3600"]
+
+    def front() -> list[int]:
+        status = rig.status()
+        return [m for role in ("sequencer", "proxy", "resolver") for m in rig.holders(role, status)]
+
+    def grow() -> list[subprocess.Popen[bytes]]:
+        before = len(front())
+        writers = [rig.background(f"ranges-{n}", *argv) for n in range(3)]
+        has_grown = rig.wait("more roles", lambda: len(front()) > before, 40)
+        rig.demand("G31", has_grown, f"no role was added, and the limit is: {rig.status().get('limited_by')}")
+        return writers
+
+    with rig.window("the front grows", gap={"G31": 10}, recoveries={"G31": 0}, no_errors="G31"):
+        writers = grow()
+        sleep(8)
+        rig.say(f"the front is {front()}")
+    for _ in range(rounds):
+        for writer in writers:
+            writer.kill()
+        # It would take long to shrink by itself.
+        for count in "1", "auto":
+            rig.command("configure", "--proxies", count, "--resolvers", count)
+            sleep(4)
+        with rig.window("it grows again", gap={"G1": 10}):
+            writers = grow()
+            m, is_killed = random.choice(front()), random.random() < 0.5
+            rig.say(f"{m} is {'killed' if is_killed else 'frozen'}")
+            rig.kill(m) if is_killed else rig.signal(m, signal.SIGSTOP)
+            sleep(3)
+            rig.start(m) if is_killed else rig.signal(m, signal.SIGCONT)
+            sleep(3)
+    for writer in writers:
+        writer.kill()
+    rig.settle()
+    return rig
+
+
 @scenario
 def ranges(
     folder,
@@ -134,10 +186,7 @@ def ranges(
     memory="512MiB",
 ):
     """Many range clears, or so many conflict ranges that a resolver is overloaded (G14, G9). It needs a C compiler."""
-    include = f"{HERE}/../../capi/include"
-    subprocess.run(
-        f"cc -O2 -I{include} {HERE}/ranges.c -L{BIN} -lfdb_c -pthread -o {folder}/ranges", shell=True, check=True
-    )
+    compile_ranges(folder)
     rig = Rig(
         folder,
         machines,
