@@ -73,10 +73,27 @@ With both files removed they still exit, but 7f152596 first renames the store to
   A batch could take a value file half beyond its size, and then no store had room to empty one. A file is now closed before such a batch.
 - **The mutant that packs journal records into shared sectors survived** the conformance suite's power cuts, whose disk keeps a sector whole, old or new. The twin's disk now sometimes destroys one that was being rewritten, and catches it.
 
+## A hostile review
+
+The changes since ee025381 were read for a lost row or a wrong one. That found two bugs, both in a sound store that serves from its old index: [cleared rows came back](bugs/old-index-revives-cleared-rows.md), and [a clear was taken for damage](bugs/old-index-clear-taken-for-damage.md).
+The model had checked writes over an old index only in quarantine, where there is one partition and nothing is merged. A sound store of many unconverted partitions still has no random test.
+
+These held, by reading alone:
+
+| attempt | why it fails |
+|---|---|
+| a write between the collector's search and its repointing | the watch begins before the search, and is drained under the journal's lock |
+| a write during a flush or a load | the partition is taken and the watch begun under one hold of the writer's lock |
+| a lap that ends during a checkpoint | the draft and the list of dead files are taken together, and the journal is synced after that |
+| a hot file chosen as a victim in the middle of a write | it counts as lent until the write is applied |
+| a buffer's old bytes on the disk | the journal and the appender zero their padding, and write only what they have filled |
+| a reused file's old records, or stale pages of the kernel's | a checksum is seeded with the file's number and the offset, and the journal reuses no file |
+
 ## Limits
 
 - Several bad sectors in one record of the journal, after the last checkpoint, leave a store to `salvage` alone. RocksDB lost some blocks of a table. See [the bug](bugs/native-journal-damage-hides-all-rows.md).
 - A resident partition is flushed whole, and the journal has 256 MB at most. So an index of gigabytes in memory is written many times for each byte of changes.
+- A lap's position is in memory only. What it has moved stays moved, but after a restart it walks the index from the first key again.
 - Each flush and checkpoint looks at every partition, and each write at every value file.
 - Conversion is part of the first opening, and reads the old index twice. We have not timed it on a large store.
 - The simulator does not give this engine's I/O its own time, and keeps quarantined stores in the model.

@@ -22,6 +22,8 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [native-store-taken-for-blank](native-store-taken-for-blank.md) | RocksDB's engine opened a small native store as an empty one | fixed |
 | [native-journal-damage-hides-all-rows](native-journal-damage-hides-all-rows.md) | One flipped bit in the native engine's journal made a whole store unreadable, even in quarantine | fixed |
 | [native-conversion-needs-room](native-conversion-needs-room.md) | A store without room for its conversion to the native engine did not open | fixed |
+| [old-index-revives-cleared-rows](old-index-revives-cleared-rows.md) | In a store that had no room for its conversion, cleared rows could come back | fixed |
+| [old-index-clear-taken-for-damage](old-index-clear-taken-for-damage.md) | In such a store, flushing a range clear stopped the store as damaged | fixed |
 | [native-replay-passes-memory](native-replay-passes-memory.md) | Opening a native store could take more than its memory | fixed |
 | [read-errors-stop-commits](read-errors-stop-commits.md) | A recovery waited while storage could not read its disk on nearly every machine, although the logs could write | fixed |
 | [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | partly fixed |

@@ -128,11 +128,12 @@ impl Writer {
     }
 
     /// Gives the range of each empty partition to the one before. If that replays older changes of the range, they
-    /// end as they did, with no row.
+    /// end as they did, with no row. The old index still has the range's rows, so a partition that reads it gets none.
     fn join_empty_partitions(&mut self) {
         for place in (1..self.unflushed.len()).rev() {
             if self.unflushed[place].since.is_none()
                 && self.index.partitions.read()[place].runs.is_empty()
+                && !self.partition(place - 1).needs_old_index()
             {
                 let mut joined = (*self.partition(place - 1)).clone();
                 joined.range.end = self.partition(place).range.end.clone();

@@ -87,3 +87,84 @@ impl Records {
         Ok(parts)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::native::budget::Budget;
+    use crate::native::checkpoint::{Checkpoint, StoredPartition};
+    use crate::native::index::Scan;
+    use crate::native::{run::Run, store::Store, twin::setting, upkeep::Upkeep};
+    use crate::{Limit, SimpleBatch};
+
+    const ROWS: u8 = 200;
+
+    /// Has a row for each byte under [`ROWS`].
+    struct Bytes;
+
+    impl OldIndex for Bytes {
+        fn scan(&self, range: Range<&[u8]>, direction: Direction, visit: OldVisitor) -> Result<()> {
+            assert!(direction == Direction::Forward);
+            let mut keys = (0..ROWS).filter(|key| range.contains(&&[*key][..]));
+            _ = keys.try_for_each(|key| visit(&[key], Entry::Inline(&[7; 100])));
+            Ok(())
+        }
+
+        fn releasable_bytes(&self) -> u64 {
+            0
+        }
+
+        fn release_before(&mut self, _: &[u8]) -> Result<()> {
+            Ok(())
+        }
+
+        fn remove(self: Box<Self>) -> Result<()> {
+            Ok(())
+        }
+    }
+
+    /// Clears and flushes a store of four unconverted partitions, cuts the power, and then converts it.
+    fn check_clear(cleared: Range<u8>) {
+        let (folder, budget) =
+            (Arc::default(), Budget { memory_bytes: 1 << 20, disk_reserve_bytes: 0 });
+        let open = || Store::open(setting(&folder, budget), Some(Box::new(Bytes))).unwrap();
+        let run = Run { rows: 50, bytes: 5000, ..Run::old_index(1) };
+        let partitions = [vec![50], vec![100], vec![150], KEY_END.into()]
+            .map(|end| StoredPartition { end, replay_from: 1, runs: vec![run] });
+        let adopted = Checkpoint { partitions: partitions.into(), ..Checkpoint::blank() };
+        adopted.write(&*folder).unwrap();
+        let check = |store: &Store| {
+            let all = Limit { rows: usize::MAX, bytes: usize::MAX };
+            let rows = store.index.answer(&Scan(vec![]..KEY_END.into(), Direction::Forward, all));
+            let keys = Vec::from_iter(rows.unwrap().iter().map(|(key, _)| key[0]));
+            assert_eq!(keys, Vec::from_iter((0..ROWS).filter(|key| !cleared.contains(key))));
+        };
+
+        let (store, clears) = (open(), vec![vec![cleared.start]..vec![cleared.end]]);
+        store.write(&SimpleBatch { clears, ..SimpleBatch::default() }, &[]).unwrap();
+        if cleared.len() >= 50 {
+            // The first step of upkeep drops a partition that is cleared whole.
+            assert!(store.tend(&|| {}));
+        }
+        while Upkeep::begin(&store, &|| {}).flush_before(u64::MAX).unwrap() {}
+        check(&store);
+        Upkeep::begin(&store, &|| {}).checkpoint().unwrap();
+        folder.cut_power(&mut fastrand::Rng::with_seed(1));
+        let store = open();
+        check(&store);
+        while store.tend(&|| {}) {}
+        assert!(store.index.records.unconverted.read().index.is_none());
+        check(&store);
+    }
+
+    #[test]
+    fn a_clear_of_part_of_an_unconverted_partition_is_flushed() {
+        check_clear(60..70);
+    }
+
+    #[test]
+    fn the_rows_of_an_emptied_partition_stay_cleared_beside_an_unconverted_one() {
+        check_clear(50..100);
+        check_clear(40..160);
+    }
+}

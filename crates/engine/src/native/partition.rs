@@ -150,6 +150,10 @@ impl Partition {
         let Some(oldest) = self.runs.first().filter(|_| !self.layer.clears().is_empty()) else {
             return Ok(0);
         };
+        if oldest.is_old_index() {
+            // It has no fences. Any count marks the partition as worth rewriting on a full disk.
+            return Ok(1);
+        }
         records.with_page(oldest.directory, Reach::Disk, |record| {
             let (mut all, mut covered) = (0, 0);
             Directory::new(record).visit_fences(&[], |fence, _| {
