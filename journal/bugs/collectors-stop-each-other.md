@@ -1,6 +1,6 @@
 # collectors-stop-each-other
 
-**As it stands:** fixed. While a disk has less than twice its reserve free, its stores take turns at collecting.
+**As it stands:** fixed. While a disk has less than twice its reserve free, each of its stores [claims the room](containers-take-no-turns.md) that it needs. The turns below went with RocksDB's engine.
 
 **How it showed.** `a_small_clear_frees_a_full_disk_that_several_stores_share` failed in 2 of 19 runs after the fixes of [collector-fills-disk](collector-fills-disk.md) and [small-clear-frees-nothing](small-clear-frees-nothing.md).
 
