@@ -57,7 +57,7 @@ fn set(engine: &impl Engine, keys: impl Iterator<Item = Vec<u8>>, value_bytes: u
 #[test]
 fn long_keys_take_no_more_memory_with_more_data() {
     for is_prefix_shared in [false, true] {
-        with_engine(|engine, _| {
+        with_engine(|engine, store| {
             let key = |row: u32| {
                 let mut key = vec![b'k'; LONG_KEY_BYTES];
                 let at = if is_prefix_shared { LONG_KEY_BYTES - 4 } else { 0 };
@@ -68,8 +68,14 @@ fn long_keys_take_no_more_memory_with_more_data() {
             (0..40).for_each(|first| set(engine, (first..2000).step_by(40).map(key), 16_000));
             block_on(engine.open()).unwrap();
             let kept = HEAP.0.load(Relaxed).saturating_sub(before);
-            let bytes = kept.saturating_sub(MEMORY_BYTES);
-            assert!(bytes < MEMORY_BYTES / 2, "{kept} bytes kept, and {bytes} beside the caches");
+            assert!(kept < MEMORY_BYTES, "{kept} bytes kept, with caches and replayed changes");
+
+            // With hardly any memory for those, what is left is what the store cannot do without.
+            block_on(engine.close()).unwrap();
+            let lean = NativeEngine::new(store.parent().unwrap(), MEMORY_BYTES / 16, RESERVE_BYTES);
+            block_on(lean.open()).unwrap();
+            let pinned = HEAP.0.load(Relaxed).saturating_sub(before);
+            assert!(pinned < MEMORY_BYTES / 2, "{pinned} bytes pinned");
         });
     }
 }

@@ -10,6 +10,12 @@ pub struct Budget {
 }
 
 impl Budget {
+    /// For one of so many quarantined stores. A third of its share is for an appender's buffer and a record, which
+    /// do not shrink with the budget.
+    pub fn for_quarantine(self, sharers: usize) -> Self {
+        Self { memory_bytes: self.memory_bytes / 4 / sharers / 3 * 2, ..self }
+    }
+
     /// For the layers and the cache together. The rest is for buffers, merges and the collector's steps.
     pub fn kept_bytes(self) -> usize {
         self.memory_bytes - (self.memory_bytes / 12).min(64 * MIB)

@@ -22,6 +22,8 @@
     allow(dead_code, reason = "some calls are only for `threads`")
 )]
 
+#[cfg(test)]
+mod bounds_tests;
 mod budget;
 mod change;
 mod checkpoint;

@@ -106,9 +106,7 @@ impl NativeEngine {
                 Some(Place::Kept(_)) => Condition::SetAside,
                 _ => Condition::Damaged,
             };
-            // A third of the share is for an appender's buffer and a record, which do not shrink with the budget.
-            let budget =
-                Budget { memory_bytes: budget.memory_bytes / 4 / sharers / 3 * 2, ..budget };
+            let budget = budget.for_quarantine(sharers);
             Rc::new(Self { slot: Slot::new(path, condition, budget), ..self.clone() })
         };
         Folders::new(root, live, Box::new(damaged))
