@@ -60,7 +60,7 @@ fn generations_that_fail_at_once_make_no_burst_of_recoveries() {
 #[test]
 fn a_controller_that_cannot_be_dialled_makes_no_burst_of_recoveries() {
     let most = Mutex::new(0);
-    play_in_parallel(0..48, |seed| {
+    play_in_parallel(0..400, |seed| {
         let count = Rc::new(Cell::new(0));
         let counted = count.clone();
         stage_on(seed, Scenario::calm(5), async move |cluster, story| {
