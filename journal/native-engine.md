@@ -76,7 +76,8 @@ With both files removed they still exit, but 7f152596 first renames the store to
 ## A hostile review
 
 The changes since ee025381 were read for a lost row or a wrong one. That found two bugs, both in a sound store that serves from its old index: [cleared rows came back](bugs/old-index-revives-cleared-rows.md), and [a clear was taken for damage](bugs/old-index-clear-taken-for-damage.md).
-The model had checked writes over an old index only in quarantine, where there is one partition and nothing is merged. A sound store of many unconverted partitions still has no random test.
+The model had checked writes over an old index only in quarantine, where there is one partition and nothing is merged.
+A new test races writes, upkeep and the collector on threads, over a mocked old index and with power cuts between writes. 1,500 seeds found nothing more, and the suite runs 50.
 
 These held, by reading alone:
 

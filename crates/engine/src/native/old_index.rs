@@ -90,9 +90,13 @@ impl Records {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use super::*;
+    use crate::files::MemoryFolder;
     use crate::native::budget::Budget;
     use crate::native::checkpoint::{Checkpoint, StoredPartition};
+    use crate::native::flush::Merge;
     use crate::native::index::Scan;
     use crate::native::{run::Run, store::Store, twin::setting, upkeep::Upkeep};
     use crate::{Limit, SimpleBatch};
@@ -123,20 +127,35 @@ mod tests {
         }
     }
 
-    /// Clears and flushes a store of four unconverted partitions, cuts the power, and then converts it.
-    fn check_clear(cleared: Range<u8>) {
-        let (folder, budget) =
-            (Arc::default(), Budget { memory_bytes: 1 << 20, disk_reserve_bytes: 0 });
-        let open = || Store::open(setting(&folder, budget), Some(Box::new(Bytes))).unwrap();
+    /// A store of four unconverted partitions.
+    fn adopted() -> Arc<MemoryFolder> {
         let run = Run { rows: 50, bytes: 5000, ..Run::old_index(1) };
         let partitions = [vec![50], vec![100], vec![150], KEY_END.into()]
             .map(|end| StoredPartition { end, replay_from: 1, runs: vec![run] });
-        let adopted = Checkpoint { partitions: partitions.into(), ..Checkpoint::blank() };
-        adopted.write(&*folder).unwrap();
+        let folder = Arc::<MemoryFolder>::default();
+        Checkpoint { partitions: partitions.into(), ..Checkpoint::blank() }
+            .write(&*folder)
+            .unwrap();
+        folder
+    }
+
+    fn open(folder: &Arc<MemoryFolder>, memory_bytes: usize) -> Store {
+        let budget = Budget { memory_bytes, disk_reserve_bytes: 0 };
+        Store::open(setting(folder, budget), Some(Box::new(Bytes))).unwrap()
+    }
+
+    fn all_rows(store: &Store) -> BTreeMap<Vec<u8>, Vec<u8>> {
+        let all = Limit { rows: usize::MAX, bytes: usize::MAX };
+        let rows = store.index.answer(&Scan(vec![]..KEY_END.into(), Direction::Forward, all));
+        rows.unwrap().iter().map(|(key, value)| (key.into(), value.into())).collect()
+    }
+
+    /// Clears and flushes, cuts the power, and then converts.
+    fn check_clear(cleared: Range<u8>) {
+        let folder = adopted();
+        let open = || open(&folder, 1 << 20);
         let check = |store: &Store| {
-            let all = Limit { rows: usize::MAX, bytes: usize::MAX };
-            let rows = store.index.answer(&Scan(vec![]..KEY_END.into(), Direction::Forward, all));
-            let keys = Vec::from_iter(rows.unwrap().iter().map(|(key, _)| key[0]));
+            let keys = Vec::from_iter(all_rows(store).keys().map(|key| key[0]));
             assert_eq!(keys, Vec::from_iter((0..ROWS).filter(|key| !cleared.contains(key))));
         };
 
@@ -166,5 +185,71 @@ mod tests {
     fn the_rows_of_an_emptied_partition_stay_cleared_beside_an_unconverted_one() {
         check_clear(50..100);
         check_clear(40..160);
+    }
+
+    /// Does to any one partition what upkeep might, but does not convert them in order.
+    fn tend_at_random(store: &Store, random: &mut fastrand::Rng) {
+        let mut upkeep = Upkeep::begin(store, &std::thread::yield_now);
+        let place = random.usize(..upkeep.unflushed.len());
+        let outcome = match (random.u8(..8), upkeep.partition(place).is_resident) {
+            (0, true) => upkeep.flush(&[place], Merge::AndPageOut, 0),
+            (0, false) => upkeep.load(place),
+            (1..6, _) => upkeep.flush(&[place], Merge::AsNeeded, 0),
+            _ => upkeep.checkpoint(),
+        };
+        outcome.unwrap();
+    }
+
+    #[test]
+    fn rows_stay_right_when_writes_race_with_conversion_and_the_power_is_cut() {
+        for seed in 0..50 {
+            let (folder, mut random) = (adopted(), fastrand::Rng::with_seed(seed));
+            let mut store = open(&folder, 1 << random.u8(14..20));
+            // The rows after each write, and how many writes are durable.
+            let (mut history, mut durable) = (vec![all_rows(&store)], 0);
+            for round in 0..60u8 {
+                let start = random.u8(..170);
+                let cleared = vec![start]..vec![start + random.u8(1..86)];
+                let clears = Vec::from_iter((random.u8(..4) == 0).then_some(cleared));
+                let count = random.u8(..=round / 2);
+                let row = |_| {
+                    (
+                        vec![random.u8(..ROWS)],
+                        (random.u8(..4) > 0).then(|| vec![round; random.usize(..600)]),
+                    )
+                };
+                let batch = SimpleBatch { clears, rows: (0..count).map(row).collect() };
+                std::thread::scope(|scope| {
+                    scope.spawn(|| (0..3).all(|_| store.collect(&std::thread::yield_now)));
+                    scope.spawn(|| match round {
+                        ..20 => tend_at_random(&store, &mut random),
+                        _ => _ = (0..3).all(|_| store.tend(&std::thread::yield_now)),
+                    });
+                    scope.spawn(|| store.write(&batch, &[history.len() as u8]).unwrap());
+                });
+                let mut rows = history[history.len() - 1].clone();
+                rows.retain(|key, _| {
+                    !batch.rows.contains_key(key) && !batch.clears.iter().any(|it| it.contains(key))
+                });
+                rows.extend(batch.rows.into_iter().filter_map(|(key, it)| Some((key, it?))));
+                history.push(rows);
+                match random.u8(..10) {
+                    0 | 1 => {
+                        store.make_durable().unwrap();
+                        durable = history.len() - 1;
+                    }
+                    2 => {
+                        folder.cut_power(&mut random);
+                        store = open(&folder, 1 << random.u8(14..20));
+                        let survivors = store.metadata().map_or(0, |it| it[0].into());
+                        assert!(survivors >= durable, "seed {seed} has lost a durable write");
+                        history.truncate(survivors + 1);
+                        durable = survivors;
+                    }
+                    _ => {}
+                }
+                assert!(history.last() == Some(&all_rows(&store)), "seed {seed}, round {round}");
+            }
+        }
     }
 }
