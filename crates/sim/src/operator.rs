@@ -120,7 +120,6 @@ impl Operator {
         self.latest.borrow().1.as_ref().ok().map(look)
     }
 
-    /// The newest generation that the operator's client has heard of, or zero.
     /// Sets the counts of roles, and waits until the cluster has them and has had time to place them.
     #[cfg(test)]
     pub async fn reshape(&self, proxies: u32, log_teams: u32) {
@@ -135,6 +134,7 @@ impl Operator {
         );
     }
 
+    /// The newest generation that the operator's client has heard of, or zero.
     pub fn generation(&self) -> u64 {
         self.database.view().get().map_or(0, |view| view.cluster_state.ordinal())
     }

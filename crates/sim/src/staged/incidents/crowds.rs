@@ -160,6 +160,7 @@ fn commit_on_a_share_of_a_core(seed: u64, nodes_for_each_core: u32) {
     let mut scenario = Scenario::calm(120);
     scenario.hardware.costs = Some(Costs { cpu: costs(1), bytes_per_second: 1_250_000_000 });
     stage_on(seed, scenario, async move |cluster, story| {
+        story.operator.reshape(8, 4).await;
         let processes = cluster.machines().into_iter().flat_map(|it| it.processes());
         processes.for_each(|process| process.charge_for_cpu(costs(nodes_for_each_core)));
         cluster.sleep(15 * SECOND).await;
