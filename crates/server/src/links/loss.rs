@@ -181,18 +181,31 @@ impl PacketLoss {
 mod tests {
     use super::*;
 
-    /// Of five seconds of pings to six peers in turn. `fate` takes a ping's number and its peer, and gives
+    /// Of `pings` within five seconds, to `peers` in turn. `fate` takes a ping's number and its peer, and gives
     /// the packets lost since the last one, and whether the ping is held.
-    fn is_lossy(fate: impl Fn(u32, u32) -> (u32, bool)) -> bool {
+    fn is_lossy_among(peers: u32, pings: u32, fate: impl Fn(u32, u32) -> (u32, bool)) -> bool {
         let mut loss = PacketLoss::default();
-        for count in 0..5000 {
-            let (now, peer) = (Instant(count * Duration::from_millis(1)), count % 6);
+        for count in 0..pings {
+            let (now, peer) = (Instant(count * WINDOW / pings), count % peers);
             let ((lost, was_held), peer) = (fate(count, peer), Machine::new(peer.to_string()));
             let after = [Packets { sent: 1 + lost, lost }, Packets::default()];
             loss.add(&peer, Default::default(), after, now);
             loss.on_ping(&peer, was_held, now);
         }
         loss.is_lossy(Instant(WINDOW))
+    }
+
+    fn is_lossy(fate: impl Fn(u32, u32) -> (u32, bool)) -> bool {
+        is_lossy_among(6, 5000, fate)
+    }
+
+    /// Each of those eight links alone has lost over 1%.
+    #[test]
+    fn single_losses_on_a_few_of_many_quiet_links_do_not_count() {
+        assert!(!is_lossy_among(30, 2000, |count, _| (
+            (count % 284 == 0).into(),
+            count % 284 == 0
+        )));
     }
 
     #[test]
