@@ -25,7 +25,7 @@ use std::{
 use ledgerline_protocol::{
     Trust,
     messages::{
-        control::Space,
+        control::{Admission, Space},
         proxy::{Abort, Commit, CommitOutcome, GetReadVersion, Priority, Refusal},
     },
 };
@@ -111,6 +111,28 @@ impl AdmissionQueues {
         }
     }
 
+    /// The cost beyond which every commit is paced.
+    fn allowance(
+        &self,
+        &Admission { backlog, space, .. }: &Admission,
+        now: impl Fn() -> Instant,
+    ) -> usize {
+        let Self { paced, is_backlog_serious, .. } = self;
+        let least = if is_backlog_serious.get() { rate_limiter::BACKLOG_WANTED } else { SERIOUS.0 };
+        // Short of space only clears commit, and they must not wait for a trickle that writers take in vain.
+        let is_serious = backlog > least && space == Space::Enough;
+        match (is_backlog_serious.replace(is_serious), is_serious) {
+            (false, true) => paced.update(|it| it.shut(SHUT_FIRST, now())),
+            (true, false) => paced.update(|it| it.restart(now())),
+            _ => {}
+        }
+        match is_serious {
+            true if backlog > DIRE.0 => DIRE.1,
+            true => SERIOUS.1,
+            false => usize::MAX,
+        }
+    }
+
     pub fn readers(&self) -> usize {
         self.rate_limiters
             .read(|rate_limiters| rate_limiters.iter().map(RateLimiter::waiting).sum())
@@ -172,8 +194,7 @@ impl Proxy {
             || self.is_large(&transaction) && !transaction.has_unbounded_operations();
         let (units, refusal) = if cost > for_backlog {
             probe("proxy: paced a commit for a serious backlog");
-            let units_max = (rate_limiter::RATE_MIN * SHUT_MAX.as_secs_f64()) as usize;
-            ((cost * self.routes.proxies.get()).div_ceil(ORDINARY_COST).min(units_max), FAR_BEHIND)
+            (trickle_units(cost, self.routes.proxies.get()), FAR_BEHIND)
         } else if flow.is_heavy && cost > HEAVY_HITTERS_ALLOWANCE && !is_spaced_out() {
             probe("proxy: paced a heavy hitter's commit");
             (cost.div_ceil(ORDINARY_COST), OVERLOADED)
@@ -191,22 +212,8 @@ impl Proxy {
     }
 
     fn allowance_for_backlog(&self) -> usize {
-        let AdmissionQueues { paced, is_backlog_serious, .. } = &self.admission_queues;
-        let (backlog, space) =
-            self.host.directives.read(|it| (it.admission.backlog, it.admission.space));
-        let least = if is_backlog_serious.get() { rate_limiter::BACKLOG_WANTED } else { SERIOUS.0 };
-        // Short of space only clears commit, and they must not wait for a trickle that writers take in vain.
-        let is_serious = backlog > least && space == Space::Enough;
-        match (is_backlog_serious.replace(is_serious), is_serious) {
-            (false, true) => paced.update(|it| it.shut(SHUT_FIRST, self.host.runtime.now())),
-            (true, false) => paced.update(|it| it.restart(self.host.runtime.now())),
-            _ => {}
-        }
-        match is_serious {
-            true if backlog > DIRE.0 => DIRE.1,
-            true => SERIOUS.1,
-            false => usize::MAX,
-        }
+        let admission = self.host.directives.read(|directives| directives.admission.clone());
+        self.admission_queues.allowance(&admission, || self.host.runtime.now())
     }
 
     fn flow_of(&self, caller: CallerId) -> (Flow, Standing) {
@@ -425,6 +432,12 @@ impl Proxy {
     }
 }
 
+/// As how many transactions a paced commit counts in a serious backlog, when `proxies` share the trickle.
+fn trickle_units(cost: usize, proxies: usize) -> usize {
+    let units_max = (rate_limiter::RATE_MIN * SHUT_MAX.as_secs_f64()) as usize;
+    (cost * proxies).div_ceil(ORDINARY_COST).min(units_max)
+}
+
 /// Each client, which is a certificate on a host, is a principal, and all have the same weight.
 fn principal_of(caller: CallerId) -> Principal {
     Principal { id: caller.client, weight: 1 }
@@ -433,4 +446,79 @@ fn principal_of(caller: CallerId) -> Principal {
 /// Only nodes and operators may have system priority.
 pub fn permitted(priority: Priority, trust: Trust) -> Priority {
     if trust == Trust::Client { priority.min(Priority::Normal) } else { priority }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct OneProxy {
+        queues: AdmissionQueues,
+        proxies: usize,
+        space: Space,
+        now: Instant,
+    }
+
+    impl OneProxy {
+        fn of(proxies: usize) -> Self {
+            let now = Instant::default();
+            Self { queues: AdmissionQueues::new(now), proxies, space: Space::Enough, now }
+        }
+
+        /// How many commits of `cost` pass, of 50 a second. One that must wait is withdrawn.
+        fn passed(&mut self, cost: usize, backlog_millis: u64, seconds: u32) -> usize {
+            let (backlog, space) = (Duration::from_millis(backlog_millis), self.space);
+            // The controller reports every backlog as crowded.
+            let admission = Admission { backlog, space, is_crowded: true, ..Admission::default() };
+            let principal = Principal { id: ledgerline_runtime::ClientId(1), weight: 1 };
+            let flow = Flow { principal, is_heavy: false };
+            let units = trickle_units(cost, self.proxies) as u32;
+            let passes = |_: &u32| {
+                self.now = self.now + Duration::from_millis(20);
+                cost <= self.queues.allowance(&admission, || self.now)
+                    || self.queues.paced.update(|paced| {
+                        assert!(paced.push(flow, units, Transaction::fence(&[]).0).is_ok());
+                        let passed = paced.pop(self.now, &admission, Duration::ZERO);
+                        paced.drain().for_each(drop);
+                        passed.is_some()
+                    })
+            };
+            (0..50 * seconds).filter(passes).count()
+        }
+    }
+
+    const LARGE: usize = 10 << 20;
+
+    #[test]
+    fn a_lasting_backlog_stops_no_small_commit_and_no_large_one_for_ever() {
+        let mut proxy = OneProxy::of(6);
+        assert_eq!(proxy.passed(LARGE, 200, 1), 50);
+        assert_eq!([LARGE, 1000].map(|cost| proxy.passed(cost, 300, 1)), [0, 50]);
+        assert_eq!(proxy.passed(LARGE, 200, 2), 0, "it opened before reads are served");
+        for _ in 0..3 {
+            assert_eq!([1, 7].map(|seconds| proxy.passed(LARGE, 5000, seconds)), [1, 0]);
+        }
+        assert_eq!([0, 200].map(|backlog| proxy.passed(LARGE, backlog, 1)), [50, 50]);
+    }
+
+    #[test]
+    fn a_megabyte_a_second_trickles_through_a_backlog_and_small_commits_all_pass() {
+        assert_eq!(OneProxy::of(2).passed(50_000, 200, 10), 500);
+        for (cost, backlog) in [(50_000, 600), (100_000, 300)] {
+            let mut proxy = OneProxy::of(2);
+            assert_eq!(proxy.passed(cost, backlog, 4), 0);
+            let rate = 2 * cost * proxy.passed(cost, backlog, 10) / 10;
+            assert!((700_000..=1_000_000).contains(&rate), "{rate} bytes a second");
+            assert_eq!(proxy.passed(4000, backlog, 10), 500);
+        }
+    }
+
+    #[test]
+    fn large_clears_pass_while_a_disk_is_full() {
+        let mut proxy = OneProxy::of(6);
+        for (space, passed) in [(Space::Low, 50), (Space::Enough, 0), (Space::Low, 50)] {
+            proxy.space = space;
+            assert_eq!(proxy.passed(LARGE, 1000, 1), passed);
+        }
+    }
 }
