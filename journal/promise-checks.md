@@ -2,6 +2,73 @@
 
 **As it stands:** [docs/verdicts.md](../docs/verdicts.md) lists each promise and its check, and this page the runs, newest first. That page at 7f152596 has a verdict for each promise at 3cd6cf4 and at ffcb500, to which the marks below refer.
 
+## After the native engine, snapshots and the changing front
+
+No run lost an acknowledged commit that it had not given up, or gave a client a wrong answer. Every run is listed. They shared 32 cores with other work, at a load of 50 to 135.
+The nodes were of the builds below. The clients and the harness were of 296084ed, whose client has the same source.
+
+`ledgerline-faults` ran with `--rate 1000 --clients 100 --nodes-per-machine 1`, for four to five minutes, and kept every promise. Except in *memory*, it had 10,000 keys.
+
+- *All:* `--machines 6`, with each fault once that needs no further option.
+- *Backup:* `--machines 8 --pipeline-machines 5 --backup --snapshots --tls`, with faults drawn from all, and four restores.
+- *Memory:* `--machines 5 --memory-mib 32 --keys 200000 --snapshots`, with the faults of *disks* in the next section.
+- *Twelve:* `--machines 12 --zones 3 --faults operate,operate,operate,zone-loss,kill,freeze,mid-recovery,partition,quiet-deposal,frozen-proxy,lagging-log`. Its second run had `--backup --snapshots` too.
+
+| build | shape | seed | faults | commits | gets and scans compared | longest pause where one of 10 s is promised |
+|---|---|---|---|---|---|---|
+| 3c85dc73 | all | 847758836 | 37 | 216,381 | 470,923 | 1.02 s |
+| 3c85dc73 | backup | 173539444 | 37 | 216,957 | 494,400 | 0.36 s |
+| 3c85dc73 | memory | 709948064 | 24 | 155,585 | 445,629 | 0.16 s |
+| 3c85dc73 | twelve | 441138680 | 50 | 150,159 | 424,516 | 1.58 s |
+| 3aefff92 | all | 795867460 | 37 | 252,828 | 479,173 | 1.16 s |
+| 3aefff92 | backup | 293834211 | 27 | 202,130 | 410,082 | 0.34 s |
+| 3aefff92 | memory | 1029170189 | 31 | 154,390 | 440,953 | 0.10 s |
+| 3aefff92 | twelve | 966775437 | 43 | 164,432 | 450,734 | 0.31 s |
+
+**`growing-front` failed** in its first run, at 3c85dc73 with seed 285480564: [a full front did not part](bugs/full-front-does-not-part.md). That run stopped there, so its record was not checked.
+The scenario now complains and goes on. Its later passes do not undo the failure.
+
+**These scenarios held at 3c85dc73:** `auto` 467241607, `backup-turns` 268540466, `carry-on` 50499986, `comeback` 436025277, `counts` 480625390, `damage` 973267277, `disks` 225696412, `dropped-history` 262233733, `frozen` 950499943, `gentle` 498622737, `grey` 46274372, `growing-front threads=64` 488802489, `huge` 655951475, `leaps` 913676032, `loaded` 477886615, `loss` 669101013, `lost-shards` 374434059, `many-resolvers` 999178528, `memory` 1073413988, `overload` 134570711, `priorities` 329841410, `ranges` 547184549, `restore-beside` 983919013, `restore-twice` 919857624, `rot` 566016686, `salvage` 117830127, `short-queues` 990956945, `starved` 872550764, `stop-and-restart` 225687817, `swapped-stores` 353901611, `unmounted` 529509894, `unwritten` 1005306012.
+
+**These held at 3aefff92:** `costly-check` 558481431, `details` 452794640, `growing-front` 79716304, `hot` 47002089, `status-key` 311503306, `stop-and-restart` 846678353, `truth` 267930542, `truth` 340295039. Both runs of `stop-and-restart` began on the real build of 7f152596.
+
+**Not run:** the other scenarios, among them `hostile`, `strangers`, `famine` and `upgrade`, and any later build. No run shows that socket threads were in use, although fronts were busy enough for them, or that clients confirmed their own read versions.
+None had an old store on a disk too full to convert it, so none met the wrong answer that 182e5b97 fixed.
+
+**The list of promises** lost and reworded none, and gained G31 to G33, D31 to D33, B19 and R1 to R5. But the guides narrow these:
+
+| id | how |
+|---|---|
+| F2 | A feed that was neither open nor held cannot resume across a restore of all keys, however recent |
+| D6 | A snapshot that is being read takes about 3% beyond `--memory` |
+| G6, O1 | Lost packets count only if they cost time |
+| G8 | Each node should have a tenth of a core. Both known issues remain |
+| G30 | Commits of 4 to 64 kB are limited from a backlog of 500 ms. Before, it was 250 ms with the rate limiter at its floor |
+
+### The changes to fault tests since ee025381
+
+These go up to 392a5aaa, and every verdict is by reading. **No mutant was run,** and most changes to mutants were not read. None was deleted. A † marks a commit whose subject did not say that it changed a fault test.
+
+| commit | what changed | verdict |
+|---|---|---|
+| 21ded6b4 | A busy node's event loop stalls, where its whole process did | **Weaker:** the simulated watchdog is exempt by construction. 9602570c restores the old fault, which still fails, and its known issue |
+| 5ce2d7cc† | The test of single losses on many quiet links went | **Weaker.** 8479b30f restores it |
+| f5c368fa† | Tests of the quarantine's memory, of laps across restarts, of claims and of turns went with RocksDB's engine | **Weaker.** a3deb8aa restores all but the turns, which are gone. Its claims are recorded, and not made on a disk |
+| 994bea55, 4bc396a6 | The engine's tests moved to the native engine | As strict on rows and damage. **Weaker on memory,** for long keys and for leaves, until a3deb8aa. A fixture now writes most old stores |
+| 3fa63101† | The bulk gate's three tests went | **Weaker.** 392a5aaa carries them over, but for commits of 50 kB at a backlog of 600 ms, not 300: see G30 above |
+| f73ce7ed | Large clusters configure their counts of roles | Stricter on recoveries. **It missed the hidden crowd,** which 32b6419a restores |
+| aa8805a8 | `damage` strikes the checkpoint, where it struck a table | **Weaker:** no block of the index was struck. Its kind `run` now does that. A store that has lost its last record must open only for `salvage`, and the expected failure had asked for more |
+| 9e9ef598, a7504c9f, f93f9365 | Expected failures must pass | Stricter: no late seed is allowed, where four or five were. The searches play only 200 and 20 seeds, too few to see the old rate of one late verdict in thousands |
+| 2de66641 | One rig for networks | As strict: the same rules, and clients' packets now vanish in the router |
+| b6dc46ee | Earlier moments are tried only for the journal | Stricter |
+| 37ac492f† | The tests of moving sockets went with the pipes | Carried over to `rpc/tests/socket_threads.rs`, except the last words before a close |
+| c1ea0f24† | The controller's tests expect counts by load | They follow the new rule |
+| 63e26f5e | The native engine decides what is cold and what survives, in a third of the seeds | Stricter on the engine. Those seeds no longer get the model's random cold reads |
+| 46ad2fe4, 54453a6d | Damage is staged without timing, and past the kernel's cache | As strict |
+| ee02795c, 7720cd3c, 555b6ee3, 7f9ee354, d5a78e3c, a8e092a2, bb9f9412, ec8c346d | More faults, checks or seeds | Stricter |
+
+This check's own additions to `damage` and `restore-twice`, and `growing-front`, have had no second reader.
+
 ## After early reads, socket threads and locked restores
 
 No run lost an acknowledged commit that it had not given up, or gave a client a wrong answer. Each ran once, on 32 cores that it shared with other work.
