@@ -5,7 +5,7 @@
 ## After the native engine, snapshots and the changing front
 
 No run lost an acknowledged commit that it had not given up, or gave a client a wrong answer. Every run is listed. They shared 32 cores with other work, at a load of 50 to 135.
-The nodes were of the builds below. The clients and the harness were of 296084ed, whose client has the same source.
+The nodes were of the builds below. The clients and the harness were of 296084ed. Of their source, only what generates the C header changed in between.
 
 `ledgerline-faults` ran with `--rate 1000 --clients 100 --nodes-per-machine 1`, for four to five minutes, and kept every promise. Except in *memory*, it had 10,000 keys.
 
