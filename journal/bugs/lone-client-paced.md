@@ -1,0 +1,18 @@
+# lone-client-paced
+
+**As it stands:** open. One request of a node, or of another client, gets the larger commits of a client that does most of the work paced for two seconds. No answer is wrong.
+
+**How it showed.** With `ledgerline-bench quillbox --tls --rate 15000`, a save's p99 was 0.7 to 2.2 s in five short steps of nine. Syncs were as fast as ever.
+`--timeline` showed about 1,000 saves a second missing for two seconds in every ten.
+
+**Cause.** All of the benchmark's processes are one client, which does nearly all of the proxy's work. It is a heavy hitter whenever anybody else has any work on the account.
+Its commits of over 12 kB, a sixth of the saves, then get only spare capacity, and a front that is busy has none.
+A trace of the proxy showed one read version from one node every ten seconds, and paced commits until its 256 bytes had been halved away.
+
+That is the period at which a watch is renewed, which takes a read version of normal priority, whatever its transaction's was. Roles drop their watches after eight seconds.
+But since 0968214e two roles of the distributor's node watch the restores' key, so by reading, the request that they share never ends.
+Without TLS, the benchmark's nodes and clients are one client, since they share a host. On separate hosts they would not be.
+
+**Wrong guesses.** The fair queue and the penalties of turns, which were new. We also thought that only TLS makes the processes one client.
+
+**Other clients.** A monitor that reads one key from another host has the same effect as the watch. That is the rule in [the guide](../../docs/operations.md), but it costs a busy application far more than it gives the monitor.
