@@ -89,6 +89,9 @@ async fn an_export_goes_on_after_an_interruption_and_is_loaded_only_if_it_is_who
     );
     assert_eq!(fixture.run(&["snapshot", "list"]).await.output(), "There are no snapshots.\n");
     export("one.jsonl", &[]).await.fails_with(&["exists already"]);
+    export("own.jsonl", &["--snapshot", "typo"]).await.fails_with(&["there is no snapshot"]);
+    fs::write(path("own.jsonl"), "not an export").unwrap();
+    export("own.jsonl", &[]).await.fails_with(&["exists already"]);
     export("", &[]).await.fails_with(&["is not empty"]);
 
     fixture.run(&["snapshot", "create", "s"]).await.output();

@@ -64,7 +64,9 @@ impl Export {
             (self.format.or(of_file).unwrap_or(Format::Jsonl), self.range.range()?);
         ensure!(of_file.is_none_or(|it| it == format), "{to} is the name of another format");
         let folder = &of_file.map_or(self.to.clone(), |_| self.to.with_added_extension("parts"));
-        ensure!(folder.is_dir() || !self.to.exists(), "{to} exists already");
+        // An attempt that fails before it has begun leaves an empty folder, which is no claim to the file.
+        let may_exist = folder.is_dir() && (of_file.is_none() || Contents::read(folder)?.is_some());
+        ensure!(may_exist || !self.to.exists(), "{to} exists already");
         // The read cache would only keep rows in memory that are never read again.
         let options = Options { read_your_writes: false, ..Options::default() };
         let database = self.cluster.connect_available().await?.with_options(options);
