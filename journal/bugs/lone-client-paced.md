@@ -1,6 +1,6 @@
 # lone-client-paced
 
-**As it stands:** open. One request of a node, or of another client, gets the larger commits of a client that does most of the work paced for two seconds. No answer is wrong.
+**As it stands:** partly fixed. The nodes' own requests no longer get a client paced. One request of another client still does, for two seconds. No answer is wrong.
 
 **How it showed.** With `ledgerline-bench quillbox --tls --rate 15000`, a save's p99 was 0.7 to 2.2 s in five short steps of nine. Syncs were as fast as ever.
 `--timeline` showed about 1,000 saves a second missing for two seconds in every ten.
@@ -9,10 +9,16 @@
 Its commits of over 12 kB, a sixth of the saves, then get only spare capacity, and a front that is busy has none.
 A trace of the proxy showed one read version from one node every ten seconds, and paced commits until its 256 bytes had been halved away.
 
-That is the period at which a watch is renewed, which takes a read version of normal priority, whatever its transaction's was. Roles drop their watches after eight seconds.
+That is the period at which a watch is renewed, which took a read version of normal priority, whatever its transaction's was. Roles drop their watches after eight seconds.
 But since 0968214e two roles of the distributor's node watch the restores' key, so by reading, the request that they share never ends.
 Without TLS, the benchmark's nodes and clients are one client, since they share a host. On separate hosts they would not be.
 
+**Fix.** A system transaction's watch is renewed at system priority, which is not charged. And a client is not heavy for the sake of requests with a node's certificate, since change feeds and backups make those too.
+
+**Its price.** Relayed requests look like a node's own. They still go ahead of a flood, but if nobody else is about, the flood is not paced for them.
+
 **Wrong guesses.** The fair queue and the penalties of turns, which were new. We also thought that only TLS makes the processes one client.
 
-**Other clients.** A monitor that reads one key from another host has the same effect as the watch. That is the rule in [the guide](../../docs/operations.md), but it costs a busy application far more than it gives the monitor.
+**Tests.** `a_lone_client_is_not_heavy_beside_the_nodes_own_requests`, and the story `a_lone_client_is_not_paced_for_the_renewal_of_a_system_watch`.
+
+**What is left.** A monitor that reads one key from another host has the same effect as the watch had. That is the rule in [the guide](../../docs/operations.md), but it costs a busy application far more than it gives the monitor.

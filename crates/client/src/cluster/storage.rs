@@ -220,6 +220,7 @@ impl Storage {
         version: Version,
         key: Key,
         value: Option<Value>,
+        priority: Priority,
     ) -> Result<Version> {
         let mut request = Watch { version, key, value };
         let mut backoff = WATCH_RETRY;
@@ -240,7 +241,7 @@ impl Storage {
                 }
             }
             drop(replies);
-            match self.read_versions.ask_again(Priority::Normal).get().await {
+            match self.read_versions.ask_again(priority.max(Priority::Normal)).get().await {
                 Ok(version) => request.version = version,
                 Err(error) if error.kind() == ErrorKind::Fatal => return Err(error),
                 Err(_) => self.runtime().sleep(FAILING_MAX).await,

@@ -9,7 +9,7 @@ use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
-use ledgerline_protocol::{Key, Value, Version};
+use ledgerline_protocol::{Key, Value, Version, messages::proxy::Priority};
 use parking_lot::Mutex;
 
 use super::storage::Storage;
@@ -38,23 +38,31 @@ impl Watches {
     }
 
     /// Ends when `key` is seen to have another value than `value`, at `version` or later.
-    pub async fn watch(&self, version: Version, key: Key, value: Option<Value>) -> Result<()> {
-        let mut request = self.join(version, (key, value));
+    /// A shared request is renewed at the `priority` of the watch that began it.
+    pub async fn watch(
+        &self,
+        version: Version,
+        key: Key,
+        value: Option<Value>,
+        priority: Priority,
+    ) -> Result<()> {
+        let mut request = self.join(version, (key, value), priority);
         // An older watch's request may report a change that was undone before this one began.
         while request.outcome.clone().await? < version {
-            request = self.join(version, request.condition.clone());
+            request = self.join(version, request.condition.clone(), priority);
         }
         Ok(())
     }
 
-    fn join(&self, version: Version, condition: Condition) -> Arc<Request> {
+    fn join(&self, version: Version, condition: Condition, priority: Priority) -> Arc<Request> {
         let mut waiting = self.waiting.lock();
         let found = waiting.get(&condition).and_then(Weak::upgrade);
         if let Some(request) = found.as_ref().filter(|it| it.outcome.peek().is_none()) {
             return request.clone();
         }
         let (storage, (key, value)) = (self.storage.clone(), condition.clone());
-        let outcome = async move { storage.watch(version, key, value).await }.boxed().shared();
+        let outcome =
+            async move { storage.watch(version, key, value, priority).await }.boxed().shared();
         let request = Arc::new(Request { condition, outcome, waiting: self.waiting.clone() });
         waiting.insert(request.condition.clone(), Arc::downgrade(&request));
         // Dropping the ended request may take the lock.

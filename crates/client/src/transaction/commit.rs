@@ -102,10 +102,10 @@ impl Transaction {
             let effect = self.read_key(&key, attempt, options)?;
             let (arm, armed) = oneshot::channel();
             attempt.watches.push(UnarmedWatch { key: key.clone(), effect, arm });
-            let connection = self.shared.connection.clone();
+            let (connection, priority) = (self.shared.connection.clone(), options.priority);
             Ok(async move {
                 let (version, value) = armed.await.unwrap_or(Err(Error::Cancelled))?;
-                connection.cluster.watches.watch(version, key, value).await
+                connection.cluster.watches.watch(version, key, value, priority).await
             })
         })
     }

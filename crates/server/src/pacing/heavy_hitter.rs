@@ -64,9 +64,14 @@ impl HeavyHitter {
             (direct, is_direct),
             (direct + relayed, is_direct || is_relayed),
         ];
+        // Nodes make requests of their own, which look like relayed ones. No client is slowed for those.
+        let has_others = |work: usize| match is_relayed {
+            true => work < self.total,
+            false => work.min(direct) + relayed < self.total,
+        };
         match suspects.into_iter().find(|(work, _)| is_most(*work, self.total)) {
             Some((_, false)) => Standing::Light,
-            Some((work, true)) if work < self.total => Standing::Heavy,
+            Some((work, true)) if has_others(work) => Standing::Heavy,
             _ => Standing::Even,
         }
     }
@@ -116,6 +121,15 @@ mod tests {
         assert_eq!(standings([(1, 30), (1, 30), (1, 30)]), [Even, Even, Even]);
         assert_eq!(standings([(1, 90), (1, 10)]), [Heavy, Light]);
         assert_eq!(standings([(1, 40), (1, 40), (2, 20)]), [Heavy, Heavy, Light]);
+    }
+
+    #[test]
+    fn a_lone_client_is_not_heavy_beside_the_nodes_own_requests() {
+        let ClientId(nodes) = ClientId::NODES;
+        assert_eq!(standings([(1, 45), (1, 45), (nodes, 1)]), [Even, Even, Light]);
+        assert_eq!(standings([(1, 90), (nodes, 1)]), [Even, Light]);
+        assert_eq!(standings([(1, 90), (nodes, 1), (2, 1)]), [Heavy, Light, Light]);
+        assert_eq!(standings([(nodes, 90), (nodes, 1)]), [Heavy, Light]);
     }
 
     #[test]

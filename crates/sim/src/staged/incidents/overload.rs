@@ -6,7 +6,7 @@ use std::{
 };
 
 use futures::future::join_all;
-use ledgerline_client::Transaction;
+use ledgerline_client::{Options, Transaction};
 use ledgerline_protocol::{
     KeyRange,
     MutationKind::{AppendIfFits, ByteMax, ByteMin, CompareAndClear},
@@ -146,6 +146,31 @@ fn a_flood_of_operations_that_may_copy_large_values_is_paced_beside_other_client
             race(measure, race(work, async { _ = join_all((0..20).map(flood)).await })).await;
         });
     }
+}
+
+/// Nodes watch system keys, as the operator does here, and a watch is renewed every ten seconds.
+#[test]
+fn a_lone_client_is_not_paced_for_the_renewal_of_a_system_watch() {
+    stage(Scenario::calm(3), async move |cluster, story| {
+        let system = story.operator.database.with_options(Options::system());
+        let watch = system.run(async |tx| Ok(tx.watch("unchanged"))).await.unwrap();
+        let database = application(cluster);
+        let operate = async |tx: Transaction| {
+            (0..100).for_each(|key| tx.atomic(ByteMax, format!("x{key}"), "+"));
+            Ok(())
+        };
+        let work = async {
+            cluster.sleep(5 * SECOND).await;
+            for _ in 0..200 {
+                let began = database.runtime().now();
+                database.run(operate).await.unwrap();
+                let took = database.runtime().now() - began;
+                assert!(took < SECOND / 10, "a commit took {took:?}");
+                cluster.sleep(SECOND / 20).await;
+            }
+        };
+        race(work, async { panic!("the watch ended with {:?}", watch.await) }).await;
+    });
 }
 
 /// Each takes many seconds' worth of the pace, and must not make the next too old for ever.
