@@ -420,8 +420,8 @@ fn what_follows_a_large_commit_never_causes_a_recovery_with_long_queues_on_later
 fn small_commits_do_not_wait_for_a_large_one_on_nine_machines_with_a_narrow_network() {
     let mut scenario = Scenario::calm(9);
     scenario.hardware.socket_buffer_bytes = 256 << 10;
-    for seed in (0..600).map(|it| seed() * 600 + it) {
-        stage_on(seed, scenario.clone(), async |cluster, story| {
+    play_in_parallel(seed() * 600..(seed() + 1) * 600, |seed| {
+        stage_on(seed, scenario.clone(), async move |cluster, story| {
             assert!(story.operator.configure(Configure::Proxies(Some(1))).await);
             cluster.sleep(3 * SECOND).await;
             let database = application(cluster);
@@ -432,9 +432,9 @@ fn small_commits_do_not_wait_for_a_large_one_on_nine_machines_with_a_narrow_netw
                 cluster.sleep(10 * SECOND).await;
             };
             let (longest, _) = work_during(cluster, &application(cluster), large).await;
-            assert!(longest < 2 * SECOND, "small commits waited for {longest:?}");
+            assert!(longest < 2 * SECOND, "small commits waited for {longest:?} with seed {seed}");
         });
-    }
+    });
 }
 
 #[test]
