@@ -27,6 +27,10 @@ In each state it sends probes by every map. It finds a counterexample without ea
 
 An operator's counts still go by a recovery, which can move the sequencer and the logs to suit them.
 
+**A review** by somebody who did not write it found no missed conflict, stale early read or repeated commit. It added a story in which transactions read across all cuts,
+some in chunks, while the map changes about once a second and proxies freeze. On 60 seeds, 15,084 commits kept one order through 1,852 switches. No mutant was run against that story.
+Fences, versionstamps, silent writes, two cluster states of one generation and a change of controller were checked by reading.
+
 ## Question for separate machines
 
 Do the defaults part the front and add a team in time when the load quadruples in a minute, with TLS and a backup, where the network fills before a thread does? On one machine they never part, since the cores are shared. And how far are the simulator's prices off there?

@@ -78,8 +78,15 @@ By reading, it is a lookup in an empty map for each batch, one more range in eac
 - A transaction that was given its own snapshot's version seemed easy to accept, by comparing with the version that it had. But under `LEDGERLINE_SNAPSHOT` it may have none yet. The comparison now waits for the lookup.
 - A snapshot seemed to need a mode of its own in the engine. Once a quarantined store could replay in little memory, it was just that.
 
+## The review
+
+Somebody who did not write it found no wrong row, and no loss of a live one. A new story takes snapshots among chunked additions, an exclusion and power cuts, and compares
+every copy with the commits up to its version. It passed 62 seeds. Early clears, deferred keys, ingestion, quarantine, forced recovery, retry loops, resumed exports,
+and each place where the engine reuses or shortens a file were checked by reading. It found [one bug in `export`](bugs/export-replaces-a-file.md), and the first weakness below.
+
 ## What is weak
 
+- A snapshot of a prefix lacks the notices of restores, which are system keys. So a record store's change feed, and its repeated index queries, can fail there with "has only the keys".
 - A copy that is lost is not made up. That includes one whose owner was rebuilding, or whose disk failed during the linking.
 - A prefix saves nothing on a node that has any of its keys, since all files are linked.
 - A snapshot's first opening replays the journal in an eighth of the engine's memory, and never merges the runs that this writes.

@@ -50,6 +50,12 @@ pub async fn provoking<T>(rng: SimRng, work: impl Future<Output = T>) -> T {
     output
 }
 
+/// From now on, provokes these places alone, each with its chance.
+#[cfg(test)]
+pub fn provoke_only(rng: SimRng, chances: impl Into<BTreeMap<&'static str, f64>>) {
+    PROVOCATIONS.set(Some(Provocations { rng, share: 0.0, chances: chances.into() }));
+}
+
 fn should_provoke(name: &'static str) -> bool {
     let is_provoked = PROVOCATIONS.with_borrow_mut(|provocations| {
         let Some(Provocations { rng, share, chances }) = provocations else { return false };

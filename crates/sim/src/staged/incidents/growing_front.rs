@@ -1,6 +1,10 @@
 //! Proxies and resolvers that follow the load within one generation.
 
-use std::{cell::Cell, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    time::Duration,
+};
 
 use futures::future::join_all;
 use ledgerline_client::{Error, Transaction};
@@ -9,8 +13,9 @@ use ledgerline_runtime::race;
 
 use super::{SECOND, application, stage};
 use crate::{
+    probes,
     scenario::{Costs, Scenario},
-    staged::inspect::view,
+    staged::{foundings::on_seeds, inspect::view},
     world::CpuCosts,
 };
 
@@ -88,5 +93,58 @@ fn the_front_grows_and_shrinks_with_no_recovery_and_no_wrong_verdict() {
         race(play, race(price_front, async { _ = join_all((0..12).map(judge)).await })).await;
         assert!(verdicts.get() > 100);
         assert_eq!(story.operator.generation(), before, "there was a recovery");
+    });
+}
+
+/// Each transaction sums counters that lie on all sides of the cuts, and adds one to one of them. So no two may
+/// commit with the same sum, and none may read a sum that has been outdone.
+#[test]
+fn hand_overs_in_quick_succession_with_frozen_proxies_keep_transactions_in_one_order() {
+    let mut scenario = Scenario::calm(14);
+    scenario.machines[..11].fill(vec![NodeClass::Pipeline]);
+    (scenario.settings.batch_bytes, scenario.settings.chunked_bytes_min) = (8 << 10, 8 << 10);
+    on_seeds(2, scenario, async |cluster, story| {
+        let (rng, commits) = (cluster.rng.fork(), RefCell::new(BTreeMap::new()));
+        probes::provoke_only(rng.fork(), [("controller: changed the front for no reason", 1.0)]);
+        let sum = async |tx: Transaction| {
+            let outdone = commits.borrow().keys().next_back().copied();
+            let rows = tx.get_range(&b"\x10"[..]..b"\xf0").await?.rows;
+            let counts = rows.iter().map(|row| u64::from_le_bytes(row.1[..].try_into().unwrap()));
+            let sum = counts.sum::<u64>();
+            assert!(Some(sum) > outdone, "a read was stale");
+            Ok::<_, Error>(sum)
+        };
+        let add = async |tx: Transaction| {
+            let sum = sum(tx.clone()).await?;
+            tx.add([rng.pick(&[0x20, 0x60, 0x90, 0xe0])], 1);
+            tx.set([0], vec![0; rng.pick(&[0, 10 << 10])]);
+            cluster.sleep(rng.millis(0.1, 2000.0)).await;
+            Ok::<_, Error>(sum)
+        };
+        let end = cluster.timeline().now() + 30 * SECOND;
+        let work = async |worker: usize| {
+            let database = application(cluster);
+            while cluster.timeline().now() < end {
+                let sum = database.run(add).await.unwrap();
+                assert_eq!(commits.borrow_mut().insert(sum, worker), None, "a conflict was missed");
+                cluster.sleep(rng.millis(1.0, 1000.0)).await;
+            }
+        };
+        let freeze_proxies = async {
+            loop {
+                let proxy =
+                    rng.pick(&view(story).cluster_state.generation.clone().unwrap().proxies);
+                let process = &cluster.machine_at(&proxy.address).unwrap().processes()[0];
+                process.pause();
+                cluster.sleep(rng.millis(10.0, 600.0)).await;
+                process.resume();
+                cluster.sleep(rng.millis(200.0, 2000.0)).await;
+            }
+        };
+        race(join_all((0..4).map(work)), freeze_proxies).await;
+        let total = story.operator.database.run(sum).await.unwrap();
+        assert!(commits.borrow().keys().copied().eq(0..total), "a commit was lost or repeated");
+        let switches = probes::count("sequencer: switched to another map of resolvers");
+        assert!(switches >= 10 && probes::count("proxy: sent a commit's mutations ahead") > 0);
     });
 }

@@ -301,3 +301,52 @@ fn a_forced_recovery_keeps_the_snapshots_of_the_history_that_it_keeps() {
         assert_eq!(read(snapshot.begin()).await.unwrap(), rows);
     });
 }
+
+#[test]
+fn snapshots_among_chunked_additions_moves_and_restarts_have_the_commits_up_to_their_versions() {
+    let mut scenario = scenario(6);
+    (scenario.settings.batch_bytes, scenario.settings.chunked_bytes_min) = (2 << 10, 2 << 10);
+    on_seeds(2, scenario, async |cluster, story| {
+        let (database, rng, writer) =
+            (&story.operator.database, cluster.rng.fork(), application(cluster));
+        let keys = || (0..200).map(|row| format!("k{row:03}"));
+        let add = async {
+            for _ in 0..150 {
+                write(&writer, |tx| {
+                    keys().for_each(|key| tx.add(key, 1));
+                    tx.set_versionstamped_key([&b"v"[..], &[0; 10], &[1, 0, 0, 0]].concat(), "");
+                })
+                .await;
+                cluster.sleep(rng.millis(5.0, 100.0)).await;
+            }
+        };
+        let disturb = async {
+            let owner = &database.run(|tx| tx.locations(KEYS)).await.unwrap()[0].addresses[0];
+            let leaver = cluster.machine_at(owner).unwrap().name.clone();
+            assert!(story.operator.configure(Configure::Exclude(vec![leaver])).await);
+            for _ in 0..4 {
+                cluster.sleep(rng.millis(500.0, 2000.0)).await;
+                let machine = rng.pick(&cluster.machines());
+                cluster.cut_power(&machine);
+                cluster.restore_power(&machine);
+            }
+        };
+        let mut snapshots = Vec::new();
+        let take_all = async {
+            for _ in 0..UNNAMED_MAX {
+                cluster.sleep(rng.millis(300.0, 2000.0) * rng.pick(&[0, 1, 1])).await;
+                snapshots.push(database.take_snapshot(KEYS).await.unwrap());
+            }
+        };
+        write(database, |tx| keys().for_each(|key| tx.add(key, 0))).await;
+        futures::join!(add, disturb, take_all);
+        cluster.sleep(5 * SECOND).await;
+        let stamps = audit::read_all(database, KeyRange::prefix(b"v")).await.unwrap();
+        for snapshot in snapshots {
+            let version = snapshot.version().0.to_be_bytes();
+            let count = stamps.iter().filter(|(key, _)| key[1..9] <= version[..]).count() as u64;
+            let row = |key: String| (key.into(), count.to_le_bytes().to_vec().into());
+            assert_three_copies(cluster, &snapshot, &Vec::from_iter(keys().map(row))).await;
+        }
+    });
+}
