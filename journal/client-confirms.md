@@ -25,6 +25,10 @@ It costs six messages for each of a client's rounds, where the proxy's four requ
 And a client first waited for the proxy's answer before it judged the logs late. Behind a large commit on a narrow network, it then went through the front's queue twice.
 In about 1,700 seeds of that story, two small commits passed its limit of 2 s, against none in 1,800 before. Now the logs have a time limit of their own.
 
+That was not enough: seed 975 of the story then waited for 2.3 s. So the proxy now invites nobody while its own last confirmation took 10 ms or more, and confirms the version of every reader that it does not invite.
+We did not trace that seed. Over 2,400 seeds, the longest waits fell from 2.30, 1.94, 1.82 and 1.54 s to 1.50, 1.43, 1.43 and 1.38. Ending invitations whenever the proxy was sending much changed nothing.
+The main job has not been timed since, and this rule may end invitations sooner near the top rate.
+
 **Not built.** With the sequencer as a fifth member of the quorum, two logs would do. But a recovery would then have to seal three of the five.
 
 ## Review

@@ -66,3 +66,8 @@ These have no name and no test. Later changes have drawn most of their seeds ane
 - Power cuts on XFS or btrfs, and devices with blocks over 4 kB.
 - Stores of over a few gigabytes, and a log's restart with hours of segments.
 - Stalls of 2 s with data beyond memory, and saves of 13 and 16 s at the peak. Those need the benchmarks' many machines.
+
+## Wide seed 7109
+
+At f1611586, `--wide --seed 7109` commits nothing for a minute after two machines are destroyed, and `status` counts no copy of some shard. Its processors are very slow, and stall for up to a second.
+The recovery completes, and nodes then lose touch with the controller several times a second. That looks like every-node-starved, but the run ends before its audit, so it does not show that the rows are there.

@@ -1,60 +1,55 @@
 # Status
 
-**As it stands:** no known bug loses data or answers wrongly, beyond limits that their files prove. With default settings the main job has lower median latency than at 7f152596, and no higher rate.
-The one large gain, the native engine, is off by default.
+**As it stands:** the native engine is the only one, and the first large gains are on by default. The headline targets are still missed.
+No known bug loses data or answers wrongly, beyond limits that their files prove.
 
 ## Worst first
 
-1. **Every headline target for storage, the pipeline and backups is missed or unmeasured.** [The runs](first-speed-work.md) have steps of 8 s. Nothing ran for ten minutes.
+1. **20,000 saves a second are held, but with a p99 of seconds.** Over 400 s it was 4.9 s, in waves about 40 s apart. Nothing ran for ten minutes. [Three alternating runs](second-speed-work.md):
 
    | | now | 7f152596 | target |
    |---|---|---|---|
-   | real conditions, 20,000 saves a second: p99, ms | 56 to 2,847 | 46 to 4,035 | 25 |
-   | server µs a save there; with `--engine native` | 634 to 814; 439 to 497 | 609 to 951 | 300 |
-   | in memory, 15,000 a second: save and sync p50, one quiet pair | 9.2, 5.1 | 11.1, 6.7 | 6.5, 4 |
-   | the top rate in memory | 29,800 to 33,500 | 24,100 to 34,200 | 50,000 |
-   | client µs a save there | 255 to 265 | 250 to 282 | 130 |
+   | real conditions, 12,000 a second: p99, ms | 19, 19, 624 | 25 to 68 | 25 |
+   | 20,000 a second: p99 | 704 to 1,714 | 1,800 to 8,479 | 25 |
+   | server µs a save there | 438 to 468 | 694 to 816 | 300 |
+   | in memory, 15,000 a second: save and sync p50 | 8.7, 3.9 | 11.1, 6.7 | 6.5, 4 |
+   | the top rate in memory | 39,900 to 42,600 | 31,900 to 36,300 | 50,000 |
+   | client µs a save there | 194 to 204 | 233 to 267 | 130 |
 
-2. **Slower than 7f152596:** disk requests for a save, by 27 to 70%. A restore of 700 MB, 11 s against 7 to 9. Long keys with long shared parts, up to twice in the window.
-   Random gets beyond memory, writes and very large clears [in the default engine](resident-index.md). A load in key order, by 8% when last timed.
-   Two runs beside a noisy neighbour were worse too, on a machine too busy to tell.
-3. **[The native engine](native-engine.md) is not ready.** Its p99 was worse in five steps of six, by its own fault or the disk's. It has four open bugs, none of which loses a row, and three shapes are slower than on RocksDB.
-   A series of patches there mends most of the bugs, and is not applied.
-4. **Fresh seeds still fail now and then.** Two of the last 6,200 did, both on progress. One was [a bug](bugs/mounting-hides-logs.md), and is fixed.
-   **The other is open, and may fail one CI run in five, by a rough estimate.** In seed 1799431253095636, values of 100 kB keep shards of 4 kB moving for as long as clients write, and the run demands rest before its mistake. Nothing is lost.
-   `a_forced_recovery_names_the_keys_without_a_copy_and_serves_the_rest` timed out once at a load of 100, for no reason that was found.
-5. **The simulator no longer runs the default cache of rows,** which moved into the RocksDB engine. Socket threads have shown no gain, and no real-process check reaches them unaided.
-6. **Open, and losing nothing:** [forced-waits-for-retired-logs](bugs/forced-waits-for-retired-logs.md) is new. [The known issues](../docs/known-issues.md) have the rest, and none of them was closed.
-7. The unreleased formats `identity` and `register` 7 changed in place at eb8efcfb. Folders of 3cd6cf4 and 7f152596 open. A restore's memory is outside `--memory`.
+   Two later fixes, of pacing and of invitations, have not been timed so.
+2. **Reviews found two losses and two wrong answers in the new code. All are fixed, and none was in a release.** A restore into a moving shard could lose it, and a lagging replica could serve a restored shard empty.
+   A store too full to convert [revived cleared rows](bugs/old-index-revives-cleared-rows.md). `export` could overwrite a file.
+3. **Slower than 7f152596:** CPU for a save at 15,000 a second in memory, by 9%. Overwrites of 2 kB keys, 1.9 times, and eight other phases of [the engine's shapes](engine-disk-load.md), by 2 to 44%.
+   A large cluster now begins with a lone front, so a sudden load waits for seconds until it has grown.
+4. **New and open, losing nothing:** [lone-client-paced](bugs/lone-client-paced.md), which is partly fixed; [full-front-does-not-part](bugs/full-front-does-not-part.md); record stores at a snapshot of a prefix.
+   An open snapshot, and a restore on a node of under 2 GiB, can pass `--memory`. [Wide seed 7109](leads.md#wide-seed-7109) fails on progress.
+5. **The guides narrow five promises:** F2, D6, G6, G8 and G30. [The check](promise-checks.md) says how.
+6. No model checker covers the socket threads, or restores that bypass the logs.
 
 ## By subject
 
 | subject | seen to hold | not done |
 |---|---|---|
-| Lost data and wrong answers | The four last gaps are closed, or proved to be limits. Both failing seeds of `history choose` pass. Quillbox uses `changes_since` | [Erasing](erasing.md) has one mechanism for eleven, but 606 lines for 430. `scripts/demo` and most new mutants were not run, nor `salvage` of a log on real processes |
-| Storage | Both indexes, io_uring with a fallback, no cache of pages, a collector that copies without the lock, throttling to the drain rate, `--log-dir`. A review of each engine found no lost or wrong row, and seven other bugs | The targets. The logs' requests. Large stores and the time to restart. clear-behind-unwritten-rows is only narrowed |
-| The pipeline | [Early reads](early-reads.md), model-checked and on by default. A review by reading found no stale one. [Rounds follow load, and socket threads](front-threads.md) | Threads for roles and heartbeats, the bulk transport, the hot key, overload, the pauses, TLS and 2,000 connections |
-| Backups | [Parts on many nodes](backup-at-scale.md), compression, encryption, restores that the cluster runs behind locks, and the faults of S3. A catalogue of 40 TB takes under 100 MB | Restores stay at 120 MB/s with any number of workers, and the rest scales under 1.7 times a doubling. Storage filling itself. The cost to the main job. A review |
-| The C API and the layers | `fdb_c_api_tester` passes 13 of 13, and Java's integration tests 24 of 25, the other needing tenants | The layers' additions, the shell, the guide |
-| Scale, snapshots, tenants, the standby | | All |
-| Promises | [The check](promise-checks.md) broke none in nine runs of the harness and 23 of scenarios. Nor did two more at 08eda627, the last change to the product, with seeds 327215230 and 882427971: 75 faults, 141,000 commits, six restores | B8, B10 and B11 were reworded for the new restores. One rig, and rotating scenarios and mutants in CI. 53 repeated runs of code are unread, most of them layouts |
+| Lost data and wrong answers | All reproducers, as before | [Erasing](erasing.md) has one mechanism for eleven, but over 606 lines for 430. `salvage` of a log has not run on real processes |
+| Storage | One engine, with its four known issues closed, and reviewed. Old stores convert in little room. 1.2 requests a save. A load at random of 191 MB/s | The tail, CPU, and 27.5 kB a save. A load in key order is 124 MB/s. A disk's pause is felt, and a neighbour for 6 to 7 s. The 30 GB store. clear-behind-unwritten-rows |
+| The pipeline | [Read versions in one round trip](client-confirms.md), reviewed by reading. Connections on threads. [A fair queue](fair-admission.md), with 99% of the top rate in overload. [Three known issues closed](judging-service.md). Gaps of 47 and 316 ms | The bulk transport. The hot key gets 232 a second. 2,000 connections get 5,960, through a full forwarder. The slowest saves in a failure take 0.3 to 2.4 s. Three of its known issues. 20,000 seeds |
+| Scale | [Proxies and resolvers follow load](shape-by-load.md) without a recovery, model-checked and reviewed. Twelve storage machines followed 10,000 to 40,000 a second, with TLS and a backup | The run on 120 machines: a save takes 15 pings on twelve already. 1,000 processes did 4,205 a second, with a p99 of 2.1 s. Checking before ordering |
+| Backups | [Restores past the logs](ingestion.md) at 334 and 368 MB/s, from 119 and 136, before the review's fixes. A lag within 3.9 s. Two reviews | Only snapshots scale 1.7 times a doubling. 64% of the disk, for 70. The cost of 5% is not shown |
+| Snapshots | [All features](snapshots.md), reviewed. Readable in 50 ms. A scan of 1 GB through two kills was exact, and DuckDB read its export | That scan at 5 GB. The cost to the main job is lost in noise |
+| The C API and the layers | As before | The layers' additions, the shell, the guide |
+| Tenants, the standby | | Nothing is on main |
+| Promises | Eight runs of the harness and 40 of 41 of scenarios. One rig for networks. CI rotates scenarios and mutants | One format for histories. Every mutant, and 100,000 seeds. The comparison with FoundationDB |
 
 ## Changes to fault tests
 
-[The table](promise-checks.md#the-changes-to-fault-tests-since-63ebda1c) has those up to a8a41bdb, with a second reader's verdicts. These came later, and were read a second time too:
+[The table](promise-checks.md#after-the-native-engine-snapshots-and-the-changing-front) has those since ee025381, with a second reader's verdicts. Eight commits were weaker, three of them without the label, and their tests were restored. These differences remain:
 
-| commit | what changed | verdict |
-|---|---|---|
-| 979880de | Both outside checkers make early reads | As strict |
-| d3b5125d | A resumed restore has slow links between nodes, which b57242fb had lost | Stricter. It does not assert that a page times out |
-| be222990, 0c986e24 | If no damage strikes a row of the native journal, nine earlier stores are tried | The same checks of rows. **For that new kind of file, a strike is easier to get.** A later commit, without a second reader, restored all other kinds |
-| c286ddb7 | A new story of a known issue. A ten-minute search was switched off | The search runs again, and finds its seed |
-| bc88daa6, 13b31e6f | A mistake was left out if writes kept the shards moving | Weaker, and undone |
+- The restored test of large commits paces 50 kB at a backlog of 600 ms, where it was 300.
+- Leaves may have their new share of memory, where the bound was a quarter. A lap's position is no longer stored, or checked.
+- The model check of the pipes went with them. Nothing tests that a socket's last bytes arrive before it closes.
 
 ## Next
 
-1. Apply the native engine's patches, find why its p99 is worse, and make it the default. Then win back the disk requests: the cache of values has only an eighth of the engine's cache.
-2. The kernel's wake-ups and small messages are now the largest cost of servers and clients alike. A parted front is slower than a lone one, and nobody knows why.
-3. A review of backups, and restores that fill storage directly. Then snapshots.
-
-Processor time limits the work. With eight builders on 32 cores, no local run could time anything but CPU.
+1. End the waves at 20,000 a second, and run for ten minutes.
+2. Review and land the bulk transport and tenants' rights.
+3. Make the front grow sooner, and then run on 120 machines.
