@@ -80,13 +80,13 @@ impl Proxy {
         let load_percent = self.host.directives.read(|directives| directives.load_percent);
         let is_invited = self.invitations.borrow_mut().on_request(arrival, load_percent)
             && priority == Priority::Normal
-            && self.last_confirmation.get() < super::CONGESTED_CONFIRMATION
+            && self.network_load() < 1.0
             && self.sequencer.address() == self.host.address();
         let is_sample = self.network_load() > 0.0 && arrival >= self.next_sample.get();
         if is_sample {
             self.next_sample.set(arrival + SAMPLE_INTERVAL);
         }
-        let is_confirming = is_invited && confirming == Some(self.id()) && !is_sample;
+        let is_confirming = confirming == Some(self.id()) && !is_sample;
         Reader { reply, probes, arrival, is_confirming, is_invited }
     }
 
