@@ -42,6 +42,10 @@ pub struct Catalog {
 }
 
 impl Catalog {
+    pub async fn tenants(&self) -> Result<crate::tenants::TenantTable> {
+        self.repository.tenants().await
+    }
+
     pub async fn load(repository: Repository) -> Result<Self> {
         let id = repository.id().await?;
         let (epoch, mut manifest) = repository.manifest().await?.ok_or_else(|| {

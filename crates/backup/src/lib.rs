@@ -27,6 +27,7 @@ pub mod page_size;
 pub mod parts;
 pub mod repository;
 pub mod restore;
+pub mod tenants;
 
 pub use catalog::Catalog;
 pub use clock::Clock;

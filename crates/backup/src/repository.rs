@@ -5,6 +5,7 @@
 //! | `backup` | The backup's [`Label`], so that two are never mixed |
 //! | `manifests/EPOCH` | The [`Manifest`] of the worker with that epoch. The highest one counts |
 //! | `ranges/`, `logs/`, `pages/` `VERSION-EPOCH-SERIAL` | Written once, and listed in the manifest |
+//! | `tenants/VERSION-EPOCH-SERIAL` | The [`TenantTable`] as of that version. The highest one counts |
 //! | `expired/VERSION` | What matters only below the highest of these may be deleted. It has the manifest that the expiry went by, or nothing |
 //! | `unconfirmed/EPOCH-VERSION-SERIAL` | Empty. The next worker may never see the snapshots from that version on, so no expiry relies on them |
 //! | `confirmed/EPOCH-0-SERIAL` | Empty. Cancels the earlier marks in `unconfirmed/`, for a worker that may not delete them |
@@ -38,6 +39,7 @@ use crate::{
     cipher::Cipher,
     data_file::{self, DataFile},
     manifest::{BackupId, Entry, Label, Manifest, Object, Page, PageLink},
+    tenants::TenantTable,
 };
 
 /// The object with the backup's id.
@@ -50,8 +52,10 @@ const CONFIRMED: &str = "confirmed";
 const RANGES: &str = "ranges";
 const LOGS: &str = "logs";
 const PAGES: &str = "pages";
+const TENANTS: &str = "tenants";
 /// All the folders that a backup has.
-pub const FOLDERS: [&str; 7] = [MANIFESTS, EXPIRED, UNCONFIRMED, CONFIRMED, RANGES, LOGS, PAGES];
+pub const FOLDERS: [&str; 8] =
+    [MANIFESTS, EXPIRED, UNCONFIRMED, CONFIRMED, RANGES, LOGS, PAGES, TENANTS];
 
 /// A listing may name a manifest that a new worker has deleted by the time that it is read.
 const MANIFEST_ATTEMPTS: usize = 3;
@@ -165,6 +169,16 @@ impl Repository {
         Ok(self.highest(MANIFESTS).await?.map(|(epoch, _)| epoch))
     }
 
+    /// The newest table of tenants.
+    pub(crate) async fn tenants(&self) -> Result<TenantTable> {
+        let Some((_, name)) = self.highest(TENANTS).await? else {
+            return Ok(TenantTable::default());
+        };
+        let bytes =
+            self.store.get(&name).await?.ok_or_else(|| Error::damaged(&name, "is missing"))?;
+        decode(&name, &self.decrypt(&name, bytes)?)
+    }
+
     pub async fn expired_below(&self) -> Result<Version> {
         Ok(Version(self.highest(EXPIRED).await?.map_or(0, |(version, _)| version)))
     }
@@ -235,6 +249,9 @@ impl Repository {
         self.delete_below(UNCONFIRMED, confirmed_epoch).await?;
         self.delete_below(CONFIRMED, confirmed_epoch).await?;
         self.delete_below(EXPIRED, floor.0).await?;
+        if let Some((newest, _)) = self.highest(TENANTS).await? {
+            self.delete_below(TENANTS, newest).await?;
+        }
         let mut deleted = 0;
         for folder in [RANGES, LOGS, PAGES] {
             deleted += self.delete_below(folder, floor.0).await?;
@@ -317,6 +334,10 @@ impl Writer {
         let (sample, file) =
             self.repository.compute(|_| (data_file::sample_keys(&file), file)).await;
         Ok((self.put(LOGS, through, file, data_file::compress).await?, sample))
+    }
+
+    pub async fn put_tenants(&self, version: Version, table: &TenantTable) -> Result<()> {
+        self.put(TENANTS, version, encode(table), |table| table).await.map(drop)
     }
 
     pub async fn put_page(&self, entries: Vec<Entry>) -> Result<PageLink> {

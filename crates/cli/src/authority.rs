@@ -7,7 +7,7 @@ use std::{io, path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_protocol::Trust;
-use ledgerline_runtime::real::{Tls, certificate_name, read_secret};
+use ledgerline_runtime::real::{TENANT_SUFFIX, Tls, certificate_name, read_secret};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose,
@@ -16,7 +16,7 @@ use time::OffsetDateTime;
 
 use crate::{files, units::DAY};
 
-const AUTHORITY_FILE: &str = "authority.pem";
+pub const AUTHORITY_FILE: &str = "authority.pem";
 const AUTHORITY_LIFETIME: Duration = DAY.saturating_mul(30 * 365);
 const KINDS: [Trust; 3] = [Trust::Node, Trust::Operator, Trust::Client];
 
@@ -88,8 +88,23 @@ impl Authority {
 
     /// The text of a certificate file with a new key.
     pub fn issue(&self, kind: Trust, expiry: OffsetDateTime) -> Result<String> {
-        let mut parameters = CertificateParams::new([certificate_name(kind).to_string()])?;
-        parameters.distinguished_name = common_name(certificate_name(kind));
+        self.issue_named(certificate_name(kind), certificate_name(kind), kind, expiry)
+    }
+
+    /// Likewise, for a tenant.
+    pub fn issue_for_tenant(&self, tenant: &str, expiry: OffsetDateTime) -> Result<String> {
+        self.issue_named(tenant, &format!("{tenant}{TENANT_SUFFIX}"), Trust::Client, expiry)
+    }
+
+    fn issue_named(
+        &self,
+        subject: &str,
+        dns_name: &str,
+        kind: Trust,
+        expiry: OffsetDateTime,
+    ) -> Result<String> {
+        let mut parameters = CertificateParams::new([dns_name.to_string()])?;
+        parameters.distinguished_name = common_name(subject);
         // The certificate is valid from a day early, for machines whose clocks are behind.
         parameters.not_before = expiry.min(OffsetDateTime::now_utc()) - DAY;
         parameters.not_after = expiry;

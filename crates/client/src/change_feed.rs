@@ -117,7 +117,7 @@ impl Database {
         loop {
             let node = self.feed_node(&KeyRange::single(request.name.as_bytes()), &retries).await?;
             if let Some(outcome) = retries.answer(self, self.rpc().call(&node, &request)).await {
-                return Ok(outcome?);
+                return Ok(outcome??);
             }
         }
     }
@@ -197,7 +197,8 @@ impl ChangeFeed {
             self.source = None;
             return Ok(());
         };
-        let (changes, generation_before) = reply?;
+        let (changes, generation_before) = reply.inspect_err(|_| self.source = None)?;
+        let source = self.source.as_mut().expect("it has replied");
         if let Some(generation) = generation_before.filter(|_| !source.is_checked) {
             if !self.position.may_be_of(generation) {
                 self.source = None;
@@ -231,8 +232,9 @@ impl Source {
     ) -> Option<Result<(Changes, Option<GenerationId>), ChangeFeedError>> {
         let mut arrival = database.rpc().peer(&self.node).watch_arrival();
         match retries.answer_while(database, self.replies.next(), || arrival.goes_on()).await? {
-            Err(TooFarBehind) => Some(Err(ChangeFeedError::TooFarBehind(after))),
-            Ok(changes @ Changes { generation, through, .. }) => {
+            Err(denied) => Some(Err(denied.into())),
+            Ok(Err(TooFarBehind)) => Some(Err(ChangeFeedError::TooFarBehind(after))),
+            Ok(Ok(changes @ Changes { generation, through, .. })) => {
                 Some(Ok((changes, generation.filter(|_| through == after))))
             }
         }
@@ -257,7 +259,7 @@ impl Retries {
         &mut self,
         database: &Database,
         reply: impl Future<Output = Result<T, RpcError>>,
-    ) -> Option<T> {
+    ) -> Option<Result<T, Error>> {
         self.answer_while(database, reply, || false).await
     }
 
@@ -267,14 +269,15 @@ impl Retries {
         database: &Database,
         reply: impl Future<Output = Result<T, RpcError>>,
         mut is_arriving: impl FnMut() -> bool,
-    ) -> Option<T> {
+    ) -> Option<Result<T, Error>> {
         let mut reply = std::pin::pin!(reply);
         let mut outcome = database.runtime().patiently(self.silence, &mut reply).await;
         while outcome.is_err() && is_arriving() {
             outcome = database.runtime().patiently(SILENCE, &mut reply).await;
         }
         match outcome {
-            Ok(Ok(reply)) => return Some(reply),
+            Ok(Ok(reply)) => return Some(Ok(reply)),
+            Ok(Err(RpcError::Denied(reason))) => return Some(Err(Error::Denied(reason))),
             Ok(Err(_)) => {
                 self.dropped = self.dropped.saturating_add(1);
                 self.backoff.wait(database.runtime()).await;

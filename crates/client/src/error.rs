@@ -82,6 +82,9 @@ pub enum Error {
     /// cluster has been founded again since this client connected.
     #[error("the cluster refuses this client: {0}")]
     Refused(String),
+    /// The certificate is a tenant's, and that tenant has no right to some of the keys.
+    #[error("{0}")]
+    Denied(String),
     #[error("the shard map is damaged, or was written by a newer release")]
     CorruptShardMap,
     #[error("the record of a restore is damaged, or was written by a newer release")]
@@ -139,7 +142,7 @@ impl Error {
             Self::KeyTooLarge { .. } => 2102,
             Self::ValueTooLarge { .. } => 2103,
             Self::CorruptShardMap | Self::CorruptRestoreNotice | Self::Broken => 4100,
-            Self::Refused(_) => 6000,
+            Self::Refused(_) | Self::Denied(_) => 6000,
         }
     }
 

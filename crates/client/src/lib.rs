@@ -46,6 +46,7 @@ mod restores;
 mod scan;
 mod snapshot;
 mod snapshots;
+mod tenants;
 mod transaction;
 
 pub use change_feed::{ChangeFeed, ChangeFeedError};
@@ -60,6 +61,7 @@ pub use ledgerline_protocol::{
         proxy::Priority,
     },
     snapshots::ListedSnapshot,
+    tenants::Tenant,
 };
 #[cfg(feature = "real")]
 pub use open::OpenError;

@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
-use ledgerline_protocol::limits::VERSIONS_PER_SECOND;
+use ledgerline_protocol::{limits::VERSIONS_PER_SECOND, tenants::RESTORE_NOTICES};
 
 use crate::{
     Continuity, Database, Error, Key, KeyRange, Options, RestoreNotice, Restores, Result,
@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// A notice's key is this prefix and its versionstamp. Notices are never changed or removed.
-const NOTICES: KeyRange = KeyRange::of_static(b"\xff/restored/", b"\xff/restored0");
+const NOTICES: KeyRange = RESTORE_NOTICES;
 const FORMAT: u8 = 1;
 const LEASE_VERSIONS: u64 = VERSIONS_PER_SECOND / 2;
 const LEASE_POLL_EVERY: Duration = Duration::from_millis(50);
@@ -29,11 +29,16 @@ impl RestoreNotice {
         let mut key = NOTICES.begin.to_vec();
         key.put_bytes(0, Versionstamp::BYTES);
         key.put_u32_le(NOTICES.begin.len() as u32);
+        transaction.set_versionstamped_key(key, self.encode());
+    }
+
+    /// The value of its row.
+    pub fn encode(&self) -> Vec<u8> {
         let mut value = vec![FORMAT, self.is_finished.into(), self.is_foreign.into()];
         value.put_u64_le(self.version.0);
         value.put_u32_le(self.range.begin.len() as u32);
         value.extend([&self.range.begin[..], &self.range.end[..]].concat());
-        transaction.set_versionstamped_key(key, value);
+        value
     }
 
     /// Waits until every client would find the notices that have been committed so far.
@@ -46,7 +51,8 @@ impl RestoreNotice {
         Ok(())
     }
 
-    fn decode((key, mut value): (Key, Value)) -> Option<(Version, Self)> {
+    /// A row's notice, with the version of its commit.
+    pub fn decode((key, mut value): (Key, Value)) -> Option<(Version, Self)> {
         let committed = Versionstamp::from_bytes(*key.last_chunk()?).version;
         value.try_get_u8().ok().filter(|&format| format == FORMAT)?;
         let is_finished = value.try_get_u8().ok()? != 0;

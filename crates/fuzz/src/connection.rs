@@ -34,8 +34,12 @@ pub fn callee(input: &[u8]) {
     {
         let world = Scripted::default();
         let (tasks, runtime) = (world.tasks.clone(), Runtime::new(world));
-        let accepted =
-            Accepted { socket: socket(bytes), trust: Trust::Client, client: Default::default() };
+        let accepted = Accepted {
+            socket: socket(bytes),
+            trust: Trust::Client,
+            client: Default::default(),
+            name: Default::default(),
+        };
         let (intake, mut feeds) = (Intake::new(0), Vec::new());
         let handle = |incoming: Incoming| match incoming.tag() {
             Watch::TAG => feeds.extend(incoming.stream::<Watch>()),

@@ -23,6 +23,46 @@ pub struct NodeMetrics {
     pub hot_prefixes: Vec<HotPrefix>,
     pub counters: BTreeMap<String, u64>,
     pub stages: BTreeMap<String, Timings>,
+    /// Those that have connected in the last minute or are connected now.
+    pub clients: BTreeMap<ClientName, Usage>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ClientName {
+    pub tenant: Option<String>,
+    /// The address that it connects from, without a port.
+    pub host: String,
+}
+
+/// The work that one node has done for a client.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    /// Replies to reads, and stretches of change feeds.
+    pub reads: u64,
+    pub read_bytes: u64,
+    /// Attempts, whatever their outcome.
+    pub commits: u64,
+    pub written_bytes: u64,
+    pub conflicts: u64,
+    /// Requests that were beyond its rights.
+    pub denials: u64,
+    /// How long its requests were held back by its rate or by admission, in all.
+    pub waited_micros: u64,
+}
+
+impl Usage {
+    /// Applies `operation` to each pair of counters.
+    pub fn combine(self, other: Self, operation: fn(u64, u64) -> u64) -> Self {
+        Self {
+            reads: operation(self.reads, other.reads),
+            read_bytes: operation(self.read_bytes, other.read_bytes),
+            commits: operation(self.commits, other.commits),
+            written_bytes: operation(self.written_bytes, other.written_bytes),
+            conflicts: operation(self.conflicts, other.conflicts),
+            denials: operation(self.denials, other.denials),
+            waited_micros: operation(self.waited_micros, other.waited_micros),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,6 +104,10 @@ impl NodeMetrics {
         }
         for (name, timings) in &mut interval.stages {
             earlier.stages.get(name).map_or(Some(()), |earlier| timings.subtract(earlier))?;
+        }
+        for (name, usage) in &mut interval.clients {
+            let before = earlier.clients.get(name).copied().unwrap_or_default();
+            *usage = usage.combine(before, u64::saturating_sub);
         }
         Some(interval)
     }

@@ -1,7 +1,7 @@
 //! The side of a connection that accepts and answers.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     convert::Infallible,
     io,
     marker::PhantomData,
@@ -18,6 +18,8 @@ use futures::{FutureExt, future::poll_fn};
 use ledgerline_protocol::{
     ClusterId, ProtocolRange, ProtocolVersion, Trust, codec,
     messages::{self, Request},
+    metrics::ClientName,
+    tenants::Rights,
 };
 use ledgerline_runtime::{
     Accepted, ClientId, Instant, Runtime, Signal, Socket, is_socket_thread, provoke, race, seldom,
@@ -27,7 +29,7 @@ use parking_lot::Mutex;
 use tokio::io::AsyncRead;
 
 use crate::{
-    CallerId, ClusterIdentity,
+    Access, CallerId, ClusterIdentity, Meter,
     frame::{self, FRAME_BYTES_MAX, FrameReader, Header, Hello, Kind},
     inbox::{self, Body, Handler, Inbox, Prepared, Received},
     intake::{Connection, Holding, Intake},
@@ -79,7 +81,7 @@ pub async fn serve(
     accepted: Accepted,
     handle: impl FnMut(Incoming),
 ) {
-    let open = Closing::open(runtime, cluster_identity, intake, &accepted);
+    let open = Closing::open(runtime, cluster_identity, intake, &accepted, Access::default());
     open.0.supervise(open.0.converse(accepted.socket, None, handle)).await
 }
 
@@ -90,9 +92,10 @@ pub async fn serve_movable<P: Prepared>(
     cluster_identity: &Arc<ClusterIdentity>,
     intake: &Intake,
     accepted: Accepted,
+    access: Access,
     handle: impl FnMut(Incoming) + 'static,
 ) {
-    let open = Closing::open(runtime, cluster_identity, intake, &accepted);
+    let open = Closing::open(runtime, cluster_identity, intake, &accepted, access);
     let session = open.0.clone();
     let connection = runtime.movable(async move {
         session.converse(accepted.socket, Some(Session::prepare::<P>), inbox::handle).await
@@ -108,6 +111,11 @@ struct Session {
     intake: Intake,
     caller: CallerId,
     trust: Trust,
+    name: ClientName,
+    access: Access,
+    refusals: AtomicUsize,
+    /// The tags of an operator's requests that have been logged.
+    logged_tags: Mutex<BTreeSet<u8>>,
     /// Those that this end speaks.
     protocols: ProtocolRange,
     /// Of the caller's next frame. This end may not speak it.
@@ -154,14 +162,23 @@ impl Closing {
         runtime: &Runtime,
         cluster_identity: &Arc<ClusterIdentity>,
         intake: &Intake,
-        &Accepted { trust, client, .. }: &Accepted,
+        accepted: &Accepted,
+        mut access: Access,
     ) -> Self {
+        let (&Accepted { trust, client, .. }, name) = (accepted, accepted.name.clone());
+        if let (Some(tenant), None) = (&name.tenant, &access.rights) {
+            access.refusal = Some(format!("the tenant `{tenant}` is unknown, or has been revoked"));
+        }
         Self(intake.admit(client, runtime.now(), |caller| Session {
             runtime: runtime.clone(),
             cluster_identity: cluster_identity.clone(),
             intake: intake.clone(),
             caller,
             trust,
+            name,
+            access,
+            refusals: AtomicUsize::new(0),
+            logged_tags: Mutex::default(),
             protocols: runtime.protocols(),
             request_version: AtomicU32::new(0),
             inbox: Inbox::default(),
@@ -321,12 +338,65 @@ impl Session {
     fn prepare<P: Prepared>(&self, frame: &mut Received) {
         let Body::Encoded(body) = &frame.body else { return };
         if frame.header.tag == P::Request::TAG
-            && let Ok(request) = self.decode(frame.version, body)
+            && let Ok(request) = self.admit(frame.version, body)
         {
             frame.body = Body::Prepared(Box::new(P::prepare(request, self.trust)));
         } else if body.len() <= SMALL_FRAME_BYTES_MAX {
             frame.body = Body::Encoded(Bytes::copy_from_slice(body));
         }
+    }
+
+    /// Every request passes here before a role sees it. The error is the frame and the reason to answer with.
+    fn admit<R: Request>(
+        &self,
+        version: ProtocolVersion,
+        body: &[u8],
+    ) -> Result<R, (Kind, String)> {
+        let mut request: R = self.decode(version, body).map_err(|why| (Kind::Refuse, why))?;
+        if let Some(rights) = &self.access.rights {
+            request = request.for_tenant(rights).map_err(|why| (Kind::Deny, why))?;
+        } else if self.trust == Trust::Operator {
+            self.log_command(&request);
+        }
+        self.access.meter.iter().for_each(|meter| meter.on_request::<R>(body.len()));
+        Ok(request)
+    }
+
+    /// Logs the first of each kind, since one command may send millions.
+    fn log_command<R: Request>(&self, request: &R) {
+        let logged = &mut *self.logged_tags.lock();
+        if !logged.contains(&R::TAG)
+            && let Some(command) = request.audit_entry()
+        {
+            logged.insert(R::TAG);
+            tracing::info!(from = self.name.host, command, "an operator's command");
+        }
+    }
+
+    /// Logs ever fewer of a connection's refusals, so that it cannot flood the log.
+    fn log_refusal(&self, reason: &str) {
+        let refusals = self.refusals.fetch_add(1, Relaxed) + 1;
+        if refusals.is_power_of_two() {
+            let ClientName { tenant, host } = &self.name;
+            tracing::warn!(tenant, from = host, refusals, reason, "refused a request");
+        }
+    }
+
+    /// Sends a reply, without what the caller's tenant may not see. Returns the size of the body.
+    fn reply<R: Request>(&self, id: u64, reply: &R::Reply) -> usize {
+        let redacted = self.access.rights.as_ref().and_then(|it| R::reply_for_tenant(reply, it));
+        self.reply_as::<R>(id, redacted.as_ref().unwrap_or(reply), R::reports_conflict(reply))
+    }
+
+    fn reply_as<R: Request>(
+        &self,
+        id: u64,
+        body: &impl serde::Serialize,
+        is_conflict: bool,
+    ) -> usize {
+        let bytes = self.send(Header::new(Kind::Reply, id), body);
+        self.access.meter.iter().for_each(|meter| meter.on_reply::<R>(bytes, is_conflict));
+        bytes
     }
 
     /// The error is the reason to refuse the request.
@@ -518,6 +588,9 @@ impl Session {
             let advice = "check the cluster file";
             return Ok(Some(format!("the node is in cluster {cluster}, not {asked}: {advice}")));
         }
+        if let Some(reason) = &self.access.refusal {
+            return Ok(Some(reason.clone()));
+        }
         self.request_version.store(oldest, Relaxed);
         match newer {
             0 => self.outbox.begin_in(shared),
@@ -656,6 +729,15 @@ impl Incoming {
         self.tag
     }
 
+    /// About how much memory a client's request takes. Zero for anybody else's.
+    pub fn bytes(&self) -> usize {
+        self.ticket.bytes.unwrap_or(0)
+    }
+
+    pub fn meter(&self) -> Option<&Meter> {
+        self.ticket.session.access.meter.as_deref()
+    }
+
     /// Opens a call whose tag is `R`'s. One that is malformed or not allowed is refused here.
     pub fn call<R: messages::Call>(self) -> Option<(R, Responder<R>)> {
         let (request, ticket) = self.decode()?;
@@ -686,10 +768,15 @@ impl Incoming {
     fn decode<R: Request>(self) -> Option<(R, Ticket)> {
         assert_eq!(self.tag, R::TAG, "request opened as another");
         let Body::Encoded(body) = &self.body else { panic!("a prepared request opened as plain") };
-        match self.ticket.session.decode(self.version, body) {
+        match self.ticket.session.admit(self.version, body) {
             Ok(request) => Some((request, self.ticket)),
-            Err(reason) => {
-                self.ticket.answer(Kind::Refuse, &reason);
+            Err((kind, reason)) => {
+                let session = &self.ticket.session;
+                session.log_refusal(&reason);
+                if let (Kind::Deny, Some(meter)) = (kind, &session.access.meter) {
+                    meter.on_denial();
+                }
+                self.ticket.answer(kind, &reason);
                 None
             }
         }
@@ -703,13 +790,16 @@ pub struct Responder<R> {
 }
 
 impl<R: Request> Responder<R> {
-    pub fn send(self, reply: &R::Reply) {
-        self.ticket.answer(Kind::Reply, reply);
+    pub fn send(mut self, reply: &R::Reply) {
+        self.ticket.session.reply::<R>(self.ticket.id, reply);
+        self.ticket.answered = true;
     }
 
-    /// Sends a borrowed stand-in that encodes exactly as `R::Reply` does, to spare a copy.
-    pub fn send_as(self, reply: &impl serde::Serialize) {
-        self.ticket.answer(Kind::Reply, reply);
+    /// Sends a borrowed stand-in that encodes exactly as `R::Reply` does, to spare a copy. It is not redacted, so it
+    /// may hold only keys that the request asked for.
+    pub fn send_as(mut self, reply: &impl serde::Serialize) {
+        self.ticket.session.reply_as::<R>(self.ticket.id, reply, false);
+        self.ticket.answered = true;
     }
 
     /// As [`Self::send_as`]. The future ends once the reply no longer takes memory here.
@@ -718,7 +808,7 @@ impl<R: Request> Responder<R> {
         reply: &T,
     ) -> impl Future<Output = ()> + use<R, T> {
         let session = self.ticket.session.clone();
-        let bytes = session.send(Header::new(Kind::Reply, self.ticket.id), reply);
+        let bytes = session.reply_as::<R>(self.ticket.id, reply, false);
         self.ticket.answered = true;
         async move {
             while session.outbox.unsent_bytes() > bytes {
@@ -735,6 +825,15 @@ impl<R: Request> Responder<R> {
     /// For a request that breaks a limit. The caller gets [`crate::RpcError::Refused`].
     pub fn refuse(self, reason: &str) {
         self.ticket.answer(Kind::Refuse, &reason);
+    }
+
+    /// `None` unless the caller is a tenant.
+    pub fn rights(&self) -> Option<&Arc<Rights>> {
+        self.ticket.session.access.rights.as_ref()
+    }
+
+    pub fn meter(&self) -> Option<&Meter> {
+        self.ticket.session.access.meter.as_deref()
     }
 
     pub fn trust(&self) -> Trust {
@@ -813,7 +912,7 @@ impl<R: Request> Feed<R> {
     }
 
     fn queue(&self, reply: &R::Reply) {
-        let bytes = self.ticket.session.send(Header::new(Kind::Reply, self.ticket.id), reply);
+        let bytes = self.ticket.session.reply::<R>(self.ticket.id, reply);
         self.window.update(|window| window.unconsumed_bytes += stream_cost(bytes));
     }
 
@@ -845,7 +944,7 @@ impl<R: Request> Feed<R> {
 
     /// Sends a last reply.
     pub fn finish(self, reply: &R::Reply) {
-        self.ticket.session.send(Header::new(Kind::Reply, self.ticket.id), reply);
+        self.ticket.session.reply::<R>(self.ticket.id, reply);
     }
 
     /// Waits until the receiver is gone.

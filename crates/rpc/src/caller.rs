@@ -590,6 +590,10 @@ impl Connection {
                     }
                     Kind::Refuse if id == 0 => return Ok(refusal(&body)),
                     Kind::Refuse => self.deliver(id, |slot| slot.end = Some(refusal(&body))),
+                    Kind::Deny => {
+                        let reason = codec::decode(&body).map_err(io::Error::other)?;
+                        self.deliver(id, |slot| slot.end = Some(RpcError::Denied(reason)));
+                    }
                     _ => return Err(frame::invalid("a caller's frame from a callee")),
                 }
             }

@@ -56,6 +56,8 @@ pub(crate) enum Kind {
     /// The protocol version of the sender's frames from here on. A callee sends it first, and once,
     /// to a caller that speaks several.
     Version,
+    /// A refusal of one request for want of a tenant's rights, with its reason.
+    Deny,
 }
 
 impl Kind {
@@ -63,7 +65,7 @@ impl Kind {
         use Kind::*;
         let all = [
             Hello, Ping, Call, OpenStream, Credit, Cancel, Pong, Reply, End, Refuse, Founding,
-            Notice, Version,
+            Notice, Version, Deny,
         ];
         all.get(usize::from(byte)).copied()
     }

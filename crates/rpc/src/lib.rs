@@ -11,6 +11,7 @@
 //! stops reading from a caller that does not read its replies, [`Intake`] bounds what callers have
 //! half sent or left open, and a stream sends only what its receiver has room for.
 
+mod access;
 mod callee;
 mod caller;
 mod cluster_identity;
@@ -25,6 +26,7 @@ mod replies;
 mod slots;
 mod time_slice;
 
+pub use access::{Access, Meter};
 pub use callee::{Feed, Incoming, Responder, StreamClosed, Turn, serve, serve_movable};
 pub use caller::{Arrival, Peer, Rpc};
 pub use cluster_identity::ClusterIdentity;
@@ -47,4 +49,7 @@ pub enum RpcError {
     /// gets this, even one that it has acted on: see [`PendingReply::own_refusal`].
     #[error("refused: {0}")]
     Refused(String),
+    /// The request is beyond the rights of the caller's tenant, and the peer has not acted on it.
+    #[error("{0}")]
+    Denied(String),
 }

@@ -34,7 +34,12 @@ impl Callee {
         let (rpc, mut sockets, _) =
             Rpc::with_loopback(self.runtime.clone(), CLUSTER, address.clone());
         self.tasks.spawn(async move {
-            let accepted = Accepted { socket: sockets.next().await.unwrap(), trust, client };
+            let accepted = Accepted {
+                socket: sockets.next().await.unwrap(),
+                trust,
+                client,
+                name: Default::default(),
+            };
             let identity = ClusterIdentity::new(CLUSTER);
             serve(&this.runtime, &identity, &this.intake, accepted, handle).await;
         });

@@ -55,7 +55,15 @@ fn start(runtime: &Runtime, tasks: &Tasks) -> (impl Fn() -> Peer + use<>, Rc<[Ce
             };
             spawner.spawn(async move {
                 let (identity, intake) = (ClusterIdentity::new(CLUSTER), Intake::new(1 << 30));
-                serve_movable::<Numbered>(&runtime, &identity, &intake, accepted, handle).await
+                serve_movable::<Numbered>(
+                    &runtime,
+                    &identity,
+                    &intake,
+                    accepted,
+                    Default::default(),
+                    handle,
+                )
+                .await
             });
         }
     });

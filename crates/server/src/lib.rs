@@ -36,6 +36,7 @@ mod sequencer;
 mod settings;
 mod snapshot_records;
 pub mod storage;
+mod tenants;
 mod twin_file;
 mod watchdog_state;
 

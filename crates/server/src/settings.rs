@@ -25,6 +25,8 @@ pub struct Settings {
     pub deferred_key_bytes_max: usize,
     /// What the limit on descriptors leaves for clients. Memory bounds their connections too.
     pub client_connections_max: usize,
+    /// Refuse client certificates that name no tenant.
+    pub serves_only_tenants: bool,
     /// See [`NodeReport::unnamed_host`](ledgerline_protocol::status::NodeReport::unnamed_host).
     pub unnamed_host: Option<u64>,
     /// How much history resolvers and storage keep.
@@ -104,6 +106,7 @@ impl Default for Settings {
             cache_bytes_max: u64::MAX,
             deferred_key_bytes_max: 1 << 20,
             client_connections_max: usize::MAX,
+            serves_only_tenants: false,
             window_versions: WINDOW_VERSIONS,
             log_retention_versions: 30 * VERSIONS_PER_SECOND,
             hold_limit: Duration::from_hours(1),

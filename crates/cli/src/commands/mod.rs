@@ -25,6 +25,8 @@ mod salvage;
 mod shell;
 mod snapshot;
 mod status;
+mod tenant;
+mod top;
 mod upgrade;
 
 use std::{net::SocketAddr, path::PathBuf};
@@ -54,6 +56,8 @@ pub enum Command {
     Forward(drill::Forward),
     /// Say how a cluster is doing, and what to do next
     Status(status::ShowStatus),
+    /// Show what each tenant and client reads and writes
+    Top(top::Top),
     /// Serve the web console on this computer, with the keys that a node's own console hides
     Console(console::ServeConsole),
     /// Read and write keys at a prompt
@@ -78,6 +82,9 @@ pub enum Command {
     ClusterFile(prepare::NewClusterFile),
     /// Make a cluster's authority, and its node, operator and client certificates
     Certificates(prepare::Certificates),
+    /// Give teams rights to key prefixes, and limits
+    #[command(subcommand)]
+    Tenant(tenant::TenantCommand),
     /// Run one node
     Node(node::Node),
     /// Found a new cluster, once the nodes in its cluster file are running
@@ -120,6 +127,8 @@ impl Command {
             Self::Drill(command) => block_on(command.run()),
             Self::Forward(command) => command.run(),
             Self::Status(command) => block_on(command.run()),
+            Self::Top(command) => block_on(command.run()),
+            Self::Tenant(command) => block_on(command.run()),
             Self::Console(command) => block_on(command.run()),
             Self::Completions(command) => command.run(),
             Self::Shell(command) => block_on(command.run()),

@@ -7,7 +7,12 @@ use clap::Args;
 use ledgerline_protocol::{ClusterFile, ClusterId, limits::COPIES};
 
 use super::parse_address;
-use crate::{authority::Authority, files, terminal::say, units::DAY};
+use crate::{
+    authority::{AUTHORITY_FILE, Authority},
+    files,
+    terminal::say,
+    units::DAY,
+};
 
 #[derive(Args)]
 pub struct NewClusterFile {
@@ -42,7 +47,10 @@ pub struct Certificates {
     /// Where the files go. An authority that is there already is used again, which renews the rest
     #[arg(long, default_value = "certificates")]
     dir: PathBuf,
-    /// How long the node, operator and client certificates last
+    /// Write only NAME.pem, for a client with the rights that `ledgerline tenant set NAME` gives
+    #[arg(long, value_name = "NAME", value_parser = super::tenant::parse_name)]
+    tenant: Option<String>,
+    /// How long the new certificates last
     #[arg(long, default_value_t = 730, value_parser = clap::value_parser!(u32).range(1..=10_000))]
     days: u32,
     /// The cluster file, which is marked as requiring TLS if it is there
@@ -58,6 +66,20 @@ pub struct Certificates {
 
 impl Certificates {
     pub fn run(self) -> Result<()> {
+        if let Some(tenant) = &self.tenant {
+            anyhow::ensure!(
+                self.dir.join(AUTHORITY_FILE).exists(),
+                "{} has no {AUTHORITY_FILE}: give --dir the folder of the cluster's certificates",
+                self.dir.display()
+            );
+            let expiry = time::OffsetDateTime::now_utc() + DAY * self.days;
+            let path = self.dir.join(format!("{tenant}.pem"));
+            files::write(&path, Authority::open(&self.dir)?.issue_for_tenant(tenant, expiry)?)?;
+            return Ok(say!(
+                "Wrote {}, which a client names in LEDGERLINE_CERTIFICATE. `ledgerline tenant set {tenant}` gives it rights.",
+                path.display()
+            )?);
+        }
         Authority::open(&self.dir)?.issue_all(&self.dir, DAY * self.days)?;
         say!(
             "Each file in {} holds a private key:

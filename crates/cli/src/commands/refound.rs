@@ -165,6 +165,7 @@ fn describe(plan: &Refounding) -> io::Result<()> {
   can tell whether there were any. So are the last of this generation, if the logs that are left missed them.
 - Keys whose three copies are all gone are lost. They are listed next, if there are any. If the shard
   map is among them, nothing can be served, and only a backup helps.
+- A lost commit may have revoked a tenant, which then has its rights again: check `ledgerline tenant list`.
 - All nodes restart, and applications are refused until they are restarted too.",
         cluster_state.ordinal()
     )?;

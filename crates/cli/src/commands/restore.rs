@@ -11,6 +11,7 @@ use clap::{Args, Subcommand};
 use ledgerline_backup::{
     Error,
     restore::{self, Moment, Phase, Request, Sizes, Status, Trouble},
+    tenants::TenantTable,
 };
 use ledgerline_client::Database;
 use ledgerline_protocol::{Key, KeyRange, Version};
@@ -110,6 +111,10 @@ impl Restore {
         };
         let catalog = backup::load_catalog(&request.place).await?;
         let database = self.cluster.connect_as_operator().await?;
+        let tenants = match request.range == KeyRange::USER && self.into_prefix.is_none() {
+            true => catalog.tenants().await?,
+            false => TenantTable::default(),
+        };
         let keys = match &self.into_prefix {
             Some(prefix) => format!("{} into {}", self.range, KeyRange::prefix(prefix)),
             None => self.range.to_string(),
@@ -143,6 +148,9 @@ impl Restore {
             }
             outcome => outcome?,
         };
+        if tenants.restore(&database).await? {
+            say!("Restored the backup's newest table of tenants: see `ledgerline tenant list`.")?;
+        }
         Ok(say!(
             "{} {keys} as of {}, from {} of files, in {:.1} s.",
             if restored.was_resumed { "Resumed, and restored" } else { "Restored" },

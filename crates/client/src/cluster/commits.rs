@@ -206,6 +206,7 @@ async fn definite_outcome(mut reply: PendingReply<CommitOutcome>) -> Option<Outc
         Ok(CommitOutcome::NotCommitted(abort)) => Err(rejection(abort)),
         Err(RpcError::NotSent(_)) => Err(Error::Interrupted.into()),
         Err(RpcError::Refused(_)) => Err(Error::Rejected(reply.own_refusal()?).into()),
+        Err(RpcError::Denied(reason)) => Err(Error::Denied(reason).into()),
         Ok(CommitOutcome::Unknown) | Err(RpcError::Lost) => return None,
     })
 }

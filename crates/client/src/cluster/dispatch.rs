@@ -140,6 +140,11 @@ impl<'a, R: Versioned> Lane<'a, R> {
                     read.reply.send(Ok(read.request.finish(found, &team.range)));
                     continue;
                 }
+                Err(RpcError::Denied(_)) => {
+                    flight.succeed(now);
+                    self.retry(read, None);
+                    continue;
+                }
                 Ok(Err(failure)) => Some(failure),
                 Err(_) => None,
             };

@@ -44,6 +44,8 @@ pub(super) struct Outcome<T, E> {
     pub failures: Vec<Option<E>>,
     /// The address and the reason of each of those that will not talk to this client.
     pub refusals: Vec<String>,
+    /// Why the request is beyond the tenant's rights. No other server is asked then.
+    pub denial: Option<String>,
 }
 
 #[derive(Clone, Copy)]
@@ -93,7 +95,7 @@ pub(super) async fn ask<R: Call, T, E>(
         if let Some((_, index)) = queue.pop() {
             flights.flights.push(Flight::send(servers, index, request, now));
         } else if flights.flights.is_empty() {
-            return Outcome { answer: None, failures, refusals };
+            return Outcome { answer: None, failures, refusals, denial: None };
         }
         let wait = match queue.last() {
             Some((next, _)) => {
@@ -110,18 +112,27 @@ pub(super) async fn ask<R: Call, T, E>(
         let Some((flight, reply)) = landed else {
             flights.mark_overdue();
             if queue.is_empty() {
-                return Outcome { answer: None, failures, refusals };
+                return Outcome { answer: None, failures, refusals, denial: None };
             }
             continue;
         };
         failures.push(match reply.map(&judge) {
             Ok(Reply::Answer(answer)) => {
-                return Outcome { answer: Some((answer, flight.succeed(now))), failures, refusals };
+                return Outcome {
+                    answer: Some((answer, flight.succeed(now))),
+                    failures,
+                    refusals,
+                    denial: None,
+                };
             }
             Ok(Reply::Failure(failure)) => Some(failure),
             Err(RpcError::Refused(reason)) => {
                 refusals.push(format!("{}: {reason}", servers[flight.index].peer.address()));
                 None
+            }
+            Err(RpcError::Denied(reason)) => {
+                flight.succeed(now);
+                return Outcome { answer: None, failures, refusals, denial: Some(reason) };
             }
             Err(_) => None,
         });

@@ -10,6 +10,7 @@ use ledgerline_protocol::{
         storage::{Cut, Get, Measure, Measurement, ReadError, Scan, Watch},
     },
 };
+use ledgerline_rpc::RpcError;
 use ledgerline_runtime::{Runtime, probe, race};
 
 use super::{
@@ -182,11 +183,13 @@ impl Storage {
                 hedge::ask(self.runtime(), servers, home, &*part, miss, time_limit, judge);
             let outcome = outcome.await;
             drop(in_flight);
-            if !outcome.failures.is_empty() {
+            if !outcome.failures.is_empty() || outcome.denial.is_some() {
                 self.locations.recheck(position, &team);
             }
             if let Some((answer, _)) = outcome.answer {
                 return Ok(request.finish(answer, &team.range));
+            } else if let Some(reason) = outcome.denial {
+                return Err(Error::Denied(reason));
             }
             // Not on the first replica's word: one that is short of memory keeps a shorter window.
             if outcome.failures.contains(&Some(ReadError::TooOld)) {
@@ -233,6 +236,7 @@ impl Storage {
             match self.runtime().timeout(WATCH_RENEWAL, replies.next()).await {
                 Ok(Ok(Ok(version))) => return Ok(version),
                 Ok(Ok(Err(ReadError::TooOld))) | Err(_) => backoff = WATCH_RETRY,
+                Ok(Err(RpcError::Denied(reason))) => return Err(Error::Denied(reason)),
                 Ok(_) => {
                     probe("client: a watch lost its replica");
                     server.avoid(self.runtime().now());

@@ -92,6 +92,7 @@ impl Copies {
                 match runtime.patiently(silence, self.read(&node, &part, wanted)).await {
                     Ok(Ok(Ok(rows))) => return Ok(finish(rows, part, wanted.reverse)),
                     Ok(Ok(Err(_))) => {}
+                    Ok(Err(RpcError::Denied(reason))) => return Err(Error::Denied(reason)),
                     failure => {
                         probe("client: lost a copy of a snapshot");
                         silence =
@@ -180,7 +181,7 @@ impl Copies {
         let wait = || if is_found() { STRAGGLERS_WAIT } else { 2 * SILENCE.0 };
         while let Ok(Some(_)) = runtime.patiently(wait(), answers.next()).await {}
         if !is_found() {
-            let all = manage(cluster, &ManageSnapshots::List).await?;
+            let all = manage(cluster, &ManageSnapshots::Find(self.record.id)).await?;
             match all.iter().find(|it| it.snapshot.id == self.record.id) {
                 Some(listed) => check_readable(&listed.snapshot)?,
                 None => return Err(Error::Snapshot(format!("{} no longer exists", self.record))),

@@ -6,6 +6,7 @@ use ledgerline_protocol::{
     messages::{Call, snapshots::ManageSnapshots},
     snapshots::ListedSnapshot,
 };
+use ledgerline_rpc::RpcError;
 
 use crate::{Error, ErrorKind, Priority, Result, backoff::Backoff, cluster::Cluster};
 
@@ -37,6 +38,7 @@ pub(super) async fn ask_any_node<R: Call + Sync>(
         let reply = cluster.rpc.call(nodes[runtime.random_below(nodes.len())], request);
         match runtime.patiently(silence, reply).await {
             Ok(Ok(reply)) => return Ok(reply),
+            Ok(Err(RpcError::Denied(reason))) => return Err(Error::Denied(reason)),
             Ok(Err(_)) => backoff.wait(runtime).await,
             Err(_) => silence = SILENCE.1.min(2 * silence),
         }

@@ -426,6 +426,7 @@ impl Environment for FakeCluster {
             let accepted = Accepted {
                 socket: Box::new(theirs),
                 trust: Trust::Client,
+                name: Default::default(),
                 client: Default::default(),
             };
             let handle = |incoming| _ = tokio::spawn(this.clone().handle(node, incoming));

@@ -7,15 +7,19 @@ pub mod coordinator;
 pub mod log;
 pub mod proxy;
 pub mod resolver;
+mod scope;
 pub mod sequencer;
 pub mod snapshots;
 pub mod storage;
+pub mod tenants;
 
 use serde::{Serialize, de::DeserializeOwned};
 
+pub use self::scope::Scoped;
 use crate::{
     Trust,
     limits::{TRANSACTION_BYTES_MAX, TRANSACTION_ITEMS_MAX},
+    tenants::Rights,
 };
 
 pub trait Request: Serialize + DeserializeOwned + Send + 'static {
@@ -24,6 +28,25 @@ pub trait Request: Serialize + DeserializeOwned + Send + 'static {
     /// The lowest level of trust that may send the request.
     const TRUST: Trust;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
+
+    /// [`Scoped::confine`] for a client's request. A tenant may make no other.
+    fn for_tenant(self, rights: &Rights) -> Result<Self, String> {
+        Err(format!("the tenant `{}` may not make this request", rights.name))
+    }
+
+    /// See [`Scoped::redact`].
+    fn reply_for_tenant(_: &Self::Reply, _: &Rights) -> Option<Self::Reply> {
+        unreachable!("a tenant was allowed a request that is not a client's")
+    }
+
+    /// What to log if an operator sends it.
+    fn audit_entry(&self) -> Option<String> {
+        std::any::type_name::<Self>().rsplit("::").next().map(Into::into)
+    }
+
+    fn reports_conflict(_: &Self::Reply) -> bool {
+        false
+    }
 }
 
 /// A request with one reply.
@@ -48,6 +71,27 @@ pub fn client_bytes_max(tag: u8) -> usize {
     }
 }
 
+macro_rules! scope {
+    (Client) => {
+        fn for_tenant(self, rights: &Rights) -> Result<Self, String> {
+            Scoped::confine(self, rights)
+        }
+
+        fn reply_for_tenant(reply: &Self::Reply, rights: &Rights) -> Option<Self::Reply> {
+            <Self as Scoped>::redact(reply, rights)
+        }
+
+        fn audit_entry(&self) -> Option<String> {
+            Scoped::command(self)
+        }
+
+        fn reports_conflict(reply: &Self::Reply) -> bool {
+            <Self as Scoped>::is_conflict(reply)
+        }
+    };
+    ($other:ident) => {};
+}
+
 macro_rules! requests {
     ($($tag:literal $trust:ident $shape:ident $request:ty => $reply:ty;)*) => {
         $(
@@ -55,6 +99,7 @@ macro_rules! requests {
                 const TAG: u8 = $tag;
                 const TRUST: Trust = Trust::$trust;
                 type Reply = $reply;
+                scope!($trust);
             }
 
             impl $shape for $request {}
@@ -95,6 +140,8 @@ requests! {
     19 Client   Call   control::GetMetrics => crate::metrics::NodeMetrics;
 
     20 Node     Call   coordinator::AskCoordinator => coordinator::CoordinatorReply;
+    21 Operator Call   tenants::ConfirmTenants => ();
+    22 Node     Call   tenants::ReportUsage => std::collections::BTreeMap<String, tenants::Balance>;
 
     25 Client   Stream changes::FollowChanges => Result<changes::Changes, changes::TooFarBehind>;
     26 Client   Call   changes::HoldChanges => Result<(), changes::HoldError>;

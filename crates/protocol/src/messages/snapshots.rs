@@ -12,12 +12,30 @@ use crate::{KeyRange, snapshots::SnapshotId};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ManageSnapshots {
     List,
-    Create { nonce: u64, name: Option<String>, range: KeyRange, keep: Duration },
+    Create {
+        nonce: u64,
+        name: Option<String>,
+        range: KeyRange,
+        keep: Duration,
+    },
     Renew(SnapshotId),
     Delete(SnapshotId),
+    /// As `List`, but a tenant is shown this snapshot even if it is unnamed.
+    Find(SnapshotId),
 }
 
-/// Which ranges does the node have of a snapshot? They are in order, and no two touch.
+impl ManageSnapshots {
+    /// Of the snapshot that it names.
+    pub fn nonce(&self) -> Option<u64> {
+        match self {
+            Self::List => None,
+            Self::Create { nonce, .. } => Some(*nonce),
+            Self::Renew(id) | Self::Delete(id) | Self::Find(id) => Some(id.nonce),
+        }
+    }
+}
+
+/// Which ranges does the node have of a snapshot? They are in order, and no two overlap.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LocateSnapshot(pub SnapshotId);
 

@@ -20,7 +20,7 @@ use std::{
 };
 
 use futures::future::BoxFuture;
-use ledgerline_protocol::Trust;
+use ledgerline_protocol::{Trust, metrics::ClientName};
 use rustix::process::{Resource, getrlimit};
 use tokio::{
     net::{TcpSocket, TcpStream},
@@ -32,7 +32,7 @@ use tokio_rustls::TlsStream;
 use super::{
     stream::Stream,
     tcp::exchange_openings,
-    tls::{Tls, public_key},
+    tls::{Tls, public_key, tenant_of},
 };
 use crate::{Accepted, ClientId, Listener, Socket, race};
 
@@ -112,17 +112,27 @@ impl Listener for TcpListener {
         Box::pin(async {
             let ended = || io::Error::other("the thread for handshakes has ended");
             let (admitted, host) = self.admitted.recv().await.ok_or_else(ended)?;
+            let mut tenant = None;
             let (socket, trust, client): (Box<dyn Socket>, _, _) = match admitted {
                 Admitted::Plain(stream) => (Box::new(stream), Trust::Node, identify(&[], host)),
                 Admitted::Tls(socket, trust) => {
                     let client = match (trust, socket.get_ref().1.peer_certificates()) {
                         (Trust::Node, _) | (_, None | Some([])) => ClientId::NODES,
-                        (_, Some([certificate, ..])) => identify(&public_key(certificate)?, host),
+                        (_, Some([certificate, ..])) => {
+                            tenant = tenant_of(certificate)?;
+                            identify(&public_key(certificate)?, host)
+                        }
                     };
                     (socket, trust, client)
                 }
             };
-            Ok(Accepted { socket, trust, client })
+            let client = tenant.as_deref().map_or(client, ClientId::of_tenant);
+            Ok(Accepted {
+                socket,
+                trust,
+                client,
+                name: ClientName { tenant, host: host.to_string() },
+            })
         })
     }
 }

@@ -36,7 +36,9 @@ use rustix::{
     time::{ClockId, clock_gettime},
 };
 pub use tcp::connect;
-pub use tls::{CERTIFICATE_FILE, CERTIFICATE_VARIABLE, Tls, certificate_name, read_secret};
+pub use tls::{
+    CERTIFICATE_FILE, CERTIFICATE_VARIABLE, TENANT_SUFFIX, Tls, certificate_name, read_secret,
+};
 use tokio::runtime::Handle;
 
 use self::{alarm::Alarms, names::NAMES, packets::Dialled, socket_threads::SocketThreads};

@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use ledgerline_protocol::{ClusterFile, Trust};
+use ledgerline_protocol::{ClusterFile, Trust, tenants};
 use parking_lot::Mutex;
 use rustls::{
     AlertDescription, CertificateError, ClientConfig, RootCertStore, ServerConfig,
@@ -67,6 +67,10 @@ pub fn certificate_name(kind: Trust) -> &'static str {
         Trust::Node => "node.ledgerline.internal",
     }
 }
+
+/// A tenant's certificate has its name and this as a DNS name, and no other. So a release that knows no tenants
+/// refuses it.
+pub const TENANT_SUFFIX: &str = ".tenant.ledgerline.internal";
 
 /// A process's key and certificate, and the authorities that it trusts. Clones share them.
 #[derive(Clone)]
@@ -261,9 +265,25 @@ fn server_name(kind: Trust) -> ServerName<'static> {
 }
 
 fn kind_of(certificate: &CertificateDer) -> Option<Trust> {
+    if tenant_of(certificate).ok()?.is_some() {
+        return Some(Trust::Client);
+    }
     let parsed = ParsedCertificate::try_from(certificate).ok()?;
     let kinds = [Trust::Client, Trust::Operator, Trust::Node];
     kinds.into_iter().find(|&kind| verify_server_name(&parsed, &server_name(kind)).is_ok())
+}
+
+/// A certificate that names a tenant has only that tenant's rights, whatever else it names.
+pub(super) fn tenant_of(certificate: &CertificateDer) -> io::Result<Option<String>> {
+    let parsed = webpki::EndEntityCert::try_from(certificate)
+        .map_err(|error| refused(format!("its certificate is malformed: {error}")))?;
+    let mut names = (parsed.valid_dns_names())
+        .filter_map(|name| name.to_ascii_lowercase().strip_suffix(TENANT_SUFFIX).map(String::from));
+    match (names.next(), names.next()) {
+        (None, _) => Ok(None),
+        (Some(name), None) => tenants::check_name(&name).map_err(refused).map(|()| Some(name)),
+        _ => Err(refused("its certificate names more than one tenant")),
+    }
 }
 
 /// What tells one holder from another. A certificate's bytes do not: anybody can give it a second,

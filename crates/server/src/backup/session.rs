@@ -14,11 +14,13 @@ use ledgerline_backup::{
     Error, Repository, Result, Writer,
     job::{Job, Progress, Status},
     manifest::Manifest,
+    tenants::TenantTable,
 };
 use ledgerline_client::Transaction;
 use ledgerline_protocol::{
-    Version, holds,
+    Value, Version, holds,
     messages::backup::{RunTask, Task, WriterId},
+    tenants::STAMP_KEY,
 };
 use ledgerline_runtime::{Signal, probe, race};
 
@@ -54,6 +56,8 @@ pub struct Session<'a> {
     found: Option<u64>,
     /// The number of the last snapshot that was usable in the manifest last stored, or else found.
     last_usable: Cell<Option<u64>>,
+    /// The stamp of the table of tenants that this session has stored.
+    tenants_stamp: RefCell<Option<Value>>,
 }
 
 /// Works until something goes wrong, and tells the cluster what did.
@@ -98,6 +102,7 @@ async fn work(backup: &Backup, job: &Job, progress: &Progress) -> Result<Infalli
         workers: Workers::new(backup.host.clone()),
         ticks: Signal::default(),
         tasks_started: Cell::new(0),
+        tenants_stamp: RefCell::default(),
         repository,
         epoch,
         found,
@@ -271,22 +276,37 @@ impl Session<'_> {
         }
     }
 
-    /// Commits that a manifest with all that is known so far may be stored.
-    async fn announce(&self) -> Result<()> {
+    /// Commits that a manifest with all that is known so far may be stored. Returns the stamp of the table of
+    /// tenants, to spare a transaction.
+    async fn announce(&self) -> Result<Option<Value>> {
+        let stamp = Cell::new(None);
         let announce = transact(self.backup, self.job, Some(self.epoch), async |tx, _| {
+            let tenants_stamp = tx.snapshot().get(STAMP_KEY);
             let mut announced = Announcements::read(tx).await?;
+            stamp.set(tenants_stamp.await?);
             announced.announce(self.epoch, tx.read_version().await?, self.found);
             announced.write(tx);
             Ok(())
         });
-        announce.await.map(drop)
+        announce.await?;
+        Ok(stamp.take())
+    }
+
+    async fn store_tenants(&self, stamp: Option<Value>) -> Result<()> {
+        if self.tenants_stamp.replace(stamp.clone()) != stamp {
+            let read = async |tx: Transaction| Ok((tx.read_version().await?, tx.tenants().await?));
+            let (version, table) = self.backup.database.run(read).await?;
+            self.writer.put_tenants(version, &TenantTable(table)).await?;
+        }
+        Ok(())
     }
 
     async fn checkpoint(&self) -> Result<()> {
         self.backup.readings.add_to(&mut self.manifest.borrow_mut());
         let manifest = self.manifest.borrow().clone();
-        self.announce().await?;
+        let tenants_stamp = self.announce().await?;
         self.repository.check_id(self.job.id).await?;
+        self.store_tenants(tenants_stamp).await?;
         let new = Vec::from_iter(
             manifest.usable_snapshots().filter(|it| Some(it.number) > self.last_usable.get()),
         );

@@ -396,6 +396,18 @@ fn hold() {
 }
 
 #[test]
+fn tenant() {
+    use ledgerline_protocol::tenants::{self, Tenant};
+    let (read, write) = (vec!["r".into()], vec!["w".into()]);
+    let tenant = Tenant { read, write, share: 2, rate: Some(3), size: Some(4) };
+    check(
+        &[ledgerline_backup::tenants::TenantTable([("billing".into(), tenant.clone())].into())],
+        &[],
+    );
+    check(&[tenant], &[("key", tenants::key("billing").to_vec())]);
+}
+
+#[test]
 fn snapshot() {
     use ledgerline_protocol::snapshots::{Snapshot, SnapshotId};
     let snapshot = Snapshot {

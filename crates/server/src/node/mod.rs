@@ -61,6 +61,7 @@ use crate::{
     memory::Share,
     proxy::{ClientLines, Inspected},
     storage::Storage,
+    tenants::Tenants,
 };
 
 /// A node that cannot hand over its roles in this time stops anyway.
@@ -121,6 +122,7 @@ pub async fn run(
             log: Log::start(host.clone(), tasks.clone(), log_disk.unwrap_or_else(|| disk.clone())),
             backup: Backup::new(host.clone(), &database, object_stores).into(),
             change_feeds: ChangeFeeds::new(host.clone(), tasks.clone(), &database),
+            tenants: Tenants::new(host.clone(), tasks.clone(), &database),
             load: Load::new(&runtime).into(),
             leaving: handle.leaving,
             remembered: Signal::default(),
@@ -201,6 +203,7 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
         info,
         settings,
         metrics: Default::default(),
+        shares: Default::default(),
         view: Signal::default(),
         offered: Signal::default(),
         directives: Signal::new(directives),
@@ -259,14 +262,31 @@ impl Node {
 
     async fn serve(self: Rc<Self>, accepted: Accepted) {
         let (Host { runtime, rpc, intake, .. }, this) = (&*self.host, self.clone());
-        let route = move |incoming| _ = this.route(incoming);
-        serve_movable::<Inspected>(runtime, rpc.cluster_identity(), intake, accepted, route).await
+        let Some(grant) = self.tenants.grant(&accepted).await else { return };
+        let (identity, access, limits) =
+            (rpc.cluster_identity(), grant.access.clone(), grant.clone());
+        let route = move |incoming| match limits.held_back_by(&incoming) {
+            None => _ = this.route(incoming),
+            Some(account) => {
+                let node = this.clone();
+                this.tasks.spawn(async move {
+                    account.admit(incoming).await.and_then(|incoming| node.route(incoming));
+                });
+            }
+        };
+        let served = serve_movable::<Inspected>(runtime, identity, intake, accepted, access, route);
+        grant.while_valid(std::pin::pin!(served)).await
     }
 
     /// Calls between the node's roles stay on its thread.
     async fn serve_own(self: Rc<Self>, socket: Box<dyn Socket>) {
         let Host { runtime, rpc, intake, .. } = &*self.host;
-        let accepted = Accepted { socket, trust: Trust::Node, client: ClientId::NODES };
+        let accepted = Accepted {
+            socket,
+            trust: Trust::Node,
+            client: ClientId::NODES,
+            name: Default::default(),
+        };
         serve(runtime, rpc.cluster_identity(), intake, accepted, |it| _ = self.route(it)).await
     }
 

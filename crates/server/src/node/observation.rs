@@ -92,6 +92,7 @@ impl Node {
             queues: queues.map(|(name, depth)| (name.into(), depth as u64)).collect(),
             hot_prefixes: Vec::new(),
             counters: self.host.metrics.counters(),
+            clients: self.tenants.usage(),
             stages: self.host.metrics.timings(),
         }
     }

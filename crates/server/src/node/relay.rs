@@ -100,7 +100,7 @@ impl Node {
             match answer.await {
                 Ok(answer) => reply.send(&answer),
                 Err(RpcError::NotSent(_)) => reply.send(&R::UNAVAILABLE),
-                Err(RpcError::Lost | RpcError::Refused(_)) => drop(reply),
+                Err(RpcError::Lost | RpcError::Refused(_) | RpcError::Denied(_)) => drop(reply),
             }
         })
     }

@@ -19,6 +19,7 @@ use ledgerline_protocol::{
         proxy::{Commit, GetReadVersion, ResolveCommits},
         resolver::{AwaitTurn, CheckBatch, Prove},
         sequencer::{AdvanceVersion, BorrowRoom, FollowWatermark, GetWatermark, Order},
+        tenants::{ConfirmTenants, ReportUsage},
     },
 };
 use ledgerline_rpc::{Feed, Incoming, Responder};
@@ -74,6 +75,7 @@ impl Node {
                 self.change_feeds.handle(incoming);
                 Some(())
             }
+            ConfirmTenants::TAG | ReportUsage::TAG => self.tenants.handle(incoming),
             RunTask::TAG => incoming.stream().map(|(request, feed)| {
                 self.tasks.spawn(self.backup.clone().on_run_task(request, feed))
             }),

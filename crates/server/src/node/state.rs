@@ -16,12 +16,13 @@ use ledgerline_runtime::{Disk, Instant, Signal, Tasks};
 use super::{disk_test::DiskTester, load::Load, pipeline::Pipelines};
 use crate::{
     backup::Backup, change_feed::ChangeFeeds, controller::Controller, coordinator::Coordinator,
-    host::Host, log::Log, proxy::ClientLines, storage::Storage,
+    host::Host, log::Log, proxy::ClientLines, storage::Storage, tenants::Tenants,
 };
 
 pub(super) struct Node {
     pub(super) host: Rc<Host>,
     pub(super) tasks: Tasks,
+    pub(super) tenants: Rc<Tenants>,
     pub(super) cluster: ClusterFile,
     pub(super) disk: Arc<dyn Disk>,
     /// `disk`, and the log's if it has its own. The node is as full and as slow as the worse of them.

@@ -217,14 +217,22 @@ impl Proxy {
     }
 
     fn flow_of(&self, caller: CallerId) -> (Flow, Standing) {
-        let (principal, now) = (principal_of(caller), self.host.runtime.now());
+        let (principal, now) = (self.principal_of(caller), self.host.runtime.now());
         let caller = CallerId { client: principal.id, ..caller };
         let standing = self.admission_queues.heavy_hitter.borrow_mut().standing_of(caller, now);
         (Flow { principal, is_heavy: standing == Standing::Heavy }, standing)
     }
 
+    /// Each tenant is a principal, with its share as its weight. So is any other certificate on a host, with 1.
+    fn principal_of(&self, CallerId { client, .. }: CallerId) -> Principal {
+        Principal {
+            id: client,
+            weight: self.host.shares.borrow().get(&client).copied().unwrap_or(1),
+        }
+    }
+
     fn charge(&self, caller: CallerId, cost: usize) {
-        let Principal { id: client, weight } = principal_of(caller);
+        let Principal { id: client, weight } = self.principal_of(caller);
         let heavy_hitter = &mut self.admission_queues.heavy_hitter.borrow_mut();
         heavy_hitter.on_work(CallerId { client, ..caller }, cost.div_ceil(weight as usize));
     }
@@ -264,6 +272,7 @@ impl Proxy {
 
     fn start_transactions(&self, count: u32, priority: Priority, reader: Reader) {
         self.charge(reader.reply.caller(), count as usize * OVERHEAD_BYTES);
+        reader.reply.meter().inspect(|it| it.on_wait(self.host.runtime.now() - reader.arrival));
         self.host.metrics.count_started(count as usize, priority == Priority::Batch);
         self.admit_reader(reader);
     }
@@ -436,11 +445,6 @@ impl Proxy {
 fn trickle_units(cost: usize, proxies: usize) -> usize {
     let units_max = (rate_limiter::RATE_MIN * SHUT_MAX.as_secs_f64()) as usize;
     (cost * proxies).div_ceil(ORDINARY_COST).min(units_max)
-}
-
-/// Each client, which is a certificate on a host, is a principal, and all have the same weight.
-fn principal_of(caller: CallerId) -> Principal {
-    Principal { id: caller.client, weight: 1 }
 }
 
 /// Only nodes and operators may have system priority.

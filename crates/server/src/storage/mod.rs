@@ -41,6 +41,7 @@ mod snapshot_requests;
 mod store;
 mod stores;
 mod survey;
+mod tenant_rows;
 mod traffic;
 mod unreadable;
 mod watches;
@@ -61,6 +62,7 @@ use ledgerline_protocol::messages::storage::{
 };
 use ledgerline_protocol::metrics::HotPrefix;
 use ledgerline_protocol::status::StorageReport;
+use ledgerline_protocol::tenants::is_filtered;
 use ledgerline_protocol::{BatchId, Founding, KeyRange, Relation};
 use ledgerline_rpc::{Incoming, Responder};
 use ledgerline_runtime::{Disk, Signal, Tasks, probe, provoke, race};
@@ -156,7 +158,12 @@ impl Storage {
     pub fn handle(self: &Rc<Self>, incoming: Incoming) {
         let read = match incoming.tag() {
             Get::TAG => incoming.call().map(|(get, responder)| Read::Get(get, responder)),
-            Scan::TAG => incoming.call().map(|(scan, responder)| Read::Scan(scan, responder)),
+            Scan::TAG => match incoming.call::<Scan>() {
+                Some((scan, to)) if to.rights().is_some() && is_filtered(&scan.range) => {
+                    return self.snapshots.on_filtered_scan(scan, to);
+                }
+                opened => opened.map(|(scan, responder)| Read::Scan(scan, responder)),
+            },
             Digest::TAG => {
                 incoming.call().map(|(digest, responder)| Read::Digest(digest, responder))
             }

@@ -1,4 +1,5 @@
-//! Answering clients' requests about [snapshots](ledgerline_protocol::snapshots).
+//! Answering clients' requests about [snapshots](ledgerline_protocol::snapshots), and tenants' scans of
+//! [system keys](super::tenant_rows). Both take transactions of the node's own.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -10,7 +11,7 @@ use ledgerline_engine::{Direction, Limit};
 use ledgerline_protocol::messages::snapshots::{LocateSnapshot, ManageSnapshots, ReadSnapshot};
 use ledgerline_protocol::messages::storage::{ReadError, Scan};
 use ledgerline_protocol::messages::{Call, Request};
-use ledgerline_protocol::{Trust, snapshots::SnapshotId};
+use ledgerline_protocol::{Trust, snapshots::SnapshotId, tenants::is_filtered};
 use ledgerline_rpc::{Incoming, Quota, Responder};
 use ledgerline_runtime::{Tasks, probe};
 use tokio::sync::Semaphore;
@@ -19,6 +20,7 @@ use super::copy::IDLE_READS_PER_SECOND;
 use super::reads::packed;
 use super::saved_snapshots::{SavedSnapshots, ranges_at};
 use super::shared::Shared;
+use super::tenant_rows;
 use crate::{host::Host, snapshot_records};
 
 /// Requests beyond so many are dropped, and their clients ask again.
@@ -79,7 +81,27 @@ impl SnapshotRequests {
         incoming: Incoming,
         answer: impl AsyncFnOnce(&Self, R, Responder<R>) + 'static,
     ) {
-        let Some((request, responder)) = incoming.call::<R>() else { return };
+        if let Some((request, responder)) = incoming.call::<R>() {
+            self.spawn_opened(request, responder, answer);
+        }
+    }
+
+    pub fn on_filtered_scan(self: &Rc<Self>, scan: Scan, responder: Responder<Scan>) {
+        self.spawn_opened(scan, responder, async |this, scan, responder| {
+            let rights = responder.rights().expect("only tenants' scans are filtered");
+            let rows = tenant_rows::scan(&this.database, &scan, rights);
+            if let Ok(rows) = this.host.runtime.timeout(REQUEST_TIME_MAX, rows).await {
+                responder.send(&rows);
+            }
+        });
+    }
+
+    fn spawn_opened<R: Call>(
+        self: &Rc<Self>,
+        request: R,
+        responder: Responder<R>,
+        answer: impl AsyncFnOnce(&Self, R, Responder<R>) + 'static,
+    ) {
         let (this, caller) = (self.clone(), responder.caller());
         if self.requests.borrow_mut().take(caller, REQUEST_WEIGHT, REQUESTS_MAX * REQUEST_WEIGHT) {
             self.tasks.spawn(async move {
@@ -98,12 +120,21 @@ impl SnapshotRequests {
         let database =
             self.database.with_options(Options { priority, timeout, ..Options::system() });
         let changed = match request {
-            ManageSnapshots::List => Ok(Ok(())),
+            ManageSnapshots::List | ManageSnapshots::Find(_) => Ok(Ok(())),
             _ => database.run(|tx| snapshot_records::change(tx, &self.host, &request, trust)).await,
         };
         match changed {
             Ok(Ok(())) => {
-                if let Ok(all) = database.run(async |tx| snapshot_records::list(&tx).await).await {
+                if let Ok(mut all) =
+                    database.run(async |tx| snapshot_records::list(&tx).await).await
+                {
+                    // Whoever knows an unnamed snapshot's nonce can delete it.
+                    if responder.rights().is_some() {
+                        all.retain(|it| {
+                            it.snapshot.name.is_some()
+                                || Some(it.snapshot.id.nonce) == request.nonce()
+                        });
+                    }
                     responder.send(&Ok(all));
                 }
             }
@@ -131,6 +162,10 @@ impl SnapshotRequests {
         responder: Responder<ReadSnapshot>,
         live: Option<Rc<Shared>>,
     ) {
+        if let Some(rights) = responder.rights().filter(|_| is_filtered(&request.scan.range)) {
+            let rows = tenant_rows::scan_snapshot(&self.database, &request.scan, rights).await;
+            return responder.send(&rows);
+        }
         let Scan { version, range, reverse, rows_max, bytes_max, .. } = request.scan;
         let id = SnapshotId { version, nonce: request.nonce };
         if live.as_ref().is_some_and(|live| is_unsaved(live, id)) {

@@ -14,11 +14,15 @@ use serde_json::{Value, json};
 
 use super::sampler::{Metrics, Samples, unix_time};
 use crate::{
-    commands::status::{self, Report},
+    commands::{
+        status::{self, Report},
+        top,
+    },
     escape::Escaped,
 };
 
 const RANGES_MAX: usize = 6;
+const CLIENTS_MAX: usize = 20;
 /// The most of a key that is shown as a tuple. The rest is shown as bytes.
 const TUPLE_BYTES_MAX: usize = 256;
 
@@ -120,6 +124,8 @@ fn cluster(samples: &Samples, status: &Status, keys: Keys) -> Value {
     cluster["next_steps"] = json!(Report(status).next_steps());
     cluster["commit"] = commit(&recent);
     cluster["hot_prefixes"] = hot_prefixes(&recent, keys);
+    let clients = top::rows(recent.values(), Clone::clone);
+    cluster["clients"] = json!(clients[..clients.len().min(CLIENTS_MAX)]);
     cluster["conflicts"] = conflicts(status, keys);
     cluster
 }

@@ -85,6 +85,9 @@ pub struct Node {
     /// Listen beyond loopback without TLS. Whoever reaches the port can then do anything
     #[arg(long)]
     insecure: bool,
+    /// Refuse client certificates that name no tenant. Give it to every node
+    #[arg(long, env = "LEDGERLINE_TENANTS_ONLY", conflicts_with = "insecure")]
+    tenants_only: bool,
     /// Serve the console, /metrics, /health and /ready over plain HTTP here
     #[arg(long, env = "LEDGERLINE_METRICS", value_name = "HOST:PORT", value_parser = resolve)]
     metrics: Option<SocketAddr>,
@@ -256,6 +259,7 @@ impl Node {
             disk_reserve_bytes: tuning
                 .disk_reserve
                 .map_or(usual.disk_reserve_bytes, |s| s.as_u64()),
+            serves_only_tenants: self.tenants_only,
             client_connections_max: resources::client_connections_max()?,
             ..usual
         })

@@ -190,6 +190,23 @@ export function snapshots({ cluster }) {
   return table(["Name", "State", "#Version", "#Age", "#Disk held"], rows);
 }
 
+/** @param {{ cluster: { clients: Record<string, any>[] } }} state */
+export function clients({ cluster }) {
+  if (!cluster.clients.length) return note("No client is at work.");
+  const rows = cluster.clients.map((it) => [
+    it.tenant ?? "(none)",
+    it.host,
+    count(it.reads_per_second),
+    bytes(it.read_bytes_per_second),
+    count(it.commits_per_second),
+    bytes(it.written_bytes_per_second),
+    count(it.conflicts_per_second),
+    count(it.denials_per_second),
+    count(it.waiting),
+  ]);
+  return table(["Tenant", "Host", "#Reads/s", "#Read/s", "#Commits/s", "#Written/s", "#Conflicts/s", "#Denied/s", "#Waiting"], rows);
+}
+
 export function recoveries({ recoveries, time }) {
   if (!recoveries.length) return note("None that the present controller knows of.");
   const rows = recoveries.map((it) => [

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use ledgerline_protocol::{
-    metrics::{NodeMetrics, Timings},
+    metrics::{NodeMetrics, Timings, Usage},
     status::{NodeReport, Status, health, upgrade},
 };
 use ledgerline_server::Observation;
@@ -57,6 +57,7 @@ impl Collector for Scrape {
             page.gauge("certificate_expiry_timestamp_seconds", help, expiry.unix_timestamp())?;
         }
         page.work(&node.metrics)?;
+        page.clients(&node.metrics)?;
         page.node(&node.report)?;
         node.cluster.iter().try_for_each(|status| page.cluster(status))
     }
@@ -92,6 +93,30 @@ impl Page<'_> {
             let (labels, sum) = ([("stage", stage.as_str())], timings.sum.as_secs_f64());
             let mut stage = stages.encode_family(&labels)?;
             stage.encode_histogram::<NoLabelSet>(sum, timings.count, &buckets(timings), None)
+        })
+    }
+
+    fn clients(&mut self, metrics: &NodeMetrics) -> fmt::Result {
+        let mut counter = |name, help, value: fn(&Usage) -> f64| {
+            let mut family = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
+            metrics.clients.iter().try_for_each(|(client, usage)| {
+                let labels =
+                    [("tenant", client.tenant.as_deref().unwrap_or("")), ("host", &client.host)];
+                family
+                    .encode_family(&labels)?
+                    .encode_counter::<NoLabelSet, _, u64>(&value(usage), None)
+            })
+        };
+        counter("client_reads", "Replies to a client's reads and feeds.", |it| it.reads as f64)?;
+        counter("client_read_bytes", "The size of those replies.", |it| it.read_bytes as f64)?;
+        counter("client_commits", "A client's attempts to commit.", |it| it.commits as f64)?;
+        counter("client_written_bytes", "The size of those attempts.", |it| {
+            it.written_bytes as f64
+        })?;
+        counter("client_conflicts", "Attempts that conflicted.", |it| it.conflicts as f64)?;
+        counter("client_denials", "Requests beyond a tenant's rights.", |it| it.denials as f64)?;
+        counter("client_wait_seconds", "How long its requests were held back.", |it| {
+            it.waited_micros as f64 / 1e6
         })
     }
 

@@ -1,0 +1,177 @@
+//! `ledgerline tenant`: rights and limits for the teams that share a cluster.
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use clap::{Args, Subcommand};
+use ledgerline_protocol::{
+    Key, Version,
+    tenants::{Rights, SHARE_MAX, Tenant, check_name},
+};
+use serde_json::{Value, json};
+
+use super::{Cluster, ClusterArgs};
+use crate::{
+    escape::{Escaped, unescaped},
+    terminal::{note, say},
+    units,
+};
+
+#[derive(Subcommand)]
+pub enum TenantCommand {
+    /// Add a tenant, or replace all its rights and limits
+    Set(Set),
+    /// Take all rights from a tenant, and close its connections. Its keys stay
+    Revoke {
+        #[command(flatten)]
+        cluster: ClusterArgs,
+        #[arg(value_parser = parse_name)]
+        name: String,
+    },
+    /// Show each tenant's rights, limits and stored bytes
+    List {
+        #[command(flatten)]
+        cluster: ClusterArgs,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Check that every node enforces the present rights
+    Confirm {
+        #[command(flatten)]
+        cluster: ClusterArgs,
+    },
+}
+
+#[derive(Args)]
+pub struct Set {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// The name in its certificates: see `ledgerline certificates --tenant`
+    #[arg(value_parser = parse_name)]
+    name: String,
+    /// It may read the keys that start with this. May be repeated. \xNN stands for any byte
+    #[arg(long, value_name = "PREFIX", value_parser = parse_prefix)]
+    read: Vec<Key>,
+    /// It may read and write the keys that start with this. May be repeated
+    #[arg(long, value_name = "PREFIX", value_parser = parse_prefix)]
+    write: Vec<Key>,
+    /// Its weight when the cluster is overloaded
+    #[arg(long, default_value_t = 1, value_name = "N")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=i64::from(SHARE_MAX)))]
+    share: u32,
+    /// The most that it may read and write in a second, such as 50MB [default: no limit]
+    #[arg(long, value_name = "SIZE", value_parser = units::rate)]
+    rate: Option<ByteSize>,
+    /// With more than this under its --write prefixes, its commits slow to a trickle [default: no limit]
+    #[arg(long, value_name = "SIZE", value_parser = units::size)]
+    size: Option<ByteSize>,
+}
+
+pub fn parse_name(name: &str) -> Result<String, String> {
+    check_name(name).map(|()| name.into())
+}
+
+fn parse_prefix(text: &str) -> Result<Key> {
+    Ok(unescaped(text)?.into())
+}
+
+impl TenantCommand {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Self::Set(command) => command.run().await,
+            Self::Revoke { cluster, name } => {
+                let cluster = connect(&cluster).await?;
+                let exists = cluster.database.tenants().await?.contains_key(&name);
+                ensure!(exists, "there is no tenant `{name}`");
+                confirm(&cluster, cluster.database.revoke_tenant(&name).await?).await?;
+                Ok(say!("Revoked the tenant `{name}`. Its keys are still there.")?)
+            }
+            Self::List { cluster, json } => list(&connect(&cluster).await?, json).await,
+            Self::Confirm { cluster } => {
+                let cluster = connect(&cluster).await?;
+                confirm(&cluster, cluster.database.run(|tx| tx.read_version()).await?).await?;
+                Ok(say!("Every node enforces the present rights.")?)
+            }
+        }
+    }
+}
+
+impl Set {
+    async fn run(self) -> Result<()> {
+        let Self { cluster, name, read, write, share, rate, size } = self;
+        let [rate, size] = [rate, size].map(|limit| limit.map(|it| it.as_u64()));
+        let tenant = Tenant { read, write, share, rate, size };
+        tenant.check().map_err(anyhow::Error::msg)?;
+        if cluster.load()?.1.is_none() {
+            note(
+                "This cluster does not use TLS, so no client is a tenant, and all may do anything.",
+            );
+        }
+        let cluster = connect(&cluster).await?;
+        confirm(&cluster, cluster.database.set_tenant(&name, &tenant).await?).await?;
+        Ok(say!("{}", describe(&name, &tenant))?)
+    }
+}
+
+async fn connect(args: &ClusterArgs) -> Result<Cluster> {
+    Ok(Cluster { database: args.connect_as_operator().await?, file: args.load()?.0 })
+}
+
+async fn confirm(cluster: &Cluster, version: Version) -> Result<()> {
+    let status = cluster.status().await?;
+    let nodes = status.nodes.into_iter().map(|it| it.info.process.address).chain(status.unheard);
+    let silent = cluster.database.confirm_tenants(version, &Vec::from_iter(nodes)).await;
+    ensure!(
+        silent.is_empty(),
+        "the rights are saved, but {} did not confirm them. A node that is stopped reads them when it \
+         starts, and one that is cut off keeps the old ones: check with `ledgerline tenant confirm`",
+        Vec::from_iter(silent.iter().map(|node| node.as_str())).join(", ")
+    );
+    ensure!(
+        status.available,
+        "the rights are saved, but the cluster is unavailable and may not know all its nodes: check \
+         with `ledgerline tenant confirm`"
+    );
+    Ok(())
+}
+
+async fn list(Cluster { database, .. }: &Cluster, as_json: bool) -> Result<()> {
+    let (tenants, mut all) = (database.tenants().await?, Vec::new());
+    for (name, tenant) in &tenants {
+        let stored = database.stored_bytes(&Rights::new(name, tenant)).await?;
+        let text = |keys: &[Key]| Vec::from_iter(keys.iter().map(|it| Escaped(it).unquoted()));
+        match as_json {
+            true => all.push(json!({
+                "name": name,
+                "read": text(&tenant.read),
+                "write": text(&tenant.write),
+                "share": tenant.share,
+                "rate_bytes_per_second": tenant.rate,
+                "size_bytes": tenant.size,
+                "stored_bytes": stored,
+            })),
+            false => say!("{} It stores about {}.", describe(name, tenant), ByteSize(stored))?,
+        }
+    }
+    if as_json {
+        say!("{:#}", Value::from(all))?;
+    } else if tenants.is_empty() {
+        say!("There are no tenants.")?;
+    }
+    Ok(())
+}
+
+fn describe(name: &str, Tenant { read, write, share, rate, size }: &Tenant) -> String {
+    let right = |verb, prefixes: &[Key]| {
+        let prefixes = Vec::from_iter(prefixes.iter().map(|it| Escaped(it).to_string()));
+        (!prefixes.is_empty()).then(|| format!("may {verb} {}", prefixes.join(" and ")))
+    };
+    let parts = [
+        right("write", write),
+        right("read", read),
+        Some(format!("has a share of {share}")),
+        rate.map(|rate| format!("a rate of {}/s", ByteSize(rate))),
+        size.map(|size| format!("a size of {}", ByteSize(size))),
+    ];
+    format!("The tenant `{name}` {}.", Vec::from_iter(parts.into_iter().flatten()).join(", "))
+}

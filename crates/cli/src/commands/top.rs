@@ -1,0 +1,145 @@
+//! `ledgerline top`: who is using the cluster.
+
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use clap::Args;
+use ledgerline_client::admin;
+use ledgerline_protocol::{
+    metrics::{ClientName, NodeMetrics, Usage},
+    tenants::Rights,
+};
+use serde::Serialize;
+use serde_json::json;
+
+use super::ClusterArgs;
+use crate::{terminal::say, units};
+
+#[derive(Args)]
+pub struct Top {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// How long to measure
+    #[arg(long, default_value = "2s", value_name = "TIME", value_parser = units::duration)]
+    interval: Duration,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+/// The work of a tenant or of one client. Scripts depend on these names: add to them, but change none.
+#[derive(Default, Serialize)]
+pub struct Row {
+    tenant: Option<String>,
+    #[serde(skip_serializing_if = "String::is_empty")]
+    host: String,
+    reads_per_second: f64,
+    read_bytes_per_second: f64,
+    commits_per_second: f64,
+    written_bytes_per_second: f64,
+    conflicts_per_second: f64,
+    denials_per_second: f64,
+    /// How many of its requests were being held back, on average.
+    waiting: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    stored_bytes: Option<u64>,
+}
+
+impl Row {
+    fn add(&mut self, usage: &Usage, interval: Duration) {
+        let rate = |count: u64| count as f64 / interval.as_secs_f64();
+        self.reads_per_second += rate(usage.reads);
+        self.read_bytes_per_second += rate(usage.read_bytes);
+        self.commits_per_second += rate(usage.commits);
+        self.written_bytes_per_second += rate(usage.written_bytes);
+        self.conflicts_per_second += rate(usage.conflicts);
+        self.denials_per_second += rate(usage.denials);
+        self.waiting += rate(usage.waited_micros) / 1e6;
+    }
+
+    fn cells(&self) -> [String; 10] {
+        let (count, bytes) =
+            (|it: f64| format!("{it:.0}"), |it: f64| ByteSize(it as u64).to_string());
+        [
+            self.tenant.clone().unwrap_or("(none)".into()),
+            if self.host.is_empty() { "all".into() } else { self.host.clone() },
+            count(self.reads_per_second),
+            bytes(self.read_bytes_per_second),
+            count(self.commits_per_second),
+            bytes(self.written_bytes_per_second),
+            count(self.conflicts_per_second),
+            count(self.denials_per_second),
+            format!("{:.1}", self.waiting),
+            self.stored_bytes.map(|it| ByteSize(it).to_string()).unwrap_or_default(),
+        ]
+    }
+}
+
+/// Adds up the nodes' totals over an interval, for each name that `group` gives. The busiest come first.
+pub fn rows<'a>(
+    nodes: impl IntoIterator<Item = &'a NodeMetrics>,
+    group: impl Fn(&ClientName) -> ClientName,
+) -> Vec<Row> {
+    let mut rows = BTreeMap::<_, Row>::new();
+    for node in nodes {
+        for (name, usage) in node.clients.iter().filter(|(_, it)| **it != Usage::default()) {
+            rows.entry(group(name)).or_default().add(usage, node.elapsed);
+        }
+    }
+    let named =
+        rows.into_iter().map(|(ClientName { tenant, host }, row)| Row { tenant, host, ..row });
+    let mut rows = Vec::from_iter(named);
+    rows.sort_by_key(|it| Reverse((it.read_bytes_per_second + it.written_bytes_per_second) as u64));
+    rows
+}
+
+impl Top {
+    pub async fn run(self) -> Result<()> {
+        let cluster = self.cluster.connect()?;
+        let (status, database) = (cluster.status().await?, &cluster.database);
+        let table = if status.available { database.tenants().await? } else { BTreeMap::new() };
+        let before = admin::metrics(database.rpc(), &status).await;
+        tokio::time::sleep(self.interval).await;
+        let after = admin::metrics(database.rpc(), &status).await;
+        let nodes =
+            Vec::from_iter(after.iter().filter_map(|(node, it)| it.since(before.get(node)?)));
+        ensure!(!nodes.is_empty(), "no node gave its metrics: see `ledgerline status`");
+
+        let clients = rows(&nodes, ClientName::clone);
+        let mut tenants = rows(&nodes, |it| ClientName { host: String::new(), ..it.clone() });
+        for (name, tenant) in &table {
+            let stored_bytes = Some(database.stored_bytes(&Rights::new(name, tenant)).await?);
+            match tenants.iter_mut().find(|row| row.tenant.as_ref() == Some(name)) {
+                Some(row) => row.stored_bytes = stored_bytes,
+                None => {
+                    tenants.push(Row { tenant: Some(name.clone()), stored_bytes, ..Row::default() })
+                }
+            }
+        }
+        if self.json {
+            return Ok(say!("{:#}", json!({"tenants": tenants, "clients": clients}))?);
+        }
+        let headings = [
+            "TENANT",
+            "HOST",
+            "READS/S",
+            "READ/S",
+            "COMMITS/S",
+            "WRITTEN/S",
+            "CONFLICTS/S",
+            "DENIED/S",
+            "WAITING",
+            "STORED",
+        ];
+        let cells = tenants.iter().chain(&clients).map(Row::cells);
+        let lines = Vec::from_iter([headings.map(String::from)].into_iter().chain(cells));
+        let widths: [_; 10] =
+            std::array::from_fn(|at| lines.iter().map(|it| it[at].len()).max().unwrap_or(0));
+        for line in &lines {
+            let padded = line.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}"));
+            say!("{}", Vec::from_iter(padded).join("  ").trim_end())?;
+        }
+        Ok(())
+    }
+}

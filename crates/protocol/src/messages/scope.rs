@@ -1,0 +1,261 @@
+//! What each client request needs of a [tenant's rights](crate::tenants), and what its reply may show.
+
+use std::sync::Arc;
+
+use super::{
+    Request,
+    changes::{Changes, FollowChanges, HoldChanges},
+    control::{FollowView, GetFounding, GetMetrics, GetStatus},
+    log::ConfirmUnsealed,
+    proxy::{Abort, Commit, CommitOutcome, GetReadVersion, ResolveCommits},
+    resolver::AwaitTurn,
+    snapshots::{LocateSnapshot, ManageSnapshots, ReadSnapshot},
+    storage::{Get, Measure, Scan, Watch},
+};
+use crate::{
+    ConflictRange, KeyRange, Mutation, MutationKind, SYSTEM_BEGIN, Version, Versionstamp, View,
+    early_reads::Probes,
+    key_after,
+    status::{NodeReport, NodeStatus, Status},
+    tenants::{self, Rights},
+};
+
+/// A request that clients may send. The table of requests does not compile without this, so none can go unchecked.
+pub trait Scoped: Request {
+    /// The request as a tenant may make it, or why it may not.
+    fn confine(self, rights: &Rights) -> Result<Self, String>;
+
+    /// What a tenant gets in place of `reply`. `None` if the reply can name only keys that the request was
+    /// confined to.
+    fn redact(reply: &Self::Reply, rights: &Rights) -> Option<Self::Reply>;
+
+    /// What to log if an operator sends it.
+    fn command(&self) -> Option<String> {
+        None
+    }
+
+    fn is_conflict(_: &Self::Reply) -> bool {
+        false
+    }
+}
+
+fn keys_of(range: &KeyRange) -> ConflictRange<'_> {
+    span(&range.begin, &range.end)
+}
+
+/// An empty or reversed range needs rights too, so that no role's handling of one can matter.
+fn span<'a>(begin: &'a [u8], end: &'a [u8]) -> ConflictRange<'a> {
+    ConflictRange::between(begin.min(end), begin.max(end)).unwrap_or(ConflictRange::Key(begin))
+}
+
+/// For requests that pass or fail unchanged, and whose replies name no other keys.
+macro_rules! checked {
+    ($($request:ty: |$it:pat_param, $rights:pat_param| $check:expr;)*) => {$(
+        impl Scoped for $request {
+            fn confine(self, rights: &Rights) -> Result<Self, String> {
+                let ($it, $rights) = (&self, rights);
+                let verdict: Result<(), String> = $check;
+                verdict.map(|()| self)
+            }
+
+            fn redact(_: &Self::Reply, _: &Rights) -> Option<Self::Reply> {
+                None
+            }
+        }
+    )*};
+}
+
+checked! {
+    GetFounding: |_, _| Ok(());
+    ConfirmUnsealed: |_, _| Ok(());
+    // To fence another's attempt takes its id: 128 random bits, which no reply shows.
+    ResolveCommits: |_, _| Ok(());
+    GetMetrics: |_, rights| Err(format!("the tenant `{}` may not read metrics", rights.name));
+    Get: |get, rights| rights.check_read(ConflictRange::Key(&get.key));
+    Watch: |watch, rights| rights.check_read(ConflictRange::Key(&watch.key));
+    Scan: |scan, rights| check_scan(scan, rights);
+    ReadSnapshot: |read, rights| check_scan(&read.scan, rights);
+    Measure: |ask, rights| ask.ranges.iter().try_for_each(|it| rights.check_read(keys_of(it)));
+    // A turn holds up the range's writers.
+    AwaitTurn: |ask, rights| ask.ranges.iter().try_for_each(|it| rights.check_write(keys_of(it)));
+}
+
+fn check_scan(Scan { range, .. }: &Scan, rights: &Rights) -> Result<(), String> {
+    if tenants::is_filtered(range) { Ok(()) } else { rights.check_read(keys_of(range)) }
+}
+
+impl Scoped for GetReadVersion {
+    /// A proof tells whether a range was written. Many transactions share the request, so it loses its probes, and
+    /// is not refused.
+    fn confine(self, rights: &Rights) -> Result<Self, String> {
+        let is_inside = self.probes.ranges.iter().all(|range| rights.readable.covers(range));
+        Ok(if is_inside { self } else { Self { probes: Probes::default(), ..self } })
+    }
+
+    fn redact(_: &Self::Reply, _: &Rights) -> Option<Self::Reply> {
+        None
+    }
+}
+
+impl Scoped for Commit {
+    /// A read conflict range tells whether its keys were written, and a write conflict range aborts their readers.
+    fn confine(self, rights: &Rights) -> Result<Self, String> {
+        self.mutations.iter().try_for_each(|mutation| check_mutation(mutation, rights))?;
+        self.reads.iter().try_for_each(|range| rights.check_read(range))?;
+        self.writes.iter().try_for_each(|range| rights.check_write(range))?;
+        Ok(self)
+    }
+
+    /// A conflict may name a range that another client has reserved.
+    fn redact(outcome: &CommitOutcome, rights: &Rights) -> Option<CommitOutcome> {
+        let CommitOutcome::NotCommitted(Abort::Conflict(range)) = outcome else { return None };
+        // If none of it is readable, it is the attempt's own fence.
+        Some(CommitOutcome::NotCommitted(Abort::Conflict(rights.readable.narrow(range)?)))
+    }
+
+    fn command(&self) -> Option<String> {
+        let first = self.mutations.iter().find(|mutation| mutation.key >= SYSTEM_BEGIN)?;
+        Some(format!("write \"{}\"", first.key.escape_ascii()))
+    }
+
+    fn is_conflict(outcome: &CommitOutcome) -> bool {
+        matches!(outcome, CommitOutcome::NotCommitted(Abort::Conflict(_)))
+    }
+}
+
+fn check_mutation(
+    Mutation { kind, key, operand }: Mutation,
+    rights: &Rights,
+) -> Result<(), String> {
+    match kind {
+        MutationKind::ClearRange => rights.check_write(span(key, operand)),
+        // The stamp may overlap the prefix, so every key that it could give must be writable.
+        MutationKind::SetVersionstampedKey => {
+            let stamped = |version, index| {
+                Mutation::stamped(key, Versionstamp { version: Version(version), index })
+                    .ok_or("a versionstamp's offset is out of bounds")
+            };
+            rights.check_write(span(&stamped(0, 0)?, &key_after(&stamped(u64::MAX, u16::MAX)?)))
+        }
+        _ => rights.check_write(ConflictRange::Key(key)),
+    }
+}
+
+impl Scoped for FollowChanges {
+    /// A client follows the empty key to learn a version's position. Any tenant may, and sees no commits there.
+    fn confine(self, rights: &Rights) -> Result<Self, String> {
+        match keys_of(&self.range) {
+            ConflictRange::Key([]) => Ok(self),
+            keys => rights.check_read(keys).map(|()| self.clone()),
+        }
+    }
+
+    fn redact(reply: &Self::Reply, rights: &Rights) -> Option<Self::Reply> {
+        let changes = reply.as_ref().ok()?;
+        let first = changes.commits.iter().find_map(|commit| commit.mutations.iter().next())?;
+        let is_hidden = !rights.readable.covers(ConflictRange::Key(first.key));
+        is_hidden.then(|| Ok(Changes { commits: Vec::new(), ..*changes }))
+    }
+}
+
+impl Scoped for HoldChanges {
+    /// Each tenant has names of its own. An empty name stays invalid.
+    fn confine(self, rights: &Rights) -> Result<Self, String> {
+        Ok(match self.name.is_empty() {
+            true => self,
+            false => Self { name: format!("{}/{}", rights.name, self.name), ..self },
+        })
+    }
+
+    fn redact(_: &Self::Reply, _: &Rights) -> Option<Self::Reply> {
+        None
+    }
+}
+
+impl Scoped for FollowView {
+    fn confine(self, _: &Rights) -> Result<Self, String> {
+        Ok(self)
+    }
+
+    /// Resolvers' bounds are sampled from everybody's keys. Rounded, they still route the tenant's own rightly.
+    fn redact(view: &View, rights: &Rights) -> Option<View> {
+        let mut view = view.clone();
+        let cluster_state = Arc::make_mut(&mut view.cluster_state);
+        cluster_state.configuration.locks.0.clear();
+        for partition in cluster_state.generation.iter_mut().flat_map(|it| &mut it.resolvers) {
+            partition.begin = rights.readable.round_down(&partition.begin);
+        }
+        Some(view)
+    }
+}
+
+impl Scoped for GetStatus {
+    fn confine(self, _: &Rights) -> Result<Self, String> {
+        Ok(self)
+    }
+
+    /// Lists what is shown, so that a new field is hidden. Reports and free text may name keys.
+    fn redact(status: &Status, _: &Rights) -> Option<Status> {
+        let &Status {
+            available, failures_survivable, generation, version, cluster_version, ..
+        } = status;
+        let nodes = status.nodes.iter().map(|node| NodeStatus {
+            info: node.info.clone(),
+            down_for: node.down_for,
+            problem: node.problem,
+            roles: node.roles.clone(),
+            report: NodeReport::default(),
+        });
+        Some(Status {
+            available,
+            failures_survivable,
+            generation,
+            version,
+            cluster_version,
+            nodes: nodes.collect(),
+            unheard: status.unheard.clone(),
+            ..Status::default()
+        })
+    }
+}
+
+impl Scoped for ManageSnapshots {
+    /// A snapshot of everything gives no more rights than its reader has. To renew or delete an unnamed one takes
+    /// its nonce, which the node shows only to a tenant that has named it.
+    fn confine(self, rights: &Rights) -> Result<Self, String> {
+        match &self {
+            Self::Create { range, .. } if !range.covers(&KeyRange::USER) => {
+                rights.check_read(keys_of(range))?
+            }
+            Self::Create { .. } | Self::List | Self::Renew(_) | Self::Delete(_) | Self::Find(_) => {
+            }
+        }
+        Ok(self)
+    }
+
+    fn redact(reply: &Self::Reply, rights: &Rights) -> Option<Self::Reply> {
+        let shown = reply.as_ref().ok()?.iter().cloned().filter_map(|mut listed| {
+            let range = &mut listed.snapshot.range;
+            if ![KeyRange::USER, KeyRange::ALL].contains(range) {
+                *range = rights.readable.narrow(range)?;
+            }
+            Some(listed)
+        });
+        Some(Ok(shown.collect()))
+    }
+}
+
+impl Scoped for LocateSnapshot {
+    fn confine(self, _: &Rights) -> Result<Self, String> {
+        Ok(self)
+    }
+
+    /// Every node claims all that the tenant may not read, so a read there is refused, and not taken for a loss.
+    fn redact(held: &Vec<KeyRange>, rights: &Rights) -> Option<Vec<KeyRange>> {
+        let shown = |(piece, is_readable): (KeyRange, bool)| match is_readable {
+            true => held.iter().filter_map(|range| range.intersection(&piece)).collect(),
+            false => vec![piece],
+        };
+        Some(rights.readable.tiling().into_iter().flat_map(shown).collect())
+    }
+}

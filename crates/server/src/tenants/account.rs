@@ -1,0 +1,164 @@
+//! Holds one tenant to its rate and its size at one node.
+//!
+//! The rate is a leaky bucket for the whole cluster, which the [ledger](super::ledger) keeps. Each node has a copy, and
+//! charges its own work to that between reports. Work is charged after it is done, so the bucket's level is a *debt*.
+
+use std::{
+    cell::{Cell, RefCell},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use ledgerline_protocol::{
+    messages::{
+        Request,
+        changes::FollowChanges,
+        proxy::{Commit, GetReadVersion},
+        snapshots::ReadSnapshot,
+        storage::{Get, Scan},
+        tenants::Balance,
+    },
+    tenants::{Rights, Tenant},
+};
+use ledgerline_rpc::Incoming;
+use ledgerline_runtime::{Instant, Runtime, Signal};
+use tokio::sync::Mutex;
+
+use super::ledger::pay;
+
+/// New transactions wait from a smaller debt than reads and commits do, so that those under way can finish.
+const DEBT_TO_BEGIN_MAX: Duration = Duration::from_millis(500);
+const DEBT_MAX: Duration = Duration::from_secs(1);
+/// What a tenant that is over its size may commit through one node. Clears alone would not do, since layers write
+/// rows as they delete.
+const TRICKLE_BYTES_PER_SECOND: u64 = 32 << 10;
+/// A request that has waited this long is dropped, and its client tries again. Its transaction would be too old soon.
+const WAIT_MAX: Duration = Duration::from_secs(3);
+
+/// Requests wait in order of arrival within each of these.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Line {
+    Begin,
+    Read,
+    Commit,
+}
+
+impl Line {
+    fn of(incoming: &Incoming) -> Option<Self> {
+        match incoming.tag() {
+            GetReadVersion::TAG => Some(Self::Begin),
+            Get::TAG | Scan::TAG | ReadSnapshot::TAG | FollowChanges::TAG => Some(Self::Read),
+            Commit::TAG => Some(Self::Commit),
+            _ => None,
+        }
+    }
+}
+
+pub struct Account {
+    runtime: Runtime,
+    pub(super) tenant: RefCell<Tenant>,
+    /// `None` once it is revoked.
+    pub(super) rights: Signal<Option<Arc<Rights>>>,
+    /// Its connections' meters add to this.
+    pub(super) uncharged_bytes: Arc<AtomicU64>,
+    /// `None` if it has sent no request since the last report.
+    unreported_bytes: Cell<Option<u64>>,
+    paid_at: Cell<Instant>,
+    /// While it is over its size: when the next commit may pass.
+    trickle_paid_at: Cell<Option<Instant>>,
+    /// The node's intake bounds how many wait.
+    lines: [Mutex<()>; 3],
+}
+
+impl Account {
+    pub(super) fn new(runtime: Runtime) -> Self {
+        let (tenant, rights, uncharged_bytes, unreported_bytes, paid_at, trickle_paid_at, lines) =
+            Default::default();
+        Self {
+            runtime,
+            tenant,
+            rights,
+            uncharged_bytes,
+            unreported_bytes,
+            paid_at,
+            trickle_paid_at,
+            lines,
+        }
+    }
+
+    /// A new record starts without debt.
+    pub(super) fn set(&self, name: &str, tenant: Tenant) {
+        self.rights.set(Some(Arc::new(Rights::new(name, &tenant))));
+        self.tenant.replace(tenant);
+        self.uncharged_bytes.store(0, Relaxed);
+        self.unreported_bytes.take();
+        self.on_balance(Balance { debt: Duration::ZERO, is_over_size: false });
+    }
+
+    /// If not, the request must go through [`Self::admit`].
+    pub(super) fn try_admit(&self, incoming: &Incoming) -> bool {
+        let Some(line) = Line::of(incoming).filter(|_| self.is_limited()) else { return true };
+        self.lines[line as usize].try_lock().is_ok() && self.pass(line, incoming).is_ok()
+    }
+
+    /// `None` if it has waited for too long, or the tenant's rights have changed meanwhile.
+    pub async fn admit(&self, incoming: Incoming) -> Option<Incoming> {
+        /// The ledger or an operator may shorten a wait.
+        const RECHECK: Duration = Duration::from_millis(100);
+        let (line, began, rights) = (Line::of(&incoming)?, self.runtime.now(), self.rights.get());
+        let passed = async {
+            let _first_in_line = self.lines[line as usize].lock().await;
+            while let Err(wait) = self.pass(line, &incoming) {
+                self.runtime.sleep(wait.min(RECHECK)).await;
+            }
+        };
+        let has_passed = self.runtime.timeout(WAIT_MAX, passed).await.is_ok();
+        incoming.meter().inspect(|meter| meter.on_wait(self.runtime.now() - began));
+        (has_passed && rights == self.rights.get()).then_some(incoming)
+    }
+
+    /// The error is how long to wait.
+    fn pass(&self, line: Line, incoming: &Incoming) -> Result<(), Duration> {
+        let now = self.runtime.now();
+        self.charge();
+        self.unreported_bytes.update(|bytes| bytes.or(Some(0)));
+        let debt_max = if line == Line::Begin { DEBT_TO_BEGIN_MAX } else { DEBT_MAX };
+        let trickle = self.trickle_paid_at.get().filter(|_| line == Line::Commit);
+        let wait = (self.paid_at.get() - (now + debt_max)).max(trickle.unwrap_or(now) - now);
+        if !wait.is_zero() {
+            return Err(wait);
+        } else if trickle.is_some() {
+            let bytes = incoming.bytes() as u64;
+            self.trickle_paid_at.set(Some(pay(now, now, bytes, Some(TRICKLE_BYTES_PER_SECOND))));
+        }
+        Ok(())
+    }
+
+    fn is_limited(&self) -> bool {
+        let tenant = self.tenant.borrow();
+        tenant.rate.is_some() || tenant.size.is_some()
+    }
+
+    fn charge(&self) {
+        if let bytes @ 1.. = self.uncharged_bytes.swap(0, Relaxed) {
+            let (now, rate) = (self.runtime.now(), self.tenant.borrow().rate);
+            self.unreported_bytes.update(|sum| Some(sum.unwrap_or(0) + bytes));
+            self.paid_at.update(|paid_at| pay(paid_at, now, bytes, rate));
+        }
+    }
+
+    /// The bytes to report, if the tenant has limits and is active here.
+    pub(super) fn take_report(&self) -> Option<u64> {
+        self.charge();
+        self.unreported_bytes.take().filter(|_| self.is_limited())
+    }
+
+    pub(super) fn on_balance(&self, Balance { debt, is_over_size }: Balance) {
+        let (now, unreported) = (self.runtime.now(), self.unreported_bytes.get().unwrap_or(0));
+        self.paid_at.set(pay(now + debt, now, unreported, self.tenant.borrow().rate));
+        self.trickle_paid_at.update(|paid_at| is_over_size.then(|| paid_at.unwrap_or(now)));
+    }
+}

@@ -1,0 +1,240 @@
+//! Gives each connection its [tenant's](ledgerline_protocol::tenants) rights, and counts what clients use.
+//!
+//! - A node follows the table from its first tenant's connection on, and serves no tenant before it has read it.
+//! - A connection's rights never change. When the tenant's do, the node hangs up, which ends its feeds and watches.
+//! - A node that cannot read the table keeps the one that it has, so that an outage of the system keys is not one of
+//!   every tenant. [`ConfirmTenants`] tells an operator which nodes have a change.
+
+mod account;
+mod ledger;
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    future::pending,
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
+
+use ledgerline_client::{Database, Options};
+use ledgerline_protocol::{
+    Trust, Version,
+    messages::{
+        Request,
+        tenants::{ConfirmTenants, ReportUsage},
+    },
+    metrics::{ClientName, Usage},
+    tenants::{STAMP_KEY, Tenant},
+};
+use ledgerline_rpc::{Access, Incoming, Meter};
+use ledgerline_runtime::{Accepted, ClientId, Instant, Signal, Tasks, race, seldom};
+
+use self::{account::Account, ledger::Ledger};
+use crate::host::Host;
+
+/// A quarter of the time in which a change must take effect.
+const POLL_EVERY: Duration = Duration::from_millis(500);
+/// A connection or a confirmation that has waited this long for the table is dropped.
+const TABLE_WAIT_MAX: Duration = Duration::from_secs(2);
+const REPORT_EVERY: Duration = Duration::from_millis(100);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A client's counters are kept for at least this long after its last connection.
+const METER_KEPT_FOR: Duration = Duration::from_secs(60);
+
+pub struct Tenants {
+    host: Rc<Host>,
+    tasks: Tasks,
+    database: Database,
+    is_following: Cell<bool>,
+    /// The version as of which `accounts` is right.
+    read_at: Signal<Option<Version>>,
+    accounts: RefCell<BTreeMap<String, Rc<Account>>>,
+    ledger: Ledger,
+    /// Each with whether it was unused at the last sweep.
+    meters: RefCell<BTreeMap<ClientName, (Arc<Meter>, bool)>>,
+    next_sweep: Cell<Instant>,
+}
+
+/// One connection's standing with the node.
+#[derive(Clone)]
+pub struct Grant {
+    pub access: Access,
+    account: Option<Rc<Account>>,
+}
+
+impl Grant {
+    /// Runs `connection` until its rights change.
+    pub async fn while_valid(&self, connection: impl Future<Output = ()>) {
+        let outdated = async {
+            match &self.account {
+                Some(account) => account.rights.wait_until(|it| *it != self.access.rights).await,
+                None => pending().await,
+            }
+        };
+        race(seldom(outdated), connection).await
+    }
+
+    /// The account at which the request must wait for its tenant's limits, if it must.
+    pub fn held_back_by(&self, incoming: &Incoming) -> Option<Rc<Account>> {
+        self.account.as_ref().filter(|account| !account.try_admit(incoming)).cloned()
+    }
+}
+
+impl Tenants {
+    pub fn new(host: Rc<Host>, tasks: Tasks, database: &Database) -> Rc<Self> {
+        let database = database.with_options(Options::system());
+        let (is_following, read_at, accounts, meters, next_sweep) = Default::default();
+        let ledger = Ledger::new(tasks.clone(), database.clone());
+        Rc::new(Self {
+            host,
+            tasks,
+            database,
+            is_following,
+            read_at,
+            accounts,
+            ledger,
+            meters,
+            next_sweep,
+        })
+    }
+
+    /// `None` if the caller is a tenant, and the table cannot be read.
+    pub async fn grant(self: &Rc<Self>, accepted: &Accepted) -> Option<Grant> {
+        let (mut access, mut account) = (Access::default(), None);
+        if let Some(tenant) = &accepted.name.tenant {
+            self.start_following();
+            self.wait_for_table(Version(0)).await?;
+            account = self.accounts.borrow().get(tenant).cloned();
+            access.rights = account.as_ref().and_then(|account| account.rights.get());
+        } else if accepted.trust == Trust::Client && self.host.settings.serves_only_tenants {
+            access.refusal = Some("this node takes no client certificate but a tenant's".into());
+        }
+        if accepted.client != ClientId::NODES {
+            let is_refused =
+                access.refusal.is_some() || accepted.name.tenant.is_some() && account.is_none();
+            // A refused client dials again and again, so only its first attempt is logged.
+            if is_refused && !self.meters.borrow().contains_key(&accepted.name) {
+                let ClientName { tenant, host } = &accepted.name;
+                tracing::warn!(tenant, from = host, "refused a certificate that has no rights");
+            }
+            access.meter = Some(self.meter(&accepted.name, account.as_deref()));
+        }
+        Some(Grant { access, account })
+    }
+
+    fn meter(&self, name: &ClientName, account: Option<&Account>) -> Arc<Meter> {
+        let (meters, now) = (&mut *self.meters.borrow_mut(), self.host.runtime.now());
+        if now >= self.next_sweep.get() {
+            self.next_sweep.set(now + METER_KEPT_FOR);
+            meters.retain(|_, (meter, was_unused)| {
+                !std::mem::replace(was_unused, Arc::strong_count(meter) == 1)
+            });
+        }
+        let new = || (Arc::new(Meter::new(account.map(|it| it.uncharged_bytes.clone()))), false);
+        let (meter, was_unused) = meters.entry(name.clone()).or_insert_with(new);
+        *was_unused = false;
+        meter.clone()
+    }
+
+    pub fn usage(&self) -> BTreeMap<ClientName, Usage> {
+        self.meters.borrow().iter().map(|(name, (it, _))| (name.clone(), it.usage())).collect()
+    }
+
+    pub fn handle(self: &Rc<Self>, incoming: Incoming) -> Option<()> {
+        if incoming.tag() == ReportUsage::TAG {
+            let (ReportUsage(used), reply) = incoming.call()?;
+            self.start_following();
+            let accounts = self.accounts.borrow();
+            let balances = used.into_iter().filter_map(|(name, bytes)| {
+                let balance =
+                    self.ledger.charge(&name, &accounts.get(&name)?.tenant.borrow(), bytes);
+                Some((name, balance))
+            });
+            reply.send(&balances.collect());
+        } else {
+            let ((ConfirmTenants(version), reply), this) = (incoming.call()?, self.clone());
+            self.tasks.spawn(async move {
+                // A node that starts to follow later reads a later version.
+                if !this.is_following.get() || this.wait_for_table(version).await.is_some() {
+                    reply.send(&());
+                }
+            });
+        }
+        Some(())
+    }
+
+    async fn wait_for_table(&self, version: Version) -> Option<()> {
+        let read = self.read_at.wait_until(|read_at| *read_at >= Some(version));
+        self.host.runtime.timeout(TABLE_WAIT_MAX, read).await.ok()
+    }
+
+    fn start_following(self: &Rc<Self>) {
+        if !self.is_following.replace(true) {
+            self.tasks.spawn(self.clone().follow_table());
+            self.tasks.spawn(self.clone().report_usage());
+        }
+    }
+
+    async fn follow_table(self: Rc<Self>) {
+        let mut known_stamp = None;
+        loop {
+            let read = self.database.run(async |tx| {
+                let stamp = Some(tx.get(STAMP_KEY).await?);
+                let table = if stamp == known_stamp { None } else { Some(tx.tenants().await?) };
+                Ok((tx.read_version().await?, stamp, table))
+            });
+            match read.await {
+                Ok((version, stamp, table)) => {
+                    known_stamp = stamp;
+                    table.into_iter().for_each(|table| self.adopt(table));
+                    self.read_at.set(Some(version));
+                }
+                Err(error) => tracing::warn!(%error, "cannot read the table of tenants"),
+            }
+            self.host.runtime.sleep(POLL_EVERY).await;
+        }
+    }
+
+    fn adopt(&self, table: BTreeMap<String, Tenant>) {
+        let accounts = &mut *self.accounts.borrow_mut();
+        let is_lasting = |name: &String| accounts.contains_key(name) == table.contains_key(name);
+        self.meters.borrow_mut().retain(|client, _| client.tenant.as_ref().is_none_or(is_lasting));
+        for (tenant, account) in accounts.extract_if(.., |name, _| !table.contains_key(name)) {
+            tracing::info!(tenant, "a tenant is revoked");
+            account.rights.set(None);
+            self.ledger.forget(&tenant);
+        }
+        let shares = table.iter().map(|(name, tenant)| (ClientId::of_tenant(name), tenant.share));
+        self.host.shares.replace(shares.collect());
+        for (name, tenant) in table {
+            let new = || Rc::new(Account::new(self.host.runtime.clone()));
+            let account = accounts.entry(name.clone()).or_insert_with(new);
+            if *account.tenant.borrow() != tenant {
+                tracing::info!(tenant = name, record = ?tenant, "a tenant's record is in force");
+                self.ledger.forget(&name);
+                account.set(&name, tenant);
+            }
+        }
+    }
+
+    /// Without a distributor, each node holds a tenant to its whole rate by itself.
+    async fn report_usage(self: Rc<Self>) {
+        let Host { runtime, rpc, view, .. } = &*self.host;
+        loop {
+            runtime.sleep(REPORT_EVERY).await;
+            let used = BTreeMap::from_iter(
+                (self.accounts.borrow().iter())
+                    .filter_map(|(name, it)| it.take_report().map(|bytes| (name.clone(), bytes))),
+            );
+            let distributor = view.read(|view| view.as_ref()?.distributor.clone());
+            let Some(distributor) = distributor.filter(|_| !used.is_empty()) else { continue };
+            let reply = rpc.call(&distributor.address, &ReportUsage(used));
+            if let Ok(Ok(balances)) = runtime.timeout(REPORT_TIMEOUT, reply).await {
+                for (name, balance) in balances {
+                    self.accounts.borrow().get(&name).inspect(|it| it.on_balance(balance));
+                }
+            }
+        }
+    }
+}
