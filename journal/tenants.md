@@ -1,0 +1,34 @@
+# Tenants
+
+**As it stands:** a certificate names a tenant, rights are rows under `\xff/tenants/`, and the RPC layer confines each request and redacts each reply (`protocol/src/messages/scope.rs`).
+Rates and sizes are kept by one ledger beside the distributor. **Nothing here has been benchmarked**, and the heavy hitter stays.
+
+## The problem
+
+A second team's certificate read the first team's notes and emptied the database, and nothing was logged. A noisy writer took a quiet client's p50 from 3 to 44 ms, and nothing said who it was.
+
+## Decisions
+
+| question | chosen | instead of | why |
+|---|---|---|---|
+| Where are rights checked? | Where a request is decoded | In each role | A client's request does not compile without `Scoped`. A relay decodes what it passes on, so it hides no caller |
+| How do rights change? | The node hangs up | Checking each reply against a shared table | Feeds and watches end with no code of their own, and socket threads need no lock. A tenant that gains a prefix also loses its connections for a moment |
+| How do nodes learn? | They poll one key twice a second, from their first tenant on | A watch | A watch at a lagging replica can be ten seconds late. A cluster without tenants reads nothing |
+| A node that cannot read the table? | Keeps the last, and the command names it | A lease of two seconds | Any stall of the system shard would cut off every tenant |
+| The shard map, whose bounds are others' keys? | The node makes up rows, cut to the tenant's prefixes | A new request | Clients are unchanged, and since they cut scans at shard bounds, a selector that is answered inside a prefix never asks beyond it |
+| Probes of others' keys? | Dropped | Denied | Many transactions share one request for a read version |
+| Who owns an unnamed snapshot? | Whoever knows its nonce | An owner in its record | No format changes |
+| Rates? | One leaky bucket, of which each node has a copy | Allowances in the directives | Nothing must guess where a tenant's load will go. The price is bursts |
+| The table in backups? | The newest, whole | As of the restored version | Going back in time must not undo a revocation |
+
+## Leaks that the first list lacked
+
+Reading every reply that a client can get found these too: resolvers' bounds and restores' locks in the view, restore notices, the ranges that a node holds of a snapshot, and the ids of unnamed snapshots, which are enough to delete them.
+So the simulator does not check by a list. In its stories of tenants, every other key and value contains one word, and the run fails if that word is among the bytes sent to the tenant.
+
+## Not done
+
+- The random storms have no tenants, so rights are not checked under faults.
+- Storage servers and time slices treat a tenant as one client, but ignore its share. FoundationDB's tags are not names within a tenant.
+- No mechanism was deleted. [A fair queue does not replace the heavy hitter](fair-admission.md#what-a-fair-queue-does-not-replace), and a rate does so only for tenants that have one.
+- Cleared data has no bound in time. The engine collects value files by their share of garbage, so a bound needs collection by age there and in the index.
