@@ -28,6 +28,7 @@ mod snapshots;
 mod special_keys;
 mod status;
 mod tasks;
+mod trace;
 mod transaction;
 mod work;
 

@@ -22,7 +22,7 @@ pub struct Options<T: 'static> {
     pub honoured: &'static [(&'static str, c_int, Parameter, T)],
     /// A program that sets one of these relies on something that we would not do.
     pub refused: &'static [(&'static str, c_int, Parameter)],
-    /// Hints, tracing, permissions to be less safe, and things that we always do.
+    /// Hints, most tracing, permissions to be less safe, and things that we always do.
     pub ignored: &'static [(&'static str, c_int, Parameter)],
 }
 
@@ -66,6 +66,9 @@ pub enum TransactionOption {
     SpecialKeySpaceRelaxed,
     /// Only [`crate::snapshots`] has a use for any.
     Tag,
+    DebugTransactionIdentifier,
+    LogTransaction,
+    TransactionLoggingEnable,
 }
 
 #[derive(Clone, Copy)]
@@ -86,6 +89,9 @@ pub const TRANSACTION: Options<TransactionOption> = Options {
         ("PRIORITY_BATCH", 201, Flag, PriorityBatch),
         ("ACCESS_SYSTEM_KEYS", 301, Flag, AccessSystemKeys),
         ("READ_SYSTEM_KEYS", 302, Flag, ReadSystemKeys),
+        ("TRANSACTION_LOGGING_ENABLE", 402, Text, TransactionLoggingEnable),
+        ("DEBUG_TRANSACTION_IDENTIFIER", 403, Text, DebugTransactionIdentifier),
+        ("LOG_TRANSACTION", 404, Flag, LogTransaction),
         ("TIMEOUT", 500, Int, Timeout),
         ("RETRY_LIMIT", 501, Int, RetryLimit),
         ("MAX_RETRY_DELAY", 502, Int, MaxRetryDelay),
@@ -125,9 +131,6 @@ pub const TRANSACTION: Options<TransactionOption> = Options {
         ("RAW_ACCESS", 303, Flag),
         ("BYPASS_STORAGE_QUOTA", 304, Flag),
         ("DEBUG_RETRY_LOGGING", 401, Text),
-        ("TRANSACTION_LOGGING_ENABLE", 402, Text),
-        ("DEBUG_TRANSACTION_IDENTIFIER", 403, Text),
-        ("LOG_TRANSACTION", 404, Flag),
         ("TRANSACTION_LOGGING_MAX_FIELD_LENGTH", 405, Int),
         ("SERVER_REQUEST_TRACING", 406, Flag),
         ("USE_PROVISIONAL_PROXIES", 711, Flag),
@@ -172,6 +175,7 @@ pub const DATABASE: Options<DatabaseOption> = Options {
 #[derive(Clone, Copy)]
 pub enum NetworkOption {
     Knob,
+    TraceEnable,
 }
 
 /// The knobs that decide which writes are refused. All others only tune or trace.
@@ -180,14 +184,21 @@ const LIMIT_KNOBS: [&[u8]; 4] =
 
 /// A knob's value is `name=setting`.
 pub fn set_network_option(number: c_int, value: &[u8]) -> Result<()> {
-    let Some(NetworkOption::Knob) = NETWORK.find(number)? else { return Ok(()) };
+    let Some(option) = NETWORK.find(number)? else { return Ok(()) };
+    if let NetworkOption::TraceEnable = option {
+        crate::trace::enable(value);
+        return Ok(());
+    }
     let name = value.split(|&byte| byte == b'=').next().unwrap_or_default();
     let is_limit = LIMIT_KNOBS.iter().any(|knob| knob.eq_ignore_ascii_case(name));
     if is_limit { Err(Code::UNSUPPORTED) } else { Ok(()) }
 }
 
 pub const NETWORK: Options<NetworkOption> = Options {
-    honoured: &[("KNOB", 40, Text, NetworkOption::Knob)],
+    honoured: &[
+        ("TRACE_ENABLE", 30, Text, NetworkOption::TraceEnable),
+        ("KNOB", 40, Text, NetworkOption::Knob),
+    ],
     refused: &[
         ("TLS_CERT_BYTES", 42, Bytes),
         ("TLS_CERT_PATH", 43, Text),
@@ -201,7 +212,6 @@ pub const NETWORK: Options<NetworkOption> = Options {
     ignored: &[
         ("LOCAL_ADDRESS", 10, Text),
         ("CLUSTER_FILE", 20, Text),
-        ("TRACE_ENABLE", 30, Text),
         ("TRACE_ROLL_SIZE", 31, Int),
         ("TRACE_MAX_LOGS_SIZE", 32, Int),
         ("TRACE_LOG_GROUP", 33, Text),

@@ -45,6 +45,8 @@ pub struct Session {
     began: Instant,
     attempt: Arc<Attempt>,
     retries: u32,
+    /// Names it in the trace.
+    identifier: String,
     progress: Progress,
     /// Below API version 700, a commit forgets its read version. This gives the next one.
     after_commit: Option<Transaction>,
@@ -92,6 +94,7 @@ impl Session {
             began,
             attempt,
             retries: 0,
+            identifier: String::new(),
             progress: Progress::Unused,
             after_commit: None,
             deferred: connection.usable,
@@ -162,6 +165,16 @@ impl Session {
             }
             if option == TransactionOption::Tag {
                 crate::snapshots::apply_tag(&session.connection.client, &session.client, value);
+            }
+            use TransactionOption::{
+                DebugTransactionIdentifier, LogTransaction, TransactionLoggingEnable,
+            };
+            if matches!(option, DebugTransactionIdentifier | TransactionLoggingEnable) {
+                session.identifier = String::from_utf8_lossy(value).into();
+            }
+            if matches!(option, LogTransaction | TransactionLoggingEnable) {
+                let runtime = session.connection.client.runtime();
+                crate::trace::log_waits(runtime, &session.client, &session.identifier);
             }
             let mut settings = session.settings;
             settings.apply(option, value)?;

@@ -70,7 +70,7 @@ pub use position::{BadPosition, Position};
 pub use restore_history::{Continuity, RestoreNotice, Restores};
 pub use scan::{KeySelector, Page, Scan};
 pub use snapshots::{LazySnapshot, Snapshot};
-pub use transaction::{Claims, Epoch, Transaction};
+pub use transaction::{Claims, Epoch, Transaction, Wait};
 
 /// An operation's result to come. It borrows nothing, so any number can be in flight.
 pub type Pending<T> = futures::future::BoxFuture<'static, Result<T>>;

@@ -72,7 +72,14 @@ pub fn all() -> Vec<Scope> {
         (
             "NetworkOption",
             "NET_OPTION",
-            entries(&options::NETWORK, |_| "No effect. One that sets a size limit is unsupported."),
+            entries(&options::NETWORK, |option| match option {
+                options::NetworkOption::Knob => {
+                    "No effect. One that sets a size limit is unsupported."
+                }
+                options::NetworkOption::TraceEnable => {
+                    "The folder for the waits of logged transactions."
+                }
+            }),
         ),
         ("DatabaseOption", "DB_OPTION", entries(&options::DATABASE, describe_for_database)),
         ("TransactionOption", "TR_OPTION", entries(&options::TRANSACTION, describe)),
@@ -127,6 +134,9 @@ fn describe(option: TransactionOption) -> &'static str {
             "A read across modules of special keys fails with 2108, not 2112."
         }
         Tag => "ledgerline:long reads a new snapshot, with no time limit. Others have no effect.",
+        DebugTransactionIdentifier => "Names the transaction in the trace. Set it first.",
+        LogTransaction => "Writes each of the transaction's waits to the trace.",
+        TransactionLoggingEnable => "Names the transaction, and writes its waits to the trace.",
         IncludePortInAddress => "Addresses come with their ports, as always from API version 630.",
     }
 }

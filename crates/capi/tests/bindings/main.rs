@@ -35,6 +35,12 @@ fn an_unchanged_program_reads_snapshots() {
 }
 
 #[test]
+fn a_logged_transaction_leaves_its_waits_in_the_trace() {
+    let cluster = Cluster::start();
+    run(&mut python_script(&cluster, TESTS, "test_trace.py"));
+}
+
+#[test]
 fn every_option_of_foundationdb_is_honoured_refused_or_changes_no_result() {
     let cluster = Cluster::start();
     run(&mut python_script(&cluster, TESTS, "test_options.py"));

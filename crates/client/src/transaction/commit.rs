@@ -154,32 +154,35 @@ impl Sealed {
         let Self { context, priority, version, reads, writes, mutations, watches } = self;
         let (mut is_sent, mut watched) = (false, None);
         let outcome = context
-            .in_time(pin!(async {
-                let read_version = version.clone().get().await?;
-                if !watches.is_empty() {
-                    let values = Box::pin(watched_values(&context, &version, &watches));
-                    watched = Some((read_version, values.await?));
-                }
-                // An attempt that was abandoned meanwhile must not land behind its successor's back.
-                context.with_attempt(|_| {})?;
-                if mutations.is_empty() && writes.is_empty() {
-                    return Ok(Ok(None));
-                }
-                let build = |ordinal, id| {
-                    is_sent = true;
-                    Commit {
-                        ordinal,
-                        priority,
-                        holds_turn: version.holds_turn(),
-                        id,
-                        read_version,
-                        reads,
-                        writes,
-                        mutations,
+            .in_time(
+                "commit",
+                pin!(async {
+                    let read_version = version.clone().get().await?;
+                    if !watches.is_empty() {
+                        let values = Box::pin(watched_values(&context, &version, &watches));
+                        watched = Some((read_version, values.await?));
                     }
-                };
-                Ok(context.cluster().commits.commit(build).await.map(Some))
-            }))
+                    // An attempt that was abandoned meanwhile must not land behind its successor's back.
+                    context.with_attempt(|_| {})?;
+                    if mutations.is_empty() && writes.is_empty() {
+                        return Ok(Ok(None));
+                    }
+                    let build = |ordinal, id| {
+                        is_sent = true;
+                        Commit {
+                            ordinal,
+                            priority,
+                            holds_turn: version.holds_turn(),
+                            id,
+                            read_version,
+                            reads,
+                            writes,
+                            mutations,
+                        }
+                    };
+                    Ok(context.cluster().commits.commit(build).await.map(Some))
+                }),
+            )
             .await;
         let outcome = match outcome {
             Err(Error::TimedOut) if is_sent => Err(Error::CommitTimedOut.into()),

@@ -17,6 +17,7 @@ mod retry;
 mod retry_delay;
 mod spans;
 mod state;
+mod waits;
 mod writes;
 
 use std::sync::Arc;
@@ -24,12 +25,16 @@ use std::sync::Arc;
 use ledgerline_protocol::{ConflictRange, METADATA_VERSION_KEY, Mutation};
 use parking_lot::MutexGuard;
 
-pub use self::claims::{Claims, Epoch};
 use self::{
     attempt::Attempt,
     spans::coalesce,
     state::{CallContext, Shared, State},
+    waits::Listeners,
     writes::{admit, admit_range},
+};
+pub use self::{
+    claims::{Claims, Epoch},
+    waits::Wait,
 };
 use crate::{
     Error, KeyRange, MutationKind, Options, Pending, Result, connection::Connection, key_after,
@@ -49,8 +54,19 @@ pub struct Transaction {
 impl Transaction {
     pub(crate) fn new(connection: Arc<Connection>, defaults: Options) -> Self {
         let state = State::new(connection.cluster.runtime(), defaults, 0).into();
-        let shared = Arc::new(Shared { connection, defaults, state, claims: Default::default() });
+        let shared = Arc::new(Shared {
+            connection,
+            defaults,
+            state,
+            claims: Default::default(),
+            listeners: Listeners::new(),
+        });
         Self { shared, is_snapshot: false, adds_write_conflicts: true }
+    }
+
+    /// Has `observer` called as each wait ends, in this attempt and all later ones. Only the first observer counts.
+    pub fn observe_waits(&self, observer: impl Fn(Wait) + Send + Sync + 'static) {
+        self.shared.listeners.observe(Box::new(observer));
     }
 
     /// A handle whose reads add no conflict ranges: the transaction can commit even if what they

@@ -78,10 +78,11 @@ impl Transaction {
             let mut read = self.range_read(context, reach, attempt, options);
             Ok(async move {
                 let selecting = read.view.select(&read.context, &selector);
-                let key = read.context.in_time(pin!(selecting)).await.map(|(key, seen)| {
-                    read.seen.push(seen);
-                    key
-                });
+                let key =
+                    read.context.in_time("get_key", pin!(selecting)).await.map(|(key, seen)| {
+                        read.seen.push(seen);
+                        key
+                    });
                 read.end(key)
             })
         })
@@ -128,7 +129,7 @@ impl Transaction {
         Box::pin(async move {
             let context = context?;
             version.leave_receipt();
-            context.in_time(pin!(version.get())).await
+            context.in_time("read_version", pin!(version.get())).await
         })
     }
 
@@ -191,7 +192,7 @@ impl Transaction {
             let (begin, end) = admit_range(&range.begin, &range.end, &range.end)?;
             let [begin, end] = [begin, end].map(|bound| bound.min(&KeyRange::ALL.end).to_vec());
             let survey = survey(context.clone(), KeyRange::new(begin, end));
-            Ok(async move { context.in_time(pin!(survey)).await })
+            Ok(async move { context.in_time("survey", pin!(survey)).await })
         })
     }
 
@@ -256,7 +257,7 @@ pub(super) fn value_of(
         if let Either::Right(reply) = &fetch {
             reply.leave_receipt();
         }
-        let fetched = context.in_time(fetch).await;
+        let fetched = context.in_time("get", fetch).await;
         let (_, stored) = context.end_read(fetched, |attempt, (key, stored)| {
             if context.caches_reads {
                 attempt.cache.insert_key(key, stored.as_ref());
@@ -285,44 +286,47 @@ impl RangeRead {
     ) -> Result<Page> {
         let Self { context, view, seen, .. } = self;
         let page = context
-            .in_time(pin!(async {
-                if scan.rows_max == 0 {
-                    return Ok(Page::default());
-                }
-                let (is_only_page, mut own) = (stream.is_none(), None);
-                let cursor = match stream.unwrap_or(&mut own) {
-                    Some(cursor) => cursor,
-                    cursor => {
-                        let reverse = scan.reverse;
-                        let (near, far) = if reverse {
-                            (&scan.end, &scan.begin)
-                        } else {
-                            (&scan.begin, &scan.end)
-                        };
-                        let near = bound(view, context, near, seen).await?;
-                        if is_only_page
-                            && far.offset != 1
-                            && let Some((page, range)) =
-                                Box::pin(view.read_counted_page(context, &near, scan)).await?
-                        {
-                            seen.push(range);
-                            return Ok(page);
-                        }
-                        let far = bound(view, context, far, seen).await?;
-                        let unread = if reverse {
-                            KeyRange::new(far, near)
-                        } else {
-                            KeyRange::new(near, far)
-                        };
-                        cursor.insert(Cursor { unread, reverse })
+            .in_time(
+                "get_range",
+                pin!(async {
+                    if scan.rows_max == 0 {
+                        return Ok(Page::default());
                     }
-                };
-                let ahead = cursor.unread.clone();
-                let page =
-                    view.read_page(context, cursor, scan.rows_max, scan.bytes_target).await?;
-                seen.push(cursor.read_part_of(ahead));
-                Ok(page)
-            }))
+                    let (is_only_page, mut own) = (stream.is_none(), None);
+                    let cursor = match stream.unwrap_or(&mut own) {
+                        Some(cursor) => cursor,
+                        cursor => {
+                            let reverse = scan.reverse;
+                            let (near, far) = if reverse {
+                                (&scan.end, &scan.begin)
+                            } else {
+                                (&scan.begin, &scan.end)
+                            };
+                            let near = bound(view, context, near, seen).await?;
+                            if is_only_page
+                                && far.offset != 1
+                                && let Some((page, range)) =
+                                    Box::pin(view.read_counted_page(context, &near, scan)).await?
+                            {
+                                seen.push(range);
+                                return Ok(page);
+                            }
+                            let far = bound(view, context, far, seen).await?;
+                            let unread = if reverse {
+                                KeyRange::new(far, near)
+                            } else {
+                                KeyRange::new(near, far)
+                            };
+                            cursor.insert(Cursor { unread, reverse })
+                        }
+                    };
+                    let ahead = cursor.unread.clone();
+                    let page =
+                        view.read_page(context, cursor, scan.rows_max, scan.bytes_target).await?;
+                    seen.push(cursor.read_part_of(ahead));
+                    Ok(page)
+                }),
+            )
             .await;
         self.end(page)
     }

@@ -34,7 +34,7 @@ impl Transaction {
             if delay.is_zero() {
                 return Ok(());
             }
-            context.in_time(pin!(context.shared.runtime().sleep(delay).map(Ok))).await
+            context.in_time("backoff", pin!(context.shared.runtime().sleep(delay).map(Ok))).await
         })
     }
 

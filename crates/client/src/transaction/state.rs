@@ -11,6 +11,7 @@ use super::{
     attempt::{Attempt, Phase},
     claims::Claims,
     retry_delay::Retries,
+    waits::{Listeners, Stopwatch, Waiter},
 };
 use crate::{
     Error, KeyRange, Options, Result,
@@ -26,6 +27,7 @@ pub(super) struct Shared {
     pub state: Mutex<State>,
     /// It is locked before `state`, and by whatever ends an attempt.
     pub claims: Mutex<Claims>,
+    pub listeners: Listeners,
 }
 
 pub(super) struct State {
@@ -76,17 +78,30 @@ impl CallContext {
     /// is kept small: `work` comes pinned, and the timer is made only when it is needed.
     pub fn in_time<T>(
         &self,
+        step: &'static str,
         mut work: impl Future<Output = Result<T>> + Unpin,
     ) -> impl Future<Output = Result<T>> {
-        let mut timer = None;
-        poll_fn(move |cx| match (work.poll_unpin(cx), self.deadline) {
-            (Poll::Pending, Some(deadline)) => {
-                let runtime = self.shared.runtime();
-                let timer = timer.get_or_insert_with(|| runtime.sleep(deadline - runtime.now()));
-                timer.poll_unpin(cx).map(|()| Err(Error::TimedOut))
+        let (mut timer, mut stopwatch) = (None, self.stopwatch(step));
+        poll_fn(move |cx| {
+            stopwatch.iter_mut().for_each(|stopwatch| stopwatch.poll(cx));
+            match (work.poll_unpin(cx), self.deadline) {
+                (Poll::Pending, Some(deadline)) => {
+                    let runtime = self.shared.runtime();
+                    let timer =
+                        timer.get_or_insert_with(|| runtime.sleep(deadline - runtime.now()));
+                    timer.poll_unpin(cx).map(|()| Err(Error::TimedOut))
+                }
+                (poll, _) => poll,
             }
-            (poll, _) => poll,
         })
+    }
+
+    fn stopwatch(&self, step: &'static str) -> Option<Box<Stopwatch<'_>>> {
+        let listeners = Some(&self.shared.listeners).filter(|it| it.are_present())?;
+        let version = self.with_attempt(|attempt| attempt.read_version.clone()).ok()?;
+        let waiter =
+            Waiter { listeners, runtime: self.shared.runtime(), attempt: self.attempt_number };
+        Some(Stopwatch::start(waiter, version, step))
     }
 
     /// Fails if the operation's attempt is over.

@@ -10,3 +10,4 @@ mod growth;
 mod helpers;
 mod read_cache;
 mod read_your_writes;
+mod waits;

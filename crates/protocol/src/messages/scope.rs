@@ -1,6 +1,6 @@
 //! What each client request needs of a [tenant's rights](crate::tenants), and what its reply may show.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use super::{
     Request,
@@ -223,7 +223,12 @@ impl Scoped for ManageSnapshots {
     /// A snapshot of everything gives no more rights than its reader has. To renew or delete an unnamed one takes
     /// its nonce, which the node shows only to a tenant that has named it.
     fn confine(self, rights: &Rights) -> Result<Self, String> {
+        /// So that its snapshots end soon after the tenant is revoked.
+        const LEASE_MAX: Duration = Duration::from_mins(5);
         match &self {
+            Self::Create { name: None, keep, .. } if *keep > LEASE_MAX => {
+                return Err(format!("a tenant's snapshot has a lease of at most {LEASE_MAX:?}"));
+            }
             Self::Create { range, .. } if !range.covers(&KeyRange::USER) => {
                 rights.check_read(keys_of(range))?
             }
