@@ -28,7 +28,7 @@ So the simulator does not check by a list. In its stories of tenants, every othe
 
 ## Not done
 
-- The random storms have no tenants, so rights are not checked under faults.
+- The random storms have no tenants, so only staged stories check rights under faults.
 - Storage servers and time slices treat a tenant as one client, but ignore its share. FoundationDB's tags are not names within a tenant.
 - No mechanism was deleted. [A fair queue does not replace the heavy hitter](fair-admission.md#what-a-fair-queue-does-not-replace), and a rate does so only for tenants that have one.
 - Cleared data has no bound in time. The engine collects value files by their share of garbage, so a bound needs collection by age there and in the index.

@@ -69,6 +69,7 @@ typedef struct FDBMappedKeyValue {
 typedef enum { FDB_CLUSTER_OPTION_DUMMY_DO_NOT_USE = -1 } FDBClusterOption;
 
 typedef enum {
+  FDB_NET_OPTION_TRACE_ENABLE = 30, // The folder for the waits of logged transactions.
   FDB_NET_OPTION_KNOB = 40, // No effect. One that sets a size limit is unsupported.
   FDB_NET_OPTION_TLS_CERT_BYTES = 42, // Unsupported.
   FDB_NET_OPTION_TLS_CERT_PATH = 43, // Unsupported.
@@ -80,7 +81,6 @@ typedef enum {
   FDB_NET_OPTION_TLS_PASSWORD = 54, // Unsupported.
   FDB_NET_OPTION_LOCAL_ADDRESS = 10, // No effect.
   FDB_NET_OPTION_CLUSTER_FILE = 20, // No effect.
-  FDB_NET_OPTION_TRACE_ENABLE = 30, // No effect.
   FDB_NET_OPTION_TRACE_ROLL_SIZE = 31, // No effect.
   FDB_NET_OPTION_TRACE_MAX_LOGS_SIZE = 32, // No effect.
   FDB_NET_OPTION_TRACE_LOG_GROUP = 33, // No effect.
@@ -148,6 +148,9 @@ typedef enum {
   FDB_TR_OPTION_PRIORITY_BATCH = 201, // Is the first to be held back when the cluster is busy.
   FDB_TR_OPTION_ACCESS_SYSTEM_KEYS = 301, // Allows reading and writing system keys.
   FDB_TR_OPTION_READ_SYSTEM_KEYS = 302, // Allows reading system keys.
+  FDB_TR_OPTION_TRANSACTION_LOGGING_ENABLE = 402, // Names the transaction, and writes its waits to the trace.
+  FDB_TR_OPTION_DEBUG_TRANSACTION_IDENTIFIER = 403, // Names the transaction in the trace. Set it first.
+  FDB_TR_OPTION_LOG_TRANSACTION = 404, // Writes each of the transaction's waits to the trace.
   FDB_TR_OPTION_TIMEOUT = 500, // Milliseconds for all attempts together, or 0 for no limit.
   FDB_TR_OPTION_RETRY_LIMIT = 501, // How many attempts may follow the first, or -1 for no limit.
   FDB_TR_OPTION_MAX_RETRY_DELAY = 502, // The longest wait between attempts, in milliseconds.
@@ -183,9 +186,6 @@ typedef enum {
   FDB_TR_OPTION_RAW_ACCESS = 303, // No effect.
   FDB_TR_OPTION_BYPASS_STORAGE_QUOTA = 304, // No effect.
   FDB_TR_OPTION_DEBUG_RETRY_LOGGING = 401, // No effect.
-  FDB_TR_OPTION_TRANSACTION_LOGGING_ENABLE = 402, // No effect.
-  FDB_TR_OPTION_DEBUG_TRANSACTION_IDENTIFIER = 403, // No effect.
-  FDB_TR_OPTION_LOG_TRANSACTION = 404, // No effect.
   FDB_TR_OPTION_TRANSACTION_LOGGING_MAX_FIELD_LENGTH = 405, // No effect.
   FDB_TR_OPTION_SERVER_REQUEST_TRACING = 406, // No effect.
   FDB_TR_OPTION_USE_PROVISIONAL_PROXIES = 711, // No effect.

@@ -12,7 +12,7 @@ use ledgerline_protocol::{
     early_reads::Probes,
     holds::HOLDS,
     messages::{
-        control::{GetMetrics, GetStatus},
+        control::{Configure, GetMetrics, GetStatus},
         proxy::{GetReadVersion, Priority},
         resolver::AwaitTurn,
     },
@@ -22,8 +22,10 @@ use ledgerline_protocol::{
 use ledgerline_rpc::RpcError;
 use ledgerline_runtime::race;
 
-use super::{SECOND, stage};
-use crate::{cluster::Cluster, scenario::Scenario, staged::inspect::status, story::Story};
+use super::{SECOND, application, stage};
+use crate::{
+    cluster::Cluster, scenario::Scenario, staged::inspect::status, story::Story, world::Link,
+};
 
 /// Part of every key and value of the other tenants. The tenant under test never sends it.
 const SECRET: &str = "secret";
@@ -275,6 +277,85 @@ fn narrowed_and_revoked_rights_end_feeds_and_watches_within_two_seconds() {
             assert!(is_changed.get());
         }
         write(&own, |tx| tx.set("n/x", "")).await.unwrap();
+    });
+}
+
+#[test]
+fn rights_hold_while_machines_fail_and_resolvers_divide_the_keys() {
+    stage(scenario(), async |cluster, story| {
+        let (own, operator) = (share_cluster(cluster, story).await, &story.operator.database);
+        let others = async {
+            for row in 0.. {
+                let fill = |tx: &Transaction| {
+                    (0..20).for_each(|it| tx.set(format!("p/{SECRET}{it}/{}", row % 10), SECRET))
+                };
+                write(operator, fill).await.unwrap();
+                cluster.sleep(SECOND / 100).await;
+            }
+        };
+        let tenant = async {
+            loop {
+                assert_eq!(own.run(|tx| tx.get_range(prefix("r/"))).await.unwrap().rows.len(), 100);
+                own.run(|tx| tx.locations(KeyRange::USER)).await.unwrap();
+                assert_denied(own.run(|tx| tx.get_range(prefix("p/"))).await);
+                assert_denied(write(&own, |tx| tx.clear_range("a", "z")).await);
+                cluster.sleep(SECOND / 20).await;
+            }
+        };
+        let faults = async {
+            cluster.sleep(3 * SECOND).await;
+            assert!(story.operator.configure(Configure::Resolvers(Some(3))).await);
+            for machine in cluster.machines() {
+                cluster.sleep(3 * SECOND).await;
+                cluster.cut_power(&machine);
+                cluster.sleep(2 * SECOND).await;
+                cluster.restore_power(&machine);
+            }
+        };
+        let has_secret_bound =
+            operator.view().wait_until(|view| format!("{view:?}").contains(SECRET));
+        race(race(others, tenant), async { _ = futures::join!(faults, has_secret_bound) }).await;
+    });
+}
+
+#[test]
+fn a_node_that_misses_a_revocation_is_named_and_catches_up() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let (own, operator, machines) =
+            (connect(cluster, "own"), &story.operator.database, cluster.machines());
+        set_tenant(story, "own", &writer_of("m/")).await;
+        let nodes = Vec::from_iter(machines.iter().map(|it| it.nodes[0].address.clone()));
+        for node in &nodes {
+            own.rpc().peer(node).ping().await.unwrap();
+        }
+        let links = machines[1..].iter().map(|to| Link { from: machines[0].id, to: to.id });
+        let links = Vec::from_iter(links.flat_map(Link::both_ways));
+        cluster.network.cut(&links);
+        cluster.cut_power(&machines[1]);
+        let version = operator.revoke_tenant("own").await.unwrap();
+        assert_eq!(operator.confirm_tenants(version, &nodes).await, nodes[..2]);
+        cluster.network.heal(&links);
+        cluster.restore_power(&machines[1]);
+        while !operator.confirm_tenants(version, &nodes).await.is_empty() {}
+        for node in &nodes {
+            let ask =
+                async || own.rpc().call(node, &GetStatus { forwarded: true }).await.unwrap_err();
+            while !matches!(ask().await, RpcError::Refused(_)) {
+                cluster.sleep(SECOND / 10).await;
+            }
+        }
+    });
+}
+
+#[test]
+fn nodes_that_serve_only_tenants_refuse_other_clients() {
+    let mut scenario = Scenario::calm(3);
+    scenario.settings.serves_only_tenants = true;
+    stage(scenario, async |cluster, story| {
+        set_tenant(story, "own", &writer_of("m/")).await;
+        assert_eq!(connect(cluster, "own").run(|tx| tx.get("m/x")).await, Ok(None));
+        let refused = application(cluster).run(|tx| tx.get("m/x")).await;
+        assert!(matches!(refused, Err(Error::Refused(_))), "{refused:?}");
     });
 }
 
