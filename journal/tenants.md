@@ -26,6 +26,10 @@ A second team's certificate read the first team's notes and emptied the database
 Reading every reply that a client can get found these too: resolvers' bounds and restores' locks in the view, restore notices, the ranges that a node holds of a snapshot, and the ids of unnamed snapshots, which are enough to delete them.
 So the simulator does not check by a list. In its stories of tenants, every other key and value contains one word, and the run fails if that word is among the bytes sent to the tenant.
 
+## Rates
+
+In the simulator, 16 workers on four hosts stay within 10% of 500 kB a second over 30 s, on 40 seeds. On three real nodes with TLS, four Python threads wrote 1.04 MB a second for 12 s under a rate of 1 MB.
+
 ## Not done
 
 - The random storms have no tenants, so only staged stories check rights under faults.

@@ -213,6 +213,7 @@ impl Scoped for GetStatus {
             version,
             cluster_version,
             nodes: nodes.collect(),
+            limited_by: status.limited_by.as_ref().map(|_| "load: ask an operator".into()),
             unheard: status.unheard.clone(),
             ..Status::default()
         })
