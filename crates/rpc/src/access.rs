@@ -19,7 +19,6 @@ use ledgerline_protocol::{
     metrics::Usage,
     tenants::Rights,
 };
-use parking_lot::Mutex;
 
 /// It is fixed for the life of a connection. To change a tenant's rights, hang up on it, which also ends its streams.
 #[derive(Clone, Default)]
@@ -31,51 +30,63 @@ pub struct Access {
     pub meter: Option<Arc<Meter>>,
 }
 
-/// Counts the work of one client's connections.
+/// Counts the work of one client's connections. Its counters are those of [`Usage`].
+#[derive(Default)]
 pub struct Meter {
-    usage: Mutex<Usage>,
+    reads: AtomicU64,
+    read_bytes: AtomicU64,
+    commits: AtomicU64,
+    written_bytes: AtomicU64,
+    conflicts: AtomicU64,
+    denials: AtomicU64,
+    waited_micros: AtomicU64,
     tenant_bytes: Option<Arc<AtomicU64>>,
 }
 
 impl Meter {
     /// The bytes that it reads and writes are also added to `tenant_bytes`.
     pub fn new(tenant_bytes: Option<Arc<AtomicU64>>) -> Self {
-        Self { usage: Mutex::default(), tenant_bytes }
+        Self { tenant_bytes, ..Self::default() }
     }
 
     pub fn usage(&self) -> Usage {
-        *self.usage.lock()
+        Usage {
+            reads: self.reads.load(Relaxed),
+            read_bytes: self.read_bytes.load(Relaxed),
+            commits: self.commits.load(Relaxed),
+            written_bytes: self.written_bytes.load(Relaxed),
+            conflicts: self.conflicts.load(Relaxed),
+            denials: self.denials.load(Relaxed),
+            waited_micros: self.waited_micros.load(Relaxed),
+        }
     }
 
     pub fn on_wait(&self, waited: Duration) {
-        self.usage.lock().waited_micros += waited.as_micros() as u64;
+        self.waited_micros.fetch_add(waited.as_micros() as u64, Relaxed);
     }
 
     pub(crate) fn on_denial(&self) {
-        self.usage.lock().denials += 1;
+        self.denials.fetch_add(1, Relaxed);
     }
 
     pub(crate) fn on_request<R: Request>(&self, bytes: usize) {
         if R::TAG == Commit::TAG {
-            self.usage.lock().written_bytes += bytes as u64;
-            self.charge(bytes);
+            self.charge(&self.written_bytes, bytes);
         }
     }
 
     pub(crate) fn on_reply<R: Request>(&self, bytes: usize, is_conflict: bool) {
         if R::TAG == Commit::TAG {
-            let usage = &mut *self.usage.lock();
-            usage.commits += 1;
-            usage.conflicts += u64::from(is_conflict);
+            self.commits.fetch_add(1, Relaxed);
+            self.conflicts.fetch_add(is_conflict.into(), Relaxed);
         } else if matches!(R::TAG, Get::TAG | Scan::TAG | ReadSnapshot::TAG | FollowChanges::TAG) {
-            let usage = &mut *self.usage.lock();
-            usage.reads += 1;
-            usage.read_bytes += bytes as u64;
-            self.charge(bytes);
+            self.reads.fetch_add(1, Relaxed);
+            self.charge(&self.read_bytes, bytes);
         }
     }
 
-    fn charge(&self, bytes: usize) {
+    fn charge(&self, counter: &AtomicU64, bytes: usize) {
+        counter.fetch_add(bytes as u64, Relaxed);
         self.tenant_bytes.iter().for_each(|total| _ = total.fetch_add(bytes as u64, Relaxed));
     }
 }
