@@ -31,6 +31,7 @@ mod sampler;
 mod sink;
 mod starvation;
 mod testbed;
+mod uploads;
 
 use std::{path::PathBuf, time::Duration};
 
@@ -87,6 +88,8 @@ enum Scenario {
     },
     /// What normal work feels of batch work, 10 MB transactions, and a client that stops reading [5 nodes]
     Neighbours(Scale),
+    /// Commits of 5 MB: their rate alone and beside small transactions, and what those feel
+    Uploads(uploads::Arguments),
     /// Many nodes (try --nodes 1000) and 2,000 clients: forming, idling, working and recovering [16 nodes]
     Crowd(Scale),
     /// An S3 server that checks a backup's files and discards them. It starts no cluster
@@ -189,6 +192,7 @@ async fn run(scenario: Scenario) -> Result<()> {
             overload::run(it.nodes(5), it.bytes(325), it.length(300), *backlog, it.rate, mix).await
         }
         Neighbours(it) => overload::neighbours(it.nodes(5), it.bytes(325), it.cases.filter()).await,
+        Uploads(arguments) => uploads::run(arguments).await,
         Crowd(it) => crowd::run(it.nodes(16), it.bytes(100), it.rate()).await,
         Sink(arguments) => sink::run(arguments).await,
         Visit { cluster_file } => crowd::visit(&cluster_file).await,
