@@ -14,7 +14,7 @@ use std::{
 
 use futures::{FutureExt, channel::oneshot, future::pending};
 use ledgerline_protocol::{
-    CommitId, Version, Versionstamp,
+    CommitId, KEYSPACE_END, Version, Versionstamp,
     messages::proxy::{Abort, Commit, CommitOutcome, Refusal, Resolution, ResolveCommits},
 };
 use ledgerline_rpc::{PendingReply, RpcError};
@@ -119,6 +119,10 @@ impl Commits {
         };
         if matches!(outcome, Err(Rejection { error: Error::Interrupted, .. })) {
             proxy.avoid(self.runtime().now());
+            // No failure is needed for that: a proxy may have had no memory for it, or have seemed silent behind it.
+            if is_large {
+                return Err(overloaded(Duration::ZERO));
+            }
         }
         outcome
     }
@@ -213,6 +217,8 @@ async fn definite_outcome(mut reply: PendingReply<CommitOutcome>) -> Option<Outc
 
 fn rejection(abort: Abort) -> Rejection {
     match abort {
+        // The attempt's own fence has overtaken it.
+        Abort::Conflict(range) if range.begin >= KEYSPACE_END => Error::Interrupted.into(),
         Abort::Conflict(range) => Error::Conflict(Some(range)).into(),
         Abort::Locked => Error::Locked.into(),
         Abort::TooOld => Error::TooOld.into(),
