@@ -308,8 +308,8 @@ impl Session {
                     self.request_version.store(version, Relaxed);
                 }
                 Some((Header { kind: Kind::Credit, id: 0, .. }, body)) => {
-                    let read = codec::decode(&body).map_err(io::Error::other)?;
-                    self.pacing.lock().on_report(read, runtime.now());
+                    let report = codec::decode(&body).map_err(io::Error::other)?;
+                    self.pacing.lock().on_report(report, &self.intake.stall, runtime.now());
                 }
                 Some((header, body)) => {
                     let (version, body_bytes) = (self.request_version.load(Relaxed), body.len());
@@ -647,7 +647,8 @@ impl Session {
 
     fn report(&self, due: impl FnOnce(&mut Reporter) -> Option<u64>) {
         let read = due(&mut self.reporter.lock());
-        read.inspect(|read| _ = self.send(Header { kind: Kind::Pong, tag: REPORTS, id: 0 }, read));
+        let header = Header { kind: Kind::Pong, tag: REPORTS, id: 0 };
+        read.inspect(|read| _ = self.send(header, &(read, self.intake.stall.get())));
     }
 
     fn update_window(&self, id: u64, change: impl FnOnce(&mut Window)) {

@@ -27,7 +27,7 @@ use crate::{
     frame::{self, FRAME_BYTES_MAX, FrameReader, Header, Hello, Kind},
     lease::Lease,
     outbox::Outbox,
-    pacing::{NEAR_DIAL_MAX, Paced, Pacing, REPORTS, Reporter},
+    pacing::{NEAR_DIAL_MAX, Paced, Pacing, REPORTS, Reporter, Stall, WINDOW_BYTES_MIN},
     slots::{Slot, Slots},
 };
 
@@ -60,6 +60,7 @@ struct Dialer {
     cluster_identity: Arc<ClusterIdentity>,
     protocols: ProtocolRange,
     loopback: Option<Loopback>,
+    stall: Stall,
 }
 
 struct Loopback {
@@ -94,7 +95,8 @@ impl Rpc {
 
     fn with(runtime: Runtime, cluster: ClusterId, loopback: Option<Loopback>) -> Self {
         let (cluster_identity, protocols) = (ClusterIdentity::new(cluster), runtime.protocols());
-        let dialer = Dialer { runtime, cluster_identity, protocols, loopback };
+        let stall = Stall::default();
+        let dialer = Dialer { runtime, cluster_identity, protocols, loopback, stall };
         Self { dialer: Arc::new(dialer), peers: Arc::default() }
     }
 
@@ -104,6 +106,11 @@ impl Rpc {
 
     pub fn cluster_identity(&self) -> &Arc<ClusterIdentity> {
         &self.dialer.cluster_identity
+    }
+
+    /// Paced connections allow for it.
+    pub fn stall(&self) -> &Stall {
+        &self.dialer.stall
     }
 
     /// The founding that this process has joined, if any.
@@ -126,7 +133,8 @@ impl Rpc {
     pub fn separate_on(&self, runtime: Runtime) -> Self {
         let (cluster_identity, protocols) =
             (self.dialer.cluster_identity.clone(), runtime.protocols());
-        let dialer = Dialer { runtime, cluster_identity, protocols, loopback: None };
+        let stall = self.stall().clone();
+        let dialer = Dialer { runtime, cluster_identity, protocols, loopback: None, stall };
         Self { dialer: Arc::new(dialer), peers: Arc::default() }
     }
 
@@ -235,10 +243,25 @@ impl Peer {
     /// Likewise, for a request of megabytes. From now on a client's connection is paced, so that it fills
     /// no queue. A node's is not, since the pipeline may be using it.
     pub fn paced_call<R: messages::Call>(&self, request: &R) -> PendingReply<R::Reply> {
-        let is_client = self.0.route.dialer.loopback.is_none();
+        match self.0.route.dialer.loopback {
+            None => self.bulk_call(request),
+            Some(_) => self.call(request),
+        }
+    }
+
+    /// How many bytes of paced requests may be on their way.
+    pub fn window_bytes(&self) -> usize {
+        let (connection, runtime) =
+            (self.0.connection.lock().clone(), &self.0.route.dialer.runtime);
+        connection.map_or(WINDOW_BYTES_MIN, |it| it.pacing.lock().window_bytes(|| runtime.now()))
+            as usize
+    }
+
+    /// As [`Self::paced_call`], but it paces a node's connection too, which must be a [separate](Rpc::separate) one.
+    pub fn bulk_call<R: messages::Call>(&self, request: &R) -> PendingReply<R::Reply> {
         let (connection, id) = self.send_by(|Connection { calls, outbox, pacing, .. }, id| {
             let mut calls = calls.lock();
-            if is_client && !std::mem::replace(&mut calls.has_asked_for_reports, true) {
+            if !std::mem::replace(&mut calls.has_asked_for_reports, true) {
                 // Under the lock, so that the answer cannot come before it is expected.
                 let mut pacing = pacing.lock();
                 outbox.push(Header { kind: Kind::Ping, tag: REPORTS, id: 0 }, &());
@@ -302,7 +325,7 @@ impl Peer {
         self.send_by(|connection, id| {
             if is_remote && let Some(read) = connection.calls.lock().reporter.begin() {
                 connection.pacing.lock().set_suspended(true);
-                connection.outbox.push(Header::new(Kind::Credit, 0), &read);
+                connection.report(read, &self.0.route.dialer);
             }
             connection.outbox.push(Header { kind, tag: R::TAG, id }, request);
         })
@@ -504,7 +527,7 @@ impl Connection {
         let began = dialer.runtime.now();
         let dialled = dialer.dial(address).await;
         if dialer.loopback.is_none() && dialer.runtime.now() - began > NEAR_DIAL_MAX {
-            self.end_pacing();
+            self.end_pacing(dialer);
         }
         peer.has_dial_failed.store(dialled.is_err(), Relaxed);
         match dialled {
@@ -531,13 +554,14 @@ impl Connection {
     }
 
     /// In both directions, and for good.
-    fn end_pacing(&self) {
+    fn end_pacing(&self, dialer: &Dialer) {
         let mut calls = self.calls.lock();
         self.pacing.lock().set_suspended(true);
-        calls
-            .reporter
-            .end()
-            .inspect(|read| _ = self.outbox.push(Header::new(Kind::Credit, 0), read));
+        calls.reporter.end().inspect(|&read| self.report(read, dialer));
+    }
+
+    fn report(&self, read: u64, dialer: &Dialer) {
+        self.outbox.push(Header::new(Kind::Credit, 0), &(read, dialer.stall.get()));
     }
 
     fn close(&self, failure: RpcError) {
@@ -566,7 +590,7 @@ impl Connection {
             let (arrived, frame_bytes) = reader.unfinished();
             let bytes = (arrived - before) as u64;
             let report = self.calls.lock().on_heard(reader.total_bytes());
-            report.inspect(|read| _ = self.outbox.push(Header::new(Kind::Credit, 0), read));
+            report.inspect(|&read| self.report(read, &peer.dialer));
             if frame_bytes > SMALL_FRAME_BYTES_MAX {
                 peer.large_reply_bytes.fetch_add(bytes, Relaxed);
             }
@@ -579,8 +603,8 @@ impl Connection {
                 match kind {
                     Kind::Reply => self.deliver(id, |slot| slot.push(body)),
                     Kind::Pong if tag == REPORTS => {
-                        let read = codec::decode(&body).map_err(io::Error::other)?;
-                        self.pacing.lock().on_report(read, runtime.now());
+                        let report = codec::decode(&body).map_err(io::Error::other)?;
+                        self.pacing.lock().on_report(report, &peer.dialer.stall, runtime.now());
                     }
                     Kind::Pong => self.deliver(id, |slot| slot.push(body)),
                     Kind::End => self.deliver(id, |slot| slot.end = Some(RpcError::Lost)),

@@ -29,7 +29,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::{
-    CallerId, Quota,
+    CallerId, Quota, Stall,
     time_slice::{CommonSlice, Slices, TimeSlice},
 };
 
@@ -51,6 +51,7 @@ const CONNECTION_BYTES: usize = 12 << 10;
 /// Shared by all of a node's connections.
 #[derive(Clone)]
 pub struct Intake {
+    pub(crate) stall: Stall,
     vital_tags: &'static [u8],
     vital_callers: Arc<AtomicUsize>,
     bytes_max: usize,
@@ -96,6 +97,7 @@ impl Intake {
         let (grown_bytes, carried_bytes, state, open_requests) = Default::default();
         let streaming = Arc::new(Semaphore::new(streaming_bytes_max(bytes_max)));
         Self {
+            stall: Stall::default(),
             vital_tags: &[],
             vital_callers: Arc::default(),
             bytes_max,
@@ -112,6 +114,11 @@ impl Intake {
     /// Keeps clients to about so many connections, even if there is memory for more.
     pub fn limiting_clients(self, connections_max: usize) -> Self {
         Self { connection_bytes: CONNECTION_BYTES.max(self.bytes_max / connections_max), ..self }
+    }
+
+    /// Has paced connections allow for the node's `stall`.
+    pub fn allowing_for(self, stall: &Stall) -> Self {
+        Self { stall: stall.clone(), ..self }
     }
 
     /// Names the vital requests.

@@ -33,6 +33,7 @@ pub use cluster_identity::ClusterIdentity;
 pub use frame::count_frames;
 pub use inbox::Prepared;
 pub use intake::Intake;
+pub use pacing::Stall;
 pub use quota::{CallerId, Quota};
 pub use replies::{PendingReply, Replies};
 

@@ -7,8 +7,11 @@
 //! A report is a [`Kind::Credit`](crate::frame::Kind) under id zero, which no stream has. A callee paces
 //! nothing until it gets one.
 //!
-//! A client's large commit is paced likewise. It follows a ping with the tag [`REPORTS`], and the callee
+//! Large requests are paced likewise. They follow a ping with the tag [`REPORTS`], and the callee
 //! reports by pongs with that tag.
+//!
+//! A report is also late while either end waits for a core, and the link is then idle unless the window lasts
+//! that long. So the delay that is allowed covers the *stalls* that each end has noticed in itself.
 //!
 //! On a long link the delay varies by itself, and the window would shrink for nothing. So a distant client
 //! asks for no pacing, and a commit is paced only for a part of its five seconds.
@@ -18,7 +21,10 @@
 use std::{
     io,
     pin::Pin,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     task::{Context, Poll, Waker, ready},
     time::Duration,
 };
@@ -32,18 +38,39 @@ pub(crate) const REPORTS: u8 = 1;
 /// A receiver reports whenever it has read this much more. So the least window must be twice that.
 const REPORT_BYTES: u64 = 32 << 10;
 /// 5 ms on a link of 100 Mbit/s, and 50 ms on one of 10.
-const WINDOW_BYTES_MIN: u64 = 2 * REPORT_BYTES;
+pub(crate) const WINDOW_BYTES_MIN: u64 = 2 * REPORT_BYTES;
 const WINDOW_BYTES_MAX: u64 = 16 << 20;
 /// A report that takes this much longer than the quickest, and a quarter more, has met a queue.
 const QUEUEING_MAX: Duration = Duration::from_millis(30);
+/// The most that stalls may add to that. The sum stays under the least failure timeout.
+const STALLS_MAX: Duration = Duration::from_millis(190);
 /// A queue that lasts for this long is not of this connection's making, and counts as distance.
 const QUEUE_TIME_MAX: Duration = Duration::from_secs(5);
 /// After a pause, nothing shows any longer that the link can take much more than is on its way.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(1);
+/// Writes that begin within this time are timed as one.
+const BURST_TIME_MAX: Duration = Duration::from_millis(1);
 /// What is left of a request after this long is sent at once.
 const REQUEST_PACED_MAX: Duration = Duration::from_millis(1500);
 /// A client that takes longer to connect is distant.
 pub(crate) const NEAR_DIAL_MAX: Duration = QUEUEING_MAX;
+
+/// How long this process's event loop is kept from running, time and again. Clones share the value.
+#[derive(Clone, Default)]
+pub struct Stall(Arc<AtomicU64>);
+
+impl Stall {
+    pub fn set(&self, stall: Duration) {
+        self.0.store(stall.as_micros() as u64, Relaxed);
+    }
+
+    pub(crate) fn get(&self) -> Duration {
+        Duration::from_micros(self.0.load(Relaxed))
+    }
+}
+
+/// All that the receiver has read, and its [`Stall`].
+pub(crate) type Report = (u64, Duration);
 
 /// The receiver's side: all that it has read, and how much of that the sender knows of, if it paces.
 #[derive(Default)]
@@ -92,6 +119,8 @@ pub(crate) struct Pacing {
     /// When requests first had to wait, since the last flush.
     limited_since: Option<Instant>,
     quickest: Option<Duration>,
+    /// Of both ends together.
+    stalls: Duration,
     last_sample: Instant,
     last_prompt_sample: Instant,
     writer: Option<Waker>,
@@ -127,7 +156,9 @@ impl Pacing {
         self.bytes_before_report >= WINDOW_BYTES_MIN
     }
 
-    pub fn on_report(&mut self, read: u64, now: Instant) {
+    pub fn on_report(&mut self, (read, peers_stall): Report, own_stall: &Stall, now: Instant) {
+        // A timer that falls into a stall is late by half of it, on average.
+        self.stalls = STALLS_MAX.min(2 * (peers_stall.min(STALLS_MAX) + own_stall.get()));
         (self.read, self.bytes_before_report) = (Some(read), 0);
         if let Some((_, sent)) = self.timed.take_if(|(begin, _)| read > *begin) {
             self.on_sample(now - sent, now);
@@ -139,27 +170,40 @@ impl Pacing {
         let is_fresh = now - self.last_prompt_sample < QUEUE_TIME_MAX;
         let quickest = self.quickest.filter(|_| is_fresh).map_or(took, |it| it.min(took));
         (self.quickest, self.last_sample) = (Some(quickest), now);
-        let limit = quickest + quickest / 4 + QUEUEING_MAX;
+        let limit = (quickest + quickest / 4).max(self.stalls) + QUEUEING_MAX;
         if took <= limit {
             self.last_prompt_sample = now;
         }
-        // To double it blindly would overshoot, and make a queue of twice the limit.
-        let growth_max = if std::mem::take(&mut self.has_limited) { 2.0 } else { 1.0 };
+        // Stalls leave time for few round trips.
+        let growth_max = if self.stalls > QUEUEING_MAX { 3.0 } else { 2.0 };
+        let growth_max = if std::mem::take(&mut self.has_limited) { growth_max } else { 1.0 };
+        // To grow by that blindly would overshoot, and make a queue of twice the limit.
         let factor = limit.div_duration_f64(took).clamp(0.5, growth_max);
         self.window_bytes = WINDOW_BYTES_MAX.min((self.window_bytes as f64 * factor) as u64);
     }
 
-    /// How much of `bytes` may be written now. It is all, nothing, or enough to be reported.
-    fn room_for(&mut self, bytes: usize, now: impl Fn() -> Instant) -> usize {
-        let is_suspended = self.is_suspended || self.is_report_held_up();
-        let Some(read) = self.read.filter(|_| !is_suspended) else { return bytes };
-        let unread = self.written.saturating_sub(read);
+    fn unread_bytes(&self) -> u64 {
+        self.read.map_or(0, |read| self.written.saturating_sub(read))
+    }
+
+    /// How much may be on its way.
+    pub fn window_bytes(&mut self, now: impl FnOnce() -> Instant) -> u64 {
         if self.timed.is_none() && now() - self.last_sample > FORGOTTEN_AFTER {
             // Small writes are not timed, but on a long link many are on their way.
-            self.window_bytes = self.window_bytes.min(2 * unread + WINDOW_BYTES_MIN);
+            self.window_bytes = self.window_bytes.min(2 * self.unread_bytes() + WINDOW_BYTES_MIN);
         }
         self.window_bytes = self.window_bytes.max(WINDOW_BYTES_MIN);
-        let room = self.window_bytes.saturating_sub(unread);
+        self.window_bytes
+    }
+
+    /// How much of `bytes` may be written now. It is all, nothing, or enough to be reported.
+    fn room_for(&mut self, bytes: usize, now: impl Fn() -> Instant) -> usize {
+        if !self.is_on() || self.is_suspended || self.is_report_held_up() {
+            return bytes;
+        }
+        let room = self.window_bytes(&now).saturating_sub(self.unread_bytes());
+        // Pieces are queued only as their replies come, which can be after a report has widened the window.
+        self.has_limited |= self.sends_requests && room < bytes as u64 + self.window_bytes / 2;
         if room >= bytes as u64 {
             return bytes;
         }
@@ -173,10 +217,12 @@ impl Pacing {
     }
 
     /// Only a write that is sure to be reported is timed. One on another thread may have been already.
-    fn on_written(&mut self, bytes: usize, now: impl FnOnce() -> Instant) {
+    fn on_written(&mut self, bytes: usize, now: impl Fn() -> Instant) {
         let is_unread = self.read.is_some_and(|read| read <= self.written);
-        if is_unread && self.timed.is_none() && bytes as u64 >= REPORT_BYTES {
-            self.timed = Some((self.written, now()));
+        // Of a burst of pieces, only the last shows the queue that they make.
+        let is_due = |(_, began)| self.sends_requests && now() - began < BURST_TIME_MAX;
+        if is_unread && self.timed.is_none_or(is_due) && bytes as u64 >= REPORT_BYTES {
+            self.timed = Some((self.written, self.timed.map_or_else(&now, |(_, began)| began)));
         }
         self.written += bytes as u64;
     }
@@ -236,17 +282,39 @@ impl<W: AsyncWrite + Unpin> AsyncWrite for Paced<W> {
 mod tests {
     use super::*;
 
+    /// The window after twenty round trips, of which all but the first wait 90 ms for the receiver.
+    fn window_beside(peers_stall: Duration) -> u64 {
+        let (mut pacing, mut now) = (Pacing::default(), Instant::default());
+        pacing.expect_reports(0);
+        for round in 0..20 {
+            let room = pacing.room_for(1 << 30, || now);
+            pacing.on_written(room, || now);
+            pacing.limited_since = None;
+            now = now + Duration::from_millis(if round == 0 { 1 } else { 90 });
+            pacing.on_report((pacing.written, peers_stall), &Stall::default(), now);
+        }
+        pacing.window_bytes(|| now)
+    }
+
+    #[test]
+    fn late_reports_shrink_the_window_unless_stalls_explain_them() {
+        assert_eq!(window_beside(Duration::ZERO), WINDOW_BYTES_MIN);
+        assert_eq!(window_beside(Duration::from_millis(80)), WINDOW_BYTES_MAX);
+        assert_eq!(window_beside(Duration::MAX), WINDOW_BYTES_MAX);
+    }
+
     /// Each is read a tenth of a second later.
     #[test]
     fn a_window_that_small_writes_use_is_not_forgotten() {
         let mut pacing = Pacing { window_bytes: 1 << 20, ..Pacing::default() };
+        let stall = Stall::default();
         for step in 0..300 {
             let now = Instant::default() + Duration::from_millis(10 * step);
-            pacing.on_report(pacing.written.saturating_sub(200_000), now);
+            pacing.on_report((pacing.written.saturating_sub(200_000), Duration::ZERO), &stall, now);
             assert_eq!(pacing.room_for(20_000, || now), 20_000);
             pacing.on_written(20_000, || now);
         }
-        pacing.on_report(pacing.written, Instant::default());
+        pacing.on_report((pacing.written, Duration::ZERO), &stall, Instant::default());
         let later = Instant::default() + Duration::from_secs(9);
         assert_eq!(pacing.room_for(1 << 20, || later) as u64, WINDOW_BYTES_MIN);
     }

@@ -1,4 +1,4 @@
-//! Sending in bulk without filling a queue, and finding out whether a node's own link is narrow.
+//! Finding out whether a node's own link is narrow.
 //!
 //! A proxy that is too slow with a large commit cannot tell whether its own link is at fault, or the whole network,
 //! where a recovery would be in vain. So it has another node send a sample to its logs, and then sends one itself.
@@ -18,14 +18,11 @@ use ledgerline_protocol::{
     },
 };
 use ledgerline_rpc::Peer;
-use ledgerline_runtime::{Instant, Runtime, probe};
+use ledgerline_runtime::{Instant, probe};
 
 use crate::host::Host;
 
 pub const PIECE_BYTES: usize = 64 << 10;
-const PIECES_IN_FLIGHT_FIRST: usize = 2;
-/// A piece that takes this much longer than the quickest, and a quarter more, has met a queue.
-const QUEUEING_MAX: Duration = Duration::from_millis(30);
 
 /// A fifth of the largest commit.
 const SAMPLE_BYTES: usize = 2 << 20;
@@ -41,24 +38,19 @@ const REST: Duration = Duration::from_secs(3);
 /// Only a proxy tests its link, so the verdict must outlast the role.
 const REPORTED_FOR: Duration = Duration::from_secs(15);
 
-/// Each piece that has met no queue lets one more be on its way, and each other one fewer.
+/// Sends each of `pieces` once the connection has credit for it, until a reply fails the `check`.
 pub async fn send_pieces<'a, R: Call + 'a, E: Display>(
-    runtime: &Runtime,
     to: &Peer,
     mut pieces: impl Iterator<Item = &'a R>,
     check: impl Fn(R::Reply) -> Result<(), E>,
 ) -> Result<(), String> {
-    let (mut allowed, mut quickest) = (PIECES_IN_FLIGHT_FIRST, Duration::MAX);
     let mut in_flight = VecDeque::new();
     loop {
-        let more = pieces.by_ref().take(allowed.saturating_sub(in_flight.len()));
-        in_flight.extend(more.map(|piece| (runtime.now(), to.call(piece))));
-        let Some((sent, reply)) = in_flight.pop_front() else { return Ok(()) };
+        // The window grows only while a piece waits for it.
+        let credit = (to.window_bytes() / PIECE_BYTES + 1).saturating_sub(in_flight.len());
+        in_flight.extend(pieces.by_ref().take(credit).map(|piece| to.bulk_call(piece)));
+        let Some(reply) = in_flight.pop_front() else { return Ok(()) };
         check(reply.await.map_err(|it| it.to_string())?).map_err(|it| it.to_string())?;
-        let took = runtime.now() - sent;
-        quickest = quickest.min(took);
-        let has_queued = took > quickest + quickest / 4 + QUEUEING_MAX;
-        allowed = if has_queued { (allowed - 1).max(1) } else { allowed + 1 };
     }
 }
 
@@ -72,7 +64,7 @@ async fn time_sample(host: &Host, logs: &[Address]) -> Option<Duration> {
     let (began, piece) = (host.runtime.now(), Padding(vec![0; PIECE_BYTES].into()));
     let send = async |log| {
         let pieces = repeat_n(&piece, SAMPLE_BYTES / PIECE_BYTES);
-        send_pieces(&host.runtime, &host.rpc.peer(log), pieces, Ok::<_, String>).await.ok()
+        send_pieces(&host.rpc.separate().peer(log), pieces, Ok::<_, String>).await.ok()
     };
     let sent = pin!(FuturesUnordered::from_iter(logs.iter().map(send)).filter_map(async |it| it));
     (sent.take(COPIES).count().await == COPIES).then(|| host.runtime.now() - began)

@@ -45,6 +45,7 @@ pub async fn watch(host: Rc<Host>) {
             && sleeps.longest_stall().is_zero();
         host.stalls.set(Stalls { share: sleeps.share_stalled(), recurring: delays.recurring(now) });
         host.present_stall.set(delays.present(now));
+        host.rpc.stall().set(delays.recurring(now).min(delays.present(now)));
         if late * OUTLIER_FACTOR > host.settings.failure_timeout {
             host.stalled_until.set(now);
         }

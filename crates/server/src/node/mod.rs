@@ -191,6 +191,7 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
         cursor_rpc: rpc.separate(),
         bypass: rpc.separate(),
         intake: Intake::new(settings.memory(Share::Intake).max(INTAKE_BYTES_MIN))
+            .allowing_for(rpc.stall())
             .limiting_clients(settings.client_connections_max)
             .favouring(&[
                 Stage::TAG,

@@ -71,8 +71,8 @@ pub struct Proxy {
     sequencer: Peer,
     routes: Routes,
     log_teams: Vec<Vec<Peer>>,
-    /// For each log, the line of the payloads that go to it in [`pieces`].
-    transfer_lines: Vec<Vec<Mutex<()>>>,
+    /// For each log, the connection for [`pieces`], which one payload uses at a time.
+    transfer_lines: Vec<Vec<Mutex<Peer>>>,
     /// How much of its own part of the [`room`] is taken.
     own_room_used: Signal<usize>,
     /// The parts that it may yet ask the sequencer for.
@@ -111,7 +111,7 @@ impl Proxy {
         place: usize,
     ) -> Rc<Self> {
         let peer = |process: &ledgerline_protocol::Process| host.rpc.peer(&process.address);
-        let teams = generation.logs.teams.iter();
+        let (teams, bulk) = (generation.logs.teams.iter(), host.rpc.separate());
         let this = Rc::new(Self {
             tasks: tasks.clone(),
             generation: generation.id(),
@@ -121,7 +121,7 @@ impl Proxy {
             routes: Routes::new(&host, generation, revision),
             transfer_lines: teams
                 .clone()
-                .map(|it| it.iter().map(|_| Mutex::new(())).collect())
+                .map(|it| it.iter().map(|log| Mutex::new(bulk.peer(&log.address))).collect())
                 .collect(),
             log_teams: teams.map(|team| team.iter().map(peer).collect()).collect(),
             own_room_used: Signal::default(),

@@ -2,11 +2,18 @@
 //!
 //! Ten megabytes for four logs take seconds on a narrow network. Sent at once, they would hold up all
 //! else on those connections, and fill the queues that heartbeats pass through, so that every detector
-//! of failures would go off. So only as many pieces are on their way as the network carries without a
-//! queue, and the payload is ordered only once three logs have it all. Until then it has no number,
-//! so nothing waits for it, and it can be given up without a recovery.
+//! of failures would go off. So the pieces go over paced connections of their own, and the payload is
+//! ordered only once three logs have it all. Until then it has no number, so nothing waits for it, and it
+//! can be given up without a recovery.
+//!
+//! If that takes long, the log that has least is left to wait, so that the proxy's link carries three copies.
 
-use std::{cell::Cell, rc::Rc, time::Duration};
+use std::{
+    cell::{Cell, OnceCell},
+    iter::from_fn,
+    rc::Rc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -68,6 +75,12 @@ struct State {
     is_over: bool,
 }
 
+impl State {
+    fn has_any_ended(&self) -> bool {
+        self.is_over || self.holders.len() + self.failures.len() > 0
+    }
+}
+
 impl Drop for Transfer {
     fn drop(&mut self) {
         self.state.update(|state| state.is_over = true);
@@ -100,11 +113,12 @@ impl Proxy {
             let (is_last, bytes) = (end == bytes.len(), bytes.slice(offset..end));
             StagePiece { generation, id, settled_below, offset, is_last, bytes }
         }));
-        let state = Signal::<State>::default();
+        let (state, spare) = (Signal::<State>::default(), Rc::new(OnceCell::new()));
+        let (began, total_bytes) = (self.host.runtime.now(), bytes.len());
         let delivered_bytes = Rc::from_iter(self.log_teams[team].iter().map(|_| Cell::new(0)));
         for member in 0..self.log_teams[team].len() {
             let (this, pieces, state) = (self.clone(), Rc::<[_]>::clone(&pieces), state.clone());
-            let delivered_bytes = Rc::<[_]>::clone(&delivered_bytes);
+            let (delivered_bytes, spare) = (Rc::<[_]>::clone(&delivered_bytes), spare.clone());
             self.tasks.spawn(async move {
                 // One payload at a time: if they shared a narrow link, all might be too late.
                 let turn = async { Some(this.transfer_lines[team][member].lock().await) };
@@ -112,24 +126,36 @@ impl Proxy {
                     state.wait_until(|state| state.is_over).await;
                     None
                 };
-                let Some(_turn) = race(over, turn).await else { return };
-                let is_wanted = || !state.read(|state| state.is_over);
-                let pieces = pieces.iter().take_while(|_| is_wanted());
-                let pieces = pieces.inspect(|piece| this.link_test.on_sent(piece.bytes.len()));
-                let log = &this.log_teams[team][member];
+                let Some(log) = race(over, turn).await else { return };
+                let unsent = pieces.iter().take_while(|_| !state.read(|state| state.is_over));
+                let mut unsent = unsent.inspect(|piece| this.link_test.on_sent(piece.bytes.len()));
                 let on_reply = |reply| {
                     delivered_bytes[member].update(|bytes| bytes + piece_bytes);
                     reply
                 };
-                let outcome = send_pieces(&this.host.runtime, log, pieces, on_reply).await;
+                let is_spare = || {
+                    let last =
+                        (0..delivered_bytes.len()).min_by_key(|it| delivered_bytes[*it].get());
+                    delivered_bytes.len() > COPIES
+                        && this.host.runtime.now() - began > PACE_TIME
+                        && *spare.get_or_init(|| last) == Some(member)
+                };
+                let send = async {
+                    let urgent = from_fn(|| if is_spare() { None } else { unsent.next() });
+                    send_pieces(&log, urgent, on_reply).await?;
+                    if delivered_bytes[member].get() < total_bytes {
+                        state.wait_until(State::has_any_ended).await;
+                    }
+                    send_pieces(&log, unsent, on_reply).await
+                };
+                let outcome = send.await;
                 state.update(|state| match outcome {
                     Ok(()) => state.holders.push((member, this.host.runtime.now())),
                     Err(error) => state.failures.push((member, error)),
                 });
             });
         }
-        let began = self.host.runtime.now();
-        Some(Transfer { team, began, state, bytes: bytes.len(), delivered_bytes })
+        Some(Transfer { team, began, state, bytes: total_bytes, delivered_bytes })
     }
 
     /// Ends once three logs have the payload, after `limit`, or if it trickles while its `room` is recalled.
