@@ -294,9 +294,8 @@ fn a_commit_that_the_network_cannot_carry_in_time_is_too_old_and_causes_no_recov
     });
 }
 
-/// Known issue: largest-commit-has-no-margin. With cores of their own, the first attempt takes four seconds.
+/// Each node runs for a tenth of its time.
 #[test]
-#[should_panic(expected = "the largest commit was never served")]
 fn the_largest_commit_is_served_on_a_narrow_network_with_overbooked_cores() {
     stage(Scenario::calm(5), async |cluster, _| {
         let database = application(cluster);
