@@ -45,6 +45,8 @@ const ORPHAN_POLL: Duration = Duration::from_millis(20);
 const ARRIVAL_BYTES_PER_SECOND_MIN: f64 = 300e3;
 /// The largest commit, with its framing.
 const ARRIVAL_BYTES_MAX: u64 = 16 << 20;
+/// A connection in the background reads large replies for this long, and then nothing for twice as long.
+const BACKGROUND_TURN: Duration = Duration::from_millis(200);
 const LOOPBACK_BYTES: usize = 1 << 20;
 const LOOPBACK_BACKLOG: usize = 4;
 
@@ -152,6 +154,7 @@ impl Rpc {
                 large_reply_bytes,
                 requests_reached,
                 has_dial_failed,
+                is_background: AtomicBool::new(false),
             });
             Peer(Arc::new(PeerState { route, connection: Mutex::new(None) }))
         });
@@ -191,11 +194,19 @@ struct Route {
     large_reply_bytes: AtomicU64,
     requests_reached: AtomicU64,
     has_dial_failed: AtomicBool,
+    is_background: AtomicBool,
 }
 
 impl Peer {
     pub fn address(&self) -> &Address {
         &self.0.route.address
+    }
+
+    /// From now on, paced replies get credit for only a third of the time, so that most other traffic on a
+    /// narrow link meets no queue at all.
+    pub fn in_background(self) -> Self {
+        self.0.route.is_background.store(true, Relaxed);
+        self
     }
 
     /// How much waits for the next write, which a request sent now would share.
@@ -379,6 +390,11 @@ pub struct Arrival {
 }
 
 impl Arrival {
+    /// Whether any part of a large reply has come, however slowly.
+    pub fn has_begun(&self) -> bool {
+        self.route.large_reply_bytes.load(Relaxed) > self.first_bytes
+    }
+
     /// Whether large replies have kept arriving since the last question. They may be to other requests,
     /// so they are an excuse only until the largest could have come.
     pub fn goes_on(&mut self) -> bool {
@@ -583,10 +599,16 @@ impl Connection {
     ) -> io::Result<RpcError> {
         let mut reader = FrameReader::new(socket, Lease::default());
         let refusal = |body: &[u8]| RpcError::Refused(codec::decode(body).unwrap_or_default());
-        let mut last_answered = 0;
+        let (mut last_answered, mut turn) = (0, Duration::ZERO);
         loop {
             let (before, _) = reader.unfinished();
+            let began = (before > 0 && peer.is_background.load(Relaxed)).then(|| runtime.now());
             reader.fill(runtime).await?;
+            turn += began.map_or(Duration::ZERO, |began| runtime.now() - began);
+            if turn >= BACKGROUND_TURN {
+                turn = Duration::ZERO;
+                runtime.sleep(2 * BACKGROUND_TURN).await;
+            }
             let (arrived, frame_bytes) = reader.unfinished();
             let bytes = (arrived - before) as u64;
             let report = self.calls.lock().on_heard(reader.total_bytes());

@@ -241,30 +241,14 @@ pub struct FetchBatch {
     pub number: BatchNumber,
 }
 
-/// A team's batches from `first` on, up to `last`, one that the log lacks, or about half a megabyte.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Run {
+/// Asks for a team's batches from `first` on, up to `last`, one that the log lacks, or about half a megabyte.
+/// There are none if the log is busy with other runs.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FetchRun {
     pub generation: GenerationId,
     pub team: usize,
     pub first: BatchNumber,
     pub last: BatchNumber,
-}
-
-/// Some bytes of a run's encoded [`Batch`]es. There are none if the log lacks the first, or is busy with other
-/// runs.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FetchRun {
-    pub run: Run,
-    pub offset: usize,
-    pub bytes_max: usize,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RunPiece {
-    /// Of the whole run.
-    pub checksum: u64,
-    pub is_last: bool,
-    pub bytes: Bytes,
 }
 
 /// Has a log, for the next few seconds, fetch what it lacks of a retired team's batches. It need not be a

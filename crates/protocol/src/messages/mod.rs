@@ -175,7 +175,7 @@ requests! {
     64 Node     Call   log::FetchBatch => Option<log::Batch>;
     65 Node     Stream log::Subscribe => Result<Vec<log::Entry>, log::Unserved>;
     66 Node     Call   log::FindCommits => Option<log::FoundCommits>;
-    67 Node     Call   log::FetchRun => Option<log::RunPiece>;
+    67 Node     Call   log::FetchRun => Vec<log::Batch>;
     68 Node     Call   log::Fill => bool;
     69 Node     Call   log::Inherit => Result<(), log::LogError>;
 

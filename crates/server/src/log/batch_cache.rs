@@ -42,7 +42,7 @@ impl Log {
         let share = settings.memory(Share::LogCache);
         let staged = self.staged_bytes().min(settings.staged_bytes_max());
         // Only the last run that was begun can pass half of the share. It counts among the node's few large transactions.
-        let kept = self.kept_runs.bytes().min(share / 2);
+        let kept = self.unsent_runs.bytes.get().min(share / 2);
         let mut ids = self.recent_ids.borrow_mut();
         let bytes_max = BYTES_MAX.min((share - staged - kept).saturating_sub(ids.bytes()));
         let mut cache = self.cache.borrow_mut();

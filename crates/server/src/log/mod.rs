@@ -72,7 +72,7 @@ use self::{
     index::{Index, Listing},
     recent_ids::RecentIds,
     replica::Replica,
-    runs::KeptRuns,
+    runs::UnsentRuns,
     searches::Searches,
     segment::{Location, Segment},
     segment_name::Writer,
@@ -108,7 +108,7 @@ pub struct Log {
     recent_ids: RefCell<RecentIds>,
     /// Of the batches that are on their way to new logs.
     sending_bytes: Cell<usize>,
-    kept_runs: KeptRuns,
+    unsent_runs: UnsentRuns,
     trim: Cell<BatchNumber>,
     /// About how much of the disk holds batches that are wanted.
     kept_bytes: Cell<u64>,
@@ -152,7 +152,7 @@ impl Log {
             recent_ids: RefCell::default(),
             searches: Searches::default(),
             sending_bytes: Cell::default(),
-            kept_runs: KeptRuns::default(),
+            unsent_runs: UnsentRuns::default(),
             trim: Cell::default(),
             kept_bytes: Cell::default(),
             has_bad_blocks: Cell::default(),

@@ -15,15 +15,17 @@ use std::{cell::Cell, ops::RangeInclusive, rc::Rc, time::Duration};
 use futures::channel::oneshot;
 use ledgerline_protocol::{
     BatchNumber, LogSet, Process,
-    messages::log::{Batch, Fill, Memory, Run, Stripe},
+    messages::log::{Batch, FetchRun, Fill, Memory, Stripe},
 };
+
+use ledgerline_rpc::Peer;
 
 use super::{
     Log, UPKEEP_INTERVAL, Waiter,
     frame::Frame,
     id_of,
     replica::Replica,
-    runs::{RUN_BYTES, RunFetcher, weight},
+    runs::{self, RUN_BYTES, weight},
 };
 
 /// A log stops filling a stripe when it has not been asked to for this long.
@@ -72,7 +74,6 @@ impl Log {
 
     pub(super) async fn repair(self: Rc<Self>) {
         loop {
-            self.kept_runs.forget_abandoned(self.host.runtime.now());
             let mut has_copied = false;
             let replicas = Vec::from_iter(self.replicas.borrow().values().cloned());
             for replica in replicas {
@@ -123,7 +124,7 @@ impl Log {
     }
 
     /// In the order in which to ask them.
-    fn teammates(&self, replica: &Replica) -> Option<Vec<RunFetcher>> {
+    fn teammates(&self, replica: &Replica) -> Option<Vec<Peer>> {
         let (cluster_state, stripe) = (self.host.cluster_state()?, replica.stripe);
         let logs = cluster_state.log_sets().find(|logs| logs.generation == stripe.generation)?;
         let mut team =
@@ -133,7 +134,7 @@ impl Log {
         team.retain(|address| address != self.host.address());
         let suspects = self.host.directives.get().suspects;
         team.sort_by_key(|address| suspects.iter().any(|suspect| suspect.address == *address));
-        Some(team.iter().map(|it| RunFetcher::new(self.host.rpc.peer(it))).collect())
+        Some(team.iter().map(|it| self.host.rpc.separate().peer(it).in_background()).collect())
     }
 
     /// The beginning of `lack`, from the first teammate that has it. Those that do not answer are struck off.
@@ -141,17 +142,17 @@ impl Log {
         &self,
         replica: &Replica,
         lack: &RangeInclusive<BatchNumber>,
-        teammates: &mut Vec<RunFetcher>,
+        teammates: &mut Vec<Peer>,
     ) -> Vec<Batch> {
         let (stripe, first, last) = (replica.stripe, *lack.start(), *lack.end());
-        let request = Run { generation: stripe.generation, team: stripe.team(), first, last };
+        let request = FetchRun { generation: stripe.generation, team: stripe.team(), first, last };
         let is_as_asked = |run: &[Batch]| {
             let numbers = (first.0..=last.0).step_by(stripe.stride.get() as usize).take(run.len());
             run.iter().map(|batch| batch.batch_id.number.0).eq(numbers)
         };
         let mut place = 0;
-        while let Some(teammate) = teammates.get_mut(place) {
-            match teammate.fetch(&self.host.runtime, request).await {
+        while let Some(teammate) = teammates.get(place) {
+            match runs::fetch(&self.host.runtime, teammate, &request).await {
                 Some(run) if run.is_empty() => place += 1,
                 Some(run) if is_as_asked(&run) => return run,
                 _ => _ = teammates.remove(place),
