@@ -7,10 +7,7 @@ use ledgerline_client::{Database, Transaction};
 use ledgerline_protocol::{
     KeyRange, Process, Trust, Version,
     limits::VALUE_BYTES_MAX,
-    messages::{
-        control::Configure,
-        log::{FetchRun, Run},
-    },
+    messages::{control::Configure, log::FetchRun},
     status::{NodeClass, health::has_damaged_log},
 };
 use ledgerline_server::memory::roles_bytes;
@@ -665,9 +662,8 @@ fn a_small_node_keeps_one_large_run_at_a_time_for_those_who_copy() {
         let generation = view(story).cluster_state.generation.as_ref().unwrap().logs.generation;
         let node = cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Node);
         let begins = async |beyond: u64| {
-            let run = Run { generation, team: 0, first, last: first.plus(10_000 + beyond) };
-            let ask = FetchRun { run, offset: 0, bytes_max: 1 };
-            node.rpc().call(&old[0].address, &ask).await.unwrap().is_some()
+            let ask = FetchRun { generation, team: 0, first, last: first.plus(10_000 + beyond) };
+            !node.rpc().call(&old[0].address, &ask).await.unwrap().is_empty()
         };
         let begun = join_all((0..4).map(begins)).await;
         assert_eq!(begun.into_iter().filter(|it| *it).count(), 1, "runs that are kept");
