@@ -61,6 +61,8 @@ const LARGE_FRAME_PONG: Duration = Duration::from_millis(100);
 const TURNS_UNWRITTEN_BYTES_MAX: u64 = 256 << 10;
 /// A caller that does not read a large reply holds up those to other callers for this long.
 const LARGE_REPLY_TIMEOUT: Duration = Duration::from_millis(250);
+/// More than one, since a window grows only while replies wait for it.
+const WINDOWS_OWED_MAX: u64 = 8;
 const WRITTEN_POLL: Duration = Duration::from_millis(2);
 const HELLO_BYTES_MAX: usize = 256;
 const SILENCE_TICK: Duration = Duration::from_secs(10);
@@ -815,6 +817,16 @@ impl<R: Request> Responder<R> {
             while session.outbox.unsent_bytes() > bytes {
                 session.runtime.sleep(WRITTEN_POLL).await;
             }
+        }
+    }
+
+    /// How large the reply may be, if a paced connection is to carry all that it owes within a few round trips.
+    pub fn credit_bytes(&self) -> u64 {
+        let Session { pacing, open_requests, runtime, .. } = &*self.ticket.session;
+        let (mut pacing, replies) = (pacing.lock(), open_requests.load(Relaxed) as u64);
+        match pacing.is_on() {
+            true => WINDOWS_OWED_MAX * pacing.window_bytes(|| runtime.now()) / replies,
+            false => u64::MAX,
         }
     }
 

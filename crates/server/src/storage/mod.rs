@@ -287,6 +287,8 @@ impl Storage {
     }
 
     fn on_fetch(self: &Rc<Self>, mut fetch: Fetch, reply: Responder<Fetch>) {
+        // On a narrow link, full chunks would wait behind each other until they timed out.
+        fetch.bytes_max = reply.credit_bytes().min(fetch.bytes_max.into()) as u32;
         let wait = match self.server() {
             Ok(server) => self.copy_limiter.admit(&server.shared, &mut fetch),
             Err(_) => Some(Duration::ZERO),

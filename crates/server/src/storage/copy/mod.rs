@@ -1,9 +1,8 @@
 //! Copying the ranges that are assigned but not held, from the servers that have them.
 //!
 //! This is the destination's side. The store's `copies` module keeps a copy right while the stream
-//! goes on, and [`source`] and [`allowance`] decide how fast it goes.
+//! goes on, and the [`source`] decides how fast it goes.
 
-mod allowance;
 mod replay;
 mod source;
 
@@ -12,7 +11,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::join_all;
 use ledgerline_client::{Database, Transaction};
 use ledgerline_protocol::locks::RESTORE_KEYS;
 use ledgerline_protocol::messages::storage::{Chunk, Fetch, ReadError, Rows};
@@ -21,7 +20,6 @@ use ledgerline_protocol::{Address, KEYSPACE_END, Key, KeyRange, SYSTEM_BEGIN, ke
 use ledgerline_rpc::{Rpc, RpcError};
 use ledgerline_runtime::{Signal, probe};
 
-use self::allowance::Allowance;
 pub use self::source::{CopyLimiter, IDLE_READS_PER_SECOND};
 use super::assignment::Shards;
 use super::gate::{self, Case, Permit};
@@ -34,8 +32,6 @@ const COPIERS: usize = 16;
 const CHUNK_BYTES_MAX: u64 = 1 << 20;
 /// After a failure, chunks start from one row and grow by this factor.
 const CHUNK_GROWTH: u32 = 32;
-/// A ping that takes this part of the failure timeout has met a queue.
-const QUEUEING_TIMEOUTS: f32 = 0.25;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often a source that is behind is asked again, and for how long.
 const SOURCE_LAG_POLL: Duration = Duration::from_millis(20);
@@ -84,7 +80,6 @@ pub struct Copier {
     /// removes its mark, so no later life of the server can clear what has been committed since.
     written_off: RefCell<RangeSet>,
     silent: Silent,
-    allowance: Allowance,
     /// Its connections are paced, so no commit may wait on them.
     rpc: Rpc,
     /// Nothing is copied while this is set.
@@ -93,9 +88,9 @@ pub struct Copier {
 
 impl Copier {
     pub fn new(shared: Rc<Shared>, shards: Rc<Shards>, is_halted: Signal<bool>) -> Self {
-        let (claims, written_off, silent, allowance) = Default::default();
+        let (claims, written_off, silent) = Default::default();
         let rpc = shared.host.rpc.separate();
-        Self { shared, shards, claims, written_off, silent, allowance, rpc, is_halted }
+        Self { shared, shards, claims, written_off, silent, rpc, is_halted }
     }
 
     pub async fn run(self, database: Database) {
@@ -196,10 +191,7 @@ impl Copier {
             if self.shared.host.runtime.timeout(CHUNK_TIMEOUT, room).await.is_err() {
                 return false;
             }
-            let (copiers, now) =
-                (self.claims.borrow().ranges.len(), self.shared.host.runtime.now());
-            let share = self.allowance.share(copiers, now).min(self.chunk_bytes().into());
-            bytes_max = bytes_max.min(share as u32);
+            bytes_max = bytes_max.min(self.chunk_bytes());
             let Some(request) = self.shared.store.borrow_mut().next_fetch(&range, bytes_max) else {
                 return false;
             };
@@ -277,24 +269,11 @@ impl Copier {
     }
 
     async fn fetch(&self, source: &Address, request: &Fetch) -> Option<Chunk> {
-        let host = &self.shared.host;
-        let asked = host.runtime.now();
-        let ping = async {
-            _ = self.rpc.peer(source).ping().await;
-            host.runtime.now() - asked > host.timeouts(QUEUEING_TIMEOUTS)
-        };
-        let answers = join(ping, self.fetch_when_ready(source, request));
-        let answers = host.runtime.timeout(CHUNK_TIMEOUT, answers).await;
-        self.silent.note(source, matches!(answers, Ok((_, Ok(_)))));
-        let (has_queued, reply) = answers.ok()?;
+        let answer = self.fetch_when_ready(source, request);
+        let answer = self.shared.host.runtime.timeout(CHUNK_TIMEOUT, answer).await;
+        self.silent.note(source, matches!(answer, Ok(Ok(_))));
         let refused = |error: &_| tracing::debug!(%source, ?error, "a source refused a chunk");
-        let chunk = reply.ok()?.inspect_err(refused).ok()?;
-
-        let is_limited = request.bytes_max < self.chunk_bytes() && chunk.range != request.range;
-        let rows = chunk.rows.rows.iter().filter(|_| is_limited);
-        let limited_bytes = rows.map(|(key, value)| (key.len() + value.len()) as u64).sum();
-        self.allowance.on_chunk(asked, limited_bytes, has_queued, host.runtime.now());
-        Some(chunk)
+        answer.ok()?.ok()?.inspect_err(refused).ok()
     }
 
     /// A source that is overworked is always a little behind, and is the one that most needs its
