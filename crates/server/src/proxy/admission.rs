@@ -2,8 +2,8 @@
 //!
 //! Read versions pass a [`RateLimiter`] for their priority. Commits have done most of their work already,
 //! so they are refused only when memory or disk runs out. But everything behind a large commit
-//! waits for it, in the proxy, the logs and storage, so while others are about, large ones are
-//! spaced out, and the largest go as [`super::chunked_commit`].
+//! waits for it, in the proxy, the logs and storage, so while others are about, large ones go one or two
+//! at a time, and the largest as [`super::chunked_commit`]. One that has held others up is followed by a rest.
 //!
 //! Every request is charged to its [`Principal`] by one [cost](Transaction::cost), and those that wait at
 //! a rate limiter are served by their principals' weights. A [`HeavyHitter`] is slowed before any other,
@@ -75,19 +75,40 @@ const FAR_BEHIND: Refusal = Refusal::Overloaded { retry_after: Duration::from_mi
 const RATE_LIMITER_TICK: Duration = Duration::from_millis(2);
 /// A commit counts as large from this fraction of a full batch.
 const LARGE_DIVISOR: usize = 4;
-/// After a large commit, small ones get this many times as long as it took, up to the limit.
+/// A large commit's payload that commits within this time shows that the pipeline can take more at once.
+const PROMPT_PAYLOAD: Duration = Duration::from_millis(10);
+/// What such a payload takes beyond this time counts as holding others up.
+const HARMLESS_PAYLOAD: Duration = Duration::from_millis(20);
+/// Chunks do not spread the checking of keys. So a commit that costs this much beyond its bytes, as about
+/// 8,000 keys do, counts as holding others up for all of its time.
+const HARMLESS_COST_MAX: usize = 2 << 20;
+/// After a large commit, small ones get this many times as long as it held them up, up to the limit.
 const REST_FACTOR: u32 = 5;
 const REST_MAX: Duration = Duration::from_secs(1);
+/// A rest also lasts, up to that limit, for as long as there is a backlog.
+const BACKLOG_POLL: Duration = Duration::from_millis(20);
 /// Saturated event loops alone can make batches this much too slow.
 const SLOWNESS_OF_LOAD: Duration = Duration::from_millis(10);
 /// Large commits are spaced out for this long after the last small commit.
 const SMALL_COMMITS_RECENT: Duration = Duration::from_millis(200);
+
+/// Each lane takes one large commit at a time.
+#[derive(Clone, Copy, PartialEq)]
+enum Lane {
+    First,
+    /// Takes one only while the pipeline has headroom.
+    Spare,
+}
 
 /// The requests that have not been admitted yet.
 pub(super) struct AdmissionQueues {
     /// For batch and for normal priority.
     rate_limiters: Signal<[RateLimiter<Reader>; 2]>,
     large: Signal<VecDeque<Transaction>>,
+    /// Whether the last payload of a large commit was [prompt](PROMPT_PAYLOAD).
+    pub has_headroom: Signal<bool>,
+    /// For how long large commits have held others up, in all.
+    held_up: Cell<Duration>,
     /// Until this time, a small commit is recent, and so large ones must wait.
     small_commits_until: Cell<Instant>,
     queueing_delay: RefCell<QueueingDelay>,
@@ -103,6 +124,8 @@ impl AdmissionQueues {
         Self {
             rate_limiters,
             large: Signal::default(),
+            has_headroom: Signal::default(),
+            held_up: Cell::default(),
             small_commits_until: now.into(),
             queueing_delay: QueueingDelay::new(now).into(),
             heavy_hitter: RefCell::default(),
@@ -345,11 +368,11 @@ impl Proxy {
 
     /// Admits waiting requests, as their time comes.
     pub(super) async fn drive_admission_queues(self: &Rc<Self>) -> Infallible {
-        race(
-            self.drive_rate_limiters(),
-            seldom(race(self.space_out_large_commits(), self.pace_commits())),
-        )
-        .await
+        let lanes = race(
+            self.space_out_large_commits(Lane::First),
+            self.space_out_large_commits(Lane::Spare),
+        );
+        race(self.drive_rate_limiters(), seldom(race(lanes, self.pace_commits()))).await
     }
 
     /// Refuses every waiting request, once the proxy has failed.
@@ -392,40 +415,56 @@ impl Proxy {
         });
     }
 
-    async fn space_out_large_commits(self: &Rc<Self>) -> Infallible {
-        let runtime = &self.host.runtime;
+    /// A payload of a large commit has taken this `time` to commit.
+    pub(super) fn on_large_payload(&self, time: Duration) {
+        let AdmissionQueues { has_headroom, held_up, .. } = &self.admission_queues;
+        has_headroom.set(time <= PROMPT_PAYLOAD && !self.has_backlog());
+        held_up.update(|total| total + time.saturating_sub(HARMLESS_PAYLOAD));
+    }
+
+    fn has_backlog(&self) -> bool {
+        self.host.directives.read(|directives| !directives.admission.backlog.is_zero())
+    }
+
+    async fn space_out_large_commits(self: &Rc<Self>, lane: Lane) -> Infallible {
+        let (runtime, AdmissionQueues { large, has_headroom, held_up, .. }) =
+            (&self.host.runtime, &self.admission_queues);
+        let is_costly = |it: &Transaction| it.cost() - it.bytes() > HARMLESS_COST_MAX;
+        let is_next = |line: &VecDeque<_>| {
+            line.front().is_some_and(|it| lane == Lane::First || !is_costly(it))
+        };
         loop {
-            self.admission_queues.large.wait_until(|large| !large.is_empty()).await;
-            let mut transaction =
-                self.admission_queues.large.update(VecDeque::pop_front).expect("not empty");
-            if self.is_nearly_too_old(&transaction)
-                && !self.admission_queues.large.read(VecDeque::is_empty)
-            {
+            large.wait_until(is_next).await;
+            if lane == Lane::Spare && !has_headroom.get() {
+                has_headroom.wait_until(|it| *it).await;
+                continue;
+            }
+            let mut transaction = large.update(VecDeque::pop_front).expect("not empty");
+            if self.is_nearly_too_old(&transaction) && !large.read(VecDeque::is_empty) {
                 probe("proxy: passed over a large commit that had grown old");
                 transaction.answer(&self.host, refused(OVERLOADED));
                 continue;
             }
             probe("proxy: spaced out a large commit");
             let (began, answered) = (runtime.now(), transaction.hold_back());
-            match self.needs_chunks(&transaction) {
-                true => self.tasks.spawn(self.clone().commit_in_chunks(transaction)),
-                false => self.queue.update(|queue| queue.push(transaction, false)),
+            let (held_up_before, is_costly) = (held_up.get(), is_costly(&transaction));
+            if self.needs_chunks(&transaction) {
+                self.tasks.spawn(self.clone().commit_in_chunks(transaction));
+                answered.await;
+            } else {
+                self.queue.update(|queue| queue.push(transaction, false));
+                answered.await;
+                self.on_large_payload(runtime.now() - began);
             }
-            answered.await;
-            let rest = match self
-                .host
-                .directives
-                .read(|directives| directives.admission.backlog.is_zero())
-            {
-                true => ((runtime.now() - began) * REST_FACTOR).min(REST_MAX),
-                false => REST_MAX,
-            };
-            let end = runtime.now() + rest;
+            let harm =
+                if is_costly { runtime.now() - began } else { held_up.get() - held_up_before };
+            let (ended, rest) = (runtime.now(), (harm * REST_FACTOR).min(REST_MAX));
+            let end = || ended + if self.has_backlog() { REST_MAX } else { rest };
             while let left =
-                end.min(self.admission_queues.small_commits_until.get()) - runtime.now()
+                end().min(self.admission_queues.small_commits_until.get()) - runtime.now()
                 && !left.is_zero()
             {
-                runtime.sleep(left).await;
+                runtime.sleep(left.min(BACKLOG_POLL)).await;
             }
         }
     }

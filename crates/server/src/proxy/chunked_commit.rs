@@ -21,8 +21,10 @@ use ledgerline_runtime::probe;
 
 use super::{Proxy, commit::Unordered, refused, transaction::Transaction};
 
-/// A chunk is this fraction of a full payload, unless the chunked commit would then be late.
-const CHUNK_DIVISOR: usize = 4;
+/// A chunk is this much of a full payload, unless the chunked commit would then be late.
+const CHUNK_PERCENT: usize = 25;
+/// While the pipeline has headroom, a chunk is as large as can go without [`super::pieces`].
+const PROMPT_CHUNK_PERCENT: usize = 40;
 
 impl Proxy {
     /// Sends the chunks, and then commits. Ends once the transaction has been answered.
@@ -41,6 +43,7 @@ impl Proxy {
             return transaction.answer(&self.host, refused(Refusal::Unavailable));
         }
         probe("proxy: took too long over its chunks, and sent a commit whole");
+        self.on_large_payload(limit);
         transaction.forget_chunks();
         self.commit(vec![transaction]).await
     }
@@ -54,12 +57,16 @@ impl Proxy {
         loop {
             let due =
                 (transaction.mutation_bytes() as u64).saturating_mul(elapsed) / versions_planned;
+            let has_headroom = self.admission_queues.has_headroom.get();
+            let percent = if has_headroom { PROMPT_CHUNK_PERCENT } else { CHUNK_PERCENT };
+            let sent = self.host.runtime.now();
             let (mutations, is_last) =
-                transaction.send_ahead(settings.batch_bytes / CHUNK_DIVISOR, due as usize);
+                transaction.send_ahead(settings.batch_bytes * percent / 100, due as usize);
             let ordered = self.send(&[], Some(StagedChunk::Chunk { first, mutations }));
             let (sender, committed) = oneshot::channel();
             self.tasks.spawn(async { _ = sender.send(ordered.await) });
             let batch_id = committed.await.ok()?.ok()?.batch_id;
+            self.on_large_payload(self.host.runtime.now() - sent);
             assert!(first < Some(batch_id), "chunks were committed out of order");
             let before = elapsed;
             elapsed = batch_id.version.since(first.get_or_insert(batch_id).version);

@@ -83,8 +83,33 @@ fn large_commits_go_on_although_more_are_waiting_than_can_make_it_in_time() {
             cluster.sleep(10 * SECOND).await;
         };
         race(count, work).await;
-        // Each takes 35 ms, and a rest five times as long.
         assert!(commits.get() >= 30, "{commits:?}");
+    });
+}
+
+#[test]
+fn uploads_keep_most_of_their_rate_beside_small_commits() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        cluster.network.limit_bandwidth(500_000_000);
+        let database = application(cluster);
+        let fill = async |transaction: Transaction| {
+            (0..50).for_each(|key| transaction.set([key], vec![0; VALUE_BYTES_MAX]));
+            Ok(())
+        };
+        let time_uploads = async || {
+            let began = cluster.timeline().now();
+            for _ in 0..10 {
+                database.run(fill).await.unwrap();
+            }
+            cluster.timeline().now() - began
+        };
+        let alone = time_uploads().await;
+        let small = async {
+            commit_small_forever(cluster, story).await;
+            unreachable!()
+        };
+        let beside = race(time_uploads(), small).await;
+        assert!(alone.div_duration_f64(beside) >= 0.7, "{alone:?} alone, and {beside:?} beside");
     });
 }
 
