@@ -1,7 +1,7 @@
 # Large commits as freight
 
-**As it stands:** a large commit's mutations go ahead in chunks of 256 kB, each sent when the one before has committed (de69ce2). There is no
-other pace. If they take over a second, the commit is sent whole.
+**As it stands:** a large commit's mutations go ahead in chunks of 256 kB, each sent when the one before has committed (de69ce2). The rests
+between commits, and larger chunks, are now as [bulk-transport.md](bulk-transport.md) says. If they take over a second, the commit is sent whole.
 
 ## The problem
 

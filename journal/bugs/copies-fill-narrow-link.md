@@ -1,6 +1,6 @@
 # copies-fill-narrow-link
 
-**As it stands:** fixed. A destination asks for only as much at once as meets no long queue. Other senders, and a source with many destinations, could still fill such a link: [long-queues-delay-heartbeats](long-queues-delay-heartbeats.md).
+**As it stands:** fixed. A source sends only as much at once as meets no long queue. See also [long-queues-delay-heartbeats](long-queues-delay-heartbeats.md).
 
 **How it showed.** In the simulator, with links of 100 Mbit/s and a megabyte of buffer for each connection. After a commit of 9.5 MB, shards moved to the sequencer's node, whose heartbeat was then late:
 one recovery, and one more to bring its roles back. We have not seen it on real nodes.
@@ -8,7 +8,7 @@ one recovery, and one more to bring its roles back. We have not seen it on real 
 **Cause.** A destination copied sixteen shards at once, in chunks of up to a megabyte, from several sources. Sources limit their own rate, but nothing limited
 what was on its way to one node. Three megabytes are a quarter of a second on such a link, which is the sequencer's failure timeout.
 
-**Fix.** The copiers share an [allowance](../../crates/server/src/storage/copy/allowance.rs), by asking for smaller chunks. It begins at 512 kB, and grows by a quarter in each round in which it is the limit.
+**Fix.** The copiers shared an allowance, which [the connection's window](../bulk-transport.md) has since replaced, by asking for smaller chunks. It begins at 512 kB, and grows by a quarter in each round in which it is the limit.
 A ping goes ahead of each request, and one that takes a quarter of the failure timeout halves it.
 
 **Not chosen.** Going by the time of the chunk itself, which includes the source's disk and its own limit. And having copiers wait for room: a silent source would keep it from the others for five seconds.

@@ -1,6 +1,6 @@
 # largest-commit-has-no-margin
 
-**As it stands:** open. On links of 100 Mbit/s, the largest commit needs four of its five seconds. On overbooked cores it can be too old on every attempt. Nothing is written, and no answer is wrong.
+**As it stands:** fixed. On links of 100 Mbit/s, the largest commit needed four of its five seconds. On overbooked cores it could be too old on every attempt. Nothing was written, and no answer was wrong.
 
 **How it showed.** On five real nodes on an overbooked machine, in the scenario `short-queues`, a commit of 9.9 MB was too old eleven times, until its client gave up after a minute. There was no recovery, and small commits went on.
 Where such commits were served, the slowest took 4.9 to 5.0 s. That breaks T10.
@@ -9,9 +9,25 @@ Where such commits were served, the slowest took 4.9 to 5.0 s. That breaks T10.
 In the simulator the commit takes 4.0 s, and 4.2 s if each node runs for half of its time, in turns of 20 ms. With a quarter, 18 attempts of 18 were too old, with no recovery.
 It is not [large-commit-slow-proxy](large-commit-slow-proxy.md), since no other node would do better, nor [every-node-starved](every-node-starved.md), since all else is served.
 
-**What a fix needs.** Fewer bytes through the proxy's link, by logs that pass pieces on, which is a new request. Or a payload that outlives its attempt. Sending to only three logs would gain 0.8 s, but let one slow log fail the commit,
-and sending more at once brings back the late heartbeats. We tried none of these.
+**Fix.** After 250 ms, the log that has least waits until another has it all, so the proxy's link carries three copies. The bytes alone then take 3.2 s.
+And a report tells of its sender's stalls, so that [the window](../bulk-transport.md) lasts while either end waits for a core.
 
-**Test.** `the_largest_commit_is_served_on_a_narrow_network_with_overbooked_cores` is expected to fail, and did on 60 seeds of 60. Each node there runs for a tenth of its time.
+Each node of the story runs for a tenth of its time. All rows have the three copies.
 
-**Second reader.** A second reader named the bug, made the simulator's measurements and wrote the test. The runs on real nodes were earlier.
+| what stalls may add to the delay | seeds | served at the first attempt | never served | with a needless recovery |
+|---|---|---|---|---|
+| as measured, up to 100 ms for each end | 6 | | 2 | 1 |
+| twice as measured, up to 120 ms in all | 12 | 0 | 7 | 0 |
+| up to 150 ms | 12 | 5 | 0 | 0 |
+| up to 190 ms | 50 | 33 | 0 | 0 |
+| **and the window may triple in a round trip** | 50 | 37 | 0 | 0 |
+| four times as measured, up to 190 ms | 50 | 46 | 0 | 1 |
+
+**Wrong guesses.** That a node knows the length of its stalls: a timer falls anywhere in one. And that the first write of a burst shows its queue: windows grew to 3 MB, and round trips to 360 ms.
+
+**Cost.** With a tenth of a core the margin is still thin, since a commit takes 3.9 to 4.9 s. The queue is then near the failure timeout, so a needless recovery is possible.
+On a narrow link the fourth log usually skips the batch, which has three copies.
+
+**Test.** `the_largest_commit_is_served_on_a_narrow_network_with_overbooked_cores` failed on 60 seeds of 60 before. @FRESH The scenario `short-queues` has not been played with the fix.
+
+**Second reader.** Before the fix, a second reader named the bug, made the simulator's measurements and wrote the test. The runs on real nodes were earlier.

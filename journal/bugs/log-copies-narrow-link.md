@@ -7,7 +7,7 @@ At 12 Mbit/s there were four recoveries in 150 s, and the team stayed short. We 
 
 **Cause.** `FetchRun` sent a batch whole, over the connection that commits use too. `log/repair.rs` waited five seconds for it, and then asked for all of it again.
 
-**Fix.** A run goes in pieces, one at a time (`log/runs.rs`). They begin at 16 kB and double up to a megabyte, and one that takes 10 ms longer than a ping halves them. After each, the link is left idle for one and a half times as long. The five seconds are now for each piece.
+**Fix,** which [a paced reply](../bulk-transport.md) has since replaced. A run goes in pieces, one at a time (`log/runs.rs`). They begin at 16 kB and double up to a megabyte, and one that takes 10 ms longer than a ping halves them. After each, the link is left idle for one and a half times as long. The five seconds are now for each piece.
 The source keeps the encoded run meanwhile. A checksum of the whole keeps pieces of two different runs from being joined.
 
 **Wrong guess.** That small pieces would do. With pieces of 20 ms and no pauses, the source and the destination were found slow as logs on 8 seeds of 20.

@@ -1,0 +1,58 @@
+# One transport for bulk
+
+**As it stands:** all bulk moves against the window of its connection, which follows the receiver's reports (`rpc/src/pacing.rs`). That is the only congestion controller.
+Between nodes, bulk has connections of its own. Loans, pieces and chunks stay, since they answer other questions. A large commit is followed by a rest only if it held others up.
+
+## The problem
+
+Four controllers sat on top of TCP, each with its own constants: for connections, for the pieces of a payload, for runs of a log, and for copies of shards.
+Yet one small writer cut uploads of 5 MB to a fifth, and [the largest commit had no margin](bugs/largest-commit-has-no-margin.md) on a narrow link.
+
+## What the window has replaced
+
+| | before | now |
+|---|---|---|
+| pieces of a payload | one more or one fewer in flight for each reply, on the connection that commits use | as many as the window takes, on a connection of their own |
+| runs of a log | pieces that the copier sized by pings, a checksum, and encoded runs that the source kept between requests | one paced reply |
+| chunks of a shard | an allowance at the destination, with a ping for each chunk | the source cuts a chunk to its share of eight windows. `--copy-rate` is as it was |
+
+## Where the plan was wrong
+
+The plan was that one byte credit for each node would bound memory and links together, and replace loans and pieces too.
+
+- **Credit for a link is not credit for memory.** A link's comes back when the bytes are read, and memory's only when the whole payload is decided. If each log grants memory, four logs fill with different payloads,
+  of which none reaches three. They must grant in one order, which takes one granter, and that is the sequencer's loan. It must also take credit back from a slow proxy, which is the recall. So loans stay. This is by reasoning: we built no other.
+- **Pieces are a framing, not a controller.** A frame of 10 MB cannot be given up halfway without closing its connection, and a log counts pieces against its cache as they come.
+- **A short queue is not "behind commits".** With runs as plain paced replies, three logs were replaced as far slower than their team in the story that copies held commits. The least window is 43 ms at 12 Mbit/s, and a log is late from 5 ms.
+  So the copier reads for 200 ms and then rests for 400. That is a cost: for a third of the time, commits on a narrow link meet about 30 ms of queue, where they met 10 ms for two fifths.
+- **Logs that forward pieces** would carry 10 MB in a third of the time, but a slow log in the chain needs a second route. We did not build it. Letting the fourth log wait takes a dozen lines.
+- **Uploads were not slowed by any transport,** but by the rest after each one.
+
+## Uploads
+
+`ledgerline-bench uploads --nodes 7 --unpinned`: uploads of 5 MB, alone and then beside 400 small transactions a second. Each cell has MB/s alone, MB/s beside them, and the p99 of the small ones.
+These are single runs with steps of 2 or 3 s, on a machine that builds kept full.
+
+| in memory, on loopback | one uploader | eight |
+|---|---|---|
+| a rest of five times each commit | 232, 55, 8 ms | 255, 41, 6 ms |
+| no rest | 193, 203, 10 ms | 284, 218, 13 ms |
+| and four commits at once | 192, 198, 14 ms | 198, 265, 25 ms |
+| and chunks of 600 kB in place of 300 | 198, 239, 14 ms | 246, 246, 47 ms |
+
+| on a disk, at 1 ms, with no rest | one uploader | eight |
+|---|---|---|
+| one at a time, chunks of 300 kB | 111, 57, 17 ms | 178, 39, 25 ms |
+| one, 1,100 kB | 120, 99, 26 ms | 159, 116, 28 ms |
+| two, 600 kB | 119, 100, 20 ms | 183, 154, 25 ms |
+| three, 300 kB | 119, 76, 15 ms | 160, 138, 34 ms |
+
+So about a megabyte should be in flight. But for four logs at 1 Gbit/s that is 32 ms, so chunks grow to 500 kB, and a second commit starts, only while chunks commit within 10 ms.
+The rest stays for what chunks take beyond 20 ms, for a backlog, and for commits of over about 8,000 keys, which a resolver checks at once.
+
+@FINAL
+
+## A conflict without reads
+
+A node hangs up on a client whose requests take too much memory, and a proxy can seem silent behind megabytes. The client then fences its attempt, and `Interrupted` is 1020 in the C API.
+A commit of over 512 kB now gets `Overloaded` instead. A smaller one that shares the broken connection still gets 1020, as in a failover. We found the cause by reading, and tested it on a cluster that loses the request.
