@@ -85,7 +85,7 @@ const HARMLESS_COST_MAX: usize = 2 << 20;
 /// After a large commit, small ones get this many times as long as it held them up, up to the limit.
 const REST_FACTOR: u32 = 5;
 const REST_MAX: Duration = Duration::from_secs(1);
-/// A rest also lasts, up to that limit, for as long as there is a backlog.
+/// A rest also lasts, up to that limit, for as long as the cluster is [strained](Proxy::is_strained).
 const BACKLOG_POLL: Duration = Duration::from_millis(20);
 /// Saturated event loops alone can make batches this much too slow.
 const SLOWNESS_OF_LOAD: Duration = Duration::from_millis(10);
@@ -418,12 +418,14 @@ impl Proxy {
     /// A payload of a large commit has taken this `time` to commit.
     pub(super) fn on_large_payload(&self, time: Duration) {
         let AdmissionQueues { has_headroom, held_up, .. } = &self.admission_queues;
-        has_headroom.set(time <= PROMPT_PAYLOAD && !self.has_backlog());
+        has_headroom.set(time <= PROMPT_PAYLOAD && !self.is_strained());
         held_up.update(|total| total + time.saturating_sub(HARMLESS_PAYLOAD));
     }
 
-    fn has_backlog(&self) -> bool {
+    /// Whether there is a backlog, or transactions of normal priority wait to start.
+    fn is_strained(&self) -> bool {
         self.host.directives.read(|directives| !directives.admission.backlog.is_zero())
+            || self.admission_queues.rate_limiters.read(|[_, normal]| normal.waiting() > 0)
     }
 
     async fn space_out_large_commits(self: &Rc<Self>, lane: Lane) -> Infallible {
@@ -456,10 +458,13 @@ impl Proxy {
                 answered.await;
                 self.on_large_payload(runtime.now() - began);
             }
-            let harm =
-                if is_costly { runtime.now() - began } else { held_up.get() - held_up_before };
+            let harm = if is_costly || self.is_strained() {
+                runtime.now() - began
+            } else {
+                held_up.get() - held_up_before
+            };
             let (ended, rest) = (runtime.now(), (harm * REST_FACTOR).min(REST_MAX));
-            let end = || ended + if self.has_backlog() { REST_MAX } else { rest };
+            let end = || ended + if self.is_strained() { REST_MAX } else { rest };
             while let left =
                 end().min(self.admission_queues.small_commits_until.get()) - runtime.now()
                 && !left.is_zero()
