@@ -50,7 +50,23 @@ These are single runs with steps of 2 or 3 s, on a machine that builds kept full
 So about a megabyte should be in flight. But for four logs at 1 Gbit/s that is 32 ms, so chunks grow to 500 kB, and a second commit starts, only while chunks commit within 10 ms.
 The rest stays for what chunks take beyond 20 ms, for a backlog, and for commits of over about 8,000 keys, which a resolver checks at once.
 
-@FINAL
+A backlog used to cost a whole second, however brief it was, and one shard move then cut the story's rate to a third. Now that rest ends with the backlog.
+
+With those rules, on a disk at 1 ms, in three alternating runs with steps of 3 s. "Before" has the old rests, and already the one window.
+
+| | MB/s beside small ones | share of the rate alone | p99 of the small ones, ms |
+|---|---|---|---|
+| one uploader, before | 22, 24, 15 | 11, 12, 7% | 12, 8, 18 |
+| after | 157, 140, 170 | 74, 70, 75% | 25, 44, 10 |
+| eight, before | 25, 25, 29 | 9, 10, 11% | 18, 14, 10 |
+| after | 261, 229, 223 | 93, 97, 82% | 16, 21, 29 |
+
+So the p99 missed its 25 ms in three steps of six. In memory, with builds paused, one run kept 73% and 80%, with 10 and 23 ms.
+On loopback, six steps had 6 to 10 ms and one had 2.8 s, which we could neither repeat nor explain. Three more had up to 400 ms, in a run in which uploads alone also fell to a tenth.
+
+**The cost to a busy cluster is not settled.** In `neighbours` on a starved machine, Quillbox kept 32% and 51% of its rate beside commits of 10 MB, against 94% in one run before.
+Our guess is that those commits raise the queueing delay, for which only others were slowed. So large commits now also rest while read versions are held back.
+One pair of runs since had cores to spare: both builds kept 100%, and p99 rose 2.3 times, against 7.3 before. The starved case has not been repeated.
 
 ## A conflict without reads
 

@@ -28,6 +28,6 @@ Each node of the story runs for a tenth of its time. All rows have the three cop
 **Cost.** With a tenth of a core the margin is still thin, since a commit takes 3.9 to 4.9 s. The queue is then near the failure timeout, so a needless recovery is possible.
 On a narrow link the fourth log usually skips the batch, which has three copies.
 
-**Test.** `the_largest_commit_is_served_on_a_narrow_network_with_overbooked_cores` failed on 60 seeds of 60 before. @FRESH The scenario `short-queues` has not been played with the fix.
+**Test.** `the_largest_commit_is_served_on_a_narrow_network_with_overbooked_cores` failed on 60 seeds of 60 before. It passes on 60 that had no part in the choice above. The scenario `short-queues` has not been played with the fix.
 
 **Second reader.** Before the fix, a second reader named the bug, made the simulator's measurements and wrote the test. The runs on real nodes were earlier.
