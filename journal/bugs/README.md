@@ -156,7 +156,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [log-damage-forgotten](log-damage-forgotten.md) | A log that restarted counted as a copy of held commits that it had found damaged | fixed |
 | [logs-follow-free-space](logs-follow-free-space.md) | While free space hovered at the reserve, logs moved to and fro, in a recovery each time | fixed |
 | [logs-keep-what-they-read](logs-keep-what-they-read.md) | A log kept large batches that it had read back, beyond its memory budget | fixed |
-| [lone-client-paced](lone-client-paced.md) | One request of a node had the only client's larger commits paced for two seconds. One of another client still does | partly fixed |
+| [lone-client-paced](lone-client-paced.md) | One request of a node had the only client's larger commits paced for two seconds. Light work of another client still does | partly fixed |
 | [long-bounds-swell-map](long-bounds-swell-map.md) | With long keys and terabytes of data, the shard map grew too large to read or keep | fixed |
 | [long-keys-memory](long-keys-memory.md) | With long keys, memory grew with the data, even after a restart | fixed |
 | [long-queues-delay-heartbeats](long-queues-delay-heartbeats.md) | On a narrow network with long queues, a commit of megabytes could cause a needless recovery | fixed |

@@ -1,6 +1,6 @@
 # lone-client-paced
 
-**As it stands:** partly fixed. The nodes' own requests no longer get a client paced. One request of another client still does, for two seconds. No answer is wrong.
+**As it stands:** partly fixed. Neither the nodes' own requests nor a monitor's get an ordinary application paced. More than a few requests a second of other clients still do. No answer is wrong.
 
 **How it showed.** With `ledgerline-bench quillbox --tls --rate 15000`, a save's p99 was 0.7 to 2.2 s in five short steps of nine. Syncs were as fast as ever.
 `--timeline` showed about 1,000 saves a second missing for two seconds in every ten.
@@ -21,4 +21,8 @@ Without TLS, the benchmark's nodes and clients are one client, since they share 
 
 **Tests.** `a_lone_client_is_not_heavy_beside_the_nodes_own_requests`, and the story `a_lone_client_is_not_paced_for_the_renewal_of_a_system_watch`.
 
-**What is left.** A monitor that reads one key from another host has the same effect as the watch had. That is the rule in [the guide](../../docs/operations.md), but it costs a busy application far more than it gives the monitor.
+**A monitor** that read one key a second from another host had the same effect as the watch. So a heavy hitter is not paced while the others have at most 1 kB on the account, and the mean request costs at most 16 kB.
+A save costs 12.1 kB on average. The first condition alone would leave a rare client with no shelter from a flood of bulky commits. With the second, a flood gains little over commits of 12 kB, which were never paced.
+`beside_a_monitor_a_client_is_paced_only_if_its_commits_are_dear_on_average` failed before. This rule has not been run on real processes.
+
+**What is left.** Ten commits a second from another host still get a busy application paced. That is the rule in [the guide](../../docs/operations.md), but it costs the application far more than it gives the other.

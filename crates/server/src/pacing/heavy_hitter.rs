@@ -15,6 +15,8 @@ use ledgerline_runtime::{ClientId, Instant};
 use rustc_hash::FxHashMap;
 
 const HALF_LIFE: Duration = Duration::from_millis(250);
+/// What stays on the account of a few read versions a second, or of one small commit.
+const TRIFLE: usize = 1 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
@@ -29,6 +31,7 @@ pub enum Standing {
 #[derive(Default)]
 pub struct HeavyHitter {
     total: usize,
+    requests: usize,
     by_client: FxHashMap<ClientId, usize>,
     by_connection: FxHashMap<u64, usize>,
     /// Those that had done most when they last did any. The client is never [`ClientId::NODES`].
@@ -40,6 +43,7 @@ pub struct HeavyHitter {
 impl HeavyHitter {
     pub fn on_work(&mut self, CallerId { client, connection }: CallerId, bytes: usize) {
         self.total += bytes;
+        self.requests += 1;
         *self.by_client.entry(client).or_default() += bytes;
         *self.by_connection.entry(connection).or_default() += bytes;
         if client != ClientId::NODES && self.of_client(Some(client)) > self.of_client(self.client) {
@@ -76,6 +80,14 @@ impl HeavyHitter {
         }
     }
 
+    /// Whether all but the heavy hitter, which is of `client`, do as little as a monitor, and the mean
+    /// request costs at most `ordinary_cost`.
+    pub fn is_harmless(&self, client: ClientId, ordinary_cost: usize) -> bool {
+        let own = self.of_connection(self.connection);
+        let own = if is_most(own, self.total) { own } else { self.of_client(Some(client)) };
+        self.total.saturating_sub(own) <= TRIFLE && self.total <= self.requests * ordinary_cost
+    }
+
     fn of_client(&self, client: Option<ClientId>) -> usize {
         client.and_then(|client| self.by_client.get(&client)).copied().unwrap_or(0)
     }
@@ -91,6 +103,7 @@ impl HeavyHitter {
                 *work = work.checked_shr(halvings).unwrap_or(0);
                 *work > 0
             };
+            halve(&mut self.requests);
             self.by_client.retain(|_, work| halve(work));
             self.by_connection.retain(|_, work| halve(work));
             (self.total, self.halved) = (self.by_client.values().sum(), now);

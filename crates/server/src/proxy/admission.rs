@@ -12,7 +12,8 @@
 //! A read version admits only a commit of limited cost, its *allowance*. A commit beyond that is *paced*:
 //! like batch work, it gets only what the cluster has to spare. There is no such limit, except for a
 //! heavy hitter, whose backlog would be reported too late, and in a serious backlog, when the few
-//! transactions that always start could be more than storage takes.
+//! transactions that always start could be more than storage takes. A heavy hitter whose commits are
+//! ordinary on average is not paced for the sake of a few requests a second.
 
 use std::{
     cell::{Cell, RefCell},
@@ -215,10 +216,20 @@ impl Proxy {
         // Large commits are spaced out by the time that they take, which leaves out storage's copying.
         let is_spaced_out =
             || self.is_large(&transaction) && !transaction.has_unbounded_operations();
+        let is_harmless = || {
+            self.admission_queues
+                .heavy_hitter
+                .borrow()
+                .is_harmless(flow.principal.id, ORDINARY_COST)
+        };
         let (units, refusal) = if cost > for_backlog {
             probe("proxy: paced a commit for a serious backlog");
             (trickle_units(cost, self.routes.proxies.get()), FAR_BEHIND)
-        } else if flow.is_heavy && cost > HEAVY_HITTERS_ALLOWANCE && !is_spaced_out() {
+        } else if flow.is_heavy
+            && cost > HEAVY_HITTERS_ALLOWANCE
+            && !is_spaced_out()
+            && !is_harmless()
+        {
             probe("proxy: paced a heavy hitter's commit");
             (cost.div_ceil(ORDINARY_COST), OVERLOADED)
         } else {

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use ledgerline_client::{Options, Transaction};
 use ledgerline_protocol::{
     KeyRange,
@@ -17,6 +17,7 @@ use ledgerline_runtime::race;
 
 use super::{SECOND, application, margins::stage_at_length, stage};
 use crate::{
+    cluster::Cluster,
     scenario::{Costs, Scenario},
     staged::inspect::view,
     world::{Barrier, CpuCosts, Link},
@@ -170,6 +171,49 @@ fn a_lone_client_is_not_paced_for_the_renewal_of_a_system_watch() {
             }
         };
         race(work, async { panic!("the watch ended with {:?}", watch.await) }).await;
+    });
+}
+
+/// The longest that an application's dear commits take, with `small_ones` between them, while another
+/// client reads one key a second.
+async fn slowest_beside_a_monitor(cluster: &Cluster, small_ones: usize) -> Duration {
+    let (database, monitor) = (application(cluster), application(cluster));
+    let check = async {
+        loop {
+            monitor.run(|tx: Transaction| tx.get("health")).await.unwrap();
+            cluster.sleep(SECOND).await;
+        }
+    };
+    let set = async |tx: Transaction| {
+        tx.set("key", "value");
+        Ok(())
+    };
+    let operate = async |tx: Transaction| {
+        (0..25).for_each(|key| tx.atomic(ByteMax, format!("x{key}"), "+"));
+        Ok(())
+    };
+    let work = async {
+        let mut slowest = Duration::ZERO;
+        cluster.sleep(3 * SECOND).await;
+        for _ in 0..10 {
+            try_join_all((0..small_ones).map(|_| database.run(set))).await.unwrap();
+            let began = database.runtime().now();
+            try_join_all((0..3).map(|_| database.run(operate))).await.unwrap();
+            slowest = slowest.max(database.runtime().now() - began);
+            cluster.sleep(SECOND / 5).await;
+        }
+        slowest
+    };
+    race(work, check).await
+}
+
+#[test]
+fn beside_a_monitor_a_client_is_paced_only_if_its_commits_are_dear_on_average() {
+    stage(Scenario::calm(3), async move |cluster, _| {
+        let among_small = slowest_beside_a_monitor(cluster, 1000).await;
+        assert!(among_small < SECOND / 10, "among small commits, one took {among_small:?}");
+        let alone = slowest_beside_a_monitor(cluster, 0).await;
+        assert!(alone > SECOND / 10, "dear commits alone took {alone:?}");
     });
 }
 
