@@ -46,3 +46,4 @@ Turns that overlap now cost one penalty, and one that has kept nobody waiting an
 
 On the later build, `ledgerline-bench hot --length 2s --rate 25000` gave one key 232 commits a second, while the others kept 101% of their rate at 1.14 times their p99. **The target of 350 is missed.**
 A turn is three round trips and a sync, so it needs [the value to come with the turn](hot-ranges.md#sending-the-value-with-the-turn), which gave 266 when we had it.
+At 1 ms, with a sync of 0.7, a turn can give no more than 270 a second, and with the value 370. But 232 a second is 0.6 ms above that floor, so the value would give about 300. We did not build it again.

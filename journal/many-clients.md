@@ -48,6 +48,23 @@ That is not all the pings' doing, since the later build also added a second prox
 
 The price: a link that breaks while its proxy is overloaded, or while a transaction waits long for a turn, is noticed after up to half a second, and not 60 ms.
 
+## The test bed's limit, and the cluster's
+
+With socket threads, one run of 1,500 closed-loop clients over 2,000 connections did 5,960 saves a second at 1 ms, while a forwarder was full. The simulator's cost model has no forwarders, and a core for each client.
+`ledgerline-sim --seed 1 --nodes 16 --data 200 --length 500 --clients C --proxies P --socket-threads T --rate R`:
+
+| clients | proxies | socket threads | the most tried that had a p99 within 25 ms | the most done |
+|---|---|---|---|---|
+| 18 | 1 | 4 | not sought | 33,000 |
+| 2,000 | 1 | 1 | 9,000 | 10,500 |
+| 2,000 | 1 | 4 | 18,000 | 24,000; 20,000 when 30,000 or more were offered |
+| 2,000 | 3 | 1 | 24,000, with proxies 79% busy | not sought |
+
+So by the model the cluster does three to four times what the test bed showed. **A lone front still keeps only 60 to 73% of its top rate, where 80% is wanted.** At 12,000 a second, the servers took 5.2 cores for 12 clients, and 7.1 with three proxies for 2,000.
+The model's socket threads only divide the sockets' prices, and cost nothing themselves, which flatters the third row.
+
+With the cluster's own choice of proxies, a sudden 18,000 a second got only 6,000 done in the first step of 3 s. In the next two there were more proxies, and all were done within 25 ms. So a short step measures that growth, and a real run needs a longer warm-up, and `--round-trip 0`.
+
 ## What to try next
 
 - **Write a proxy's replies on other threads.** That is about half of its time, and it would not save CPU.

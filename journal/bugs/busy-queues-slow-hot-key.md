@@ -21,6 +21,15 @@ The many attempts have a second cause. Turns that are slow are charged, so a slo
 Attempts fell to a third, but that is no cure, and any client could then keep a range from others.
 
 **What a fix needs.** The holder would have to overtake at every role, as for [small-commits-slow-hot-key](small-commits-slow-hot-key.md), and in an event loop that belongs to the application.
-Or a client would have to hold back new transactions while its own loop lags. Neither has been tried.
+That has not been tried.
+
+**Holding back new transactions is no cure.** At its best, it is the same as having fewer of them in flight. In the test below, on one seed, where the hot key alone gets 170 commits a second:
+
+| others in flight | 5 | 15 | 40 | 150 | 2,000 |
+|---|---|---|---|---|---|
+| the hot key, a second | 139 | 107 | 75 | 37 | 2 |
+| the others | 683 | 1,534 | 2,851 | 5,308 | 7,706 |
+
+So a client that kept half of the hot key's commits would give up about 5,000 others a second for 85.
 
 **Test.** `a_hot_key_keeps_half_of_its_commits_when_other_work_fills_a_slow_client` is expected to fail. On its first seed the hot key falls from 189 commits a second to 3.

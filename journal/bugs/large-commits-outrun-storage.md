@@ -53,3 +53,13 @@ The cost is in throughput, since the gate opens and closes in turn: with commits
 
 So the rule helps, but reaches less far than the known issue said. That now has wider words, and `reads_go_on_beside_commits_of_8_kilobytes_that_outrun_slow_storage` is expected to fail.
 A blind commit of 8 kB waited for up to 2.3 s, and in the last case 10.5 s, where it had waited for 0.6 s at most. No rate is promised in a backlog: the stories' 70 MB is about a third of what their storage takes, and the 66 MB above is over half.
+
+**Tried, and not kept:** the allowance of 4 kB from a smaller backlog on, and until the backlog has ended. The story with commits of 8 kB, on one seed:
+
+| from a backlog of, ms | 500 | 250 | 100 | 50 |
+|---|---|---|---|---|
+| every read within 10 s | no | yes | yes | yes |
+| MB written, of the 70 that it demands | | 39 | 42 | 34 |
+
+The story with ten times too much failed as before, even from 50 ms. The backlog is a lag in time, so it goes on growing for seconds after commits have been stopped, and no threshold on it both serves reads and keeps storage busy.
+A lower one would also stop the main job's saves, which cost 12 kB on average, for 4 s in any such backlog.
