@@ -25,7 +25,7 @@ use crate::{
     scenario::Scenario,
     staged::inspect::{controller, status, view},
     story::Story,
-    world::{DiskImage, DiskTrouble},
+    world::{DiskImage, DiskTrouble, Link},
 };
 
 /// That is 20 MB, most of which no log has in memory.
@@ -660,14 +660,27 @@ fn a_small_node_keeps_one_large_run_at_a_time_for_those_who_copy() {
         application(cluster).run(fill).await.unwrap();
         cluster.sleep(SECOND).await;
         let generation = view(story).cluster_state.generation.as_ref().unwrap().logs.generation;
-        let node = cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Node);
-        let begins = async |beyond: u64| {
+        let machines = [(); 2].map(|()| cluster.network.add_machine());
+        let [node, lost] = machines.map(|it| cluster.connect(&cluster.director, it, Trust::Node));
+        let ask = |copier: &Database, beyond: u64| {
             let ask = FetchRun { generation, team: 0, first, last: first.plus(10_000 + beyond) };
-            !node.rpc().call(&old[0].address, &ask).await.unwrap().is_empty()
+            copier.rpc().peer(&old[0].address).call_for_paced_reply(&ask)
         };
+        let begins = async |beyond: u64| !ask(&node, beyond).await.unwrap().is_empty();
         let begun = join_all((0..4).map(begins)).await;
         assert_eq!(begun.into_iter().filter(|it| *it).count(), 1, "runs that are kept");
-        cluster.sleep(6 * SECOND).await;
-        assert!(begins(4).await, "an abandoned run is still kept");
+
+        let arrival = lost.rpc().peer(&old[0].address).watch_arrival();
+        cluster.sleep(SECOND / 10).await;
+        let _abandoned = ask(&lost, 4);
+        while arrival.bytes() == 0 {
+            cluster.sleep(SECOND / 100_000).await;
+        }
+        let source = cluster.machine_at(&old[0].address).unwrap().id;
+        cluster.network.cut(&Link { from: source, to: machines[1] }.both_ways());
+        let forgotten = cluster.sleep(6 * SECOND);
+        assert!(!begins(5).await, "the abandoned run was not kept at all");
+        forgotten.await;
+        assert!(begins(6).await, "an abandoned run is still kept");
     });
 }
