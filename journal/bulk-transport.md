@@ -72,3 +72,21 @@ One pair of runs since had cores to spare: both builds kept 100%, and p99 rose 2
 
 A node hangs up on a client whose requests take too much memory, and a proxy can seem silent behind megabytes. The client then fences its attempt, and `Interrupted` is 1020 in the C API.
 A commit of over 512 kB now gets `Overloaded` instead. A smaller one that shares the broken connection still gets 1020, as in a failover. We found the cause by reading, and tested it on a cluster that loses the request.
+
+## Review
+
+A second reader, who wrote none of this, read it for lost and reordered bytes, leaks of credit, deadlocks, memory, reconnects and starved machines. Nothing that was found loses data or answers wrongly.
+
+| found | fix |
+|---|---|
+| Word that a payload is settled still took the connection for commits, and could overtake the pieces. A slow fourth log then kept up to 10 MB for each proxy, beyond the loans. The ping before a loan is returned no longer waited for the pieces either | Both follow the pieces. Found by reading, and no story shows it |
+| A copier that vanished in the middle of a run kept the source's room for over a minute, where it had been 5 s. A small node gave no run to anybody meanwhile | The source hangs up after 5 s without progress |
+| The story of that, `a_small_node_keeps_one_large_run_at_a_time_for_those_who_copy`, had become **weaker**: with whole runs, it abandoned none | It cuts a copier off in the middle of a run |
+| A source that sent a byte every few seconds kept its copier for ever | It must send 16 kB in 5 s, as before |
+
+The other change to a story only drops an expectation of failure.
+
+These hold. A log refuses a piece whose offset does not follow the last, so a reconnect fails a transfer and cannot splice one. Credit is an offset of one connection, and ends with it.
+A log that is left to wait cannot be counted as a holder, and goes on as soon as any other ends or fails. Two lanes interleave chunks only as two proxies always could.
+
+These costs remain. The first large payload in 30 s dials its logs, so a proxy that can open no new connection now causes a recovery. If a log falls silent after another was left to wait, the transfer takes up to twice as long.

@@ -64,6 +64,7 @@ const LARGE_REPLY_TIMEOUT: Duration = Duration::from_millis(250);
 /// More than one, since a window grows only while replies wait for it.
 const WINDOWS_OWED_MAX: u64 = 8;
 const WRITTEN_POLL: Duration = Duration::from_millis(2);
+const PATIENCE_TICKS: u32 = 10;
 const HELLO_BYTES_MAX: usize = 256;
 const SILENCE_TICK: Duration = Duration::from_secs(10);
 const SILENT_TICKS_MAX: u32 = 6;
@@ -818,6 +819,25 @@ impl<R: Request> Responder<R> {
                 session.runtime.sleep(WRITTEN_POLL).await;
             }
         }
+    }
+
+    /// As [`Self::send_large`], but hangs up on a caller that takes none of it for `patience`.
+    pub fn send_large_or_hang_up<T: serde::Serialize>(
+        self,
+        reply: &T,
+        patience: Duration,
+    ) -> impl Future<Output = ()> + use<R, T> {
+        let session = self.ticket.session.clone();
+        race(self.send_large(reply), async move {
+            let (mut before, mut idle_ticks) = (0, 0);
+            while idle_ticks < PATIENCE_TICKS {
+                session.runtime.tick(patience / PATIENCE_TICKS).await;
+                let written = session.pacing.lock().written_bytes();
+                idle_ticks = if written == before { idle_ticks + 1 } else { 0 };
+                before = written;
+            }
+            session.hang_up();
+        })
     }
 
     /// How large the reply may be, if a paced connection is to carry all that it owes within a few round trips.

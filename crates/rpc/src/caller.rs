@@ -390,9 +390,9 @@ pub struct Arrival {
 }
 
 impl Arrival {
-    /// Whether any part of a large reply has come, however slowly.
-    pub fn has_begun(&self) -> bool {
-        self.route.large_reply_bytes.load(Relaxed) > self.first_bytes
+    /// How much of large replies has come.
+    pub fn bytes(&self) -> u64 {
+        self.route.large_reply_bytes.load(Relaxed) - self.first_bytes
     }
 
     /// Whether large replies have kept arriving since the last question. They may be to other requests,

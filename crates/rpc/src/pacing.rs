@@ -131,6 +131,10 @@ impl Pacing {
         self.read.is_some()
     }
 
+    pub fn written_bytes(&self) -> u64 {
+        self.written
+    }
+
     pub fn set_suspended(&mut self, is_suspended: bool) {
         self.is_suspended = is_suspended;
         self.writer.take().inspect(|writer| writer.wake_by_ref());

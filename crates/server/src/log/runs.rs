@@ -21,7 +21,9 @@ const BATCH_OVERHEAD_BYTES: usize = 1024;
 /// With this much unsent, or half of the log's share, a source begins no further run. Its teammates are asked, or it is
 /// again later. What is unsent is taken from the cache of batches.
 const UNSENT_BYTES_MAX: usize = 16 << 20;
-const SILENCE_MAX: Duration = Duration::from_secs(5);
+/// Both ends give up a run that makes no progress for this long, so that another source or copier gets its turn.
+const PATIENCE: Duration = Duration::from_secs(5);
+const PROGRESS_BYTES_MIN: u64 = 16 << 10;
 
 pub fn weight(batch: &Batch) -> usize {
     batch.bytes() + size_of_val(&batch.commits[..]) + BATCH_OVERHEAD_BYTES
@@ -44,7 +46,7 @@ impl Log {
         unsent.bytes.update(|unsent| unsent + bytes);
         self.shrink_cache();
         pause_if_large(bytes).await;
-        let written = reply.send_large(&run);
+        let written = reply.send_large_or_hang_up(&run, PATIENCE);
         drop((turn, run));
         written.await;
         unsent.bytes.update(|unsent| unsent - bytes);
@@ -71,8 +73,8 @@ pub async fn fetch(runtime: &Runtime, source: &Peer, ask: &FetchRun) -> Option<V
     let mut reply = pin!(source.call_for_paced_reply(ask));
     loop {
         let arrival = source.watch_arrival();
-        match runtime.timeout(SILENCE_MAX, &mut reply).await {
-            Err(_) if arrival.has_begun() => {}
+        match runtime.timeout(PATIENCE, &mut reply).await {
+            Err(_) if arrival.bytes() >= PROGRESS_BYTES_MIN => {}
             outcome => return outcome.ok()?.ok(),
         }
     }

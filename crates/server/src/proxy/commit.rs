@@ -155,6 +155,7 @@ impl Proxy {
             };
             let (routing, shares) = this.split(&checks, bytes).await;
             if let Some(begun) = &transfer {
+                room.settle_over(this.transfer_lines[team].iter().map(|(log, _)| log));
                 let staged = this.await_transfer(begun, &mut room, time_left).await;
                 this.queue.update(|queue| queue.bytes_in_pieces -= bytes);
                 if let Err(unordered) = staged {

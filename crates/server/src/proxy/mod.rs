@@ -71,8 +71,8 @@ pub struct Proxy {
     sequencer: Peer,
     routes: Routes,
     log_teams: Vec<Vec<Peer>>,
-    /// For each log, the connection for [`pieces`], which one payload uses at a time.
-    transfer_lines: Vec<Vec<Mutex<Peer>>>,
+    /// For each log, the connection for [`pieces`], and the line of the payloads that wait for it.
+    transfer_lines: Vec<Vec<(Peer, Mutex<()>)>>,
     /// How much of its own part of the [`room`] is taken.
     own_room_used: Signal<usize>,
     /// The parts that it may yet ask the sequencer for.
@@ -121,7 +121,7 @@ impl Proxy {
             routes: Routes::new(&host, generation, revision),
             transfer_lines: teams
                 .clone()
-                .map(|it| it.iter().map(|log| Mutex::new(bulk.peer(&log.address))).collect())
+                .map(|it| it.iter().map(|log| (bulk.peer(&log.address), Mutex::new(()))).collect())
                 .collect(),
             log_teams: teams.map(|team| team.iter().map(peer).collect()).collect(),
             own_room_used: Signal::default(),

@@ -121,12 +121,13 @@ impl Proxy {
             let (delivered_bytes, spare) = (Rc::<[_]>::clone(&delivered_bytes), spare.clone());
             self.tasks.spawn(async move {
                 // One payload at a time: if they shared a narrow link, all might be too late.
-                let turn = async { Some(this.transfer_lines[team][member].lock().await) };
+                let (log, line) = &this.transfer_lines[team][member];
+                let turn = async { Some(line.lock().await) };
                 let over = async {
                     state.wait_until(|state| state.is_over).await;
                     None
                 };
-                let Some(log) = race(over, turn).await else { return };
+                let Some(_turn) = race(over, turn).await else { return };
                 let unsent = pieces.iter().take_while(|_| !state.read(|state| state.is_over));
                 let mut unsent = unsent.inspect(|piece| this.link_test.on_sent(piece.bytes.len()));
                 let on_reply = |reply| {
@@ -142,11 +143,11 @@ impl Proxy {
                 };
                 let send = async {
                     let urgent = from_fn(|| if is_spare() { None } else { unsent.next() });
-                    send_pieces(&log, urgent, on_reply).await?;
+                    send_pieces(log, urgent, on_reply).await?;
                     if delivered_bytes[member].get() < total_bytes {
                         state.wait_until(State::has_any_ended).await;
                     }
-                    send_pieces(&log, unsent, on_reply).await
+                    send_pieces(log, unsent, on_reply).await
                 };
                 let outcome = send.await;
                 state.update(|state| match outcome {

@@ -36,6 +36,13 @@ impl Drop for Room {
 }
 
 impl Room {
+    /// Names the `connections` that carry the payload. Over any other, word that it is settled could overtake it.
+    pub fn settle_over<'a>(&mut self, connections: impl Iterator<Item = &'a Peer>) {
+        if let Self::Borrowed { logs, .. } = self {
+            *logs = connections.cloned().collect();
+        }
+    }
+
     /// A log that has missed the batch would otherwise keep the payload until this proxy sent another.
     pub fn on_settled(&self) {
         if let Self::Borrowed { logs, settled, .. } = self {
