@@ -88,6 +88,11 @@ impl HeavyHitter {
         self.total.saturating_sub(own) <= TRIFLE && self.total <= self.requests * ordinary_cost
     }
 
+    /// The work of all callers together.
+    pub fn recent_work(&self) -> usize {
+        self.total
+    }
+
     fn of_client(&self, client: Option<ClientId>) -> usize {
         client.and_then(|client| self.by_client.get(&client)).copied().unwrap_or(0)
     }

@@ -208,7 +208,12 @@ impl Proxy {
             backlog > 2 * rate_limiter::BACKLOG_WANTED
                 || self.queue.read(Queue::transactions_under_way) > UNDER_WAY_MAX
         };
-        if flow.is_heavy && is_behind() {
+        // In a quiet cluster a trickle is most of the work, but it has caused no backlog.
+        let is_trickle = || {
+            self.admission_queues.heavy_hitter.borrow().recent_work() + transaction.cost()
+                <= ORDINARY_COST
+        };
+        if flow.is_heavy && is_behind() && !is_trickle() {
             probe("proxy: refused a heavy hitter's commit");
             return transaction.answer(&self.host, refused(OVERLOADED));
         }
