@@ -79,7 +79,8 @@ A second reader, who wrote none of this, read it for lost and reordered bytes, l
 
 | found | fix |
 |---|---|
-| Word that a payload is settled still took the connection for commits, and could overtake the pieces. A slow fourth log then kept up to 10 MB for each proxy, beyond the loans. The ping before a loan is returned no longer waited for the pieces either | Both follow the pieces. Found by reading, and no story shows it |
+| Word that a payload is settled still took the connection for commits, and could overtake the pieces. A slow fourth log then kept up to 10 MB for each proxy, beyond the loans. The ping before a loan is returned no longer waited for the pieces either | Both follow the pieces. Found by reading |
+| That showed another. If a socket took less than the window, reports came promptly, the window kept growing, and pieces queued in the proxy for longer than a failure timeout. In the story of a recalled loan, a log then held 16 MB, on 12 seeds of 12 | A full socket bounds the window |
 | A copier that vanished in the middle of a run kept the source's room for over a minute, where it had been 5 s. A small node gave no run to anybody meanwhile | The source hangs up after 5 s without progress |
 | The story of that, `a_small_node_keeps_one_large_run_at_a_time_for_those_who_copy`, had become **weaker**: with whole runs, it abandoned none | It cuts a copier off in the middle of a run |
 | A source that sent a byte every few seconds kept its copier for ever | It must send 16 kB in 5 s, as before |

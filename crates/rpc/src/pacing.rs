@@ -220,6 +220,13 @@ impl Pacing {
         if room >= REPORT_BYTES { room as usize } else { 0 }
     }
 
+    /// A window beyond what the socket takes would queue requests here, where no report shows them.
+    fn on_socket_full(&mut self) {
+        if self.sends_requests {
+            self.window_bytes = self.window_bytes.min(self.unread_bytes() + WINDOW_BYTES_MIN);
+        }
+    }
+
     /// Only a write that is sure to be reported is timed. One on another thread may have been already.
     fn on_written(&mut self, bytes: usize, now: impl Fn() -> Instant) {
         let is_unread = self.read.is_some_and(|read| read <= self.written);
@@ -252,7 +259,10 @@ impl<W: AsyncWrite + Unpin> AsyncWrite for Paced<W> {
             return Poll::Pending;
         }
         drop(state);
-        let written = ready!(Pin::new(socket).poll_write(cx, &bytes[..room]))?;
+        let Poll::Ready(written) = Pin::new(socket).poll_write(cx, &bytes[..room])? else {
+            pacing.lock().on_socket_full();
+            return Poll::Pending;
+        };
         pacing.lock().on_written(written, || runtime.now());
         Poll::Ready(Ok(written))
     }
