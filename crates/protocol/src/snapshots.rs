@@ -12,6 +12,7 @@ use crate::{
     Key, KeyRange, Version, Versionstamp,
     limits::KEY_BYTES_MAX,
     stored::{self, Stored},
+    tenants::RESTORE_NOTICES,
 };
 
 pub const SNAPSHOTS: KeyRange = KeyRange::of_static(b"\xff/snapshots/", b"\xff/snapshots0");
@@ -59,6 +60,11 @@ pub struct Snapshot {
 impl Snapshot {
     /// How [`Self::ended`] begins if a node was short of disk.
     pub const GIVEN_UP: &str = "was given up";
+
+    /// The keys that can be read. Layers need the notices of restores to make sense of their own keys.
+    pub fn ranges(&self) -> [KeyRange; 2] {
+        [self.range.clone(), RESTORE_NOTICES]
+    }
 
     pub fn key(&self) -> Key {
         [&SNAPSHOTS.begin[..], &self.id.nonce.to_be_bytes()].concat().into()

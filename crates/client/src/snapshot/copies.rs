@@ -82,7 +82,8 @@ impl Copies {
         mut wanted: Wanted,
     ) -> Result<ScanPart> {
         let (record, runtime) = (&self.record, cluster.runtime());
-        let Some(range) = &first_part(&record.range, range, wanted.reverse) else {
+        let part = record.ranges().iter().find_map(|own| first_part(own, range, wanted.reverse));
+        let Some(range) = &part else {
             return Err(Error::Snapshot(format!("{record} has only the keys {}", record.range)));
         };
         let (mut silence, mut backoff, mut paused) = (SILENCE.0, RETRY, Duration::ZERO);

@@ -13,9 +13,10 @@ impl Store {
     pub const LAST_SNAPSHOT_KEY: &[u8] = b"\xff\xff\x03";
 
     /// To be called before the entry that creates `snapshot` is applied.
-    pub fn expect_snapshot(&mut self, Snapshot { id, range, .. }: &Snapshot) {
+    pub fn expect_snapshot(&mut self, snapshot @ Snapshot { id, .. }: &Snapshot) {
         assert!(id.version > self.applied.version, "the store has passed the snapshot");
-        if !self.held.overlapping(&range.begin, &range.end).is_empty() {
+        if snapshot.ranges().iter().any(|it| !self.held.overlapping(&it.begin, &it.end).is_empty())
+        {
             self.unsaved_snapshots.insert(id.version, *id);
         }
     }

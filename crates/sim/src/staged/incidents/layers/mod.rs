@@ -8,15 +8,17 @@ use std::{sync::mpsc, thread, time::Duration};
 
 use bytes::Bytes;
 use cases::{Text, Texts, queue_with};
-use ledgerline_client::{Database, Error, Options, Transaction};
+use ledgerline_client::{Database, Error, Options, RestoreNotice, Transaction};
 use ledgerline_layers::{
     Store,
     memory::MemoryStore,
+    range_of,
     records::{IndexEntries, Record, RecordStore},
     tuple::Subspace,
 };
+use ledgerline_protocol::tenants::RESTORE_NOTICES;
 
-use super::{application, stage};
+use super::{SECOND, application, stage};
 use crate::scenario::Scenario;
 
 fn run(case: impl AsyncFnOnce(Database) + 'static) {
@@ -197,5 +199,52 @@ fn a_commit_or_a_retry_on_another_thread_does_not_split_a_layers_writes() {
             let [first, second] = keys.map(|key| database.begin().get(key));
             assert_eq!(first.await.unwrap(), second.await.unwrap(), "interruption {number}");
         }
+    });
+}
+
+#[test]
+fn a_snapshot_of_a_record_store_alone_answers_syncs_and_queries_and_knows_of_earlier_restores() {
+    let mut scenario = Scenario::calm(12);
+    (scenario.settings.window_versions, scenario.settings.shard_bytes_max) = (1_000_000, 16 << 10);
+    stage(scenario, async |cluster, story| {
+        let operator = &story.operator.database;
+        let system = operator.with_options(Options::system());
+        let texts = Texts::with(operator, &["old one", "old two"]).await;
+        let (store, range) = (&texts.1, range_of(&Subspace::from("texts")));
+        let tx = operator.begin();
+        (0..=254).for_each(|first| tx.set([first, 0], [0; 2000]));
+        tx.commit().await.unwrap();
+        cluster.sleep(10 * SECOND).await;
+        let owners =
+            async |range| system.begin().locations(range).await.unwrap().remove(0).addresses;
+        let (own, of_notices) = (owners(range.clone()).await, owners(RESTORE_NOTICES).await);
+        let shared = Vec::from_iter(own.iter().filter(|it| of_notices.contains(it)));
+        assert!(shared.len() < 3, "the notices are beside the store");
+
+        let take = async |name| operator.create_snapshot(name, range.clone(), 3600 * SECOND).await;
+        take("before").await.unwrap();
+        let tx = system.begin();
+        RestoreNotice::abandoned(range.clone()).write(&tx);
+        tx.commit().await.unwrap();
+        take("after").await.unwrap();
+        texts.save(0, "new").await;
+        cluster.sleep(5 * SECOND).await;
+        for machine in cluster.machines() {
+            if shared.contains(&&machine.nodes[0].address) {
+                cluster.cut_power(&machine);
+            }
+        }
+
+        let before = application(cluster).snapshot("before").await.unwrap();
+        let changes = store.changes(&before.begin(), None, 10).await.unwrap();
+        assert_eq!(changes.len(), 2);
+        let before = application(cluster).snapshot("before").await.unwrap();
+        for _ in 0..2 {
+            let found = store.entries::<String>(&before.begin(), store.index_equal(0, "old")).await;
+            assert_eq!(found.unwrap().len(), 2);
+        }
+        let after = application(cluster).snapshot("after").await.unwrap();
+        let synced = store.changes(&after.begin(), Some(changes[0].at), 10).await;
+        assert!(matches!(synced, Err(ledgerline_layers::Error::SyncAfresh)), "{synced:?}");
     });
 }
