@@ -171,7 +171,14 @@ impl Session {
         match self.cluster.status().await.map(|status| (status.waiting_for, status.limited_by)) {
             Ok((Some(what), _)) => anyhow!("{error}: the cluster is waiting for {what}"),
             Ok((None, Some(limit))) => anyhow!("{error}: {limit}"),
-            Ok((None, None)) => error,
+            Ok((None, None)) => {
+                let view = self.database().view().get();
+                match view.iter().flat_map(|it| it.cluster_state.configuration.locks.held()).next()
+                {
+                    Some(lock) => anyhow!("{error}: a restore has locked {}", lock.range),
+                    None => error,
+                }
+            }
             Err(reason) => anyhow!("{error}: {reason:#}"),
         }
     }
