@@ -41,24 +41,35 @@ Once the rest of such a store is proven elsewhere, it is renamed `kept-N`. So is
 
 ## The counts
 
-A mechanism is a piece of code that can conclude by itself that rows may go. Lines are those of the functions below, without comments, imports and blank lines.
+A mechanism is a piece of code that can conclude by itself that rows may go. Lines are those of whole functions, without comments, blank lines, types and tests.
+On both sides, a function counts if it decides, gathers the evidence, puts the case, or answers another node's request for evidence.
 
 | | 7f152596 | now |
 |---|---|---|
-| mechanisms | 11 | 1, with six cases |
+| mechanisms | 11 | 1, with eight cases |
 | ways to ask "who else has this?" | 4 | 1, and two ways to ask "can you read it?", by `Digest` and by `Get` |
-| lines that decide | 430 | 117 |
-| the same, with all that gathers evidence and answers requests | 430 | 606 |
+| lines | 490 | 811 |
+| those that only decide, with no I/O | none apart from the rest | 138 |
 
-The last row has grown. Deciding and asking were one piece of code, so both rows have the same 430. The new lines are the types of the evidence, the listing of every store, and the records of write-offs.
+**The mechanisms are fewer, and the lines are not: they have grown by two thirds.** The 138 cannot be set against the 490, since those include the asking.
 
-- **The eleven:** a fresh map drops a range; the same wipes the store; a timer ends that trust; one peer's scan restores it; so does a write-off's mark; the node's new store ends the quarantine; two digests do;
-  a checksum gives up a key; one peer's read does; a mark starts a shard empty; the command clears it on the word of scans.
-- **430**, in `storage/`: `surplus.rs` (83); `track`, `follow_assignments` and `adopt` in `assignment.rs` (79); `keep`, `rebuilt`, `confirmed_by_others` and the two `others_…` in `quarantine.rs` (100);
-  `set_aside`, `may_give_up` and `is_readable_elsewhere` in `unreadable.rs` (61); `on_read`, `has_only_parts_of` and `inventory_report` in `mod.rs` (41); `is_written_off` and `start_empty` in `copy/mod.rs` (28);
-  and `left_of`, `holds` and `ends_of` in the client's `write_off.rs` (38).
-- **117:** `judge` in `gate/mod.rs`, and the five functions that it calls there.
-- **606:** `gate/mod.rs` (177), `gate/inquiry.rs` (108), `holdings.rs` (78), and the functions that put a case in `assignment.rs` (54), `quarantine.rs` (100), `unreadable.rs` (60) and `copy/mod.rs` (29).
+| lines | 7f152596 | now |
+|---|---|---|
+| the gate | | 138: `gate/mod.rs` |
+| asking others | 78: `surplus.rs` | 91: `gate/inquiry.rs` |
+| `assignment.rs` | 79: `track`, `follow_assignments`, `adopt` | 99: `track`, and all from `follow_assignments` on but `copy_again` |
+| `quarantine.rs` | 108: `are_all_serving`, and `keep` to `others_read_start_of` | 137: `keep` to `have_others_read_back`. Neither side has `watch_free_space` |
+| `unreadable.rs` | 61: `set_aside` and the last two | 60: the same |
+| starting a shard empty | 46: `is_written_off`, `start_empty`, `look_up`, `new_owner_of` | 57: the same, `shard_at` and `clear_written_off` |
+| answering | 41: `on_read`, `has_only_parts_of`, `inventory_report` | 102: `on_read`, `holdings.rs`, and the report's two `holding` |
+| the command | 77: `survey` to `ends_of` in `write_off.rs` | 89: `is_given_up` and `of` there, and `is_lost`, `take`, `find`, `add`, `ask` and `left_of` in `census.rs` |
+| new causes | | 38: `discard` in `set_aside.rs`, and `receipts.rs`. The review of snapshots is left out |
+
+The growth is what the old code got wrong by leaving out: asking before every drop, write-offs' records, setting aside, and listing every store.
+No part was found that could go without a change of behaviour. An earlier count of 430 and 606 was uneven: it had `track` and the command on the old side only, and types on the new side only.
+
+**The eleven:** a fresh map drops a range; the same wipes the store; a timer ends that trust; one peer's scan restores it; so does a write-off's mark; the node's new store ends the quarantine; two digests do;
+a checksum gives up a key; one peer's read does; a mark starts a shard empty; the command clears it on the word of scans.
 
 ## The cost
 

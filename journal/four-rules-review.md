@@ -35,6 +35,9 @@ A check of the promises also found that a node without identity and headers took
 | full disks | The logs nearly full while a shard had no copy, and a power cut: the write-off went through. The owners came back on disks without a free block, and every row was salvaged |
 | misplaced folders | A ring of three swapped `storage` at the upgrade, and of whole folders after it. Six kinds of half-made copy, each then overlaid with the rest. Copies of two running nodes. Copies in `storage` under ten names. A dropped history's stores without their identities |
 
+**Salvaging a log** was tried later, once, on ten nodes with the native engine. One log and the stores were put back from copies that lacked 100 acknowledged rows. A second log joined the `force-recover`, was killed before it ended,
+and was declared lost. When all logs ran again, `status` and `salvage list` named that one, and `salvage print` gave all 100 rows from it, also after a restart, and from each of the two that had stayed out. `load` was refused, and `discard` needed `--yes`.
+
 ## Limits that the runs showed
 
 - Three `live` folders that are swapped *before* the upgrade are adopted where they lie, and the cluster heals. Swapping them back afterwards is refused, with the owner's name.
@@ -46,6 +49,8 @@ Not tried: TLS, backups across these mistakes, disks that drop unsynced writes, 
 ## The reproducers of the known bugs
 
 Each ran unchanged against release builds of 1cbdafb0 and, after the fixes above, of 033cf5b8, with the same results. They exit with 1 while their bug is there, and with 2 if they cannot tell.
+All ran once more with the native engine, at d05f20d9, with these exits. The copy with `--yes` and the replacement did not.
+`two-restores.sh` printed all 2,000 rows, but no longer meets its trigger: it waits for a row, which the lock now hides until the first restore has ended.
 
 | reproducer | exit | remark |
 |---|---|---|

@@ -159,6 +159,15 @@ async fn a_dropped_history_that_boots_is_stopped_and_can_be_read_out_and_taken_b
 }
 
 #[tokio::test]
+async fn a_dropped_historys_commits_are_printed_from_its_stopped_logs() {
+    let (fixture, _, dropped) = fork(5, 1).await;
+    let address = fixture.cluster.plan().address(dropped[0]);
+    let print = async || fixture.run(&["salvage", "print", address.as_str(), "log"]).await.stdout;
+    eventually(async { while !print().await.contains(r#""dropped""#) {} }).await;
+    assert!(!print().await.contains(r#""forced""#));
+}
+
+#[tokio::test]
 async fn a_history_is_neither_chosen_nor_read_out_while_one_of_its_nodes_is_frozen() {
     let (mut fixture, _, dropped) = fork(7, 1).await;
     let old = history_that_is(&fixture, "superseded by").await;
