@@ -41,6 +41,26 @@ If all three owners of a shard come back with disks from before the fill, the lo
 The stories caught three of the four mutants. That of an abandoned restore was caught on 4 of 12 seeds, so its story now plays nine.
 No story fails without the rule that a destination must pass the last record, and the model check knows nothing of ingestion.
 
+## Memory
+
+A part borrowed a quarter of the cache, but did not wait for it, and sorted 8 MiB of log on any node, at 88 bytes for a mutation beside two copies. Now:
+
+- The plan cuts stages to the leader's memory, and a worker sizes all else by its own and by the files ([`memory.rs`](../crates/backup/src/restore/memory.rs)).
+- A stage is sorted by an index of 8 bytes for a mutation. Lanes and chunks are copied only as they are sent.
+- A part borrows what its largest file needs, and waits until the engine has freed that.
+
+Nodes of 8 GiB wrote a backup of 610 MB, half of it in log files of 16 MiB. Three smaller nodes on overbooked cores restored it, once each. The changes were not measured apart, and the rates below are from before them.
+
+| the largest node's peak, MiB | budget | d05f20d9 | now |
+|---|---|---|---|
+| all keys, into an empty cluster. An export's checksum matched each time | 128 | 129 | 88 |
+| | 256 | 230 | 192 |
+| two restores of a prefix at once, beside full caches | 128 | 138 | 129 and 128 |
+| | 160 | | 150 |
+| | 256 | 243 | 235 |
+
+**So the smallest node can still touch its budget,** with another cluster's largest files. Such a file is one block for the checksum, the cipher and LZ4, and that node's engine has only 17 MiB to lend.
+
 ## Measured
 
 `scripts/measure-backup --size 4GB --workers 8 --restore-to FOLDER`: 12 nodes on 16 cores of a quiet machine, with one disk and the native engine. The builds ran in turn, twice, and Quillbox's audit passed each time. A third pair timed out in the script's audit, and its figures were lost.

@@ -73,6 +73,28 @@ With `cost --size 400MB --rate 12000 --seconds 6 --churn-seconds 1 --rounds 1`, 
 and worse for the scan: 17, 55 and 20 ms with none, 13, 19 and 22 held, and 41, 20 and 136 scanned. The cost with no snapshot was not measured against the build before.
 By reading, it is a lookup in an empty map for each batch, one more range in each subscription, and one more read in two background transactions.
 
+### At full size
+
+With `faults --rate 500 --churn-seconds 30` at d05f20d9, once: eleven nodes of 512 MiB, with their data in memory, on overbooked cores. To fit in 25 GiB, the dead nodes' folders were removed, and the export went to a folder of parts.
+
+| | |
+|---|---|
+| Create, and read one row | 52 ms |
+| One Python scan of 600 s beside the main job. Storage nodes were killed after one and two minutes, and their shards repaired | Exactly the 5.21 GB of its moment. The job's audit passed |
+| Export of those 16.9 million rows as Parquet, with both still dead | 12.8 s. DuckDB read exactly those rows |
+
+### Memory
+
+An open snapshot's engine was outside the budget. Three nodes of 256 MiB had 300 MB of Quillbox, full caches and eight snapshots, which were all exported at once. The job alone peaked at 227 to 229 MiB.
+
+| | the largest node's peak, MiB |
+|---|---|
+| d05f20d9 | 341 |
+| The live engine first frees what each borrows ([`loans.rs`](../crates/server/src/loans.rs)) | 320 and 314 |
+| Also, all share one set of threads, and a small node gives smaller answers | 230 and 229. With 128 MiB, 119 |
+
+The loan seemed to be the whole cure, and was a fifth of it. With it alone, eight exports of one snapshot took 234 MiB, so the rest was in what each engine had of its own: the allocator keeps megabytes for every thread.
+
 ## Wrong guesses
 
 - A transaction that was given its own snapshot's version seemed easy to accept, by comparing with the version that it had. But under `LEDGERLINE_SNAPSHOT` it may have none yet. The comparison now waits for the lookup.
@@ -82,11 +104,11 @@ By reading, it is a lookup in an empty map for each batch, one more range in eac
 
 Somebody who did not write it found no wrong row, and no loss of a live one. A new story takes snapshots among chunked additions, an exclusion and power cuts, and compares
 every copy with the commits up to its version. It passed 62 seeds. Early clears, deferred keys, ingestion, quarantine, forced recovery, retry loops, resumed exports,
-and each place where the engine reuses or shortens a file were checked by reading. It found [one bug in `export`](bugs/export-replaces-a-file.md), and the first weakness below.
+and each place where the engine reuses or shortens a file were checked by reading. It found [one bug in `export`](bugs/export-replaces-a-file.md), and that a snapshot of a prefix lacked the notices of restores, without which a record store's sync fails.
+Every snapshot now has those too, which costs it up to three more nodes. Reading the present notices would have spared them, but a layer behind the C API reads through its own transaction.
 
 ## What is weak
 
-- A snapshot of a prefix lacks the notices of restores, which are system keys. So a record store's change feed, and its repeated index queries, can fail there with "has only the keys".
 - A copy that is lost is not made up. That includes one whose owner was rebuilding, or whose disk failed during the linking.
 - A prefix saves nothing on a node that has any of its keys, since all files are linked.
 - A snapshot's first opening replays the journal in an eighth of the engine's memory, and never merges the runs that this writes.

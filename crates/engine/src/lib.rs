@@ -36,7 +36,7 @@ pub use model::{Fault, Immediate, ModelDisk, Operation, Timing};
 #[cfg(feature = "rocksdb")]
 pub use native::NativeEngine;
 pub use rows::{Rows, SimpleBatch};
-pub use snapshots::Snapshots;
+pub use snapshots::{SNAPSHOT_MEMORY_DIVISOR, Snapshots};
 
 /// All keys given to an engine are below this one, and all ranges end at or before it.
 pub const KEY_END: &[u8] = b"\xff\xff\xff";
@@ -190,6 +190,12 @@ pub trait Engine {
     /// Lets the engine cache rows in so much memory, beyond what it was made with. The amount may change at
     /// any time, and holds from the next `open` or `write` at the latest.
     fn set_cache_bytes(&self, _bytes: usize) {}
+
+    /// Has the engine do without so much of its memory until the next call, and ends once that is free. It keeps a
+    /// quarter of what it was made with in any case.
+    fn lend(&self, _bytes: usize) -> Pending<()> {
+        Box::pin(async { Ok(()) })
+    }
 
     /// The garbage that it should have collected by now.
     fn debt_bytes(&self) -> u64 {

@@ -4,6 +4,9 @@ use std::rc::Rc;
 
 use crate::{Engine, Pending};
 
+/// A snapshot's engine gets this fraction of the memory that the live one was made with.
+pub const SNAPSHOT_MEMORY_DIVISOR: usize = 8;
+
 /// A node's snapshots, by names that are fit for folders. Each shares the live store's files, so saving one
 /// copies no row. It stays as it is when that store is written, moved or erased.
 pub trait Snapshots {

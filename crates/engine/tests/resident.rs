@@ -69,6 +69,15 @@ fn rows_are_loaded_after_a_restart_and_evicted_when_memory_is_taken_back() {
 }
 
 #[test]
+fn memory_that_is_lent_is_free_without_a_write() {
+    let (_folder, engine) = open(64 << 20);
+    set(&engine, 0..100_000, Some(vec![7; 20]));
+    assert_eq!(cached_rows(&engine), Cached::Hit(100_000));
+    block_on(engine.lend(64 << 20)).unwrap();
+    assert_eq!(cached_rows(&engine), Cached::Cold);
+}
+
+#[test]
 fn no_leaf_goes_stale_when_loads_and_evictions_race_with_writes() {
     const ROWS: u32 = 10_000;
     for cache_bytes in [0, 200 << 10] {

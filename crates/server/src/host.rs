@@ -22,6 +22,7 @@ use crate::{
     crowding::Crowding,
     halt::{Halt, Reason},
     links::Prober,
+    loans::Loans,
     lost::Lost,
     watchdog_state::WatchdogState,
 };
@@ -39,8 +40,7 @@ pub struct Host {
     pub intake: Intake,
     pub info: NodeInfo,
     pub settings: Settings,
-    /// What restores have borrowed of the engine's cache.
-    pub cache_lent_bytes: Signal<usize>,
+    pub loans: Rc<Loans>,
     pub metrics: Metrics,
     /// Each tenant's weight in the fair queues.
     pub shares: RefCell<BTreeMap<ClientId, u32>>,

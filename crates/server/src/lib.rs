@@ -21,6 +21,7 @@ pub mod history;
 mod host;
 mod link_speed;
 mod links;
+mod loans;
 mod locks;
 mod log;
 mod lost;

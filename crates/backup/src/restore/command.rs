@@ -10,6 +10,7 @@ use super::{
     driver::drive,
     ingest,
     lock::lift_unused_locks,
+    memory::PART_MEMORY_BYTES_MAX,
     part::{RETRY_AFTER, run_part},
     plan::{Goal, Moment, Sizes},
     state::{Phase, Restore, Status, settle},
@@ -192,7 +193,7 @@ async fn wait_for(
             let work = async {
                 let run = async |index| run_part(database, catalog, id, index, async || {}).await;
                 loop {
-                    match drive(database, catalog, id, 1, &run).await {
+                    match drive(database, catalog, id, 1, PART_MEMORY_BYTES_MAX, &run).await {
                         Ok(()) => pending().await,
                         Err(Error::Store(_)) => database.runtime().sleep(RETRY_AFTER).await,
                         Err(error) => return Err(error),

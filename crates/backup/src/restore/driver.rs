@@ -7,7 +7,7 @@ use ledgerline_protocol::{
 };
 
 use super::{
-    forecast, lock,
+    forecast, lock, memory,
     plan::{Parts, cut_into_parts},
     state::{FORECASTS, Part, Phase, Restore, clear_under},
 };
@@ -18,12 +18,14 @@ use crate::{Catalog, Error, Result, job};
 const LEAP_MARGIN: u64 = 24 * 3600 * VERSIONS_PER_SECOND;
 
 /// Works on a restore until it runs no more. `run_part` must have [`super::run_part`] run somewhere,
-/// for the part with that index, and is called for as many at once as there are `workers`.
+/// for the part with that index, and is called for as many at once as there are `workers`. The
+/// work is cut to fit workers that have `memory_bytes` for a part.
 pub async fn drive(
     database: &Database,
     catalog: &Catalog,
     id: u64,
     workers: usize,
+    memory_bytes: usize,
     run_part: impl AsyncFn(u64) -> Result<()>,
 ) -> Result<()> {
     let database = &database.with_options(Options::system());
@@ -40,7 +42,7 @@ pub async fn drive(
                 lock::check_held(database, id).await?;
             }
             match restore.phase {
-                Phase::Planning => plan(database, catalog, &restore, workers).await,
+                Phase::Planning => plan(database, catalog, &restore, workers, memory_bytes).await,
                 phase if !open.is_empty() => {
                     if phase == Phase::Writing {
                         RestoreNotice::wait_until_heard(database).await?;
@@ -63,11 +65,13 @@ async fn plan(
     catalog: &Catalog,
     restore: &Restore,
     workers: usize,
+    memory_bytes: usize,
 ) -> Result<()> {
     let Parts { ranges, bytes, runs } = cut_into_parts(catalog, &restore.goal, workers).await?;
+    let sizes = memory::fit(restore.goal.sizes, memory_bytes);
     let record = Restore::update(database, restore.id, async |tx, restore| {
         if restore.phase == Phase::Planning {
-            (restore.phase, restore.bytes) = (Phase::Verifying, bytes);
+            (restore.phase, restore.bytes, restore.goal.sizes) = (Phase::Verifying, bytes, sizes);
             forecast::write(tx, restore, &runs);
             for (index, range) in (0..).zip(&ranges) {
                 Part::new(range.clone()).write(tx, restore.id, index);

@@ -3,7 +3,7 @@
 //! Only a restore of all keys ingests. It has no application to give way to, and none to disturb when
 //! servers write their windows early.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use futures::future::join_all;
 use ledgerline_client::{Database, Scan, Transaction, admin::shard_at};
@@ -17,36 +17,48 @@ use ledgerline_protocol::{
 use ledgerline_rpc::Rpc;
 
 use super::{
-    plan::{Base, Goal},
+    plan::Base,
     state::{FOLLOWED, INGESTING, key},
 };
 use crate::{Result, job::as_system};
 
-/// A chunk is this many times as large as a transaction, which is about a range file.
-const CHUNK_FACTOR: usize = 25;
 /// A row counts as at least this large, since a server takes in a chunk without a pause.
 const ROW_BYTES_MIN: usize = 256;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The rows of a range file, in chunks that each have all the rows of a key range.
-pub fn chunks(base: &Base, blocks: &[Committed], goal: &Goal) -> Vec<(KeyRange, Mutations)> {
-    let (mut chunks, mut rest) = (Vec::new(), base.range.clone());
-    let (mut next, mut bytes) = (MutationsBuilder::default(), 0);
-    let rows = blocks.iter().flat_map(|block| block.mutations.iter());
-    for row in rows.filter(|row| base.range.contains(row.key)) {
-        if bytes >= CHUNK_FACTOR * goal.sizes.transaction_bytes {
-            let begin = std::mem::replace(&mut rest.begin, Key::copy_from_slice(row.key));
-            chunks.push((
-                KeyRange::new(begin, rest.begin.clone()),
-                std::mem::take(&mut next).finish(),
-            ));
-            bytes = 0;
+/// The rows of a range file, in chunks that each have all the rows of a key range. A chunk is given as
+/// pieces of the blocks, so nothing is copied yet.
+pub fn chunks(
+    base: &Base,
+    blocks: &[Committed],
+    chunk_bytes: usize,
+) -> Vec<(KeyRange, Vec<Mutations>)> {
+    let (mut chunks, mut rest, mut pieces, mut bytes) =
+        (Vec::new(), base.range.clone(), Vec::new(), 0);
+    for Committed { mutations: rows, .. } in blocks {
+        // The rows are in key order, so those of a piece are adjacent.
+        let mut piece = None::<Range<usize>>;
+        for (row, place) in rows.placed().filter(|(row, _)| base.range.contains(row.key)) {
+            if bytes >= chunk_bytes.max(1) {
+                let begin = std::mem::replace(&mut rest.begin, Key::copy_from_slice(row.key));
+                pieces.extend(piece.take().map(|piece| rows.slice(piece)));
+                chunks
+                    .push((KeyRange::new(begin, rest.begin.clone()), std::mem::take(&mut pieces)));
+                bytes = 0;
+            }
+            bytes += row.packed_bytes().max(ROW_BYTES_MIN);
+            piece = Some(piece.map_or(place.start, |piece| piece.start)..place.end);
         }
-        bytes += row.packed_bytes().max(ROW_BYTES_MIN);
-        next.push(row);
+        pieces.extend(piece.map(|piece| rows.slice(piece)));
     }
-    chunks.extend((!next.is_empty()).then(|| (rest, next.finish())));
+    chunks.extend((!pieces.is_empty()).then_some((rest, pieces)));
     chunks
+}
+
+pub fn joined(pieces: Vec<Mutations>) -> Mutations {
+    let mut rows = MutationsBuilder::with_capacity(pieces.iter().map(|it| it.packed().len()).sum());
+    pieces.iter().for_each(|piece| rows.extend(piece));
+    rows.finish()
 }
 
 /// Whether a backup or a change feed would miss rows that do not go through the logs.

@@ -28,52 +28,74 @@ impl Lane {
         transactions.extend((!next.is_empty()).then(|| next.finish()));
         Self { transactions }
     }
+}
 
-    /// Builds the lanes that replay `commits` up to the goal's version, less what the range files
-    /// in `bases` already have. They come file by file, each with the keys that it is for.
-    pub fn of_log(
-        commits: &[(KeyRange, Vec<Committed>)],
-        bases: &[Base],
-        goal: &Goal,
-    ) -> Vec<Self> {
-        let (mut points, mut clears) = wanted(commits, bases, goal);
-        points.sort_unstable_by(|a, b| (a.1.key, a.0).cmp(&(b.1.key, b.0)));
+/// A mutation's commit, by its number in the stretch, and its offset there. Places sort in the log's order.
+type Place = (u32, u32);
+type Placed<'a> = (Place, Mutation<'a>);
+
+/// A stretch of the log, in key order. It takes eight bytes for a mutation, beside the files.
+#[derive(Default)]
+pub struct SortedLog {
+    commits: Vec<Mutations>,
+    /// The mutations of single keys.
+    points: Vec<Place>,
+    /// Disjoint range clears, which apply first.
+    clears: Mutations,
+}
+
+impl SortedLog {
+    /// What `files` have up to the goal's version, less what the range files in `bases` already have.
+    /// Each file comes with the keys that it is for.
+    pub fn new(files: &[(KeyRange, Vec<Committed>)], bases: &[Base], goal: &Goal) -> Self {
+        let (commits, mut points, mut clears) = wanted(files, bases, goal);
+        points.sort_unstable_by_key(|place| (at(&commits, place).key, *place));
         clears.sort_unstable_by_key(|(_, clear)| clear.key);
-        let (points, clears) = (surviving(&points, &clears), merged(&clears));
+        keep_survivors(&commits, &mut points, &clears);
+        Self { commits, points, clears: merged(&clears).into_iter().collect() }
+    }
 
-        let (mut lanes, mut points, mut clears) = (Vec::new(), &points[..], &clears[..]);
-        let mut begin = &goal.range.begin[..];
-        while *begin < *goal.range.end {
-            // A lane's part is somewhat smaller than a transaction, to leave room for the range
-            // clears.
-            let (own, rest) = split_between_keys(points, goal.sizes.transaction_bytes / 4 * 3);
-            let end = rest.first().map_or(&goal.range.end[..], |next| next.key);
-            clears = &clears[clears.partition_point(|clear| clear.operand <= begin)..];
-            let own_clears = clears.iter().take_while(|clear| clear.key < end);
-            let own_clears = own_clears.filter_map(|clear| cut(*clear, begin, end));
-            lanes.push(Self::new(own_clears.chain(own.iter().copied()), goal));
-            (begin, points) = (end, rest);
-        }
-        lanes
+    /// Each lane is built when it is asked for. Workers must cut them alike, whatever their memory.
+    pub fn lanes<'a>(&'a self, goal: &'a Goal) -> impl Iterator<Item = Lane> {
+        let (mut points, mut clears) = (&self.points[..], self.clears.iter().peekable());
+        let (mut begin, at) = (&goal.range.begin[..], |place: &Place| at(&self.commits, place));
+        std::iter::from_fn(move || {
+            (*begin < *goal.range.end).then(|| {
+                // A lane's part is somewhat smaller than a transaction, to leave room for the range clears.
+                let bytes = goal.sizes.transaction_bytes / 4 * 3;
+                let (own, rest) = split_between_keys(&self.commits, points, bytes);
+                let end = rest.first().map_or(&goal.range.end[..], |next| at(next).key);
+                while clears.next_if(|clear| clear.operand <= begin).is_some() {}
+                let own_clears = clears.clone().take_while(|clear| clear.key < end);
+                let own_clears = own_clears.filter_map(|clear| cut(clear, begin, end));
+                let lane = Lane::new(own_clears.chain(own.iter().map(at)), goal);
+                (begin, points) = (end, rest);
+                lane
+            })
+        })
     }
 }
 
-/// A mutation, and its place in the log.
-type Placed<'a> = (usize, Mutation<'a>);
+fn at<'a>(commits: &'a [Mutations], &(commit, offset): &Place) -> Mutation<'a> {
+    commits[commit as usize].iter_from(offset as usize).next().expect("a place has a mutation")
+}
 
-/// The mutations of single keys, and the range clears. A range file has all up to its own version
-/// already, and applying one of those again would repeat an atomic operation.
+/// The commits, their mutations of single keys, and their range clears. A range file has all up to its own
+/// version already, and applying one of those again would repeat an atomic operation.
 fn wanted<'a>(
     files: &'a [(KeyRange, Vec<Committed>)],
     bases: &'a [Base],
     goal: &'a Goal,
-) -> (Vec<Placed<'a>>, Vec<Placed<'a>>) {
+) -> (Vec<Mutations>, Vec<Place>, Vec<Placed<'a>>) {
     let commits = files.iter().flat_map(|(part, commits)| commits.iter().map(move |it| (part, it)));
     let commits = commits.filter(|(_, commit)| commit.version <= goal.version);
-    let mutations =
-        commits.flat_map(|(part, it)| it.mutations.iter().map(move |one| (part, it.version, one)));
+    let mutations = (0..).zip(commits.clone()).flat_map(|(number, (part, it))| {
+        it.mutations
+            .placed()
+            .map(move |(one, at)| ((number, at.start as u32), part, it.version, one))
+    });
     let (mut points, mut clears) = (Vec::new(), Vec::new());
-    for (place, (part, version, mutation)) in mutations.enumerate() {
+    for (place, part, version, mutation) in mutations {
         let lacks = |base: &Base| base.file.version < version;
         let bases = &bases[bases.partition_point(|base| *base.range.end <= *mutation.key)..];
         if mutation.kind == MutationKind::ClearRange {
@@ -87,10 +109,10 @@ fn wanted<'a>(
             && lacks(base)
             && part.contains(mutation.key)
         {
-            points.push((place, mutation));
+            points.push(place);
         }
     }
-    (points, clears)
+    (commits.map(|(_, it)| it.mutations.clone()).collect(), points, clears)
 }
 
 fn cut<'a>(clear: Mutation<'a>, begin: &'a [u8], end: &'a [u8]) -> Option<Mutation<'a>> {
@@ -100,12 +122,13 @@ fn cut<'a>(clear: Mutation<'a>, begin: &'a [u8], end: &'a [u8]) -> Option<Mutati
 
 /// Leaves out each mutation that a later set, clear or range clear makes pointless. What is left
 /// has the same effect after all the range clears as it had among them.
-fn surviving<'a>(points: &[Placed<'a>], clears: &[Placed<'a>]) -> Vec<Mutation<'a>> {
-    let (mut survivors, mut clears) = (Vec::new(), clears.iter().peekable());
+fn keep_survivors(commits: &[Mutations], points: &mut Vec<Place>, clears: &[Placed]) {
+    const POINTLESS: Place = (u32::MAX, u32::MAX);
+    let mut clears = clears.iter().peekable();
     // The clears that begin at or before the current key, as places and ends, the last on top.
     let mut open = BinaryHeap::new();
-    for history in points.chunk_by(|a, b| a.1.key == b.1.key) {
-        let key = history[0].1.key;
+    for history in points.chunk_by_mut(|a, b| at(commits, a).key == at(commits, b).key) {
+        let key = at(commits, &history[0]).key;
         while let Some((place, clear)) = clears.next_if(|(_, clear)| clear.key <= key) {
             open.push((*place, clear.operand));
         }
@@ -113,12 +136,13 @@ fn surviving<'a>(points: &[Placed<'a>], clears: &[Placed<'a>]) -> Vec<Mutation<'
             open.pop();
         }
         let overwrites =
-            |it: &&Placed| matches!(it.1.kind, MutationKind::Set | MutationKind::Clear);
-        let overwritten = history.iter().rfind(overwrites).map(|(place, _)| *place);
-        let first = overwritten.max(open.peek().map(|(place, _)| *place)).unwrap_or(0);
-        survivors.extend(history.iter().filter(|(place, _)| *place >= first).map(|it| it.1));
+            |it: &Place| matches!(at(commits, it).kind, MutationKind::Set | MutationKind::Clear);
+        let overwritten = history.iter().copied().rfind(overwrites);
+        let first = overwritten.max(open.peek().map(|(place, _)| *place));
+        let pointless = history.partition_point(|place| Some(*place) < first);
+        history[..pointless].fill(POINTLESS);
     }
-    survivors
+    points.retain(|place| *place != POINTLESS);
 }
 
 /// Disjoint clears of the same keys, in order.
@@ -136,14 +160,16 @@ fn merged<'a>(clears: &[Placed<'a>]) -> Vec<Mutation<'a>> {
 }
 
 /// The mutations of the first keys, with about so many bytes, and the rest.
-fn split_between_keys<'s, 'a>(
-    points: &'s [Mutation<'a>],
+fn split_between_keys<'a>(
+    commits: &[Mutations],
+    points: &'a [Place],
     bytes: usize,
-) -> (&'s [Mutation<'a>], &'s [Mutation<'a>]) {
+) -> (&'a [Place], &'a [Place]) {
     let mut taken = 0;
-    let is_enough = |pair: &[Mutation]| {
-        taken += pair[0].key.len() + pair[0].operand.len();
-        taken >= bytes && pair[0].key != pair[1].key
+    let is_enough = |pair: &[Place]| {
+        let Mutation { key, operand, .. } = at(commits, &pair[0]);
+        taken += key.len() + operand.len();
+        taken >= bytes && key != at(commits, &pair[1]).key
     };
     points.split_at(points.windows(2).position(is_enough).map_or(points.len(), |last| last + 1))
 }
@@ -208,7 +234,8 @@ mod tests {
                 bases.iter().flat_map(|base| snapshot(base.file.version.0, &base.range)).collect();
             for stage in commits.chunks(17) {
                 let parts = [(0, cut), (cut, 9)].map(|(begin, end)| (KeyRange::new(vec![begin], vec![end]), stage.to_vec()));
-                for lane in Lane::of_log(&parts, &bases, &goal).iter().rev() {
+                let log = SortedLog::new(&parts, &bases, &goal);
+                for lane in Vec::from_iter(log.lanes(&goal)).iter().rev() {
                     lane.transactions.iter().for_each(|mutations| apply(&mut rows, mutations));
                 }
             }

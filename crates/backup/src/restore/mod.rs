@@ -21,6 +21,7 @@ mod forecast;
 mod ingest;
 mod lanes;
 mod lock;
+mod memory;
 mod part;
 mod plan;
 mod state;
@@ -32,7 +33,8 @@ pub use self::{
     forecast::forecast,
     ingest::note_follower,
     lock::lift_unused_locks,
-    part::{PART_MEMORY_BYTES_MAX, run_part, run_part_within},
+    memory::PART_MEMORY_BYTES_MAX,
+    part::{run_part, run_part_within},
     plan::{Goal, Moment, Parts, Plan, Sizes, cut_into_parts},
     state::{Failure, Part, Phase, Restore, Status, Trouble, note_trouble, statuses, watch},
 };

@@ -16,7 +16,8 @@ use ledgerline_runtime::probe;
 
 use super::{
     ingest,
-    lanes::Lane,
+    lanes::{Lane, SortedLog},
+    memory::{Budget, PART_MEMORY_BYTES_MAX, TRANSACTIONS_FOR_A_RANGE_FILE},
     plan::{Goal, Plan, Stage},
     state::{Part, Restore, Trouble, settle},
 };
@@ -24,12 +25,7 @@ use crate::{
     Catalog, Error, Repository, Result, catalog::unless_damaged, manifest::LogFile, spawned,
 };
 
-/// What a part takes with the limits below. With less memory, they shrink in proportion.
-pub const PART_MEMORY_BYTES_MAX: usize = 96 << 20;
-const RANGE_FILES_AT_ONCE: usize = 4;
 const LOG_FILES_AT_ONCE: usize = 32;
-const LOG_STAGES_AT_ONCE: usize = 2;
-const TRANSACTIONS_AT_ONCE: usize = 32;
 const INGEST_ATTEMPTS_MAX: usize = 3;
 const STORE_FAILURES_MAX: usize = 5;
 pub(super) const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -46,12 +42,15 @@ pub async fn run_part(
     index: u64,
     on_stage: impl AsyncFn(),
 ) -> Result<()> {
-    run_part_within(PART_MEMORY_BYTES_MAX, database, catalog, id, index, on_stage).await
+    run_part_within(PART_MEMORY_BYTES_MAX, async |_| {}, database, catalog, id, index, on_stage)
+        .await
 }
 
-/// Like [`run_part`], in about `memory_bytes`, or what one file or one stage of the log needs.
-pub async fn run_part_within(
+/// Like [`run_part`], in about `memory_bytes`, or what one file or one stage of the log needs. It
+/// calls `borrow` with that amount before it reads any, and keeps the result until it ends.
+pub async fn run_part_within<Loan>(
     memory_bytes: usize,
+    borrow: impl AsyncFnOnce(usize) -> Loan,
     database: &Database,
     catalog: &Catalog,
     id: u64,
@@ -78,7 +77,9 @@ pub async fn run_part_within(
             system.with_options(Options { priority, read_your_writes: false, ..Options::system() });
         let (repository, goal) = (catalog.repository.clone(), restore.goal.clone());
         let rpc = database.rpc().separate();
-        Arc::new(Loader { database, rpc, repository, goal, plan, id, index, memory_bytes })
+        let budget = Budget::new(&plan, memory_bytes);
+        let _loan = borrow(budget.bytes).await;
+        Arc::new(Loader { database, rpc, repository, goal, plan, id, index, budget })
             .run(part, on_stage)
             .await
     };
@@ -102,14 +103,10 @@ struct Loader {
     plan: Plan,
     id: u64,
     index: u64,
-    memory_bytes: usize,
+    budget: Budget,
 }
 
 impl Loader {
-    fn at_once(&self, most: usize) -> usize {
-        (most * self.memory_bytes / PART_MEMORY_BYTES_MAX).clamp(1, most)
-    }
-
     async fn run(self: Arc<Self>, mut part: Part, on_stage: impl AsyncFn()) -> Result<()> {
         let database = &self.database;
         let (bytes, plan_checksum) = (self.plan.bytes(), self.plan.checksum());
@@ -117,16 +114,15 @@ impl Loader {
         loop {
             let stages = stream::iter(part.stage as usize..self.plan.stages.len());
             let is_writing = part.is_writing;
-            let sort =
-                |stage| spawned(database.runtime(), self.clone().log_lanes(stage, is_writing));
-            let mut stages = stages.map(sort).buffered(self.at_once(LOG_STAGES_AT_ONCE));
+            let sort = |stage| spawned(database.runtime(), self.clone().sort(stage, is_writing));
+            let mut stages = stages.map(sort).buffered(self.budget.log_stages);
             let attempt = async {
-                while let Some(lanes) = stages.try_next().await? {
+                while let Some(log) = stages.try_next().await? {
                     let stage = &self.plan.stages[part.stage as usize];
                     match stage {
                         _ if !is_writing => self.verify(stage).await?,
                         Stage::Ranges(bases) => self.load_ranges(&part, bases).await?,
-                        Stage::Log(_) => self.replay(&part, lanes).await?,
+                        Stage::Log(_) => self.replay(&part, &log).await?,
                     }
                     let done_bytes = part.done_bytes + self.plan.bytes_of(stage);
                     let next = Part {
@@ -175,12 +171,9 @@ impl Loader {
             let (this, blocks) = (self.clone(), self.repository.read_data(file).await?);
             self.repository.compute(move |_| this.check_key_lengths(&blocks)).await
         });
-        let at_once = if matches!(stage, Stage::Log(_)) {
-            LOG_FILES_AT_ONCE
-        } else {
-            2 * RANGE_FILES_AT_ONCE
-        };
-        unless_damaged(checks.buffer_unordered(self.at_once(at_once))).await
+        let largest = self.plan.files(stage).iter().map(|file| file.content_bytes).max();
+        let at_once = self.budget.verified_files(largest.unwrap_or(0) as usize);
+        unless_damaged(checks.buffer_unordered(at_once)).await
     }
 
     fn check_key_lengths(&self, blocks: &[Committed]) -> Result<()> {
@@ -202,12 +195,14 @@ impl Loader {
         let load = async |&base: &usize| {
             let (this, blocks) =
                 (self.clone(), self.repository.read_data(&self.plan.bases[base].file).await?);
-            let cut =
-                move |_: &Repository| ingest::chunks(&this.plan.bases[base], &blocks, &this.goal);
+            let cut = move |_: &Repository| {
+                ingest::chunks(&this.plan.bases[base], &blocks, this.budget.chunk_bytes)
+            };
             let chunks = self.repository.compute(cut).await;
             let may_ingest =
                 !chunks.is_empty() && self.announce(part, &self.plan.bases[base].range).await?;
-            for (mut rest, rows) in chunks {
+            for (mut rest, pieces) in chunks {
+                let rows = self.repository.compute(move |_| ingest::joined(pieces)).await;
                 while may_ingest
                     && !rest.is_empty()
                     && let Some(end) = self.ingest(part, &rest, &rows).await?
@@ -218,18 +213,11 @@ impl Loader {
                 let commits = stream::iter(lane.transactions).map(|rows| {
                     spawned(self.database.runtime(), self.clone().commit_rows(part.clone(), rows))
                 });
-                commits
-                    .buffer_unordered(TRANSACTIONS_AT_ONCE / RANGE_FILES_AT_ONCE)
-                    .try_collect::<()>()
-                    .await?;
+                commits.buffer_unordered(TRANSACTIONS_FOR_A_RANGE_FILE).try_collect::<()>().await?;
             }
             Ok(())
         };
-        stream::iter(bases)
-            .map(load)
-            .buffer_unordered(self.at_once(RANGE_FILES_AT_ONCE))
-            .try_collect()
-            .await
+        stream::iter(bases).map(load).buffer_unordered(self.budget.range_files).try_collect().await
     }
 
     /// Whether rows of `range` may be ingested.
@@ -274,10 +262,10 @@ impl Loader {
         settle(&self.database, commit).await
     }
 
-    /// The lanes that replay a stage, if it is of the log and is to be written.
-    async fn log_lanes(self: Arc<Self>, stage: usize, is_writing: bool) -> Result<Vec<Lane>> {
+    /// Empty unless the stage is of the log and is to be written.
+    async fn sort(self: Arc<Self>, stage: usize, is_writing: bool) -> Result<SortedLog> {
         let (Stage::Log(files), true) = (&self.plan.stages[stage], is_writing) else {
-            return Ok(Vec::new());
+            return Ok(SortedLog::default());
         };
         let reads = files.iter().map(|LogFile { range, file, .. }| {
             self.repository.read_data(file).map_ok(|commits| (range.clone(), commits))
@@ -287,15 +275,15 @@ impl Loader {
         let this = self.clone();
         Ok(self
             .repository
-            .compute(move |_| Lane::of_log(&commits, &this.plan.bases, &this.plan.goal))
+            .compute(move |_| SortedLog::new(&commits, &this.plan.bases, &this.plan.goal))
             .await)
     }
 
-    async fn replay(self: &Arc<Self>, part: &Part, lanes: Vec<Lane>) -> Result<()> {
-        let commits = stream::iter((0..).zip(lanes)).map(|(number, lane)| {
+    async fn replay(self: &Arc<Self>, part: &Part, log: &SortedLog) -> Result<()> {
+        let commits = stream::iter((0..).zip(log.lanes(&self.plan.goal))).map(|(number, lane)| {
             spawned(self.database.runtime(), self.clone().commit_lane(part.clone(), number, lane))
         });
-        commits.buffer_unordered(self.at_once(TRANSACTIONS_AT_ONCE)).try_collect().await
+        commits.buffer_unordered(self.budget.lanes).try_collect().await
     }
 
     /// Commits what is left of a lane.

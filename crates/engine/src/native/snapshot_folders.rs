@@ -22,6 +22,7 @@ pub struct SnapshotFolders {
     live: NativeEngine,
     live_folder: PathBuf,
     root: PathBuf,
+    engine_over: Box<dyn Fn(PathBuf) -> NativeEngine>,
     /// One thread, which keeps the changes in order.
     pool: Pool,
 }
@@ -32,7 +33,7 @@ impl SnapshotFolders {
             (live_folder.with_file_name("snapshots"), Pool::new("engine-snapshot", 1));
         // What a crash has left would hold disk space for ever.
         _ = [DRAFT, TRASH].map(|name| remove_folder(&root.join(name)));
-        Self { live, live_folder, root, pool }
+        Self { engine_over: live.for_snapshots(), live, live_folder, root, pool }
     }
 }
 
@@ -75,7 +76,7 @@ impl Snapshots for SnapshotFolders {
     }
 
     fn engine(&self, name: &str) -> Rc<dyn Engine> {
-        Rc::new(self.live.for_snapshot(self.root.join(name)))
+        Rc::new((self.engine_over)(self.root.join(name)))
     }
 
     fn erase(&self, name: &str) -> Pending<()> {

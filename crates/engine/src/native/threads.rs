@@ -27,7 +27,7 @@ use crate::values::Reader;
 use crate::volume::{claim::claimant, deleter::Deleter, sectors};
 use crate::{
     Batch, Cached, Direction, Engine, EngineError, Folders, Limit, Pending, Place, Result, Rows,
-    Visitor,
+    SNAPSHOT_MEMORY_DIVISOR, Visitor,
 };
 
 const READER_THREADS_MAX: usize = 8;
@@ -52,6 +52,8 @@ struct Slot {
     condition: Condition,
     own_budget: Budget,
     /// See [`Engine::set_cache_bytes`].
+    cache_bytes: AtomicUsize,
+    /// See [`Engine::lend`].
     lent_bytes: AtomicUsize,
     /// Locked for writing only to open and close.
     open: RwLock<Option<Running>>,
@@ -72,10 +74,13 @@ impl NativeEngine {
         Self::over(path, Condition::Sound, budget)
     }
 
-    /// It has threads of its own, so that no live read waits behind a snapshot's.
-    pub(super) fn for_snapshot(&self, path: PathBuf) -> Self {
-        let live = self.slot.own_budget;
-        Self::over(path, Condition::Damaged, Budget { memory_bytes: live.memory_bytes / 8, ..live })
+    /// Makes snapshots' engines. They have other threads than this one, so that no live read waits behind theirs.
+    /// But they share those, since each thread costs megabytes.
+    pub(super) fn for_snapshots(&self) -> Box<dyn Fn(PathBuf) -> Self> {
+        let (live, condition) = (self.slot.own_budget, Condition::Damaged);
+        let budget = Budget { memory_bytes: live.memory_bytes / SNAPSHOT_MEMORY_DIVISOR, ..live };
+        let shared = Self::over(PathBuf::new(), condition, budget);
+        Box::new(move |path| Self { slot: Slot::new(path, condition, budget), ..shared.clone() })
     }
 
     pub(super) fn between_writes(
@@ -228,7 +233,19 @@ impl Engine for NativeEngine {
     }
 
     fn set_cache_bytes(&self, bytes: usize) {
+        self.slot.cache_bytes.store(bytes, Relaxed);
+    }
+
+    fn lend(&self, bytes: usize) -> Pending<()> {
         self.slot.lent_bytes.store(bytes, Relaxed);
+        self.change(|slot| {
+            slot.blocking(|Running { store, .. }| {
+                store.set_budget(slot.budget());
+                let fits = || store.writer.lock().fits_in_memory();
+                while !fits() && store.tend(&|| {}) {}
+                Ok(())
+            })
+        })
     }
 
     fn debt_bytes(&self) -> u64 {
@@ -242,6 +259,7 @@ impl Slot {
             path,
             condition,
             own_budget: budget,
+            cache_bytes: 0.into(),
             lent_bytes: 0.into(),
             open: RwLock::default(),
         })
@@ -260,10 +278,11 @@ impl Slot {
     }
 
     fn budget(&self) -> Budget {
-        Budget {
-            memory_bytes: self.own_budget.memory_bytes + self.lent_bytes.load(Relaxed),
-            ..self.own_budget
-        }
+        let own_bytes = self.own_budget.memory_bytes;
+        let all_bytes = own_bytes + self.cache_bytes.load(Relaxed);
+        let memory_bytes =
+            all_bytes.saturating_sub(self.lent_bytes.load(Relaxed)).max(own_bytes / 4);
+        Budget { memory_bytes, ..self.own_budget }
     }
 
     fn setting(&self) -> Result<Setting> {

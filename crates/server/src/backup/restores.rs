@@ -94,6 +94,7 @@ impl Backup {
                 }
             }
         };
-        restore::drive(&self.database, catalog, restore.id, workers.available(), run_part).await
+        let (workers, memory_bytes) = (workers.available(), self.restore_memory_bytes());
+        restore::drive(&self.database, catalog, restore.id, workers, memory_bytes, run_part).await
     }
 }

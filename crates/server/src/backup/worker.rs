@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, TryStreamExt, lock::Mutex, stream};
+use futures::{StreamExt, TryStreamExt, future::OptionFuture, lock::Mutex, stream};
 use ledgerline_backup::{
     Catalog, Error, Repository, Result, Writer, data_file::DataFile, manifest::BackupId,
     page_size::PageSize, restore,
@@ -24,7 +24,6 @@ use tokio::sync::Semaphore;
 use super::{Backup, window};
 use crate::{
     cursor::{CommitReader, NoEntry},
-    host::Host,
     memory::Share,
     settings::SCAN_PAGE_BYTES,
 };
@@ -43,34 +42,19 @@ pub struct Worker {
     /// Tasks that copy rows take turns, which bounds their memory.
     copying_rows: Mutex<()>,
     restoring: Semaphore,
+    /// Parts that need more than their usual memory take turns.
+    restoring_large_files: Mutex<()>,
 }
 
 impl Default for Worker {
     fn default() -> Self {
-        let (opened, copying_rows) = Default::default();
-        Self { opened, copying_rows, restoring: Semaphore::new(RESTORES_AT_ONCE) }
-    }
-}
-
-/// Memory that the engine's cache gives up until this is dropped.
-struct Loan<'a> {
-    host: &'a Host,
-    bytes: usize,
-}
-
-impl<'a> Loan<'a> {
-    /// All restores together get half of the cache at most.
-    fn for_restore(host: &'a Host) -> Self {
-        let bytes = host.settings.memory(Share::Cache) / (2 * RESTORES_AT_ONCE);
-        let bytes = bytes.min(restore::PART_MEMORY_BYTES_MAX);
-        host.cache_lent_bytes.update(|lent| *lent += bytes);
-        Self { host, bytes }
-    }
-}
-
-impl Drop for Loan<'_> {
-    fn drop(&mut self) {
-        self.host.cache_lent_bytes.update(|lent| *lent -= self.bytes);
+        let (opened, copying_rows, restoring_large_files) = Default::default();
+        Self {
+            opened,
+            copying_rows,
+            restoring: Semaphore::new(RESTORES_AT_ONCE),
+            restoring_large_files,
+        }
     }
 }
 
@@ -82,6 +66,12 @@ struct Work<'a> {
 }
 
 impl Backup {
+    /// For one part. All together get half of the cache.
+    pub(super) fn restore_memory_bytes(&self) -> usize {
+        let bytes = self.host.settings.memory(Share::Cache) / (2 * RESTORES_AT_ONCE);
+        bytes.min(restore::PART_MEMORY_BYTES_MAX)
+    }
+
     pub async fn on_run_task(self: Rc<Self>, request: RunTask, feed: Feed<RunTask>) {
         let work = Work { backup: &self, feed: &feed, reading_since: Cell::default() };
         let outcome = feed.while_open(race(work.run(request), work.show_life())).await;
@@ -110,10 +100,24 @@ impl Work<'_> {
                 let _turn = self.backup.worker.restoring.acquire().await;
                 let catalog = Catalog::load(repository).await?;
                 let on_stage = async || _ = self.report(TaskReport::Advanced).await;
-                let Backup { host, database, .. } = self.backup;
-                let loan = Loan::for_restore(host);
-                restore::run_part_within(loan.bytes, database, &catalog, id, part, on_stage)
-                    .await?;
+                let Backup { host, database, worker, .. } = self.backup;
+                let usual_bytes = self.backup.restore_memory_bytes();
+                let borrow = async |bytes| {
+                    let turn = OptionFuture::from(
+                        (bytes > usual_bytes).then(|| worker.restoring_large_files.lock()),
+                    );
+                    (turn.await, host.loans.borrow(&host.runtime, bytes).await)
+                };
+                restore::run_part_within(
+                    usual_bytes,
+                    borrow,
+                    database,
+                    &catalog,
+                    id,
+                    part,
+                    on_stage,
+                )
+                .await?;
                 self.report(TaskReport::Done).await
             }
         }

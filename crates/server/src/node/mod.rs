@@ -220,7 +220,7 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
         links: Default::default(),
         prober: Default::default(),
         storage_lag,
-        cache_lent_bytes: Signal::default(),
+        loans: Rc::default(),
     }
 }
 

@@ -1,10 +1,8 @@
 //! The engine's cache borrows the [shares](crate::memory) of the roles that this node does not host.
-//! It lends to restores.
 
 use std::rc::Rc;
 
 use ledgerline_engine::Engine;
-use ledgerline_runtime::race;
 
 use crate::host::Host;
 use crate::memory::idle_shares;
@@ -13,13 +11,11 @@ use crate::memory::idle_shares;
 pub async fn follow_roles(host: Rc<Host>, engine: Rc<dyn Engine>) {
     let mut bytes = host.settings.cache_bytes([]);
     loop {
-        let lent = host.cache_lent_bytes.get();
-        engine.set_cache_bytes(bytes - lent.min(bytes / 2));
+        engine.set_cache_bytes(bytes);
         let changed = host.wait_for_cluster_state(|cluster_state| {
             let wanted = host.settings.cache_bytes(idle_shares(cluster_state, host.address()));
             (wanted != bytes).then_some(wanted)
         });
-        let is_lent = host.cache_lent_bytes.wait_for(|now| (*now != lent).then_some(bytes));
-        bytes = race(changed, is_lent).await;
+        bytes = changed.await;
     }
 }

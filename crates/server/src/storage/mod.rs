@@ -122,6 +122,7 @@ impl Storage {
         let assignment = Signal::default();
         let engine = custody.live();
         tasks.spawn(cache_size::follow_roles(host.clone(), engine.clone()));
+        tasks.spawn(host.loans.clone().take_from(engine.clone()));
         let stores = Rc::new(Stores::new(host.clone(), custody, engine.clone(), is_upgrading));
         tasks.spawn(stores.clone().finish_upgrade());
         let set_aside = Rc::new(SetAside::new(stores.clone()));

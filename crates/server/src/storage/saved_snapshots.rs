@@ -13,7 +13,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_client::Database;
-use ledgerline_engine::{Direction, Engine, EngineError, Limit, Rows, Snapshots};
+use ledgerline_engine::{
+    Direction, Engine, EngineError, Limit, Rows, SNAPSHOT_MEMORY_DIVISOR, Snapshots,
+};
 use ledgerline_protocol::messages::storage::ReadError;
 use ledgerline_protocol::snapshots::{Snapshot, SnapshotId};
 use ledgerline_protocol::{KeyRange, Version, stored};
@@ -23,13 +25,15 @@ use tokio::sync::{Mutex, OnceCell};
 use super::gate::{self, Case, Permit, Scope};
 use super::manifest::Manifest;
 use super::range_map::{RangeMap, RangeSet};
-use crate::{host::Host, snapshot_records};
+use crate::{host::Host, loans::Loan, memory::Share, snapshot_records};
 
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 /// A node that is short of disk does not wait longer for the cluster.
 const REVIEW_TIMEOUT: Duration = Duration::from_secs(3);
 /// An open snapshot takes memory and descriptors.
 const CLOSE_AFTER: Duration = Duration::from_secs(30);
+/// Opening a snapshot reads its journal, in which one record can have this fraction of the window.
+const RECORD_WINDOW_DIVISOR: usize = 2;
 
 pub struct SavedSnapshots {
     host: Rc<Host>,
@@ -37,7 +41,7 @@ pub struct SavedSnapshots {
     disk: Arc<dyn Disk>,
     saved: RefCell<BTreeMap<SnapshotId, Rc<Saved>>>,
     added: Signal<()>,
-    /// Held to open, close or erase one. The first opening takes as much memory as the engine's journal.
+    /// Held to open, close or erase one.
     custody: Mutex<()>,
 }
 
@@ -45,6 +49,8 @@ pub struct SavedSnapshots {
 struct Saved {
     ranges: OnceCell<Rc<RangeSet>>,
     engine: RefCell<Option<Rc<dyn Engine>>>,
+    /// The memory of `engine`.
+    loan: Cell<Option<Loan>>,
     last_read: Cell<Instant>,
     bytes: Cell<u64>,
 }
@@ -186,9 +192,17 @@ impl SavedSnapshots {
         if let Some(engine) = opened()? {
             return Ok(engine);
         }
+        let Host { loans, runtime, settings, .. } = &*self.host;
+        let borrow = |share, divisor| loans.borrow(runtime, settings.memory(share) / divisor);
+        let (loan, _for_replay) = futures::join!(
+            borrow(Share::Engine, SNAPSHOT_MEMORY_DIVISOR),
+            borrow(Share::Window, RECORD_WINDOW_DIVISOR)
+        );
         let engine = self.files.engine(&id.to_string());
         engine.open().await.map_err(refusal)?;
-        self.get(id)?.engine.replace(Some(engine.clone()));
+        let saved = self.get(id)?;
+        saved.engine.replace(Some(engine.clone()));
+        saved.loan.set(Some(loan));
         Ok(engine)
     }
 
@@ -199,6 +213,7 @@ impl SavedSnapshots {
 
 impl Saved {
     async fn close(&self) -> Result<(), EngineError> {
+        let _loan = self.loan.take();
         if let Some(engine) = self.engine.take() { engine.close().await } else { Ok(()) }
     }
 }

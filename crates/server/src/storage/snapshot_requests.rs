@@ -21,7 +21,7 @@ use super::reads::packed;
 use super::saved_snapshots::{SavedSnapshots, ranges_at};
 use super::shared::Shared;
 use super::tenant_rows;
-use crate::{host::Host, snapshot_records};
+use crate::{host::Host, memory::Share, snapshot_records};
 
 /// Requests beyond so many are dropped, and their clients ask again.
 const REQUESTS_MAX: usize = 512;
@@ -29,6 +29,8 @@ const REQUESTS_MAX: usize = 512;
 const REQUEST_WEIGHT: usize = 1 << 20;
 const REQUEST_TIME_MAX: Duration = Duration::from_secs(30);
 const READS_AT_ONCE: usize = 4;
+/// An export may have so many on their way, so a node with little memory gives smaller ones.
+const ANSWERS_IN_MEMORY: usize = 16;
 const READ_LIMIT: Limit = Limit { rows: 10_000, bytes: 1 << 20 };
 /// On a server that has other readers, whose requests wait behind a read's on the disk and on the event loop.
 const BUSY_READ_BYTES_MAX: usize = 128 << 10;
@@ -173,7 +175,8 @@ impl SnapshotRequests {
         }
         let is_busy =
             live.is_some_and(|it| it.traffic.borrow_mut().totals().0 >= IDLE_READS_PER_SECOND);
-        let bytes = if is_busy { BUSY_READ_BYTES_MAX } else { READ_LIMIT.bytes };
+        let room = self.host.settings.memory(Share::ColdReads) / ANSWERS_IN_MEMORY;
+        let bytes = if is_busy { 0 } else { room }.clamp(BUSY_READ_BYTES_MAX, READ_LIMIT.bytes);
         let limit = Limit {
             rows: READ_LIMIT.rows.min(rows_max as usize),
             bytes: bytes.min(bytes_max as usize),
