@@ -1,4 +1,4 @@
-//! Reading and changing the table of [tenants](ledgerline_protocol::tenants).
+//! Reading and changing the table of [tenants].
 
 use std::{collections::BTreeMap, time::Duration};
 
