@@ -94,6 +94,14 @@ On one idle VM, with ten storage and six pipeline nodes of 256 MiB on 16 cores a
 
 The real-conditions benchmark loads 7 GB of those folders under its memory limit, and there we get **90 to 97 MB/s**. The 97 had twice the client threads, so the limit is in the servers or the disk. By our arithmetic that is then written at about 800 MB/s.
 
+## What holds a load in key order below 150 MB/s
+
+Nothing was changed for this. One run of `--ascending 1` with 4 GB, as above, did **116 MB/s**: about 165 for its first 12 s and last 6, and 65 in between, when hardly a shard was moving.
+That VM's disk takes only 300 to 550 MB/s for some seconds in every 36, which would fit seven copies of 65. We did not check that, and one event loop was full then too.
+
+A run on tmpfs, with three runnable threads for each core, showed another loss. Storage fell behind the logs, one handoff did not end for eight seconds, and six servers each took 500 MB in place of three.
+A growing end is not cut again while it moves, so nothing bounds that.
+
 ## Not done
 
 - A load in key order stays with a team for at least 31 MB. So on 120 servers it cannot be within 1.5 times the mean until there are several gigabytes.

@@ -75,4 +75,4 @@ The old server's cache of pages is not in the benchmark, so it overstates what a
 A queue's row costs 7.4; 0.87, and a row in a clear of eight 2.3; 0.31. Of 50 phases, one takes more CPU: a row in a clear of 9,998, at 0.043; 0.049.
 
 **Overwriting keys of 2 kB takes nearly twice the wall time**, 7.6; 14.6. Each byte goes to the journal and to several runs, and writes wait for the one thread that flushes.
-Eight more phases take 2 to 44% more wall time. Four of them are short scans, which the old engine spread over eight threads.
+Eight more phases take 2 to 44% more wall time. Four of them are short scans, which the old engine spread over eight threads. [What was done about it](other-shapes.md).

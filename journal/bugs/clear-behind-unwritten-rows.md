@@ -25,6 +25,12 @@ A snapshot one version earlier would spare that, and would answer a read at exac
 **Cost.** While it is stuck, storage counts the rows of its window each time that another segment is due. A merged write may have all the deletes of the window at once.
 After an early clear, all that was due must fit in one write, which is a window at most. That is tried every four seconds, and not every second.
 
+**An unfinished attempt** is [a patch](../patches/small-clears-ahead.patch). It reads the logs again from the disk's position, chunks included, and joins small clears into spans in which no key remains written.
+Its story with small range clears in a chunked commit passes. **In the one with single keys, storage stays stuck**, so it was not merged. By design, it cannot help thousands of clears that lie between unwritten rows.
+
+That story also met a livelock, on the model engine, whose cause is still there. A failed write undoes the unsynced ones before it, so the server starts again each second from the same position, and never stays to look ahead.
+The patch syncs one write after each start.
+
 **What is left to try.** None of these has been tried.
 - Looking ahead sees no clear of a single key. It would have to know that nothing between two of them has been written since the disk's position. Or the manifest could name a version below which nothing is read, while replay still applies everything.
 - Single keys that are cleared among many new rows make short spans, of which 64 are taken for each segment that falls due.

@@ -62,6 +62,9 @@ pub trait File: Send + Sync {
     /// Makes the contents and the length durable.
     fn sync(&self) -> io::Result<()>;
 
+    /// Sends these bytes from the kernel's cache to the disk, and does not wait. A later sync reports any failure.
+    fn start_writeback(&self, _offset: u64, _bytes: usize) {}
+
     /// Fails with [`ErrorKind::UnexpectedEof`] if the file ends first.
     fn read_exact_at(&self, target: &mut [u8], offset: u64) -> io::Result<()> {
         self.read_at_least(target, offset, target.len())

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -71,6 +71,13 @@ impl File for fs::File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
+    }
+
+    #[allow(unsafe_code, reason = "rustix lacks this call")]
+    fn start_writeback(&self, offset: u64, bytes: usize) {
+        let flags = libc::SYNC_FILE_RANGE_WRITE;
+        // SAFETY: the descriptor is open, and the call takes no pointer.
+        unsafe { libc::sync_file_range(self.as_raw_fd(), offset as _, bytes as _, flags) };
     }
 
     fn read_cached_at(&self, target: &mut [u8], offset: u64) -> bool {

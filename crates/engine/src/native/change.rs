@@ -11,9 +11,6 @@ use super::partition::Partition;
 use super::usage::Tally;
 use crate::values::{Cache, FileNumber};
 
-/// About the most that a row's lengths and pointer take.
-const ROW_OVERHEAD_BYTES: usize = 16;
-
 /// A record of the journal begins with this, in postcard's encoding. Its rows follow, as one leaf.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Change<'a> {
@@ -28,10 +25,7 @@ impl<'a> Change<'a> {
     pub fn encode(&self, rows: &[Row]) -> Vec<u8> {
         assert!(rows.is_sorted_by(|a, b| a.0 < b.0), "rows out of order");
         let mut record = postcard::to_stdvec(self).expect("a Vec takes any write");
-        let bytes = |(key, entry): &Row| {
-            key.len() + if let Entry::Inline(it) = entry { it.len() } else { 0 }
-        };
-        record.reserve(rows.iter().map(|row| bytes(row) + ROW_OVERHEAD_BYTES).sum());
+        record.reserve(rows.iter().map(leaf::bytes_max).sum());
         let mut previous = &[][..];
         for row in rows {
             leaf::push(&mut record, std::mem::replace(&mut previous, row.0), *row);

@@ -34,7 +34,7 @@ pub struct Get(pub Vec<Vec<u8>>);
 pub struct Scan(pub Range<Vec<u8>>, pub Direction, pub Limit);
 
 /// A search on the event loop gives way to a thread once it has gathered this much.
-const INLINE_BYTES_MAX: usize = 1 << 20;
+const INLINE_BYTES_MAX: usize = 256 << 10;
 /// What a short scan of a paged-out partition costs, since it merges leaves.
 const GETS_IN_A_SCAN: u64 = 4;
 

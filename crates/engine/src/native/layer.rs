@@ -91,6 +91,10 @@ impl Layer {
         self.leaves.iter().map(|leaf| &leaf.bytes)
     }
 
+    pub fn leaf_at(&self, place: usize) -> Option<&Arc<[u8]>> {
+        self.leaves.get(place).map(|leaf| &leaf.bytes)
+    }
+
     /// The leaves that may have rows of `range`.
     pub fn leaves_in(
         &self,
@@ -256,8 +260,9 @@ impl Layer {
         }))
     }
 
+    /// The place of the leaf that may have `key`.
     #[inline]
-    fn place_of(&self, key: &[u8]) -> usize {
+    pub fn place_of(&self, key: &[u8]) -> usize {
         let head = self.head(key);
         self.leaves.partition_point(|leaf| leaf.order(head, key).is_le()).saturating_sub(1)
     }

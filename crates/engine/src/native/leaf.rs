@@ -12,6 +12,9 @@ use std::ops::Range;
 
 use crate::values::Pointer;
 
+/// About the most that a row's lengths and pointer take.
+const ROW_OVERHEAD_BYTES: usize = 16;
+
 /// What the index has for a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Entry<'a> {
@@ -79,6 +82,11 @@ pub fn shared_bytes(a: &[u8], b: &[u8]) -> usize {
     whole + a[whole..].iter().zip(&b[whole..]).take_while(|(a, b)| a == b).count()
 }
 
+/// About the most that a row takes in a leaf.
+pub fn bytes_max((key, entry): &Row) -> usize {
+    ROW_OVERHEAD_BYTES + key.len() + if let Entry::Inline(value) = entry { value.len() } else { 0 }
+}
+
 /// Appends a row to a leaf whose last key is `previous`.
 pub fn push(leaf: &mut Vec<u8>, previous: &[u8], (key, entry): Row) {
     let (shared, mut buffer) = (shared_bytes(previous, key), [0; 30]);
@@ -133,13 +141,27 @@ fn search<'a>(rest: &mut &'a [u8], mut matched: usize, target: &[u8]) -> Found<'
     }
 }
 
-pub fn get<'a>(mut leaf: &'a [u8], key: &[u8]) -> Option<Entry<'a>> {
-    search(&mut leaf, 0, key).row.filter(|row| row.suffix == &key[row.shared..]).map(Encoded::entry)
+/// A search learns each row's place from the row before, so it would wait for memory again and again. These reads
+/// wait together.
+#[inline]
+pub fn prefetched(leaf: &[u8]) -> &[u8] {
+    const LINE_BYTES: usize = 64;
+    const LINES_MAX: usize = 40;
+    let lines = leaf.as_chunks::<LINE_BYTES>().0.iter().take(LINES_MAX);
+    std::hint::black_box(lines.fold(0, |all, line| all ^ line[0]));
+    leaf
+}
+
+pub fn get<'a>(leaf: &'a [u8], key: &[u8]) -> Option<Entry<'a>> {
+    search(&mut prefetched(leaf), 0, key)
+        .row
+        .filter(|row| row.suffix == &key[row.shared..])
+        .map(Encoded::entry)
 }
 
 /// The entry of the last row at or before `key`.
-pub fn floor<'a>(mut leaf: &'a [u8], key: &[u8]) -> Option<Entry<'a>> {
-    let Found { row, last_skipped, .. } = search(&mut leaf, 0, key);
+pub fn floor<'a>(leaf: &'a [u8], key: &[u8]) -> Option<Entry<'a>> {
+    let Found { row, last_skipped, .. } = search(&mut prefetched(leaf), 0, key);
     row.filter(|row| row.suffix == &key[row.shared..]).or(last_skipped).map(Encoded::entry)
 }
 
@@ -188,6 +210,79 @@ impl<'a, 'k> Cursor<'a, 'k> {
     }
 }
 
+/// Like a [`Cursor`], but it borrows nothing. Each call is given the leaf of the last seek.
+#[derive(Default)]
+pub struct Position {
+    key: Vec<u8>,
+    /// Where the row's body is in the leaf, and whether that is a value.
+    body: Option<(Range<usize>, bool)>,
+}
+
+impl Position {
+    /// `None` after the last row.
+    #[inline(always)]
+    pub fn key(&self) -> Option<&[u8]> {
+        self.body.as_ref().map(|_| &self.key[..])
+    }
+
+    #[inline(always)]
+    pub fn entry<'a>(&self, leaf: &'a [u8]) -> Entry<'a> {
+        let (body, is_inline) = self.body.clone().expect("it is at a row");
+        Encoded { shared: 0, suffix: &[], is_inline, body: &leaf[body] }.entry()
+    }
+
+    /// Goes to the first row that is not below `target`.
+    pub fn seek(&mut self, leaf: &[u8], target: &[u8]) {
+        let mut rest = leaf;
+        let row = search(&mut rest, 0, target).row;
+        self.go_to(row, leaf.len() - rest.len(), target);
+    }
+
+    /// The same, but never backward.
+    pub fn skip_to(&mut self, leaf: &[u8], target: &[u8]) {
+        if let Some((body, _)) = self.body.as_ref().filter(|_| *self.key < *target) {
+            let mut rest = &leaf[body.end..];
+            let row = search(&mut rest, shared_bytes(&self.key, target), target).row;
+            self.go_to(row, leaf.len() - rest.len(), target);
+        }
+    }
+
+    /// Goes to the last row at or before `target`, or else the first. Of a key that is below `target`, it then has
+    /// only the start that they share.
+    pub fn seek_floor(&mut self, leaf: &[u8], target: &[u8]) {
+        let mut rest = leaf;
+        let Found { row, skipped, last_skipped, matched } = search(&mut rest, 0, target);
+        match last_skipped.filter(|_| row.is_none_or(|it| it.suffix != &target[it.shared..])) {
+            Some(below) => {
+                let below = Encoded { shared: matched, suffix: &[], ..below };
+                self.go_to(Some(below), skipped.len(), target);
+            }
+            None => self.go_to(row, leaf.len() - rest.len(), target),
+        }
+    }
+
+    #[inline(always)]
+    pub fn advance(&mut self, leaf: &[u8]) {
+        let mut rest = &leaf[self.body.as_ref().expect("it is at a row").0.end..];
+        let row = Encoded::take(&mut rest);
+        self.follow(row, leaf.len() - rest.len());
+    }
+
+    fn go_to(&mut self, row: Option<Encoded>, end: usize, target: &[u8]) {
+        target.clone_into(&mut self.key);
+        self.follow(row, end);
+    }
+
+    #[inline(always)]
+    fn follow(&mut self, row: Option<Encoded>, end: usize) {
+        self.body = row.map(|row| {
+            self.key.truncate(row.shared);
+            self.key.extend_from_slice(row.suffix);
+            (end - row.body.len()..end, row.is_inline)
+        });
+    }
+}
+
 /// Whether a deleted row stays, to hide the rows of older layers.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Tombstones {
@@ -211,8 +306,9 @@ impl Editor {
         tombstones: Tombstones,
         on_dropped: &mut impl FnMut(Entry),
     ) -> &[u8] {
-        let (mut old, out) = (Cursor::new(leaf, &[], &mut self.key), &mut self.edited);
+        let (mut old, out) = (Cursor::new(prefetched(leaf), &[], &mut self.key), &mut self.edited);
         out.clear();
+        out.reserve(leaf.len() + rows.iter().map(bytes_max).sum::<usize>());
         // As much of the last key in `out` as any later key can share.
         let mut previous: &[u8] = &[];
         for &(key, entry) in rows {
@@ -285,7 +381,7 @@ pub fn split(leaf: &[u8], bytes_max: usize, mut on_part: impl FnMut(&[u8])) {
         return on_part(leaf);
     }
     let part_bytes = bytes / bytes.div_ceil(bytes_max - bytes_max / 8);
-    let (mut key, mut part) = (Vec::new(), Vec::new());
+    let (mut key, mut part) = (Vec::new(), Vec::with_capacity(leaf.len().min(8 * bytes_max)));
     let mut cursor = Cursor::new(leaf, &[], &mut key);
     while let Some(row) = cursor.row() {
         part.clear();

@@ -47,8 +47,12 @@ impl Writer {
         change(self);
         let places = places.start..self.unflushed.len() - following;
         self.memory = self.memory.exchange(old, self.memory_of(places.clone()));
+        self.largest_bytes = self.largest_bytes.max(self.largest_of(places));
+    }
+
+    pub fn largest_of(&self, places: std::ops::Range<usize>) -> usize {
         let partitions = &self.index.partitions.read()[places];
-        self.may_have_large |= partitions.iter().any(|it| self.is_large(it));
+        partitions.iter().filter_map(|it| self.large_bytes(it)).max().unwrap_or(0)
     }
 
     pub fn memory_of(&self, places: std::ops::Range<usize>) -> Memory {
@@ -68,9 +72,10 @@ impl Writer {
         self.memory.used <= self.memory_limit()
     }
 
-    /// Whether it is due to be split.
-    pub fn is_large(&self, Partition { layer, .. }: &Partition) -> bool {
-        layer.bytes() >= 2 * self.budget.partition_bytes() && layer.leaves().len() >= 4
+    /// The size of its layer, if it is due to be split.
+    pub fn large_bytes(&self, Partition { layer, .. }: &Partition) -> Option<usize> {
+        (layer.bytes() >= 2 * self.budget.partition_bytes() && layer.leaves().len() >= 4)
+            .then(|| layer.bytes())
     }
 }
 

@@ -37,6 +37,7 @@ mod journal_extent;
 mod layer;
 mod leaf;
 mod memory;
+mod merging_scan;
 mod old_index;
 mod parity;
 mod partition;

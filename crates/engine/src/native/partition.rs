@@ -9,11 +9,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use super::layer::{KeyRange, Layer, borrowed, covers, overlap};
 use super::leaf::{self, Decoded, Entry, Tombstones};
+use super::merging_scan;
 use super::records::{Attempt, Reach, Records};
 use super::run::{Directory, Run};
 use crate::Direction;
 
-/// A scan of a paged-out partition merges a window of leaves at a time. The window grows fourfold, up to this.
+/// A scan in reverse, or over the old index, merges a window of leaves at a time. The window grows fourfold, up to this.
 const WINDOW_LEAVES_MAX: usize = 256;
 
 #[derive(Clone)]
@@ -96,6 +97,9 @@ impl Partition {
             return Ok(self.layer.scan(range, direction, visit));
         }
         let directories = self.directories(0, records, reach)?;
+        if direction == Direction::Forward && !self.needs_old_index() {
+            return merging_scan::scan((&self.layer, &directories), range, (records, reach), visit);
+        }
         let (mut rest, mut leaves) = (range.start.to_vec()..range.end.to_vec(), 1);
         while !rest.is_empty() {
             let mut window = self.window(&directories, rest.clone(), direction, leaves);

@@ -197,7 +197,7 @@ impl Writer {
         records.unconverted.write().index = old;
         let mut writer = Self {
             memory: Memory::default(),
-            may_have_large: false,
+            largest_bytes: 0,
             watchers: Vec::new(),
             unflushed: partitions.iter().map(|_| Unflushed::default()).collect(),
             index: Arc::new(Index { partitions: partitions.into(), records }),

@@ -100,8 +100,8 @@ fn probes(hash: u64, filter_bytes: usize) -> impl Iterator<Item = (usize, u8)> {
 
 #[derive(Clone, Copy, Default)]
 pub struct Directory<'a> {
-    clears: &'a [u8],
-    fences: &'a [u8],
+    pub clears: &'a [u8],
+    pub fences: &'a [u8],
 }
 
 impl<'a> Directory<'a> {
@@ -154,11 +154,11 @@ impl<'a> Directory<'a> {
     }
 }
 
-fn inline(entry: Entry<'_>) -> &[u8] {
+pub fn inline(entry: Entry<'_>) -> &[u8] {
     let Entry::Inline(body) = entry else { panic!("a malformed directory") };
     body
 }
 
-fn decode_fence(entry: Entry<'_>) -> (Pointer, &[u8]) {
+pub fn decode_fence(entry: Entry<'_>) -> (Pointer, &[u8]) {
     postcard::take_from_bytes(inline(entry)).expect("a malformed fence")
 }

@@ -94,15 +94,16 @@ impl Store {
 
     /// Waits for the collector and for upkeep, if they have fallen behind.
     fn make_room(&self, batch: &dyn Batch) -> Result<()> {
+        let (batch_bytes, free_bytes) = (batch.bytes(), self.folder.free_bytes()?);
         let mut writer = self.writer.lock();
         writer.check()?;
-        writer.earned_bytes = batch.bytes() as u64 * 3 / 2;
+        writer.earned_bytes = batch_bytes as u64 * 3 / 2;
         let debt_max = (writer.live_bytes() / DEBT_DIVISOR).max(4 * writer.budget.file_bytes(0));
-        let steps = 2 * batch.bytes().div_ceil(writer.budget.step_bytes());
+        let steps = 2 * batch_bytes.div_ceil(writer.budget.step_bytes());
         let steps_owed = if writer.debt_bytes() > debt_max { steps } else { 0 };
         drop(writer);
         _ = (0..steps_owed).all(|_| self.collect(&|| {}));
-        while !self.writer.lock().is_within_bounds() {
+        while !self.writer.lock().may_write(free_bytes, self.condition) {
             match Upkeep::begin(self, &|| {}).make_room() {
                 Ok(true) => {}
                 Ok(false) => break,

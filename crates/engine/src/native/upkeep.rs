@@ -13,7 +13,7 @@ use super::flush::Merge;
 use super::journal::{SEGMENTS, Sequence};
 use super::memory::{Memory, loaded_bytes};
 use super::partition::Partition;
-use super::store::{Meanwhile, Store};
+use super::store::{Condition, Meanwhile, Store};
 use super::writer::Writer;
 use crate::Result;
 
@@ -27,6 +27,8 @@ const SURVEYED_FOR_A_WRITE: usize = 256;
 const IDLE_STEPS_WITH_SPARES: u32 = 16;
 /// The old index is released only at a checkpoint.
 const CONVERSION_STEPS_IN_A_CHECKPOINT: u32 = 16;
+/// While upkeep is behind the writes, so many steps share a sync.
+const STEPS_IN_A_HURRY: usize = 4;
 
 /// What upkeep remembers between its steps.
 #[derive(Default)]
@@ -46,6 +48,8 @@ pub struct Upkeep<'a> {
     meanwhile: Meanwhile<'a>,
     writer: MutexGuard<'a, Writer>,
     progress: MutexGuard<'a, Progress>,
+    /// Whether the disk is known to have room for larger flushes.
+    may_hurry: bool,
 }
 
 impl Deref for Upkeep<'_> {
@@ -63,11 +67,26 @@ impl DerefMut for Upkeep<'_> {
 }
 
 impl Writer {
-    pub fn is_within_bounds(&self) -> bool {
+    /// Whether a write need not wait for upkeep. It may run ahead by as much as fits in memory, now and in a replay,
+    /// if the disk has room. So a burst's flushes go on beside it, and each has more rows to write.
+    pub fn may_write(&self, free_bytes: u64, condition: Condition) -> bool {
+        let journal_bytes_max =
+            (2 * self.journal_bytes_max()).min(self.budget.journal_bytes_max(u64::MAX));
+        let may_run_ahead = condition == Condition::Sound
+            && !self.is_short_of_room(free_bytes.saturating_sub(journal_bytes_max));
+        self.is_within_bounds()
+            || (may_run_ahead
+                && self.has_checkpoint
+                && self.fits_in_memory()
+                && self.journal.bytes() <= journal_bytes_max
+                && self.largest_bytes <= STEPS_IN_A_HURRY * self.budget.step_bytes())
+    }
+
+    fn is_within_bounds(&self) -> bool {
         self.has_checkpoint
             && self.fits_in_memory()
             && self.journal.bytes() <= self.journal_bytes_max()
-            && !self.may_have_large
+            && self.largest_bytes == 0
     }
 
     /// Gives the cache the memory that the layers leave.
@@ -91,7 +110,7 @@ impl Writer {
 impl<'a> Upkeep<'a> {
     pub fn begin(store: &'a Store, meanwhile: Meanwhile<'a>) -> Self {
         let progress = store.upkeep.lock();
-        Self { store, meanwhile, writer: store.writer.lock(), progress }
+        Self { store, meanwhile, writer: store.writer.lock(), progress, may_hurry: false }
     }
 
     pub fn unlocked<T>(&mut self, wait: impl FnOnce(&Store) -> T) -> T {
@@ -109,7 +128,9 @@ impl<'a> Upkeep<'a> {
             return self.checkpoint().map(|()| true);
         }
         // On a full disk the journal may pass its bound, since shortening it first takes more room than it frees.
-        let has_room = self.has_room_to_flush(self.store.folder.free_bytes()?);
+        let free_bytes = self.store.folder.free_bytes()?;
+        let has_room = self.has_room_to_flush(free_bytes);
+        self.may_hurry = self.has_room_to_flush(free_bytes / STEPS_IN_A_HURRY as u64);
         let journal_bytes = self.journal_bytes_max() * if has_room { 1 } else { 2 };
         Ok(self.shrink_layers(self.memory_limit())?
             || self.shorten_journal(journal_bytes)?
@@ -124,6 +145,7 @@ impl<'a> Upkeep<'a> {
         let free_bytes = self.store.folder.free_bytes()?;
         let (has_room, is_short) =
             (self.has_room_to_flush(free_bytes), self.is_short_of_room(free_bytes));
+        self.may_hurry = self.has_room_to_flush(free_bytes / STEPS_IN_A_HURRY as u64);
         let journal_bytes = self.journal_bytes_max() / SEGMENTS * (SEGMENTS - 1);
         let reserve_bytes = self.budget.disk_reserve_bytes;
         let journal_bytes = if free_bytes < reserve_bytes {
@@ -264,9 +286,13 @@ impl<'a> Upkeep<'a> {
     }
 
     pub fn split_large(&mut self) -> Result<bool> {
-        self.may_have_large = self.may_have_large
-            && self.flush_some(&self.ranked(|it, _| self.is_large(it).then_some(())))?;
-        Ok(self.may_have_large)
+        if self.largest_bytes == 0 {
+            return Ok(false);
+        }
+        let has_worked =
+            self.flush_some(&self.ranked(|it, _| self.large_bytes(it).map(Reverse)))?;
+        self.largest_bytes = self.largest_of(0..self.unflushed.len());
+        Ok(has_worked)
     }
 
     /// Flushes some of the partitions that were changed before `kept`, oldest first.
@@ -290,9 +316,11 @@ impl<'a> Upkeep<'a> {
             files.extract_if(.., |number, it| it.live_bytes == 0 && !streams.is_growing(*number));
         dead_files.extend(dead.map(|(number, file)| (number, file.bytes)));
         // A checkpoint costs about a hundred bytes for each partition, and should free far more.
-        let is_due = !self.dead_files.is_empty()
-            && (self.is_short_of_room(free_bytes)
-                || self.dead_files.values().sum::<u64>() >= 2000 * self.unflushed.len() as u64);
+        let is_worthwhile =
+            self.dead_files.values().sum::<u64>() >= 2000 * self.unflushed.len() as u64;
+        let files_min = if self.is_in_a_hurry() { STEPS_IN_A_HURRY } else { 1 };
+        let is_due = (self.is_short_of_room(free_bytes) && !self.dead_files.is_empty())
+            || (is_worthwhile && self.dead_files.len() >= files_min);
         if is_due {
             self.checkpoint()?;
         }
@@ -353,11 +381,14 @@ impl<'a> Upkeep<'a> {
         }
     }
 
-    /// Pages out the first of `places`.
+    /// Pages out the first of `places`. If that takes a flush, the next ones share its sync.
     fn evict(&mut self, places: &[usize]) -> Result<bool> {
         match places.first() {
             Some(&place) if self.unflushed[place].since.is_none() => self.page_out(place),
-            Some(&place) => self.flush(&[place], Merge::AndPageOut, 0)?,
+            Some(_) => {
+                let changed = places.iter().take_while(|it| self.unflushed[**it].since.is_some());
+                self.flush(&places[..changed.count()], Merge::AndPageOut, self.budget.step_bytes())?
+            }
             None => return Ok(false),
         }
         Ok(true)
@@ -372,9 +403,15 @@ impl<'a> Upkeep<'a> {
 
     fn flush_some(&mut self, places: &[usize]) -> Result<bool> {
         if !places.is_empty() {
-            self.flush(places, Merge::AsNeeded, self.budget.step_bytes())?;
+            let steps = if self.is_in_a_hurry() { STEPS_IN_A_HURRY } else { 1 };
+            self.flush(places, Merge::AsNeeded, steps * self.budget.step_bytes())?;
         }
         Ok(!places.is_empty())
+    }
+
+    fn is_in_a_hurry(&self) -> bool {
+        self.may_hurry
+            && (self.journal.bytes() > self.journal_bytes_max() || !self.fits_in_memory())
     }
 
     fn cool(&self) {

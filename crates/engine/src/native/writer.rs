@@ -29,8 +29,8 @@ pub struct Writer {
     /// One for each partition.
     pub unflushed: Vec<Unflushed>,
     pub memory: Memory,
-    /// Is set whenever a partition becomes [large](Self::is_large).
-    pub may_have_large: bool,
+    /// No [large](Self::large_bytes) partition has more.
+    pub largest_bytes: usize,
     pub watchers: Vec<Sender<Record>>,
     pub files: BTreeMap<FileNumber, FileUsage>,
     pub streams: Streams,

@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use super::write_behind::WriteBehind;
 use super::{Buffer, FileNumber, Pointer, hash_key};
 use crate::files::File;
 
@@ -22,6 +23,9 @@ pub struct Appender {
     earlier_bytes: u64,
     buffer: Buffer,
     buffered_bytes: usize,
+    keeps_cached: bool,
+    /// From the first buffer that fills, until all are written out.
+    behind: Option<WriteBehind>,
 }
 
 #[allow(clippy::len_without_is_empty, reason = "it is the length of a file")]
@@ -41,6 +45,8 @@ impl Appender {
             synced_bytes: 0,
             buffer,
             buffered_bytes: 0,
+            keeps_cached: false,
+            behind: None,
         })
     }
 
@@ -54,7 +60,8 @@ impl Appender {
     }
 
     /// Leaves what it writes from now on in the kernel's cache.
-    pub fn keep_cached(&self) {
+    pub fn keep_cached(&mut self) {
+        self.keeps_cached = true;
         self.file.set_direct(false);
     }
 
@@ -85,6 +92,7 @@ impl Appender {
         let padded = self.buffered_bytes.next_multiple_of(self.block_bytes);
         self.buffer[self.buffered_bytes..padded].fill(0);
         self.buffered_bytes = padded;
+        self.behind.take().as_mut().map(WriteBehind::wait).transpose()?;
         self.write_buffer()?;
         Ok(self.file.clone())
     }
@@ -96,9 +104,21 @@ impl Appender {
             room[..fitting.len()].copy_from_slice(fitting);
             self.buffered_bytes += fitting.len();
             if self.buffered_bytes == self.buffer.len() {
-                self.write_buffer()?;
+                self.pass_on_buffer()?;
             }
         }
+        Ok(())
+    }
+
+    fn pass_on_buffer(&mut self) -> io::Result<()> {
+        if self.keeps_cached && self.behind.is_none() {
+            self.behind = WriteBehind::start(self.file.clone());
+        }
+        let Some(behind) = &mut self.behind else { return self.write_buffer() };
+        let next =
+            behind.wait()?.unwrap_or_else(|| Buffer::new(self.buffer.len(), self.block_bytes));
+        behind.write(std::mem::replace(&mut self.buffer, next), self.written_bytes);
+        self.written_bytes += std::mem::take(&mut self.buffered_bytes) as u64;
         Ok(())
     }
 

@@ -20,6 +20,7 @@ mod reader;
 #[cfg(feature = "folders")]
 mod ring;
 mod wave;
+mod write_behind;
 
 use std::collections::BTreeMap;
 use std::io;
