@@ -26,7 +26,8 @@ A snapshot one version earlier would spare that, and would answer a read at exac
 After an early clear, all that was due must fit in one write, which is a window at most. That is tried every four seconds, and not every second.
 
 **An unfinished attempt** is [a patch](../patches/small-clears-ahead.patch). It reads the logs again from the disk's position, chunks included, and joins small clears into spans in which no key remains written.
-Its story with small range clears in a chunked commit passes. **In the one with single keys, storage stays stuck**, so it was not merged. By design, it cannot help thousands of clears that lie between unwritten rows.
+Its story with small range clears in a chunked commit passes. **In the one with single keys, storage stayed stuck**, so it was not merged. The search probably ran before it had been told the disk's manifest. The patch has a fix for that, which has not been built.
+By design, it cannot help thousands of clears that lie between unwritten rows.
 
 That story also met a livelock, on the model engine, whose cause is still there. A failed write undoes the unsynced ones before it, so the server starts again each second from the same position, and never stays to look ahead.
 The patch syncs one write after each start.
