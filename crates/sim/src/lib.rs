@@ -8,6 +8,7 @@
 //! - `cluster`, `clients`, `operator`, `stale_proxy`: who lives in that world.
 //! - `workloads` and `faults`: what is done to the cluster. Neither knows of the other.
 //! - `backup` and `change_feed`: two more readers of the logs, which some seeds have.
+//! - `tenant_drill`: a tenant whose rights change, and whose every reply is checked.
 //! - `dropped_history`: both of those across a forced recovery, with which some seeds end.
 //! - `mistakes`: what an operator gets wrong in some seeds, beyond the faults that are promised for.
 //! - `model` and `audit`: what must hold all the same.
@@ -40,6 +41,7 @@ mod staged;
 mod stale_proxy;
 mod story;
 mod sweep;
+mod tenant_drill;
 mod trace;
 mod untested;
 mod workloads;

@@ -37,6 +37,8 @@ pub struct Scenario {
     pub change_feed: bool,
     /// Whether snapshots are made and read.
     pub snapshots: bool,
+    /// Whether a tenant is at work, with rights that change.
+    pub tenant: bool,
     /// What the operator gets wrong after the storm.
     pub mistake: Option<Mistake>,
 }
@@ -89,6 +91,7 @@ impl Scenario {
             backup: false,
             change_feed: false,
             snapshots: false,
+            tenant: false,
             mistake: None,
         }
     }
@@ -120,6 +123,7 @@ impl Scenario {
             backup: false,
             change_feed: false,
             snapshots: rng.peek().is_multiple_of(4),
+            tenant: rng.peek().is_multiple_of(5),
             mistake: None,
         };
         // A run's data is small, and a cache that holds it all hides the engine.

@@ -22,6 +22,7 @@ use crate::{
     probes,
     snapshot_drill::SnapshotDrill,
     stale_proxy,
+    tenant_drill::TenantDrill,
 };
 
 /// How long the cluster gets for each thing that it owes us once nothing is wrong.
@@ -45,11 +46,13 @@ pub async fn tell(cluster: Rc<Cluster>, history: History) -> Result<(), String> 
         cluster.scenario.backup.then(|| BackupDrill::new(&cluster, &story.operator.database));
     let follower = cluster.scenario.change_feed.then(|| Follower::new(&cluster));
     let drill = cluster.scenario.snapshots.then(|| SnapshotDrill::new(&cluster, &story.operator));
+    let tenant = cluster.scenario.tenant.then(|| TenantDrill::new(&cluster, &story.operator));
     let readers = async {
         let backup = OptionFuture::from(backup.as_ref().map(BackupDrill::disturb));
         let follower = follower.as_ref().map(|follower| follower.follow(Version(u64::MAX)));
         let drill = OptionFuture::from(drill.as_ref().map(SnapshotDrill::run));
-        futures::join!(backup, OptionFuture::from(follower), drill);
+        let tenant = OptionFuture::from(tenant.as_ref().map(TenantDrill::run));
+        futures::join!(backup, OptionFuture::from(follower), drill, tenant);
         std::future::pending().await
     };
     let provocations =
@@ -69,6 +72,7 @@ pub async fn tell(cluster: Rc<Cluster>, history: History) -> Result<(), String> 
     let stage = Stage { cluster: &cluster, story: &story, history: &history, injector: &injector };
     stage.before_audit().await?;
     let (contents, snapshots) = story.audit(&clients).await?;
+    tenant.map_or(Ok(()), |tenant| tenant.check(&contents))?;
     if let Some(follower) = follower {
         story.within(TIME_LIMIT, "bring a change feed up to date", follower.catch_up()).await?;
         follower.check(&snapshots)?;
