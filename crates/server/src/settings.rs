@@ -37,6 +37,8 @@ pub struct Settings {
     /// How much longer a backup or a change feed may have the logs keep their history, if there is
     /// room.
     pub hold_limit: Duration,
+    /// Files of this age are replaced, so that cleared values leave the disk.
+    pub purge_after: Duration,
     pub log_segment_bytes: u64,
     /// A proxy stops filling a batch here.
     pub batch_bytes: usize,
@@ -110,6 +112,7 @@ impl Default for Settings {
             window_versions: WINDOW_VERSIONS,
             log_retention_versions: 30 * VERSIONS_PER_SECOND,
             hold_limit: Duration::from_hours(1),
+            purge_after: Duration::from_hours(20 * 24),
             log_segment_bytes: 32 << 20,
             batch_bytes: 1 << 20,
             chunked_bytes_min: 1 << 20,

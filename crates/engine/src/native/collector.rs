@@ -270,6 +270,9 @@ impl Writer {
                 break;
             }
         }
+        if !self.is_short_of_room(free_bytes) {
+            self.add_stale_victims(&mut victims, lap_bytes.min(free_bytes / 8));
+        }
         victims
     }
 }

@@ -8,10 +8,10 @@
 //!  threads ─▶ store ─▶ index ─▶ partition ─▶ layer (memory), run (disk) ─▶ leaf
 //!               ├────▶ streams (value files), journal, writer ─▶ change, usage
 //!               ├────▶ upkeep: which partitions to flush, load or page out ─▶ flush, checkpoint
-//!               └────▶ collector: empties files that are mostly garbage
+//!               └────▶ collector: empties files that are mostly garbage, or all of them in a purge
 //! ```
 //!
-//! Only `threads` has threads or a clock, so the simulator runs all the rest. These rules make a crash safe:
+//! Only `threads` and `file_age` have threads or a clock, so the simulator runs all the rest. These rules make a crash safe:
 //!
 //! 1. Values are synced before the [`journal`] points to them.
 //! 2. Runs and the journal are synced before a [`checkpoint`] names them.
@@ -30,6 +30,8 @@ mod checkpoint;
 mod collector;
 #[cfg(feature = "rocksdb")]
 mod conversion;
+#[cfg(feature = "rocksdb")]
+mod file_age;
 mod flush;
 mod index;
 mod journal;
@@ -41,6 +43,7 @@ mod merging_scan;
 mod old_index;
 mod parity;
 mod partition;
+mod purge;
 mod records;
 mod recovery;
 mod run;

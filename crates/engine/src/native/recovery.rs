@@ -208,6 +208,7 @@ impl Writer {
             earned_bytes: 0,
             dead_files: BTreeMap::new(),
             next_file,
+            purge: None,
             metadata: checkpoint.metadata,
             has_checkpoint: false,
             is_replaying: false,

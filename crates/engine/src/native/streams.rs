@@ -137,7 +137,8 @@ impl Appends<'_> {
             Some(open) if open.len() < room => return Ok(open),
             full => full,
         };
-        let (number, spare) = (writer.next_file, writer.streams.spares.pop_front());
+        let (number, may_reuse) = (writer.next_file, writer.purge.is_none());
+        let spare = writer.streams.spares.pop_front_if(|_| may_reuse);
         writer.next_file += 1;
         drop(writer);
         full.map(Appender::finish).transpose()?;

@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::path::PathBuf;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -16,6 +16,7 @@ use tokio::sync::Semaphore;
 
 use super::budget::Budget;
 use super::conversion;
+use super::file_age;
 use super::index::{Get, Query, Scan};
 use super::records::{Diagnose, Reach, retry};
 use super::snapshot_folders::SnapshotFolders;
@@ -55,6 +56,7 @@ struct Slot {
     cache_bytes: AtomicUsize,
     /// See [`Engine::lend`].
     lent_bytes: AtomicUsize,
+    purge_after: OnceLock<Duration>,
     /// Locked for writing only to open and close.
     open: RwLock<Option<Running>>,
 }
@@ -72,6 +74,12 @@ impl NativeEngine {
         let (path, budget) =
             (path_of(&folder.into(), Place::Live), Budget { memory_bytes, disk_reserve_bytes });
         Self::over(path, Condition::Sound, budget)
+    }
+
+    /// Has the live store [purged](super::purge) whenever one of its files is this old.
+    pub fn purging_after(self, age: Duration) -> Self {
+        self.slot.purge_after.get_or_init(|| age);
+        self
     }
 
     /// Makes snapshots' engines. They have other threads than this one, so that no live read waits behind theirs.
@@ -261,6 +269,7 @@ impl Slot {
             own_budget: budget,
             cache_bytes: 0.into(),
             lent_bytes: 0.into(),
+            purge_after: OnceLock::new(),
             open: RwLock::default(),
         })
     }
@@ -273,7 +282,14 @@ impl Slot {
         }
         let store = conversion::open(&self.path, self.setting()?)?;
         let metadata = store.metadata();
-        *open = Some(Running::start(store)?);
+        let mut running = Running::start(store)?;
+        if let Some(&age) = self.purge_after.get() {
+            let (store, must_stop) = (running.store.clone(), running.must_stop.clone());
+            let path = self.path.clone();
+            let watch = move || file_age::purge_when_old(&store, &path, age, &must_stop);
+            running.threads.push(thread::Builder::new().name("engine-age".into()).spawn(watch)?);
+        }
+        *open = Some(running);
         Ok(metadata)
     }
 

@@ -161,6 +161,7 @@ impl<'a> Upkeep<'a> {
                 && (self.shrink_layers(self.memory_limit() / 32 * 31)?
                     || self.shorten_journal(journal_bytes)?
                     || self.split_large()?
+                    || self.advance_purge()?
                     || (may_survey && !is_short && self.flush_ahead()?)))
             || (may_survey && self.convert(free_bytes)?)
             || (may_survey && self.load_hottest(has_room)?);

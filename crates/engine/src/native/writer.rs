@@ -14,6 +14,7 @@ use super::journal_extent::Extent;
 use super::leaf::Row;
 use super::memory::Memory;
 use super::partition::Partition;
+use super::purge::Purge;
 use super::streams::Streams;
 use super::usage::FileUsage;
 use crate::values::FileNumber;
@@ -41,6 +42,7 @@ pub struct Writer {
     /// Files that nothing needs, and their lengths. The next checkpoint gives them up.
     pub dead_files: BTreeMap<FileNumber, u64>,
     pub next_file: FileNumber,
+    pub purge: Option<Purge>,
     pub metadata: Option<Vec<u8>>,
     pub has_checkpoint: bool,
     /// Whether replay has left records for its second pass. Until then a partition may only seem empty.

@@ -3,11 +3,11 @@
 //! Only one segment is written to, and never again after a failed write or a restart. A segment
 //! that holds nothing wanted becomes a *spare*, and is reused under a new name and salt.
 
-use std::{collections::VecDeque, io, rc::Rc, sync::Arc};
+use std::{collections::VecDeque, io, rc::Rc, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_protocol::{BatchNumber, GenerationId, Version};
-use ledgerline_runtime::{Disk, Runtime, probe};
+use ledgerline_runtime::{Disk, Instant, Runtime, probe};
 
 use super::{
     frame::Frame,
@@ -29,6 +29,8 @@ const ZEROED_WRITES_MIN: usize = 8;
 /// The size of a write that only tests the disk.
 const TEST_WRITE_BYTES: usize = 64 << 10;
 const OPENED_AT_ONCE: usize = 16;
+/// A restart begins the wait for a [purge](Store::purge_if_due) anew, so that must be far shorter than a process lives.
+const PURGE_INTERVAL_MAX: Duration = Duration::from_hours(12);
 
 pub struct Store {
     runtime: Runtime,
@@ -47,6 +49,10 @@ pub struct Store {
     /// Spent segments that have been [reserved](Self::reserve).
     reserved: Vec<Closed>,
     last_sequence: u64,
+    purge_interval: Duration,
+    purged_at: Instant,
+    /// The segments up to this one are not reused.
+    last_stale_sequence: u64,
 }
 
 struct Active {
@@ -96,6 +102,9 @@ impl Store {
         }
         names.sort();
         let mut store = Self {
+            purge_interval: settings.purge_after.min(PURGE_INTERVAL_MAX),
+            purged_at: runtime.now(),
+            last_stale_sequence: 0,
             runtime,
             disk: disk.clone(),
             halt: halt.clone(),
@@ -291,6 +300,22 @@ impl Store {
         let is_full = self.disk.free_bytes() < self.reserve_bytes / 4;
         let kept = active.filter(|it| !is_full || is_serving(it)).map_or(0, |_| SPARES_MIN + extra);
         let surplus = self.spares.len().saturating_sub(kept);
-        self.spares.drain(..surplus).map(|segment| segment.name.file_name()).collect()
+        let mut removed = Vec::from_iter(self.spares.drain(..surplus));
+        self.purge_if_due();
+        let is_stale = |it: &Rc<Segment>| it.name.sequence <= self.last_stale_sequence;
+        removed.extend(self.spares.iter().filter(|it| is_stale(it)).cloned());
+        self.spares.retain(|it| !is_stale(it));
+        removed.iter().map(|segment| segment.name.file_name()).collect()
+    }
+
+    /// Cleared values could stay for ever in the end of a reused file, or in the last segments of a node that is no
+    /// longer a log. So from time to time, every present segment is marked to be removed once it is spent.
+    fn purge_if_due(&mut self) {
+        if self.runtime.now() - self.purged_at >= self.purge_interval {
+            (self.purged_at, self.last_stale_sequence) = (self.runtime.now(), self.last_sequence);
+            if let Some(active) = self.active.take() {
+                self.close(active.segment, active.index, 0);
+            }
+        }
     }
 }

@@ -225,6 +225,13 @@ impl Drive {
         self.folder.0.lock().files.keys().filter(|name| name.starts_with(prefix)).cloned().collect()
     }
 
+    /// Whether any file, apart from the engine's, contains `bytes`.
+    #[cfg(test)]
+    pub fn has_file_with(&self, bytes: &[u8]) -> bool {
+        let files = &self.folder.0.lock().files;
+        files.values().any(|file| file.lock().windows(bytes.len()).any(|it| it == bytes))
+    }
+
     pub fn remove_files(&self, prefix: &str) {
         self.folder.0.lock().files.retain(|name, _| !name.starts_with(prefix));
     }

@@ -129,6 +129,9 @@ struct Tuning {
     /// How long the logs are kept for a backup or a change feed that is behind, such as 1h
     #[arg(long, value_name = "TIME", value_parser = units::retention)]
     hold_limit: Option<Duration>,
+    /// The age at which files are rewritten, so that cleared values leave the disk, such as 20d
+    #[arg(long, value_name = "TIME", value_parser = parse_purge_after)]
+    purge_after: Option<Duration>,
     /// Shards larger than this are split, unless their bounds would then take megabytes on each server
     #[arg(long, value_name = "SIZE", value_parser = parse_shard_size)]
     shard_size: Option<ByteSize>,
@@ -149,6 +152,12 @@ fn parse_failure_timeout(text: &str) -> Result<Duration> {
         (units::duration(text)?, Duration::from_millis(10)..=Duration::from_hours(1));
     ensure!(sensible.contains(&timeout), "expected from 10ms to 1h");
     Ok(timeout)
+}
+
+fn parse_purge_after(text: &str) -> Result<Duration> {
+    let age = units::retention(text)?;
+    ensure!(age >= Duration::from_secs(10), "expected at least 10s");
+    Ok(age)
 }
 
 fn parse_shard_size(text: &str) -> Result<ByteSize> {
@@ -187,7 +196,7 @@ impl Node {
         let listener = resources::bind(listen, || TcpListener::bind(listen, tls.clone())).await?;
         let engine_bytes = settings.memory(Share::Engine);
         let (folder, reserve) = (self.data_dir.join("storage"), settings.disk_reserve_bytes);
-        let stores = NativeEngine::new(folder, engine_bytes, reserve).into_custody();
+        let stores = NativeEngine::new(folder, engine_bytes, reserve).purging_after(settings.purge_after).into_custody();
         let (handle, mut disk) = (NodeHandle::default(), Arc::new(disk) as Arc<dyn Disk>);
         if self.drills {
             disk = drill::start(self.data_dir.clone(), disk, handle.clone());
@@ -254,6 +263,7 @@ impl Node {
             failure_timeout: tuning.failure_timeout.unwrap_or(usual.failure_timeout),
             replace_after: tuning.replace_after.unwrap_or(usual.replace_after),
             hold_limit: tuning.hold_limit.unwrap_or(usual.hold_limit),
+            purge_after: tuning.purge_after.unwrap_or(usual.purge_after),
             shard_bytes_max: tuning.shard_size.map_or(usual.shard_bytes_max, |size| size.as_u64()),
             copy_bytes_per_second: tuning.copy_rate.map_or(usual.copy_bytes_per_second, |it| it.0),
             disk_reserve_bytes: tuning

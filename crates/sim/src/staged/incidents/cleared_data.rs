@@ -1,0 +1,37 @@
+//! How long a cleared value stays in the logs' files. The engine has a test of its own.
+
+use ledgerline_client::Transaction;
+
+use super::{SECOND, margins::stage_at_length};
+use crate::{
+    scenario::Scenario,
+    staged::inspect::{machine_at, view},
+};
+
+/// Nothing else is written, so no segment fills. One node stops being a log right after the clear.
+#[test]
+fn a_cleared_value_leaves_the_files_of_idle_logs_and_of_former_ones() {
+    let mut scenario = Scenario::calm(7);
+    scenario.settings.purge_after = 20 * SECOND;
+    stage_at_length(scenario, async |cluster, story| {
+        for value in ["to be forgotten", ""] {
+            let set = async |tx: Transaction| {
+                tx.set("key", value);
+                Ok(())
+            };
+            story.operator.database.run(set).await.unwrap();
+        }
+        let keepers = || {
+            let nodes = cluster.nodes();
+            nodes.iter().filter(|it| it.drive.borrow().has_file_with(b"to be forgotten")).count()
+        };
+        assert!(keepers() >= 3);
+        let generation = view(story).cluster_state.generation.clone().unwrap();
+        let log = machine_at(cluster, &generation.logs.teams[0][0].address).processes().remove(0);
+        log.pause();
+        cluster.sleep(5 * SECOND).await;
+        log.resume();
+        cluster.sleep(75 * SECOND).await;
+        assert_eq!(keepers(), 0);
+    });
+}
