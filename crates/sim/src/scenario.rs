@@ -137,6 +137,9 @@ impl Scenario {
         scenario.zones = rng.pick(&[0, 0, 0, 1, 2, 3, 3, 4]);
         (scenario.backup, scenario.change_feed) = (rng.chance(0.12), rng.chance(0.2));
         scenario.settings.hold_limit = rng.millis(300.0, 20_000.0);
+        if scenario.tenant {
+            scenario.settings.purge_after = scenario.settings.hold_limit / 4;
+        }
         let shipped = scenario.settings.step_work;
         scenario.settings.step_work = rng.pick(&[3, 50, shipped]);
         scenario.clients[0].extend(rng.chance(0.2).then_some(Workload::Drain));

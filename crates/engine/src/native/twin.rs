@@ -40,6 +40,9 @@ impl Twin {
         let (store, batch) = (&self.store, self.unsynced.last().expect("it was just added"));
         let (number, outcome) = (self.durable + self.unsynced.len(), OnceCell::new());
         let race = || _ = outcome.get_or_init(|| store.write_at_once(batch, &number.to_le_bytes()));
+        if number % 23 == 0 {
+            _ = store.begin_purge();
+        }
         for _ in 0..self.random.u8(..4) {
             let meanwhile: Meanwhile = if self.random.bool() { &race } else { &|| {} };
             _ = if self.random.bool() { store.tend(meanwhile) } else { store.collect(meanwhile) };
