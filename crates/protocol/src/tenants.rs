@@ -88,20 +88,22 @@ pub fn is_filtered(range: &KeyRange) -> bool {
     SHARDS.covers(range) || RESTORE_NOTICES.covers(range)
 }
 
-/// The keys that one tenant may touch.
+/// The keys that one tenant may touch, and its share.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Rights {
     pub name: String,
     /// Includes the metadata version.
     pub readable: KeySet,
     pub writable: KeySet,
+    pub share: u32,
 }
 
 impl Rights {
-    pub fn new(name: &str, Tenant { read, write, .. }: &Tenant) -> Self {
+    pub fn new(name: &str, Tenant { read, write, share, .. }: &Tenant) -> Self {
         let readable = read.iter().chain(write).map(|it| &it[..]).chain([METADATA_VERSION_KEY]);
         Self {
             name: name.into(),
+            share: *share,
             readable: KeySet::of_prefixes(readable),
             writable: KeySet::of_prefixes(write.iter().map(|it| &it[..])),
         }

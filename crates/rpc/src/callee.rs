@@ -245,7 +245,8 @@ impl Session {
 
     /// Runs `work` in the caller's time slices, until it ends, or the caller is silent or evicted.
     async fn supervise(&self, work: impl Future<Output = ()>) {
-        let slices = self.intake.slices(self.caller.client, self.trust);
+        let share = self.access.rights.as_ref().map(|rights| rights.share);
+        let slices = self.intake.slices(self.caller.client, self.trust, share);
         let work = pin!(work);
         let work = slices.run(&self.runtime, || self.is_node.load(Relaxed), work);
         let evicted = self.evicted.wait_until(|evicted| *evicted);

@@ -162,7 +162,7 @@ impl Intake {
     }
 
     /// All of a client's connections share a slice of its own. Nodes and operators need none.
-    pub(crate) fn slices(&self, client: ClientId, trust: Trust) -> Slices<'_> {
+    pub(crate) fn slices(&self, client: ClientId, trust: Trust, share: Option<u32>) -> Slices<'_> {
         let own = (trust == Trust::Client).then(|| {
             let mut state = self.state.lock();
             let known = state.time_slices.entry(client).or_default();
@@ -170,7 +170,7 @@ impl Intake {
             *known = Arc::downgrade(&time_slice);
             time_slice
         });
-        Slices { own, common: &self.common_slice, carried_bytes: &self.carried_bytes }
+        Slices { own, tenant: share.map(|share| (client, share)), common: &self.common_slice, carried_bytes: &self.carried_bytes }
     }
 
     /// Counts a client's request until [`Self::close_request`], if there is room for it.

@@ -1,6 +1,5 @@
 use std::{
     cell::{Cell, RefCell},
-    collections::BTreeMap,
     rc::Rc,
     sync::Arc,
     time::Duration,
@@ -15,7 +14,7 @@ use ledgerline_protocol::{
     status::{Links, NodeInfo, Stalls},
 };
 use ledgerline_rpc::{Intake, Rpc};
-use ledgerline_runtime::{ClientId, Instant, Runtime, Signal};
+use ledgerline_runtime::{Instant, Runtime, Signal};
 
 use crate::{
     Histogram, Metrics, Settings,
@@ -42,8 +41,6 @@ pub struct Host {
     pub settings: Settings,
     pub loans: Rc<Loans>,
     pub metrics: Metrics,
-    /// Each tenant's weight in the fair queues.
-    pub shares: RefCell<BTreeMap<ClientId, u32>>,
     /// The node's view, only ever replaced by a newer one. `None` until it has heard of any cluster
     /// state.
     pub view: Signal<Option<Arc<View>>>,

@@ -204,7 +204,6 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
         info,
         settings,
         metrics: Default::default(),
-        shares: Default::default(),
         view: Signal::default(),
         offered: Signal::default(),
         directives: Signal::new(directives),

@@ -5,6 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use ledgerline_protocol::messages::Request;
+use ledgerline_rpc::Responder;
 use ledgerline_runtime::ClientId;
 
 /// Whom work is charged to.
@@ -13,6 +15,13 @@ pub struct Principal {
     pub id: ClientId,
     /// At least 1.
     pub weight: u32,
+}
+
+impl Principal {
+    /// Each tenant is a principal, with its share as its weight. So is any other certificate on a host, with 1.
+    pub fn of<R: Request>(reply: &Responder<R>) -> Self {
+        Self { id: reply.caller().client, weight: reply.rights().map_or(1, |it| it.share) }
+    }
 }
 
 /// The requests of one principal. Those of a [heavy hitter](super::heavy_hitter) are kept apart, since it
@@ -89,11 +98,23 @@ impl<T> FairQueue<T> {
 
     /// The next request, with its cost.
     pub fn pop(&mut self) -> Option<(u32, T)> {
+        self.pop_by(VecDeque::pop_front)
+    }
+
+    /// Likewise, but the flow whose turn it is gives its newest request.
+    pub fn pop_newest(&mut self) -> Option<(u32, T)> {
+        self.pop_by(VecDeque::pop_back)
+    }
+
+    fn pop_by(
+        &mut self,
+        take: impl Fn(&mut VecDeque<(u32, T)>) -> Option<(u32, T)>,
+    ) -> Option<(u32, T)> {
         loop {
             let (start, _, flow) = self.schedule.pop_first()?;
             self.now = start;
             let backlog = self.flows.get_mut(&flow).expect("a scheduled flow has a backlog");
-            let Some((cost, request)) = backlog.requests.pop_front() else {
+            let Some((cost, request)) = take(&mut backlog.requests) else {
                 self.flows.remove(&flow);
                 continue;
             };

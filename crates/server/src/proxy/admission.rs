@@ -26,6 +26,7 @@ use std::{
 use ledgerline_protocol::{
     Trust,
     messages::{
+        Request,
         control::{Admission, Space},
         proxy::{Abort, Commit, CommitOutcome, GetReadVersion, Priority, Refusal},
     },
@@ -170,7 +171,7 @@ impl Proxy {
         if self.failed.get() {
             return reply.send(&Err(Refusal::Unavailable));
         }
-        let (flow, standing) = self.flow_of(reply.caller());
+        let (flow, standing) = self.flow_of(&reply);
         let reader = self.reader(request, reply);
         if priority == Priority::System {
             return self.admit_reader(reader);
@@ -196,14 +197,13 @@ impl Proxy {
             return reply.send(&CommitOutcome::NotCommitted(Abort::Locked));
         }
         let priority = permitted(commit.priority, reply.trust());
-        let caller = reply.caller();
+        let (caller, (flow, standing)) = (reply.caller(), self.flow_of(&reply));
         let transaction = Transaction::of_client(commit, summary, reply, self.host.runtime.now());
         if priority == Priority::System {
             return self.enqueue(transaction, priority, Standing::Even);
         }
         // With such a backlog, holding back its read versions has not slowed it.
         let backlog = self.host.directives.read(|directives| directives.admission.backlog);
-        let (flow, standing) = self.flow_of(caller);
         let is_behind = || {
             backlog > 2 * rate_limiter::BACKLOG_WANTED
                 || self.queue.read(Queue::transactions_under_way) > UNDER_WAY_MAX
@@ -247,7 +247,7 @@ impl Proxy {
         {
             return transaction.answer(&self.host, refused(refusal));
         }
-        self.charge(caller, cost);
+        self.charge(caller, flow.principal, cost);
     }
 
     fn allowance_for_backlog(&self) -> usize {
@@ -255,25 +255,15 @@ impl Proxy {
         self.admission_queues.allowance(&admission, || self.host.runtime.now())
     }
 
-    fn flow_of(&self, caller: CallerId) -> (Flow, Standing) {
-        let (principal, now) = (self.principal_of(caller), self.host.runtime.now());
-        let caller = CallerId { client: principal.id, ..caller };
+    fn flow_of<R: Request>(&self, reply: &Responder<R>) -> (Flow, Standing) {
+        let (caller, now) = (reply.caller(), self.host.runtime.now());
         let standing = self.admission_queues.heavy_hitter.borrow_mut().standing_of(caller, now);
-        (Flow { principal, is_heavy: standing == Standing::Heavy }, standing)
+        (Flow { principal: Principal::of(reply), is_heavy: standing == Standing::Heavy }, standing)
     }
 
-    /// Each tenant is a principal, with its share as its weight. So is any other certificate on a host, with 1.
-    fn principal_of(&self, CallerId { client, .. }: CallerId) -> Principal {
-        Principal {
-            id: client,
-            weight: self.host.shares.borrow().get(&client).copied().unwrap_or(1),
-        }
-    }
-
-    fn charge(&self, caller: CallerId, cost: usize) {
-        let Principal { id: client, weight } = self.principal_of(caller);
+    fn charge(&self, caller: CallerId, principal: Principal, cost: usize) {
         let heavy_hitter = &mut self.admission_queues.heavy_hitter.borrow_mut();
-        heavy_hitter.on_work(CallerId { client, ..caller }, cost.div_ceil(weight as usize));
+        heavy_hitter.on_work(caller, cost.div_ceil(principal.weight as usize));
     }
 
     fn is_large(&self, transaction: &Transaction) -> bool {
@@ -310,7 +300,7 @@ impl Proxy {
     }
 
     fn start_transactions(&self, count: u32, priority: Priority, reader: Reader) {
-        self.charge(reader.reply.caller(), count as usize * OVERHEAD_BYTES);
+        self.charge(reader.reply.caller(), Principal::of(&reader.reply), count as usize * OVERHEAD_BYTES);
         reader.reply.meter().inspect(|it| it.on_wait(self.host.runtime.now() - reader.arrival));
         self.host.metrics.count_started(count as usize, priority == Priority::Batch);
         self.admit_reader(reader);

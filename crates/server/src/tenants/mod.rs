@@ -205,8 +205,6 @@ impl Tenants {
             account.rights.set(None);
             self.ledger.forget(&tenant);
         }
-        let shares = table.iter().map(|(name, tenant)| (ClientId::of_tenant(name), tenant.share));
-        self.host.shares.replace(shares.collect());
         for (name, tenant) in table {
             let new = || Rc::new(Account::new(self.host.runtime.clone()));
             let account = accounts.entry(name.clone()).or_insert_with(new);

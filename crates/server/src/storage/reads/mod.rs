@@ -25,6 +25,7 @@ use self::cold_queue::ColdQueue;
 use self::request::Raw;
 pub use self::request::{Read, packed};
 use crate::memory::Share;
+use crate::pacing::fair_queue::Principal;
 use crate::storage::shared::Shared;
 use crate::storage::window::{Progress, Scan};
 
@@ -302,7 +303,10 @@ impl Reads {
             Ok(Cached::Cold)
                 if self.reserve_cold(responder.caller(), COLD_READ_BYTES + get.key.len()) =>
             {
-                self.cold_gets.borrow_mut().push((get, responder));
+                // All who are no tenant share one backlog, so that each one's neighbouring gets stay together.
+                let others = Principal { id: ClientId::NODES, weight: 1 };
+                let principal = responder.rights().map_or(others, |_| Principal::of(&responder));
+                self.cold_gets.borrow_mut().push(principal, (get, responder));
                 self.start_cold_gets();
             }
             Ok(Cached::Cold) => responder.send(&Err(ReadError::Overloaded)),
