@@ -64,7 +64,6 @@ pub enum TransactionOption {
     LockAware,
     ReadLockAware,
     SpecialKeySpaceRelaxed,
-    /// Only [`crate::snapshots`] has a use for any.
     Tag,
     DebugTransactionIdentifier,
     LogTransaction,

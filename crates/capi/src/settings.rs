@@ -40,7 +40,8 @@ impl Settings {
             RetryLimit => client.retry_limit = integer(value, -1..=INT_MAX)?.try_into().ok(),
             MaxRetryDelay => client.retry_delay_max = Some(milliseconds()?),
             SizeLimit => client.size_limit = integer(value, SIZE_LIMITS)? as usize,
-            Tag | DebugTransactionIdentifier | TransactionLoggingEnable | LogTransaction => {}
+            Tag => client.tag = client.tag.or(Some(ledgerline_client::Tag::new(value))),
+            DebugTransactionIdentifier | TransactionLoggingEnable | LogTransaction => {}
             // The options from here on take no value.
             _ if !value.is_empty() => return Err(Code::INVALID_OPTION_VALUE),
             PrioritySystemImmediate => client.priority = Priority::System,

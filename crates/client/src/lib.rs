@@ -61,6 +61,7 @@ pub use ledgerline_protocol::{
         proxy::Priority,
     },
     snapshots::ListedSnapshot,
+    tag::Tag,
     tenants::Tenant,
 };
 #[cfg(feature = "real")]

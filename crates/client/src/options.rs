@@ -29,6 +29,8 @@ pub struct Options {
     pub bypass_unreadable: bool,
     /// Keeps scans from pushing other rows out of the servers' caches. For a pass over much data.
     pub bulk_scans: bool,
+    /// The name under which `ledgerline top` and the metrics count its commits.
+    pub tag: Option<crate::Tag>,
 }
 
 /// Access to the keys from `\xff` up.
@@ -54,6 +56,7 @@ impl Default for Options {
             snapshot_read_your_writes: true,
             bypass_unreadable: false,
             bulk_scans: false,
+            tag: None,
         }
     }
 }

@@ -27,6 +27,7 @@ pub mod share;
 pub mod snapshots;
 pub mod status;
 pub mod stored;
+pub mod tag;
 pub mod tenants;
 
 pub use cluster_file::{ClusterFile, ClusterFileError};

@@ -25,6 +25,8 @@ pub struct NodeMetrics {
     pub stages: BTreeMap<String, Timings>,
     /// Those that have connected in the last minute or are connected now.
     pub clients: BTreeMap<ClientName, Usage>,
+    /// What each tenant stores. Only the distributor's node measures that.
+    pub stored_bytes: BTreeMap<String, u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,6 +34,8 @@ pub struct ClientName {
     pub tenant: Option<String>,
     /// The address that it connects from, without a port.
     pub host: String,
+    /// Names a part of that client's commits, which are also counted without a tag.
+    pub tag: Option<crate::tag::Tag>,
 }
 
 /// The work that one node has done for a client.

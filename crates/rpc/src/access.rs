@@ -1,6 +1,7 @@
 //! What one connection may do, and what it has used.
 
 use std::{
+    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -17,8 +18,13 @@ use ledgerline_protocol::{
         storage::{Get, Scan},
     },
     metrics::Usage,
+    tag::Tag,
     tenants::Rights,
 };
+use parking_lot::Mutex;
+
+/// A client's further tags are not counted apart.
+const TAGS_MAX: usize = 32;
 
 /// It is fixed for the life of a connection. To change a tenant's rights, hang up on it, which also ends its streams.
 #[derive(Clone, Default)]
@@ -41,6 +47,7 @@ pub struct Meter {
     denials: AtomicU64,
     waited_micros: AtomicU64,
     tenant_bytes: Option<Arc<AtomicU64>>,
+    by_tag: Mutex<BTreeMap<Tag, Usage>>,
 }
 
 impl Meter {
@@ -58,6 +65,18 @@ impl Meter {
             conflicts: self.conflicts.load(Relaxed),
             denials: self.denials.load(Relaxed),
             waited_micros: self.waited_micros.load(Relaxed),
+        }
+    }
+
+    pub fn usage_by_tag(&self) -> BTreeMap<Tag, Usage> {
+        self.by_tag.lock().clone()
+    }
+
+    pub fn on_tagged(&self, tag: Tag, usage: Usage) {
+        let by_tag = &mut *self.by_tag.lock();
+        if by_tag.len() < TAGS_MAX || by_tag.contains_key(&tag) {
+            let total = by_tag.entry(tag).or_default();
+            *total = total.combine(usage, u64::wrapping_add);
         }
     }
 

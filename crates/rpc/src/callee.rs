@@ -381,7 +381,7 @@ impl Session {
     fn log_refusal(&self, reason: &str) {
         let refusals = self.refusals.fetch_add(1, Relaxed) + 1;
         if refusals.is_power_of_two() {
-            let ClientName { tenant, host } = &self.name;
+            let ClientName { tenant, host, .. } = &self.name;
             tracing::warn!(tenant, from = host, refusals, reason, "refused a request");
         }
     }

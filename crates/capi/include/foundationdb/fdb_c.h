@@ -164,8 +164,8 @@ typedef enum {
   FDB_TR_OPTION_REPORT_CONFLICTING_KEYS = 712, // After a conflict, special keys name a range that caused it.
   FDB_TR_OPTION_SPECIAL_KEY_SPACE_RELAXED = 713, // A read across modules of special keys fails with 2108, not 2112.
   FDB_TR_OPTION_SPECIAL_KEY_SPACE_ENABLE_WRITES = 714, // Allows writes to special keys.
-  FDB_TR_OPTION_TAG = 800, // ledgerline:long reads a new snapshot, with no time limit. Others have no effect.
-  FDB_TR_OPTION_AUTO_THROTTLE_TAG = 801, // ledgerline:long reads a new snapshot, with no time limit. Others have no effect.
+  FDB_TR_OPTION_TAG = 800, // ledgerline:long reads a new snapshot, with no time limit. The first tag names the commit in top and the metrics.
+  FDB_TR_OPTION_AUTO_THROTTLE_TAG = 801, // ledgerline:long reads a new snapshot, with no time limit. The first tag names the commit in top and the metrics.
   FDB_TR_OPTION_BYPASS_UNREADABLE = 1100, // Reads see versionstamped writes as they were given.
   FDB_TR_OPTION_INITIALIZE_NEW_DATABASE = 300, // Unsupported.
   FDB_TR_OPTION_AUTHORIZATION_TOKEN = 2000, // Unsupported.

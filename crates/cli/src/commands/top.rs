@@ -34,6 +34,9 @@ pub struct Row {
     tenant: Option<String>,
     #[serde(skip_serializing_if = "String::is_empty")]
     host: String,
+    /// The row is a part of the one without a tag.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    tag: Option<String>,
     reads_per_second: f64,
     read_bytes_per_second: f64,
     commits_per_second: f64,
@@ -58,12 +61,13 @@ impl Row {
         self.waiting += rate(usage.waited_micros) / 1e6;
     }
 
-    fn cells(&self) -> [String; 10] {
+    fn cells(&self) -> [String; 11] {
         let (count, bytes) =
             (|it: f64| format!("{it:.0}"), |it: f64| ByteSize(it as u64).to_string());
         [
             self.tenant.clone().unwrap_or("(none)".into()),
             if self.host.is_empty() { "all".into() } else { self.host.clone() },
+            self.tag.clone().unwrap_or_default(),
             count(self.reads_per_second),
             bytes(self.read_bytes_per_second),
             count(self.commits_per_second),
@@ -88,9 +92,23 @@ pub fn rows<'a>(
         }
     }
     let named =
-        rows.into_iter().map(|(ClientName { tenant, host }, row)| Row { tenant, host, ..row });
+        rows.into_iter().map(|(ClientName { tenant, host, tag }, row)| Row { tenant, host, tag: tag.map(|tag| tag.to_string()), ..row });
     let mut rows = Vec::from_iter(named);
     rows.sort_by_key(|it| Reverse((it.read_bytes_per_second + it.written_bytes_per_second) as u64));
+    rows
+}
+
+/// As [`rows`], for each tenant that is at work or has a size.
+pub fn tenant_rows<'a>(
+    nodes: impl IntoIterator<Item = &'a NodeMetrics>,
+    mut sizes: BTreeMap<String, u64>,
+) -> Vec<Row> {
+    let mut rows = rows(nodes, |it| ClientName { host: String::new(), ..it.clone() });
+    for row in rows.iter_mut().filter(|row| row.tag.is_none()) {
+        row.stored_bytes = row.tenant.as_ref().and_then(|name| sizes.remove(name));
+    }
+    let idle = |(name, bytes)| Row { tenant: Some(name), stored_bytes: Some(bytes), ..Row::default() };
+    rows.extend(sizes.into_iter().map(idle));
     rows
 }
 
@@ -107,22 +125,19 @@ impl Top {
         ensure!(!nodes.is_empty(), "no node gave its metrics: see `ledgerline status`");
 
         let clients = rows(&nodes, ClientName::clone);
-        let mut tenants = rows(&nodes, |it| ClientName { host: String::new(), ..it.clone() });
-        for (name, tenant) in &table {
-            let stored_bytes = Some(database.stored_bytes(&Rights::new(name, tenant)).await?);
-            match tenants.iter_mut().find(|row| row.tenant.as_ref() == Some(name)) {
-                Some(row) => row.stored_bytes = stored_bytes,
-                None => {
-                    tenants.push(Row { tenant: Some(name.clone()), stored_bytes, ..Row::default() })
-                }
-            }
+        let mut sizes = BTreeMap::new();
+        for (name, tenant) in table {
+            let bytes = database.stored_bytes(&Rights::new(&name, &tenant)).await?;
+            sizes.insert(name, bytes);
         }
+        let tenants = tenant_rows(&nodes, sizes);
         if self.json {
             return Ok(say!("{:#}", json!({"tenants": tenants, "clients": clients}))?);
         }
         let headings = [
             "TENANT",
             "HOST",
+            "TAG",
             "READS/S",
             "READ/S",
             "COMMITS/S",
@@ -134,7 +149,7 @@ impl Top {
         ];
         let cells = tenants.iter().chain(&clients).map(Row::cells);
         let lines = Vec::from_iter([headings.map(String::from)].into_iter().chain(cells));
-        let widths: [_; 10] =
+        let widths: [_; 11] =
             std::array::from_fn(|at| lines.iter().map(|it| it[at].len()).max().unwrap_or(0));
         for line in &lines {
             let padded = line.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}"));

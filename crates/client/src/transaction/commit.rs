@@ -32,6 +32,7 @@ type Outcome = Result<Option<Versionstamp>, Rejection>;
 struct Sealed {
     context: CallContext,
     priority: Priority,
+    tag: Option<crate::Tag>,
     version: ReadVersion,
     reads: ConflictRanges,
     writes: ConflictRanges,
@@ -141,6 +142,7 @@ fn seal(context: CallContext, attempt: &mut Attempt, options: &Options) -> Resul
     Ok(Some(Sealed {
         context,
         priority: options.priority,
+        tag: options.tag,
         version,
         reads,
         writes,
@@ -151,7 +153,7 @@ fn seal(context: CallContext, attempt: &mut Attempt, options: &Options) -> Resul
 
 impl Sealed {
     async fn commit(self) -> Result<Option<Versionstamp>> {
-        let Self { context, priority, version, reads, writes, mutations, watches } = self;
+        let Self { context, priority, tag, version, reads, writes, mutations, watches } = self;
         let (mut is_sent, mut watched) = (false, None);
         let outcome = context
             .in_time(
@@ -173,6 +175,7 @@ impl Sealed {
                             ordinal,
                             priority,
                             holds_turn: version.holds_turn(),
+                            tag,
                             id,
                             read_version,
                             reads,

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     CommitId, ConflictRanges, GenerationId, KeyRange, Mutations, Version, Versionstamp,
     early_reads::{Probes, Proof},
+    tag::Tag,
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -70,6 +71,7 @@ pub struct Commit {
     pub priority: Priority,
     /// Others may be waiting in line for this one, so it goes first and waits for no batch to fill.
     pub holds_turn: bool,
+    pub tag: Option<Tag>,
     pub id: CommitId,
     /// Even a blind write has a read version: it bounds how late the attempt can commit.
     pub read_version: Version,

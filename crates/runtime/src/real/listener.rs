@@ -131,7 +131,7 @@ impl Listener for TcpListener {
                 socket,
                 trust,
                 client,
-                name: ClientName { tenant, host: host.to_string() },
+                name: ClientName { tenant, host: host.to_string(), tag: None },
             })
         })
     }

@@ -8,8 +8,10 @@ use ledgerline_protocol::{
     METADATA_VERSION_KEY, Mutation, MutationKind, Mutations, SYSTEM_BEGIN, Trust, Version,
     Versionstamp,
     limits::{self, TRANSACTION_BYTES_MAX, TRANSACTION_ITEMS_MAX, VALUE_BYTES_MAX},
-    messages::proxy::{Commit, CommitOutcome, Priority},
+    messages::proxy::{Abort, Commit, CommitOutcome, Priority},
+    metrics::Usage,
     share::Check,
+    tag::Tag,
 };
 use ledgerline_rpc::{Prepared, Responder};
 use ledgerline_runtime::{ClientId, Instant};
@@ -74,6 +76,7 @@ pub(super) struct Transaction {
     pub attempt: Option<(CommitId, Version)>,
     pub priority: Priority,
     pub holds_turn: bool,
+    tag: Option<Tag>,
     reads: ConflictRanges,
     writes: ConflictRanges,
     mutations: Mutations,
@@ -110,13 +113,14 @@ impl Transaction {
         responder: Responder<Commit>,
         now: Instant,
     ) -> Self {
-        let Commit { id, priority, holds_turn, read_version, reads, writes, mutations, .. } =
+        let Commit { id, priority, holds_turn, tag, read_version, reads, writes, mutations, .. } =
             commit;
         let asker = Asker::Client(responder, now);
         Self {
             attempt: Some((id, read_version)),
             priority,
             holds_turn,
+            tag,
             reads,
             writes,
             mutations,
@@ -135,6 +139,7 @@ impl Transaction {
             attempt: None,
             priority: Priority::System,
             holds_turn: false,
+            tag: None,
             reads: ConflictRanges::default(),
             writes: keys.iter().map(|key| ConflictRange::Key(key)).collect(),
             mutations: Mutations::default(),
@@ -215,6 +220,13 @@ impl Transaction {
     }
 
     pub fn answer(self, host: &Host, outcome: CommitOutcome) {
+        if let (Some(tag), Asker::Client(responder, _)) = (self.tag, &self.asker) {
+            let is_conflict = matches!(outcome, CommitOutcome::NotCommitted(Abort::Conflict(_)));
+            let written_bytes = (self.bytes() + self.sent_bytes - OVERHEAD_BYTES) as u64;
+            let usage =
+                Usage { commits: 1, written_bytes, conflicts: is_conflict.into(), ..Usage::default() };
+            responder.meter().inspect(|meter| meter.on_tagged(tag, usage));
+        }
         match self.asker {
             Asker::Client(responder, arrival) => {
                 host.metrics.commits.count(&outcome);

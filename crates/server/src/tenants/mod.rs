@@ -39,6 +39,8 @@ const POLL_EVERY: Duration = Duration::from_millis(500);
 const TABLE_WAIT_MAX: Duration = Duration::from_secs(2);
 const REPORT_EVERY: Duration = Duration::from_millis(100);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The pauses between two surveys of what tenants store, and between two tenants.
+const SURVEY_PAUSES: (Duration, Duration) = (Duration::from_secs(5), Duration::from_millis(50));
 /// A client's counters are kept for at least this long after its last connection.
 const METER_KEPT_FOR: Duration = Duration::from_secs(60);
 
@@ -54,6 +56,7 @@ pub struct Tenants {
     /// Each with whether it was unused at the last sweep.
     meters: RefCell<BTreeMap<ClientName, (Arc<Meter>, bool)>>,
     next_sweep: Cell<Instant>,
+    stored_bytes: RefCell<BTreeMap<String, u64>>,
 }
 
 /// One connection's standing with the node.
@@ -96,6 +99,7 @@ impl Tenants {
             ledger,
             meters,
             next_sweep,
+            stored_bytes: RefCell::default(),
         })
     }
 
@@ -115,7 +119,7 @@ impl Tenants {
                 access.refusal.is_some() || accepted.name.tenant.is_some() && account.is_none();
             // A refused client dials again and again, so only its first attempt is logged.
             if is_refused && !self.meters.borrow().contains_key(&accepted.name) {
-                let ClientName { tenant, host } = &accepted.name;
+                let ClientName { tenant, host, .. } = &accepted.name;
                 tracing::warn!(tenant, from = host, "refused a certificate that has no rights");
             }
             access.meter = Some(self.meter(&accepted.name, account.as_deref()));
@@ -138,7 +142,18 @@ impl Tenants {
     }
 
     pub fn usage(&self) -> BTreeMap<ClientName, Usage> {
-        self.meters.borrow().iter().map(|(name, (it, _))| (name.clone(), it.usage())).collect()
+        let mut all = BTreeMap::new();
+        for (name, (meter, _)) in &*self.meters.borrow() {
+            let tagged = meter.usage_by_tag().into_iter().map(|(tag, usage)| (Some(tag), usage));
+            for (tag, usage) in tagged.chain([(None, meter.usage())]) {
+                all.insert(ClientName { tag, ..name.clone() }, usage);
+            }
+        }
+        all
+    }
+
+    pub fn stored_bytes(&self) -> BTreeMap<String, u64> {
+        self.stored_bytes.borrow().clone()
     }
 
     pub fn handle(self: &Rc<Self>, incoming: Incoming) -> Option<()> {
@@ -173,6 +188,7 @@ impl Tenants {
         if !self.is_following.replace(true) {
             self.tasks.spawn(self.clone().follow_table());
             self.tasks.spawn(self.clone().report_usage());
+            self.tasks.spawn(self.clone().survey_sizes());
         }
     }
 
@@ -213,6 +229,28 @@ impl Tenants {
                 self.ledger.forget(&name);
                 account.set(&name, tenant);
             }
+        }
+    }
+
+    /// Measures for the metrics at the distributor's node. Elsewhere, an empty report has that node follow the table.
+    async fn survey_sizes(self: Rc<Self>) {
+        let Host { runtime, rpc, view, .. } = &*self.host;
+        loop {
+            let mut sizes = BTreeMap::new();
+            match view.read(|view| view.as_ref()?.distributor.clone()) {
+                Some(distributor) if distributor.address == *self.host.address() => {
+                    let all = Vec::from_iter(self.accounts.borrow().values().map(|it| it.rights.get()));
+                    for rights in all.into_iter().flatten() {
+                        let bytes = self.database.stored_bytes(&rights).await;
+                        sizes.extend(bytes.map(|bytes| (rights.name.clone(), bytes)));
+                        runtime.sleep(SURVEY_PAUSES.1).await;
+                    }
+                }
+                Some(other) => drop(rpc.call(&other.address, &ReportUsage(BTreeMap::new()))),
+                None => {}
+            }
+            self.stored_bytes.replace(sizes);
+            runtime.sleep(SURVEY_PAUSES.0).await;
         }
     }
 

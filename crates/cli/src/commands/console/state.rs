@@ -124,6 +124,9 @@ fn cluster(samples: &Samples, status: &Status, keys: Keys) -> Value {
     cluster["next_steps"] = json!(Report(status).next_steps());
     cluster["commit"] = commit(&recent);
     cluster["hot_prefixes"] = hot_prefixes(&recent, keys);
+    let sizes = recent.values().flat_map(|node| node.stored_bytes.clone()).collect();
+    let tenants = top::tenant_rows(recent.values(), sizes);
+    cluster["tenants"] = json!(tenants[..tenants.len().min(CLIENTS_MAX)]);
     let clients = top::rows(recent.values(), Clone::clone);
     cluster["clients"] = json!(clients[..clients.len().min(CLIENTS_MAX)]);
     cluster["conflicts"] = conflicts(status, keys);

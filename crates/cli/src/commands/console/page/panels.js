@@ -190,12 +190,14 @@ export function snapshots({ cluster }) {
   return table(["Name", "State", "#Version", "#Age", "#Disk held"], rows);
 }
 
-/** @param {{ cluster: { clients: Record<string, any>[] } }} state */
+/** @param {{ cluster: Record<"tenants" | "clients", Record<string, any>[]> }} state */
 export function clients({ cluster }) {
-  if (!cluster.clients.length) return note("No client is at work.");
-  const rows = cluster.clients.map((it) => [
+  const all = [...cluster.tenants.filter((it) => it.tenant), ...cluster.clients];
+  if (!all.length) return note("No client is at work.");
+  const rows = all.map((it) => [
     it.tenant ?? "(none)",
-    it.host,
+    it.host ?? "all",
+    it.tag ?? "",
     count(it.reads_per_second),
     bytes(it.read_bytes_per_second),
     count(it.commits_per_second),
@@ -203,8 +205,9 @@ export function clients({ cluster }) {
     count(it.conflicts_per_second),
     count(it.denials_per_second),
     count(it.waiting),
+    it.stored_bytes === undefined ? "" : bytes(it.stored_bytes),
   ]);
-  return table(["Tenant", "Host", "#Reads/s", "#Read/s", "#Commits/s", "#Written/s", "#Conflicts/s", "#Denied/s", "#Waiting"], rows);
+  return table(["Tenant", "Host", "Tag", "#Reads/s", "#Read/s", "#Commits/s", "#Written/s", "#Conflicts/s", "#Denied/s", "#Waiting", "#Stored"], rows);
 }
 
 export function recoveries({ recoveries, time }) {

@@ -97,11 +97,20 @@ impl Page<'_> {
     }
 
     fn clients(&mut self, metrics: &NodeMetrics) -> fmt::Result {
-        let mut counter = |name, help, value: fn(&Usage) -> f64| {
+        let help = "The estimated bytes under a tenant's prefixes. One node reports them.";
+        let mut family = self.0.encode_descriptor("tenant_stored_bytes", help, None, MetricType::Gauge)?;
+        for (tenant, bytes) in &metrics.stored_bytes {
+            family.encode_family(&[("tenant", tenant.as_str())])?.encode_gauge(&(*bytes as f64))?;
+        }
+        let mut counter = |name: &str, help, value: fn(&Usage) -> f64| {
             let mut family = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
-            metrics.clients.iter().try_for_each(|(client, usage)| {
-                let labels =
-                    [("tenant", client.tenant.as_deref().unwrap_or("")), ("host", &client.host)];
+            let mut rows =
+                metrics.clients.iter().filter(|(it, _)| it.tag.is_some() == name.starts_with("tag_"));
+            rows.try_for_each(|(client, usage)| {
+                let tag = client.tag.map(|tag| tag.to_string());
+                let mut labels =
+                    vec![("tenant", client.tenant.as_deref().unwrap_or("")), ("host", &client.host)];
+                labels.extend(tag.as_deref().map(|tag| ("tag", tag)));
                 family
                     .encode_family(&labels)?
                     .encode_counter::<NoLabelSet, _, u64>(&value(usage), None)
@@ -115,6 +124,9 @@ impl Page<'_> {
         })?;
         counter("client_conflicts", "Attempts that conflicted.", |it| it.conflicts as f64)?;
         counter("client_denials", "Requests beyond a tenant's rights.", |it| it.denials as f64)?;
+        counter("tag_commits", "Attempts to commit that had a tag.", |it| it.commits as f64)?;
+        counter("tag_written_bytes", "The size of those attempts.", |it| it.written_bytes as f64)?;
+        counter("tag_conflicts", "Those that conflicted.", |it| it.conflicts as f64)?;
         counter("client_wait_seconds", "How long its requests were held back.", |it| {
             it.waited_micros as f64 / 1e6
         })
