@@ -75,6 +75,7 @@ async fn send_one_of_each(peer: &Peer, now: Version) {
         ordinal,
         priority,
         holds_turn: false,
+        tag: None,
         id,
         read_version,
         reads,

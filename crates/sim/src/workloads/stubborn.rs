@@ -18,6 +18,7 @@ pub async fn commit(worker: &Worker) {
             ordinal: generation.id().ordinal,
             priority: Default::default(),
             holds_turn: false,
+            tag: None,
             id: CommitId { client: rng.u64(), attempt: 0 },
             read_version: history.version_seen().max(generation.logs.opening.version),
             reads: Default::default(),

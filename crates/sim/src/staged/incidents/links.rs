@@ -157,6 +157,7 @@ async fn trickle_at_the_controller(cluster: &Cluster, story: &Story, body: impl 
             ordinal: story.operator.generation(),
             priority: Priority::Normal,
             holds_turn: false,
+            tag: None,
             id: CommitId { client: 0, attempt },
             read_version,
             reads: Default::default(),

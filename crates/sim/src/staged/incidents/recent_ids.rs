@@ -36,6 +36,7 @@ fn a_search_tells_which_commits_happened_after_their_batches_have_left_the_cache
                     ordinal: story.operator.generation(),
                     priority: Priority::Normal,
                     holds_turn: false,
+                    tag: None,
                     id: sent,
                     read_version,
                     reads: Default::default(),

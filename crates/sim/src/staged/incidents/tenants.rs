@@ -359,6 +359,26 @@ fn nodes_that_serve_only_tenants_refuse_other_clients() {
     });
 }
 
+#[test]
+fn tagged_commits_are_counted_under_their_tag_and_under_their_tenant() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        set_tenant(story, "own", &writer_of("m/")).await;
+        let (own, tag) = (connect(cluster, "own"), Some(ledgerline_client::Tag::new("export")));
+        for tag in [None, tag, tag] {
+            let tagged = own.with_options(Options { tag, ..Options::default() });
+            write(&tagged, |tx| tx.set("m/x", "")).await.unwrap();
+        }
+        let mut commits = std::collections::BTreeMap::new();
+        for node in &nodes(story).await {
+            let metrics = story.operator.database.rpc().call(node, &GetMetrics).await.unwrap();
+            for (name, usage) in metrics.clients.iter().filter(|(it, _)| it.tenant.is_some()) {
+                *commits.entry(name.tag).or_insert(0) += usage.commits;
+            }
+        }
+        assert_eq!(commits, [(None, 3), (tag, 2)].into());
+    });
+}
+
 /// The bytes a second that the tenant's clients on four hosts get through, over `length`.
 async fn flood(cluster: &Cluster, tenant: &str, length: Duration) -> f64 {
     let (hosts, bytes) = ([(); 4].map(|()| connect(cluster, tenant)), Cell::new(0));
