@@ -170,7 +170,12 @@ impl Intake {
             *known = Arc::downgrade(&time_slice);
             time_slice
         });
-        Slices { own, tenant: share.map(|share| (client, share)), common: &self.common_slice, carried_bytes: &self.carried_bytes }
+        Slices {
+            own,
+            tenant: share.map(|share| (client, share)),
+            common: &self.common_slice,
+            carried_bytes: &self.carried_bytes,
+        }
     }
 
     /// Counts a client's request until [`Self::close_request`], if there is room for it.

@@ -170,7 +170,8 @@ mod tests {
     #[tokio::test]
     async fn busy_tenants_get_turns_by_their_shares_and_not_by_their_connections() {
         Tasks::run(&real::runtime(None), async |tasks| {
-            let (common, turns) = (Rc::new(CommonSlice::default()), Rc::<[Cell<u32>; 2]>::default());
+            let (common, turns) =
+                (Rc::new(CommonSlice::default()), Rc::<[Cell<u32>; 2]>::default());
             for (place, share, connections) in [(0, 100, 50), (1, 300, 2)] {
                 let own = Rc::new(TimeSlice::default());
                 for _ in 0..connections {

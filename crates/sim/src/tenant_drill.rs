@@ -120,7 +120,8 @@ impl TenantDrill {
 
     async fn try_something(&self) {
         let Self { rng, tenant, .. } = self;
-        let (place, is_too_wide, before) = (rng.below(AREAS), rng.chance(0.2), self.confirmed.get());
+        let (place, is_too_wide, before) =
+            (rng.below(AREAS), rng.chance(0.2), self.confirmed.get());
         let key = Key::from(format!("tenant/{place}/{}", rng.u64()));
         let range = KeyRange::new(area(place).begin, area(place + usize::from(is_too_wide)).end);
         let (needed, outcome) = match rng.below(5) {

@@ -133,7 +133,9 @@ fn describe(option: TransactionOption) -> &'static str {
         SpecialKeySpaceRelaxed => {
             "A read across modules of special keys fails with 2108, not 2112."
         }
-        Tag => "ledgerline:long reads a new snapshot, with no time limit. The first tag names the commit in top and the metrics.",
+        Tag => {
+            "ledgerline:long reads a new snapshot, with no time limit. The first tag names the commit in top and the metrics."
+        }
         DebugTransactionIdentifier => "Names the transaction in the trace. Set it first.",
         LogTransaction => "Writes each of the transaction's waits to the trace.",
         TransactionLoggingEnable => "Names the transaction, and writes its waits to the trace.",

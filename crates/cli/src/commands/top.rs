@@ -91,8 +91,12 @@ pub fn rows<'a>(
             rows.entry(group(name)).or_default().add(usage, node.elapsed);
         }
     }
-    let named =
-        rows.into_iter().map(|(ClientName { tenant, host, tag }, row)| Row { tenant, host, tag: tag.map(|tag| tag.to_string()), ..row });
+    let named = rows.into_iter().map(|(ClientName { tenant, host, tag }, row)| Row {
+        tenant,
+        host,
+        tag: tag.map(|tag| tag.to_string()),
+        ..row
+    });
     let mut rows = Vec::from_iter(named);
     rows.sort_by_key(|it| Reverse((it.read_bytes_per_second + it.written_bytes_per_second) as u64));
     rows
@@ -107,7 +111,8 @@ pub fn tenant_rows<'a>(
     for row in rows.iter_mut().filter(|row| row.tag.is_none()) {
         row.stored_bytes = row.tenant.as_ref().and_then(|name| sizes.remove(name));
     }
-    let idle = |(name, bytes)| Row { tenant: Some(name), stored_bytes: Some(bytes), ..Row::default() };
+    let idle =
+        |(name, bytes)| Row { tenant: Some(name), stored_bytes: Some(bytes), ..Row::default() };
     rows.extend(sizes.into_iter().map(idle));
     rows
 }

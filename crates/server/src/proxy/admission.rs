@@ -300,7 +300,11 @@ impl Proxy {
     }
 
     fn start_transactions(&self, count: u32, priority: Priority, reader: Reader) {
-        self.charge(reader.reply.caller(), Principal::of(&reader.reply), count as usize * OVERHEAD_BYTES);
+        self.charge(
+            reader.reply.caller(),
+            Principal::of(&reader.reply),
+            count as usize * OVERHEAD_BYTES,
+        );
         reader.reply.meter().inspect(|it| it.on_wait(self.host.runtime.now() - reader.arrival));
         self.host.metrics.count_started(count as usize, priority == Priority::Batch);
         self.admit_reader(reader);

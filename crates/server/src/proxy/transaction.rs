@@ -113,8 +113,9 @@ impl Transaction {
         responder: Responder<Commit>,
         now: Instant,
     ) -> Self {
-        let Commit { id, priority, holds_turn, tag, read_version, reads, writes, mutations, .. } =
-            commit;
+        let Commit {
+            id, priority, holds_turn, tag, read_version, reads, writes, mutations, ..
+        } = commit;
         let asker = Asker::Client(responder, now);
         Self {
             attempt: Some((id, read_version)),
@@ -223,8 +224,12 @@ impl Transaction {
         if let (Some(tag), Asker::Client(responder, _)) = (self.tag, &self.asker) {
             let is_conflict = matches!(outcome, CommitOutcome::NotCommitted(Abort::Conflict(_)));
             let written_bytes = (self.bytes() + self.sent_bytes - OVERHEAD_BYTES) as u64;
-            let usage =
-                Usage { commits: 1, written_bytes, conflicts: is_conflict.into(), ..Usage::default() };
+            let usage = Usage {
+                commits: 1,
+                written_bytes,
+                conflicts: is_conflict.into(),
+                ..Usage::default()
+            };
             responder.meter().inspect(|meter| meter.on_tagged(tag, usage));
         }
         match self.asker {

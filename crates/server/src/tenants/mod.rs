@@ -239,7 +239,8 @@ impl Tenants {
             let mut sizes = BTreeMap::new();
             match view.read(|view| view.as_ref()?.distributor.clone()) {
                 Some(distributor) if distributor.address == *self.host.address() => {
-                    let all = Vec::from_iter(self.accounts.borrow().values().map(|it| it.rights.get()));
+                    let all =
+                        Vec::from_iter(self.accounts.borrow().values().map(|it| it.rights.get()));
                     for rights in all.into_iter().flatten() {
                         let bytes = self.database.stored_bytes(&rights).await;
                         sizes.extend(bytes.map(|bytes| (rights.name.clone(), bytes)));

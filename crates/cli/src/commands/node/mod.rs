@@ -196,7 +196,9 @@ impl Node {
         let listener = resources::bind(listen, || TcpListener::bind(listen, tls.clone())).await?;
         let engine_bytes = settings.memory(Share::Engine);
         let (folder, reserve) = (self.data_dir.join("storage"), settings.disk_reserve_bytes);
-        let stores = NativeEngine::new(folder, engine_bytes, reserve).purging_after(settings.purge_after).into_custody();
+        let stores = NativeEngine::new(folder, engine_bytes, reserve)
+            .purging_after(settings.purge_after)
+            .into_custody();
         let (handle, mut disk) = (NodeHandle::default(), Arc::new(disk) as Arc<dyn Disk>);
         if self.drills {
             disk = drill::start(self.data_dir.clone(), disk, handle.clone());

@@ -98,18 +98,23 @@ impl Page<'_> {
 
     fn clients(&mut self, metrics: &NodeMetrics) -> fmt::Result {
         let help = "The estimated bytes under a tenant's prefixes. One node reports them.";
-        let mut family = self.0.encode_descriptor("tenant_stored_bytes", help, None, MetricType::Gauge)?;
+        let mut family =
+            self.0.encode_descriptor("tenant_stored_bytes", help, None, MetricType::Gauge)?;
         for (tenant, bytes) in &metrics.stored_bytes {
             family.encode_family(&[("tenant", tenant.as_str())])?.encode_gauge(&(*bytes as f64))?;
         }
         let mut counter = |name: &str, help, value: fn(&Usage) -> f64| {
             let mut family = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
-            let mut rows =
-                metrics.clients.iter().filter(|(it, _)| it.tag.is_some() == name.starts_with("tag_"));
+            let mut rows = metrics
+                .clients
+                .iter()
+                .filter(|(it, _)| it.tag.is_some() == name.starts_with("tag_"));
             rows.try_for_each(|(client, usage)| {
                 let tag = client.tag.map(|tag| tag.to_string());
-                let mut labels =
-                    vec![("tenant", client.tenant.as_deref().unwrap_or("")), ("host", &client.host)];
+                let mut labels = vec![
+                    ("tenant", client.tenant.as_deref().unwrap_or("")),
+                    ("host", &client.host),
+                ];
                 labels.extend(tag.as_deref().map(|tag| ("tag", tag)));
                 family
                     .encode_family(&labels)?
