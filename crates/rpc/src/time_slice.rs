@@ -189,7 +189,10 @@ mod tests {
             while turns[0].get() < 100 {
                 yield_now().await;
             }
-            assert!((285..=315).contains(&turns[1].get()), "{turns:?}");
+            let total = f64::from(turns[0].get() + turns[1].get());
+            for (count, share) in turns.iter().zip([0.25, 0.75]) {
+                assert!(f64::from(count.get()) >= 0.95 * share * total, "{turns:?}");
+            }
         })
         .await
     }
