@@ -93,6 +93,11 @@ impl HeavyHitter {
         self.total
     }
 
+    /// About how much work all callers do in a second.
+    pub fn rate(&self) -> f64 {
+        self.total as f64 / (1.5 * HALF_LIFE.as_secs_f64())
+    }
+
     fn of_client(&self, client: Option<ClientId>) -> usize {
         client.and_then(|client| self.by_client.get(&client)).copied().unwrap_or(0)
     }

@@ -3,7 +3,7 @@
 //! The controller works out the cluster's [`backlog`] from the nodes' reports, storage's [`drain_rate`] among them. Each proxy holds back
 //! read versions with a [`rate_limiter`], which steers by that and by the proxy's own
 //! [`queueing_delay`]. Those who wait at one are served by a [`fair_queue`]. A [`heavy_hitter`] is slowed
-//! before any other client, and [`feed_debts`] slows one whose change feeds cost too much.
+//! before any other client, and sooner if it causes a [`slowdown`]. [`feed_debts`] slows one whose change feeds cost too much.
 //!
 //! Nothing here does I/O: `controller/monitor.rs` and `proxy/admission.rs` apply these rules. Batching
 //! has one rule for clients and servers alike, which is [`ledgerline_runtime::Pacer`].
@@ -16,4 +16,5 @@ pub mod heavy_hitter;
 pub mod queueing_delay;
 pub mod rate_limiter;
 pub mod rounds;
+pub mod slowdown;
 pub mod stream;

@@ -57,6 +57,10 @@ pub struct RateLimiter<T> {
     capacity: f64,
     /// What that is never taken to exceed.
     capacity_max: f64,
+    /// What share of a transaction each unit of a request's cost counts as.
+    unit: f64,
+    /// Bounds the factor by which batch work's limit changes in a step.
+    pub growth_max: Option<f64>,
     /// The rate when the limiter was last open. After a stall, the estimate of capacity starts from
     /// half of that.
     capacity_when_open: f64,
@@ -99,6 +103,8 @@ impl<T> RateLimiter<T> {
             limit,
             capacity: limit.unwrap_or(0.0),
             capacity_max: f64::INFINITY,
+            unit: 1.0,
+            growth_max: None,
             capacity_when_open: 0.0,
             steps: 0.0,
             tokens: 0.0,
@@ -109,8 +115,8 @@ impl<T> RateLimiter<T> {
     }
 
     /// For batch work that may become far dearer at any moment, and so must never earn a high rate.
-    pub fn batch_up_to(capacity_max: f64, now: Instant) -> Self {
-        Self { capacity_max, ..Self::new(Priority::Batch, now) }
+    pub fn batch_up_to(capacity_max: f64, unit: f64, now: Instant) -> Self {
+        Self { capacity_max, unit, ..Self::new(Priority::Batch, now) }
     }
 
     pub fn waiting(&self) -> usize {
@@ -122,6 +128,10 @@ impl<T> RateLimiter<T> {
         !self.waiting.is_empty() && self.limit.is_some_and(|limit| limit > 4.0 * RATE_MIN)
     }
 
+    pub fn is_holding_back(&self) -> bool {
+        !self.waiting.is_empty() && self.tokens < 0.0
+    }
+
     /// Lets nothing pass for `time`, and then begins at the least rate.
     pub fn shut(&mut self, time: Duration, now: Instant) {
         (self.limit, self.capacity) = (Some(RATE_MIN), RATE_MIN);
@@ -131,12 +141,22 @@ impl<T> RateLimiter<T> {
     /// Forgets its limit and its debt.
     pub fn restart(&mut self, now: Instant) {
         let (waiting, capacity_max) = (std::mem::take(&mut self.waiting), self.capacity_max);
-        *self = Self { waiting, capacity_max, ..Self::new(self.priority, now) };
+        *self = Self { waiting, capacity_max, unit: self.unit, ..Self::new(self.priority, now) };
+    }
+
+    /// After an idle time, begins with room for work that has gone by the limiter at `cost_rate` a second.
+    pub fn resume(&mut self, cost_rate: f64, now: Instant) {
+        if self.waiting.is_empty() && now - self.refilled > IDLE_AFTER {
+            self.capacity =
+                (2.0 * cost_rate * self.unit).clamp(BATCH_RATE_FIRST, self.capacity_max);
+            (self.limit, self.period) = (Some(self.capacity), Period::new(now, Duration::ZERO));
+        }
     }
 
     /// Queues a request on behalf of so many transactions, or gives it back.
     pub fn push(&mut self, flow: Flow, transactions: u32, request: T) -> Result<(), T> {
-        let room = self.limit.map_or(f64::MAX, |limit| limit * WAIT_MAX.as_secs_f64());
+        let room = self.limit.map_or(f64::MAX, |limit| limit * WAIT_MAX.as_secs_f64() / self.unit);
+        let room = if self.growth_max.is_some() { room * std::env::var("ROOM").map_or(1.0, |it| it.parse().unwrap()) } else { room }; // KNOB
         let requests_max =
             if self.waiting.is_waiting(flow) { REQUESTS_MAX } else { 2 * REQUESTS_MAX };
         if !self.waiting.has_room(flow, room) || self.waiting.len() >= requests_max {
@@ -176,15 +196,15 @@ impl<T> RateLimiter<T> {
             return None;
         }
         let (transactions, request) = self.waiting.pop()?;
-        self.tokens -= f64::from(transactions);
-        self.period.started += f64::from(transactions);
+        self.tokens -= self.unit * f64::from(transactions);
+        self.period.started += self.unit * f64::from(transactions);
         Some((transactions, request))
     }
 
     /// Takes back the charge for a request that has just been popped, and is not served after all.
     pub fn refund(&mut self, transactions: u32) {
-        self.tokens += f64::from(transactions);
-        self.period.started -= f64::from(transactions);
+        self.tokens += self.unit * f64::from(transactions);
+        self.period.started -= self.unit * f64::from(transactions);
     }
 
     pub fn drain(&mut self) -> impl Iterator<Item = T> {
@@ -236,6 +256,7 @@ impl<T> RateLimiter<T> {
     /// Batch work gives way before any backlog forms, so that normal work is not delayed.
     fn steer_batch(&mut self, rate: f64, any_waited: bool, must_yield: bool) -> f64 {
         let raised = (self.capacity * INCREASE_FACTOR + RATE_MIN).min(self.capacity_max);
+        let raised = self.growth_max.map_or(raised, |factor| raised.min(self.capacity * factor));
         self.capacity = match (must_yield, any_waited) {
             (true, _) => self.capacity * BATCH_DECREASE_FACTOR,
             (false, true) => raised,

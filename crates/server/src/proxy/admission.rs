@@ -48,6 +48,7 @@ use crate::{
         heavy_hitter::{HeavyHitter, Standing},
         queueing_delay::QueueingDelay,
         rate_limiter::{self, RateLimiter},
+        slowdown::Slowdown,
     },
 };
 
@@ -115,7 +116,9 @@ pub(super) struct AdmissionQueues {
     small_commits_until: Cell<Instant>,
     queueing_delay: RefCell<QueueingDelay>,
     heavy_hitter: RefCell<HeavyHitter>,
+    /// Its unit of cost is [`OVERHEAD_BYTES`].
     paced: Signal<RateLimiter<Transaction>>,
+    slowdown: RefCell<Slowdown>,
     is_backlog_serious: Cell<bool>,
 }
 
@@ -123,6 +126,7 @@ impl AdmissionQueues {
     pub fn new(now: Instant) -> Self {
         let rate_limiters = Signal::new(PRIORITIES.map(|p| RateLimiter::new(p, now)));
         let paced_rate_max = UNBOUNDED_RATE_MAX * (UNBOUNDED_BYTES / ORDINARY_COST) as f64;
+        let unit = OVERHEAD_BYTES as f64 / ORDINARY_COST as f64;
         Self {
             rate_limiters,
             large: Signal::default(),
@@ -131,7 +135,8 @@ impl AdmissionQueues {
             small_commits_until: now.into(),
             queueing_delay: QueueingDelay::new(now).into(),
             heavy_hitter: RefCell::default(),
-            paced: Signal::new(RateLimiter::batch_up_to(paced_rate_max, now)),
+            paced: Signal::new(RateLimiter::batch_up_to(paced_rate_max, unit, now)),
+            slowdown: RefCell::default(),
             is_backlog_serious: Cell::default(),
         }
     }
@@ -197,7 +202,9 @@ impl Proxy {
             return reply.send(&CommitOutcome::NotCommitted(Abort::Locked));
         }
         let priority = permitted(commit.priority, reply.trust());
-        let (caller, (flow, standing)) = (reply.caller(), self.flow_of(&reply));
+        let (caller, (mut flow, standing)) = (reply.caller(), self.flow_of(&reply));
+        let is_tenant = reply.rights().is_some();
+        let is_tenant = is_tenant && std::env::var("NOT").is_err(); // KNOB
         let transaction = Transaction::of_client(commit, summary, reply, self.host.runtime.now());
         if priority == Priority::System {
             return self.enqueue(transaction, priority, Standing::Even);
@@ -230,14 +237,24 @@ impl Proxy {
         let (units, refusal) = if cost > for_backlog {
             probe("proxy: paced a commit for a serious backlog");
             (trickle_units(cost, self.routes.proxies.get()), FAR_BEHIND)
+        } else if flow.is_heavy && !is_spaced_out() && self.pace_for_rival(flow.principal) {
+            probe("proxy: paced a heavy hitter's commit for a rival");
+            // Others wait for the holder of a turn, so it does not wait behind its client's flood.
+            flow.is_heavy = !transaction.holds_turn;
+            // A flood that sent its commits again at once would take the thread all the same.
+            let refusal = Refusal::Overloaded { retry_after: rate_limiter::WAIT_MAX };
+            (cost.div_ceil(OVERHEAD_BYTES), refusal)
         } else if flow.is_heavy
             && cost > HEAVY_HITTERS_ALLOWANCE
             && !is_spaced_out()
             && !is_harmless()
         {
             probe("proxy: paced a heavy hitter's commit");
-            (cost.div_ceil(ORDINARY_COST), OVERLOADED)
+            (cost.next_multiple_of(ORDINARY_COST) / OVERHEAD_BYTES, OVERLOADED)
         } else {
+            if !flow.is_heavy && (is_tenant || transaction.holds_turn) {
+                self.observe_rival(flow.principal);
+            }
             (0, OVERLOADED)
         };
         if units == 0 || self.failed.get() {
@@ -248,6 +265,29 @@ impl Proxy {
             return transaction.answer(&self.host, refused(refusal));
         }
         self.charge(caller, flow.principal, cost);
+    }
+
+    /// Says whether all of a heavy hitter's commits are to be paced, and fits the limiter to that.
+    fn pace_for_rival(&self, heavy: Principal) -> bool {
+        let AdmissionQueues { heavy_hitter, paced, slowdown, is_backlog_serious, .. } = &self.admission_queues;
+        let (now, load) = (self.host.runtime.now(), self.host.directives.read(|it| it.load_percent));
+        let rate = heavy_hitter.borrow().rate() * f64::from(heavy.weight);
+        let growth_max = slowdown.borrow().growth_max(heavy, load, now).filter(|_| {
+            rate > rate_limiter::RATE_MIN * ORDINARY_COST as f64 && !is_backlog_serious.get()
+        });
+        if growth_max.is_some() || paced.read(|paced| paced.growth_max.is_some()) {
+            paced.update(|paced| {
+                paced.growth_max = growth_max;
+                growth_max.inspect(|_| paced.resume(rate / OVERHEAD_BYTES as f64, now));
+            });
+        }
+        growth_max.is_some()
+    }
+
+    fn observe_rival(&self, rival: Principal) {
+        let AdmissionQueues { paced, slowdown, .. } = &self.admission_queues;
+        let (time, is_holding) = (self.queue.read(Queue::last_time), paced.read(RateLimiter::is_holding_back));
+        slowdown.borrow_mut().observe(rival, time, is_holding, self.host.runtime.now());
     }
 
     fn allowance_for_backlog(&self) -> usize {
@@ -291,7 +331,7 @@ impl Proxy {
                     transaction.answer(&self.host, refused(OVERLOADED));
                     continue;
                 }
-                drop(transaction.hold_back());
+                transaction.on_paced(now);
                 let priority = transaction.priority.min(Priority::Normal);
                 self.enqueue(transaction, priority, Standing::Heavy);
             }
@@ -495,10 +535,10 @@ impl Proxy {
     }
 }
 
-/// As how many transactions a paced commit counts in a serious backlog, when `proxies` share the trickle.
+/// As how many units a paced commit counts in a serious backlog, when `proxies` share the trickle.
 fn trickle_units(cost: usize, proxies: usize) -> usize {
     let units_max = (rate_limiter::RATE_MIN * SHUT_MAX.as_secs_f64()) as usize;
-    (cost * proxies).div_ceil(ORDINARY_COST).min(units_max)
+    (cost * proxies).div_ceil(ORDINARY_COST).min(units_max) * (ORDINARY_COST / OVERHEAD_BYTES)
 }
 
 /// Only nodes and operators may have system priority.

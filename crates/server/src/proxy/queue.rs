@@ -62,6 +62,11 @@ impl Queue {
         self.transactions.len() + self.transactions_in_flight
     }
 
+    /// How long the last payload took.
+    pub fn last_time(&self) -> Duration {
+        self.times[1]
+    }
+
     pub fn bytes_in_flight(&self) -> usize {
         self.bytes_in_flight
     }

@@ -220,6 +220,14 @@ impl Transaction {
         async { _ = told.await }
     }
 
+    /// It has waited at a rate limiter until `now`.
+    pub fn on_paced(&mut self, now: Instant) {
+        drop(self.hold_back());
+        if let Asker::Client(responder, arrival) = &self.asker {
+            responder.meter().inspect(|meter| meter.on_wait(now - *arrival));
+        }
+    }
+
     pub fn answer(self, host: &Host, outcome: CommitOutcome) {
         if let (Some(tag), Asker::Client(responder, _)) = (self.tag, &self.asker) {
             let is_conflict = matches!(outcome, CommitOutcome::NotCommitted(Abort::Conflict(_)));
