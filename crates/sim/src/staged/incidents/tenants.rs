@@ -36,7 +36,7 @@ fn scenario() -> Scenario {
     scenario
 }
 
-fn writer_of(prefix: &'static str) -> Tenant {
+pub(super) fn writer_of(prefix: &'static str) -> Tenant {
     Tenant { write: vec![prefix.into()], ..Tenant::default() }
 }
 
@@ -45,7 +45,7 @@ fn prefix(prefix: &str) -> KeyRange {
 }
 
 /// The network fails the run if any byte sent to this client spells [`SECRET`].
-fn connect(cluster: &Cluster, tenant: &str) -> Database {
+pub(super) fn connect(cluster: &Cluster, tenant: &str) -> Database {
     let machine = cluster.network.add_machine_of(tenant, SECRET);
     cluster.connect(&cluster.director, machine, ledgerline_protocol::Trust::Client)
 }
@@ -54,7 +54,7 @@ async fn nodes(story: &Story) -> Vec<Address> {
     status(story).await.nodes.into_iter().map(|it| it.info.process.address).collect()
 }
 
-async fn set_tenant(story: &Story, name: &str, tenant: &Tenant) {
+pub(super) async fn set_tenant(story: &Story, name: &str, tenant: &Tenant) {
     let operator = &story.operator.database;
     let version = operator.set_tenant(name, tenant).await.unwrap();
     assert_eq!(operator.confirm_tenants(version, &nodes(story).await).await, []);
