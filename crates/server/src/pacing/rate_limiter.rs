@@ -156,7 +156,6 @@ impl<T> RateLimiter<T> {
     /// Queues a request on behalf of so many transactions, or gives it back.
     pub fn push(&mut self, flow: Flow, transactions: u32, request: T) -> Result<(), T> {
         let room = self.limit.map_or(f64::MAX, |limit| limit * WAIT_MAX.as_secs_f64() / self.unit);
-        let room = if self.growth_max.is_some() { room * std::env::var("ROOM").map_or(1.0, |it| it.parse().unwrap()) } else { room }; // KNOB
         let requests_max =
             if self.waiting.is_waiting(flow) { REQUESTS_MAX } else { 2 * REQUESTS_MAX };
         if !self.waiting.has_room(flow, room) || self.waiting.len() >= requests_max {

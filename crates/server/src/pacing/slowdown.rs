@@ -43,6 +43,10 @@ impl Slowdown {
             self.rival.filter(|(it, last)| it.id != heavy.id && now - *last < USUAL)?;
         let share = f64::from(heavy.weight) / f64::from(heavy.weight + rival.weight);
         let is_slowed = self.recent > SLOWDOWN_MAX * self.usual;
-        Some(if is_slowed { 1.0 + GAIN * (share - f64::from(load_percent) / 100.0) } else { f64::INFINITY })
+        Some(if is_slowed {
+            1.0 + GAIN * (share - f64::from(load_percent) / 100.0)
+        } else {
+            f64::INFINITY
+        })
     }
 }

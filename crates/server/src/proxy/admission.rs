@@ -13,7 +13,8 @@
 //! like batch work, it gets only what the cluster has to spare. There is no such limit, except for a
 //! heavy hitter, whose backlog would be reported too late, and in a serious backlog, when the few
 //! transactions that always start could be more than storage takes. A heavy hitter whose commits are
-//! ordinary on average is not paced for the sake of a few requests a second.
+//! ordinary on average is not paced for the sake of a few requests a second. Beside a [rival](Slowdown),
+//! all of its commits are paced, however small.
 
 use std::{
     cell::{Cell, RefCell},
@@ -204,7 +205,6 @@ impl Proxy {
         let priority = permitted(commit.priority, reply.trust());
         let (caller, (mut flow, standing)) = (reply.caller(), self.flow_of(&reply));
         let is_tenant = reply.rights().is_some();
-        let is_tenant = is_tenant && std::env::var("NOT").is_err(); // KNOB
         let transaction = Transaction::of_client(commit, summary, reply, self.host.runtime.now());
         if priority == Priority::System {
             return self.enqueue(transaction, priority, Standing::Even);
@@ -269,8 +269,10 @@ impl Proxy {
 
     /// Says whether all of a heavy hitter's commits are to be paced, and fits the limiter to that.
     fn pace_for_rival(&self, heavy: Principal) -> bool {
-        let AdmissionQueues { heavy_hitter, paced, slowdown, is_backlog_serious, .. } = &self.admission_queues;
-        let (now, load) = (self.host.runtime.now(), self.host.directives.read(|it| it.load_percent));
+        let AdmissionQueues { heavy_hitter, paced, slowdown, is_backlog_serious, .. } =
+            &self.admission_queues;
+        let (now, load) =
+            (self.host.runtime.now(), self.host.directives.read(|it| it.load_percent));
         let rate = heavy_hitter.borrow().rate() * f64::from(heavy.weight);
         let growth_max = slowdown.borrow().growth_max(heavy, load, now).filter(|_| {
             rate > rate_limiter::RATE_MIN * ORDINARY_COST as f64 && !is_backlog_serious.get()
@@ -286,7 +288,8 @@ impl Proxy {
 
     fn observe_rival(&self, rival: Principal) {
         let AdmissionQueues { paced, slowdown, .. } = &self.admission_queues;
-        let (time, is_holding) = (self.queue.read(Queue::last_time), paced.read(RateLimiter::is_holding_back));
+        let (time, is_holding) =
+            (self.queue.read(Queue::last_time), paced.read(RateLimiter::is_holding_back));
         slowdown.borrow_mut().observe(rival, time, is_holding, self.host.runtime.now());
     }
 
