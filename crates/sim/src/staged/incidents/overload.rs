@@ -236,10 +236,18 @@ fn transactions_of_very_many_paced_operations_all_commit_beside_other_clients() 
     });
 }
 
-/// Known issue: small-commits-slow-hot-key.
 #[test]
-#[should_panic(expected = "the hot key slowed")]
 fn a_flood_of_small_commits_leaves_a_hot_key_most_of_its_commits() {
+    check_hot_key_beside_small_commits(SECOND);
+}
+
+/// By then the flood's pace has had time to rise.
+#[test]
+fn a_flood_of_small_commits_still_leaves_a_hot_key_most_of_its_commits_later() {
+    check_hot_key_beside_small_commits(10 * SECOND);
+}
+
+fn check_hot_key_beside_small_commits(after: Duration) {
     let mut scenario = Scenario::calm(5);
     let received_kilobyte = Duration::from_micros(200);
     let cpu = CpuCosts { received_kilobyte, ..CpuCosts::default() };
@@ -265,7 +273,7 @@ fn a_flood_of_small_commits_leaves_a_hot_key_most_of_its_commits() {
             }
         };
         let count = async || {
-            cluster.sleep(SECOND).await;
+            cluster.sleep(after).await;
             done.take();
             cluster.sleep(SECOND).await;
             done.get()
