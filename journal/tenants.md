@@ -1,7 +1,7 @@
 # Tenants
 
 **As it stands:** a certificate names a tenant, rights are rows under `\xff/tenants/`, and the RPC layer confines each request and redacts each reply (`protocol/src/messages/scope.rs`).
-Rates and sizes are kept by one ledger beside the distributor. **Nothing here has been benchmarked**, and the heavy hitter stays.
+Rates and sizes are kept by one ledger beside the distributor. The heavy hitter stays, and [floods still lengthen others' tails](bugs/floods-lengthen-tenants-tails.md).
 
 ## The problem
 
@@ -30,9 +30,23 @@ So the simulator does not check by a list. In its stories of tenants, every othe
 
 In the simulator, 16 workers on four hosts stay within 10% of 500 kB a second over 30 s, on 40 seeds. On three real nodes with TLS, four Python threads wrote 1.04 MB a second for 12 s under a rate of 1 MB.
 
+## What 1,000 tenants cost
+
+Two clusters of five nodes with TLS ran side by side on tmpfs, on a machine with a load average of 90. Each got 3,000 saves a second from four processes.
+In one those were four of 1,000 tenants, all with a rate and a size, and in the other plain clients. In three stretches of 20 s, the first one's servers used 0.9% less, 1.9% more and 2.9% more processor time.
+The other 996 were idle, and sizes were not yet surveyed for the metrics, which adds at most 20 estimates a second.
+
+## Shares at storage
+
+Time slices are renewed by deficit round robin, only while several tenants are busy. With shares of 1 and 3, and 50 and 2 connections, turns went 100 to 255. Cold gets wait in the fair queue. Cold scans do not.
+
+## Cleared data
+
+Every collector goes by size, so a bound in time must replace whole files. A store is *purged* when its oldest file was born 20 days ago (`engine/src/native/purge.rs`).
+A file's birth survives restarts and reuse, so no format changed. Tracking which files have garbage would save little: after weeks, nearly all have some. Logs stop reusing their segments twice a day.
+
 ## Not done
 
-- The random storms have no tenants, so only staged stories check rights under faults.
-- Storage servers and time slices treat a tenant as one client, but ignore its share. FoundationDB's tags are not names within a tenant.
-- No mechanism was deleted. [A fair queue does not replace the heavy hitter](fair-admission.md#what-a-fair-queue-does-not-replace), and a rate does so only for tenants that have one.
-- Cleared data has no bound in time. The engine collects value files by their share of garbage, so a bound needs collection by age there and in the index.
+- No mechanism was deleted, and one was added. [A fair queue does not replace the heavy hitter](fair-admission.md#what-a-fair-queue-does-not-replace).
+  We tried pacing all of a heavy hitter's commits, whoever else is about, which deletes its allowance and its bound on commits under way. That reaches every cluster with an uneven load, and we had no quiet machine to judge it on.
+- Tags only count commits. Transactions share requests for read versions, so a limit by tag needs a queue for each in the client.

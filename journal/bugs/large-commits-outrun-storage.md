@@ -63,3 +63,7 @@ A blind commit of 8 kB waited for up to 2.3 s, and in the last case 10.5 s, wher
 
 The story with ten times too much failed as before, even from 50 ms. The backlog is a lag in time, so it goes on growing for seconds after commits have been stopped, and no threshold on it both serves reads and keeps storage busy.
 A lower one would also stop the main job's saves, which cost 12 kB on average, for 4 s in any such backlog.
+
+**Tried, and not kept:** a replica whose own thread is over 90% busy does not leave its log as slow, and the allowance does not rise again until the backlog has ended.
+With both, the story with commits of 8 kB served every read, and wrote 68.4 of its 70 MB. But the one with 50 kB then failed, probably since its backlog stayed between the two allowances, and the one with ten times too much failed as before.
+That one cannot pass as it is written: it demands 70 MB in 20 s, and prompt reads, of storage that takes 1 MB a second.

@@ -1,6 +1,6 @@
 # small-commits-slow-hot-key
 
-**As it stands:** open. A flood of commits that are just too small to be paced slows those who share a hot key. No answer is wrong, and there is no recovery.
+**As it stands:** fixed in the simulator, and not tried on real processes. A flood of commits that were just too small to be paced slowed those who share a hot key. No answer is wrong, and there is no recovery.
 
 **How it showed.** `sudo scripts/check-promises hostile "attacks=['few-adds']" seconds=8`, in one run on eight quiet cores, as a variation on [appends-slow-everybody](appends-slow-everybody.md).
 One client made 30,000 commits a second, each of five additions to fresh keys. Users on keys of their own kept 100%, but five on a hot key kept **54%**, of the 70% promised. Status said that the pipeline's processor was saturated.
@@ -27,5 +27,9 @@ But in the simulator, with users like those, it changed next to nothing in six s
 
 **To try.** Batches are checked and written in order, so a turn waits for all that is ahead of it. A cure that is fair to both would have to let it overtake at every role. [busy-queues-slow-hot-key](busy-queues-slow-hot-key.md) needs the same.
 
-**Test.** `a_flood_of_small_commits_leaves_a_hot_key_most_of_its_commits` is expected to fail. Its nodes are far slower than real ones, so that a flood is quick to play: the hot key falls from 530 commits a second to 20 or fewer.
+**Test.** `a_flood_of_small_commits_leaves_a_hot_key_most_of_its_commits` failed before. Its nodes are far slower than real ones, so that a flood is quick to play: the hot key fell from 530 commits a second to 20 or fewer.
 With the processors of the simulator's speed runs, which charge little for a mutation, it kept its 70%.
+
+**Fix.** While another principal holds turns, or is a tenant, all of a heavy hitter's commits are paced, and the pace is steered by how slow the other's are (`pacing/slowdown.rs`).
+We took the price that is named above: a client with a hot key can hold a busy one to its share of the load, which is a half unless they are tenants with other shares.
+At first the hot key kept only 150 of 545 commits a second. Commits that found the limiter full came again after 50 ms, and refusing them took the proxy's thread. They now stay away for a second.
