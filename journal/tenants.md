@@ -48,5 +48,5 @@ A file's birth survives restarts and reuse, so no format changed. Tracking which
 ## Not done
 
 - No mechanism was deleted, and one was added. [A fair queue does not replace the heavy hitter](fair-admission.md#what-a-fair-queue-does-not-replace).
-  We tried pacing all of a heavy hitter's commits, whoever else is about, which deletes its allowance and its bound on commits under way. That reaches every cluster with an uneven load, and we had no quiet machine to judge it on.
+  [We tried](patches/pace-every-heavy-commit.patch) pacing all of a heavy hitter's commits, whoever else is about, which deletes its allowance and its bound on commits under way. That reaches every cluster with an uneven load, and we had no quiet machine to judge it on.
 - Tags only count commits. Transactions share requests for read versions, so a limit by tag needs a queue for each in the client.
