@@ -30,7 +30,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [read-errors-stop-commits](read-errors-stop-commits.md) | A recovery waited while storage could not read its disk on nearly every machine, although the logs could write | fixed |
 | [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | partly fixed |
 | [set-aside-half-moved](set-aside-half-moved.md) | A power cut while a store was being set aside hid it from `salvage` | fixed |
-| [small-commits-slow-hot-key](small-commits-slow-hot-key.md) | A flood of commits that are just too small to be paced slows those who share a hot key | fixed |
+| [small-commits-slow-hot-key](small-commits-slow-hot-key.md) | A flood of commits that are just too small to be paced slows those who share a hot key | partly fixed |
 | [floods-lengthen-tenants-tails](floods-lengthen-tenants-tails.md) | Beside a flood, a quiet tenant keeps most of its commits, but not its p99 | open |
 | [mounting-hides-logs](mounting-hides-logs.md) | Nodes on empty data folders became logs, whose commits the returning volumes hid | fixed |
 | [balancing-never-rests](balancing-never-rests.md) | Loads that changed faster than shards moved were chased for ever | fixed |

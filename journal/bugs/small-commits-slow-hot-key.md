@@ -1,6 +1,6 @@
 # small-commits-slow-hot-key
 
-**As it stands:** fixed in the simulator, and not tried on real processes. A flood of commits that were just too small to be paced slowed those who share a hot key. No answer is wrong, and there is no recovery.
+**As it stands:** partly fixed in the simulator, where the hot key now keeps 46% in the long run, and had 3%. Not tried on real processes. A flood of commits that were just too small to be paced slowed those who share a hot key. No answer is wrong, and there is no recovery.
 
 **How it showed.** `sudo scripts/check-promises hostile "attacks=['few-adds']" seconds=8`, in one run on eight quiet cores, as a variation on [appends-slow-everybody](appends-slow-everybody.md).
 One client made 30,000 commits a second, each of five additions to fresh keys. Users on keys of their own kept 100%, but five on a hot key kept **54%**, of the 70% promised. Status said that the pipeline's processor was saturated.
@@ -33,3 +33,6 @@ With the processors of the simulator's speed runs, which charge little for a mut
 **Fix.** While another principal holds turns, or is a tenant, all of a heavy hitter's commits are paced, and the pace is steered by how slow the other's are (`pacing/slowdown.rs`).
 We took the price that is named above: a client with a hot key can hold a busy one to its share of the load, which is a half unless they are tenants with other shares.
 At first the hot key kept only 150 of 545 commits a second. Commits that found the limiter full came again after 50 ms, and refusing them took the proxy's thread. They now stay away for a second.
+
+**What is left.** The first story measures in the flood's second second, while its pace is still rising. After ten, the hot key has 251 of 543 commits a second, so `a_flood_of_small_commits_still_leaves_a_hot_key_most_of_its_commits_later` is expected to fail.
+To leave it 70%, the flood would have to get less than its share.
