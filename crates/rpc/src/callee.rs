@@ -290,11 +290,8 @@ impl Session {
         let (mut streak, mut founding, mut unanswered) =
             (Streak::new(runtime), None, Duration::ZERO);
         loop {
-            let for_inbox = prepare.filter(|_| {
-                is_socket_thread()
-                    || self.inbox.unhandled_bytes() > 0
-                    || provoke("rpc: read as a socket thread does")
-            });
+            let for_inbox = prepare
+                .filter(|_| self.inbox.is_needed() || provoke("rpc: read as a socket thread does"));
             if for_inbox.is_none() {
                 self.room_for_replies(&mut reader).await?;
             }

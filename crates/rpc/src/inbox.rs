@@ -11,7 +11,7 @@ use std::{any::Any, cell::RefCell};
 
 use bytes::Bytes;
 use ledgerline_protocol::{FoundingId, ProtocolVersion, Trust, messages::Call};
-use ledgerline_runtime::Signal;
+use ledgerline_runtime::{Signal, is_socket_thread};
 
 use crate::{Incoming, frame::Header};
 
@@ -57,6 +57,11 @@ struct State {
 }
 
 impl Inbox {
+    /// Whether the reader must leave its next frame here, and not handle it itself.
+    pub fn is_needed(&self) -> bool {
+        is_socket_thread() || self.unhandled_bytes() > 0
+    }
+
     pub fn unhandled_bytes(&self) -> usize {
         self.0.read(|state| state.unhandled_bytes)
     }

@@ -3,13 +3,18 @@
 use std::{cell::Cell, rc::Rc, time::Duration};
 
 use bytes::{Buf, Bytes};
-use futures::{StreamExt, future::join_all, stream};
+use futures::{
+    FutureExt, StreamExt,
+    future::{join, join_all},
+    stream,
+};
 use ledgerline_protocol::{Address, ClusterId, Trust, messages::control::Padding};
 use ledgerline_rpc::{ClusterIdentity, Incoming, Intake, Peer, Prepared, Rpc, serve_movable};
 use ledgerline_runtime::{
     Listener, Runtime, Tasks, is_socket_thread, race,
     real::{TcpListener, node_runtime},
 };
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const CLUSTER: ClusterId = ClusterId(1);
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -70,6 +75,13 @@ fn start(runtime: &Runtime, tasks: &Tasks) -> (impl Fn() -> Peer + use<>, Rc<[Ce
     (move || rpc.separate().peer(&address), prepared)
 }
 
+async fn move_at_random<T>(runtime: &Runtime) -> T {
+    loop {
+        runtime.use_socket_threads(runtime.random_below(2) == 0);
+        runtime.sleep_exactly(Duration::from_micros(200)).await;
+    }
+}
+
 #[tokio::test]
 async fn moving_connections_keep_every_request_in_order() {
     let runtime = node_runtime(None, 4);
@@ -80,13 +92,7 @@ async fn moving_connections_keep_every_request_in_order() {
             let calls = stream::iter(0..2000).map(|number| peer.call(&request(number)));
             calls.buffered(in_flight).map(Result::unwrap).count().await
         }));
-        let moves = async {
-            loop {
-                runtime.use_socket_threads(runtime.random_below(2) == 0);
-                runtime.sleep_exactly(Duration::from_micros(200)).await;
-            }
-        };
-        runtime.timeout(PATIENCE, race(moves, exchanges)).await.unwrap();
+        runtime.timeout(PATIENCE, race(move_at_random(&runtime), exchanges)).await.unwrap();
         assert!(prepared.iter().all(|count| count.get() > 0), "{prepared:?}");
     })
     .await;
@@ -123,4 +129,29 @@ async fn a_stuck_node_is_silent_and_a_dropped_connection_closes() {
         runtime.timeout(PATIENCE, closed).await.unwrap();
     })
     .await;
+}
+
+#[tokio::test]
+async fn the_last_bytes_arrive_before_a_moving_socket_closes() {
+    let runtime = node_runtime(None, 3);
+    let mut listener = TcpListener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+    let address = Address::new(listener.local_address().unwrap().to_string());
+    let exchanges = async {
+        // The largest is more than the kernel holds for a socket.
+        for words in [0, 1, 1 << 10, 1 << 16, 1 << 22].repeat(4) {
+            let (dialled, accepted) = join(runtime.connect(&address), listener.accept()).await;
+            let (mut writer, mut reader) = (dialled.unwrap(), accepted.unwrap().socket);
+            let sent = Bytes::from_iter((0u32..words).flat_map(u32::to_le_bytes));
+            let bytes = sent.clone();
+            let write = async move { writer.write_all(&bytes).await.unwrap() };
+            let (read, received) = async move {
+                let mut received = Vec::new();
+                reader.read_to_end(&mut received).await.map(|_| received)
+            }
+            .remote_handle();
+            join(runtime.movable(write), runtime.movable(read)).await;
+            assert!(received.await.unwrap() == sent, "of {words} words, some are lost or changed");
+        }
+    };
+    runtime.timeout(PATIENCE, race(move_at_random(&runtime), exchanges)).await.unwrap();
 }

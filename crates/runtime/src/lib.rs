@@ -15,6 +15,7 @@ mod probe;
 pub mod real;
 mod seldom;
 mod signal;
+mod sync;
 mod tasks;
 mod time;
 
@@ -33,7 +34,8 @@ pub use pacer::Pacer;
 pub use probe::{Hooks, probe, provoke, set_hooks};
 pub use seldom::{Seldom, seldom};
 pub use signal::Signal;
-pub use tasks::{Scope, Tasks, is_socket_thread};
+pub use sync::is_socket_thread;
+pub use tasks::{Scope, Tasks};
 pub use time::{Instant, Race, TimedOut, race, yield_now};
 
 /// The world as one process sees it. Use it through [`Runtime`].

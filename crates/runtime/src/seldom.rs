@@ -5,15 +5,13 @@
 
 use std::{
     pin::Pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::{Arc, atomic::Ordering},
     task::{Context, Poll, Wake, Waker},
 };
 
-use futures::task::AtomicWaker;
 use pin_project_lite::pin_project;
+
+use crate::sync::{AtomicWaker, atomic::AtomicBool};
 
 /// `future`, but polled only after it has itself been woken.
 pub fn seldom<F: Future>(future: F) -> Seldom<F> {
@@ -58,7 +56,7 @@ impl<F: Future> Future for Seldom<F> {
     }
 }
 
-#[cfg(test)]
+#[cfg(all(test, feature = "real"))]
 mod tests {
     use std::{cell::Cell, pin::pin};
 

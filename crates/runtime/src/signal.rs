@@ -5,7 +5,8 @@ use std::{
 };
 
 use futures::future::poll_fn;
-use parking_lot::Mutex;
+
+use crate::sync::Mutex;
 
 /// A shared value that tasks can wait on. Clones share the value. Waiters wake in the order in
 /// which they came, which keeps simulated runs repeatable.

@@ -6,24 +6,26 @@
 //! cannot give that: it ends its turn whenever the tasks of an inner scope wake each other.
 
 use std::{
-    cell::{Cell, RefCell},
+    cell::RefCell,
     collections::VecDeque,
     convert::Infallible,
     ops::Deref,
     rc::{Rc, Weak},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::AcqRel, Ordering::Acquire},
+        atomic::Ordering::{AcqRel, Acquire},
     },
     task::{Context, Poll, Wake, Waker, ready},
     time::Duration,
 };
 
 use futures::future::{AbortHandle, Abortable, BoxFuture, LocalBoxFuture, poll_fn};
-use parking_lot::Mutex;
 use slab::Slab;
 
-use crate::Runtime;
+use crate::{
+    Runtime,
+    sync::{Mutex, atomic::AtomicBool, is_socket_thread},
+};
 
 /// One event can wake any number of tasks, as a closed connection does those of its requests. After
 /// so many have run, the scope lets the event loop see to its sockets and timers.
@@ -32,20 +34,6 @@ const POLLS_IN_A_ROW_MAX: usize = 512;
 const TURN_MAX: Duration = Duration::from_millis(4);
 /// Or after so many yields. The first may be no more than a task that has sent itself a message.
 const YIELDS_IN_A_TURN_MAX: usize = 2;
-
-thread_local! {
-    static IS_SOCKET_THREAD: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Whether this thread runs [connections](Runtime::movable) for another, which has the roles.
-pub fn is_socket_thread() -> bool {
-    IS_SOCKET_THREAD.get()
-}
-
-#[cfg(feature = "real")]
-pub(crate) fn mark_socket_thread() {
-    IS_SOCKET_THREAD.set(true);
-}
 
 /// Starts tasks in one scope. Once the scope has ended, new tasks are dropped unrun.
 #[derive(Clone)]

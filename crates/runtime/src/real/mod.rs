@@ -6,6 +6,7 @@ mod block_cache;
 mod folder;
 mod huge_pages;
 mod listener;
+mod mover;
 mod names;
 mod packets;
 mod side_thread;

@@ -1,30 +1,25 @@
 //! Socket threads: they run a busy node's connections, with their system calls, TLS and framing.
 //!
-//! A connection is one future, which is polled by one thread at a time. Waking another thread costs
-//! as much as a small write. So it stays on the node's thread until the node
-//! [asks](crate::Runtime::use_socket_threads), moves when it is next polled, and likewise comes back.
-//! Its [socket](super::stream) follows it. For the same reason, a thread is added only when the
-//! others are nearly full.
-//!
-//! What the node's thread wakes runs only after that thread's turn. So all that the turn has sent to
-//! one peer leaves in one write, and each thread is woken once.
+//! Waking another thread costs as much as a small write. So a connection stays on the node's thread until
+//! the node [asks](crate::Runtime::use_socket_threads), and only then is [moved](super::mover). Its
+//! [socket](super::stream) follows it. For the same reason, a thread is added only when the others are
+//! nearly full.
 
 use std::{
-    future::poll_fn,
     io,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
-    task::{Context, Poll, Wake, Waker},
     time::{Duration, Instant},
 };
 
-use futures::{FutureExt, StreamExt, channel::mpsc, future::BoxFuture, task::AtomicWaker};
+use futures::{StreamExt, channel::mpsc};
 use parking_lot::Mutex;
 use tokio::runtime::RuntimeMetrics;
 
-use crate::tasks::{is_socket_thread, mark_socket_thread};
+use super::mover::{Connection, Mover};
+use crate::sync::mark_socket_thread;
 
 /// One node's thread cannot keep more busy, and each has to be woken.
 const THREADS_MAX: usize = 4;
@@ -32,20 +27,14 @@ const THREADS_MAX: usize = 4;
 /// the rest would be less busy than the second.
 const BUSY: (f32, f32) = (0.75, 0.65);
 
-type Connection = BoxFuture<'static, ()>;
-
 /// A node's socket threads. Each starts when first needed, and lasts as long as the process.
 pub(super) struct SocketThreads {
     /// `None` for one that could not be started.
     threads: Vec<OnceLock<Option<Thread>>>,
     assigned: AtomicUsize,
-    /// How many are in use. When it changes, the connections are dealt anew.
-    in_use: AtomicUsize,
-    /// When that was last reviewed, and for how long all threads had been busy by then.
+    mover: Arc<Mover>,
+    /// When their number was last reviewed, and for how long all threads had been busy by then.
     reviewed: Mutex<(Instant, Duration)>,
-    /// To a task beside the node's, which runs between its turns. It holds at most one waker for
-    /// each connection.
-    wake_ups: tokio::sync::mpsc::UnboundedSender<Waker>,
 }
 
 #[derive(Clone)]
@@ -57,7 +46,8 @@ struct Thread {
 impl SocketThreads {
     /// For the node on the current tokio runtime, which may use `cores` with its own thread.
     pub fn new(cores: usize) -> Arc<Self> {
-        let (wake_ups, mut due) = tokio::sync::mpsc::unbounded_channel::<Waker>();
+        // This task runs between the node's turns. It is sent at most one waker for each connection.
+        let (wake_ups, mut due) = tokio::sync::mpsc::unbounded_channel::<std::task::Waker>();
         tokio::spawn(tokio::task::unconstrained(async move {
             while let Some(connection) = due.recv().await {
                 connection.wake();
@@ -66,9 +56,8 @@ impl SocketThreads {
         Arc::new(Self {
             threads: vec![OnceLock::new(); cores.saturating_sub(1).min(THREADS_MAX)],
             assigned: AtomicUsize::default(),
-            in_use: AtomicUsize::default(),
+            mover: Mover::new(move |connection| _ = wake_ups.send(connection)),
             reviewed: Mutex::new((Instant::now(), Duration::ZERO)),
-            wake_ups,
         })
     }
 
@@ -78,70 +67,24 @@ impl SocketThreads {
         let busy = started.map(|thread| thread.metrics.worker_total_busy_duration(0)).sum();
         let (since, before) = std::mem::replace(&mut *self.reviewed.lock(), (Instant::now(), busy));
         let load = busy.saturating_sub(before).div_duration_f32(since.elapsed());
-        let count = match self.in_use.load(Relaxed) {
+        let count = match self.mover.in_use() {
             _ if !are_wanted => 0,
             count if load >= BUSY.0 * count as f32 => count + 1,
             count if load < BUSY.1 * (count as f32 - 1.0) => count - 1,
             count => count.max(1),
         };
-        self.in_use.store(count.min(self.threads.len()), Relaxed);
+        self.mover.set_in_use(count.min(self.threads.len()));
     }
 
     /// Runs `connection` to its end, here or on a socket thread.
-    pub async fn run(self: Arc<Self>, mut connection: Connection) {
-        while let Some(leaving) = self.poll_while(0, connection).await {
-            let in_use = self.in_use.load(Relaxed).max(1);
+    pub fn run(self: Arc<Self>, connection: Connection) -> impl Future<Output = ()> {
+        self.mover.clone().run(connection, move |in_use| {
             let number = self.assigned.fetch_add(1, Relaxed) % in_use;
-            let Some(thread) = self.threads[number].get_or_init(start_thread) else {
-                self.set_in_use(false);
-                connection = leaving;
-                continue;
-            };
-            let (visit, outcome) = self.clone().visit(in_use, leaving).remote_handle();
-            thread.connections.unbounded_send(visit.boxed()).expect("a socket thread never ends");
-            let Some(returned) = outcome.await else { return };
-            connection = returned;
-        }
-    }
-
-    async fn visit(self: Arc<Self>, in_use: usize, connection: Connection) -> Option<Connection> {
-        let deferred = DeferredWaker { task: AtomicWaker::new(), wake_ups: self.wake_ups.clone() };
-        let deferred = Arc::new(deferred);
-        let waker = Waker::from(deferred.clone());
-        let mut stay = std::pin::pin!(self.poll_while(in_use, connection));
-        poll_fn(|cx| {
-            deferred.task.register(cx.waker());
-            stay.as_mut().poll(&mut Context::from_waker(&waker))
+            let thread = self.threads[number].get_or_init(start_thread).clone()?;
+            Some(move |visit| {
+                thread.connections.unbounded_send(visit).expect("a socket thread never ends")
+            })
         })
-        .await
-    }
-
-    /// Returns the connection if it has not ended, and the number of threads `in_use` has changed.
-    async fn poll_while(&self, in_use: usize, mut connection: Connection) -> Option<Connection> {
-        let must_move = poll_fn(|cx| match self.in_use.load(Relaxed) == in_use {
-            true => connection.poll_unpin(cx).map(|()| false),
-            false => Poll::Ready(true),
-        });
-        must_move.await.then_some(connection)
-    }
-}
-
-struct DeferredWaker {
-    task: AtomicWaker,
-    wake_ups: tokio::sync::mpsc::UnboundedSender<Waker>,
-}
-
-impl Wake for DeferredWaker {
-    fn wake(self: Arc<Self>) {
-        self.wake_by_ref();
-    }
-
-    fn wake_by_ref(self: &Arc<Self>) {
-        match self.task.take() {
-            Some(task) if is_socket_thread() => task.wake(),
-            Some(task) => _ = self.wake_ups.send(task),
-            None => {}
-        }
     }
 }
 
