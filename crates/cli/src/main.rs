@@ -2,9 +2,12 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use ledgerline_cli::commands::Command;
+use ledgerline_runtime::real::BlockCache;
+use mimalloc::MiMalloc;
 
+/// Each thread keeps at most 256 KiB, so that the smallest budget has room for all of them.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: BlockCache<MiMalloc, { 8 << 10 }> = BlockCache(MiMalloc);
 
 /// The libraries' constructors allocate before `main`, which would take 6 MB in huge pages.
 #[used]

@@ -10,6 +10,7 @@ mod io_buffer;
 mod network;
 mod object_store;
 mod pacer;
+mod prefetch;
 mod probe;
 #[cfg(feature = "real")]
 pub mod real;
@@ -31,6 +32,7 @@ use ledgerline_protocol::{
 pub use network::{Accepted, ClientId, Listener, Socket};
 pub use object_store::{ObjectStore, ObjectStores};
 pub use pacer::Pacer;
+pub use prefetch::{CACHE_LINE_BYTES, prefetch_for_write};
 pub use probe::{Hooks, probe, provoke, set_hooks};
 pub use seldom::{Seldom, seldom};
 pub use signal::Signal;
