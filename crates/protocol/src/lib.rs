@@ -43,6 +43,7 @@ pub use ids::{
 };
 pub use keys::{
     KEYSPACE_END, Key, KeyRange, METADATA_VERSION_KEY, SYSTEM_BEGIN, Value, key_after, prefix_end,
+    shared_bytes,
 };
 pub use lineage::{Founding, Relation, Standing};
 pub use mutation::{Mutation, MutationKind, Mutations, MutationsBuilder};

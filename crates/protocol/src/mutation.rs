@@ -235,6 +235,28 @@ impl MutationsBuilder {
         self.0.extend_from_slice(mutation.operand);
     }
 
+    /// Adds `mutations`, the versionstamped ones as sets with `stamp` filled in. `None` if it would not fit.
+    pub fn extend_stamped(&mut self, mutations: &Mutations, stamp: Versionstamp) -> Option<()> {
+        let mut copied = 0;
+        for (Mutation { kind, key, operand }, place) in mutations.placed() {
+            let (key, operand, offset) = match kind {
+                MutationKind::SetVersionstampedKey => {
+                    Mutation::stamp_template(key).map(|(key, at)| (key, operand, at))?
+                }
+                MutationKind::SetVersionstampedValue => Mutation::stamp_template(operand)
+                    .map(|(value, at)| (key, value, key.len() + at))?,
+                _ => continue,
+            };
+            self.0.extend_from_slice(&mutations.0[copied..place.start]);
+            copied = place.end;
+            let start = self.0.len() + HEADER_BYTES + offset;
+            self.push(Mutation::new(MutationKind::Set, key, operand));
+            self.0[start..][..Versionstamp::BYTES].copy_from_slice(&stamp.to_bytes());
+        }
+        self.0.extend_from_slice(&mutations.0[copied..]);
+        Some(())
+    }
+
     pub fn extend(&mut self, mutations: &Mutations) {
         self.0.extend_from_slice(&mutations.0);
     }

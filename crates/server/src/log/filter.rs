@@ -14,6 +14,7 @@ use std::{
 use ledgerline_protocol::{
     BatchNumber, Mutation, MutationKind, Mutations, RangeList,
     messages::log::{Batch, ChunkedCommit},
+    shared_bytes,
 };
 use ledgerline_runtime::{probe, provoke};
 
@@ -128,10 +129,29 @@ pub fn filter_chunk(chunked_commit: &ChunkedCommit, ranges: &RangeList) -> Chunk
 }
 
 fn read_through(mutations: &Mutations, ranges: &RangeList) -> Mutations {
-    // A transaction's keys tend to lie together, so the last range is a good guess at the next.
-    let mut at = 0;
-    let wanted = mutations.placed().filter(|(mutation, _)| touches(mutation, ranges, &mut at));
+    // A transaction's keys tend to lie together, so most have the prefix that decided the one before.
+    let (mut at, mut decided) = (0, None::<(&[u8], bool)>);
+    let wanted = mutations.placed().filter(|&(mutation, _)| match decided {
+        _ if mutation.kind == MutationKind::ClearRange => touches(&mutation, ranges, &mut at),
+        Some((prefix, is_wanted)) if mutation.key.starts_with(prefix) => is_wanted,
+        _ => {
+            let is_wanted = touches(&mutation, ranges, &mut at);
+            decided = deciding_prefix(mutation.key, ranges, at).map(|prefix| (prefix, is_wanted));
+            is_wanted
+        }
+    });
     mutations.picked(wanted.map(|(_, place)| place))
+}
+
+/// A prefix of `key` with which no bound begins, so that all keys that have it lie between the same two.
+/// The range `at` is the first that ends after `key`.
+fn deciding_prefix<'a>(key: &'a [u8], ranges: &RangeList, at: usize) -> Option<&'a [u8]> {
+    let before = at.checked_sub(1).and_then(|before| ranges.get(before));
+    let (low, high) = match ranges.get(at) {
+        Some((begin, end)) if begin <= key => (begin, end),
+        after => (before.unwrap_or_default().1, after.unwrap_or_default().0),
+    };
+    key.get(..=shared_bytes(key, low).max(shared_bytes(key, high)))
 }
 
 fn touches(mutation: &Mutation<'_>, ranges: &RangeList, at: &mut usize) -> bool {

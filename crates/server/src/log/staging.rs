@@ -7,7 +7,7 @@
 use std::{rc::Rc, time::Duration};
 
 use ledgerline_protocol::{
-    Mutation, MutationKind, MutationsBuilder, Versionstamp, codec,
+    MutationsBuilder, Versionstamp, codec,
     messages::log::{
         Append, Batch, ChunkedCommit, Decision, FollowStaged, LogError, Payload, Stage, StagePiece,
         StagedChunk,
@@ -99,7 +99,6 @@ impl Log {
 /// The transactions that were not aborted, with their versionstamps filled in. `None` if a payload
 /// is malformed.
 fn assemble(decision: &Decision, mut payloads: Vec<Payload>) -> Option<Batch> {
-    use MutationKind::{Set, SetVersionstampedKey, SetVersionstampedValue};
     let Decision { batch_id, ref aborted, .. } = *decision;
     assert!(aborted.is_sorted(), "a search would miss an aborted transaction");
     let commits_at = |index: &u16| aborted.binary_search(index).is_err();
@@ -124,16 +123,7 @@ fn assemble(decision: &Decision, mut payloads: Vec<Payload>) -> Option<Batch> {
     let mut out = MutationsBuilder::with_capacity(sizes.sum());
     for (index, (id, mutations)) in committed {
         commits.extend(id.map(|id| (id, index)));
-        let stamped = |template| {
-            Mutation::stamped(template, Versionstamp { version: batch_id.version, index })
-        };
-        for mutation @ Mutation { kind, key, operand } in mutations.iter() {
-            match kind {
-                SetVersionstampedKey => out.push(Mutation::new(Set, &stamped(key)?, operand)),
-                SetVersionstampedValue => out.push(Mutation::new(Set, key, &stamped(operand)?)),
-                _ => out.push(mutation),
-            }
-        }
+        out.extend_stamped(mutations, Versionstamp { version: batch_id.version, index })?;
     }
     Some(Batch { batch_id, commits, mutations: out.finish(), chunked_commit })
 }

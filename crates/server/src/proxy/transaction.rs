@@ -326,10 +326,7 @@ fn validate_ranges(ranges: &ConflictRanges, end: &[u8]) -> Result<usize, String>
 
 fn validate_mutation(mutation: Mutation<'_>, writable_end: &[u8]) -> Result<(), String> {
     let Mutation { kind, key, operand } = mutation;
-    let fill = |template| {
-        let stamp = Versionstamp { version: Version(0), index: 0 };
-        Mutation::stamped(template, stamp).ok_or("a versionstamp's offset is out of bounds")
-    };
+    const BAD_OFFSET: &str = "a versionstamp's offset is out of bounds";
     let check = |key: &[u8], value: &[u8]| {
         if key.len() > limits::key_bytes_max(key) {
             Err(format!("a key of {} bytes is too long", key.len()))
@@ -342,7 +339,10 @@ fn validate_mutation(mutation: Mutation<'_>, writable_end: &[u8]) -> Result<(), 
         }
     };
     match kind {
-        MutationKind::SetVersionstampedKey => check(&fill(key)?, operand),
+        MutationKind::SetVersionstampedKey => {
+            let stamp = Versionstamp { version: Version(0), index: 0 };
+            check(&Mutation::stamped(key, stamp).ok_or(BAD_OFFSET)?, operand)
+        }
         MutationKind::SetVersionstampedValue if key == METADATA_VERSION_KEY => {
             // Every client may set it, and every client reads it, so it holds nothing of theirs.
             let is_bare_stamp = operand == [0; Versionstamp::BYTES + size_of::<u32>()];
@@ -350,7 +350,9 @@ fn validate_mutation(mutation: Mutation<'_>, writable_end: &[u8]) -> Result<(), 
                 .then_some(())
                 .ok_or_else(|| "the metadata version may be set only to a versionstamp".into())
         }
-        MutationKind::SetVersionstampedValue => check(key, &fill(operand)?),
+        MutationKind::SetVersionstampedValue => {
+            check(key, Mutation::stamp_template(operand).ok_or(BAD_OFFSET)?.0)
+        }
         MutationKind::ClearRange if key >= operand => Err("a cleared range is empty".into()),
         MutationKind::ClearRange if operand > writable_end => {
             Err("this connection may not clear system keys".into())

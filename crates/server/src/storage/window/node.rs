@@ -8,6 +8,7 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 
+use ledgerline_protocol::shared_bytes;
 use prefetch_index::prefetch_index;
 
 use super::CACHE_LINE_BYTES;
@@ -266,7 +267,5 @@ impl Node {
 }
 
 fn common_prefix<'a>(a: &'a [u8], b: &[u8]) -> &'a [u8] {
-    let words = a.as_chunks::<8>().0.iter().zip(b.as_chunks().0);
-    let whole = 8 * words.take_while(|(a, b)| a == b).count();
-    &a[..whole + a[whole..].iter().zip(&b[whole..]).take_while(|(a, b)| a == b).count()]
+    &a[..shared_bytes(a, b)]
 }
