@@ -12,7 +12,7 @@ use crate::Direction;
 /// A search walks half a leaf, and a change copies a whole one.
 pub const LEAF_BYTES_MAX: usize = 2048;
 /// A leaf's place in the list, and its reference counts.
-const LEAF_OVERHEAD_BYTES: usize = 64;
+const LEAF_OVERHEAD_BYTES: usize = 80;
 pub const CLEAR_OVERHEAD_BYTES: usize = 80;
 
 thread_local! {
@@ -35,10 +35,13 @@ pub fn covers(clears: &[KeyRange], key: &[u8]) -> bool {
         .is_some_and(|it| &it.start[..] <= key)
 }
 
+/// Half as many bytes are often no more than the name of an application's subspace.
+type Head = [u128; 2];
+
 #[derive(Clone)]
 struct Leaf {
     /// The start of its first key, after the layer's prefix. Most steps of a search need no more.
-    head: u128,
+    head: Head,
     bytes: Arc<[u8]>,
 }
 
@@ -251,10 +254,13 @@ impl Layer {
     }
 
     #[inline]
-    fn head(&self, key: &[u8]) -> u128 {
+    fn head(&self, key: &[u8]) -> Head {
         let rest = &key[self.prefix_bytes..];
-        u128::from_be_bytes(rest.first_chunk().copied().unwrap_or_else(|| {
-            let mut padded = [0; 16];
+        let halves = |bytes: [u8; size_of::<Head>()]| {
+            [0, 1].map(|half| u128::from_be_bytes(bytes.as_chunks().0[half]))
+        };
+        halves(rest.first_chunk().copied().unwrap_or_else(|| {
+            let mut padded = [0; _];
             padded[..rest.len()].copy_from_slice(rest);
             padded
         }))
@@ -277,7 +283,7 @@ impl Layer {
 impl Leaf {
     /// How its first key compares with `key`, whose head is given.
     #[inline]
-    fn order(&self, head: u128, key: &[u8]) -> std::cmp::Ordering {
+    fn order(&self, head: Head, key: &[u8]) -> std::cmp::Ordering {
         self.head.cmp(&head).then_with(|| leaf::first_key(&self.bytes).cmp(key))
     }
 }
