@@ -25,6 +25,7 @@ use super::{
     hedge::{self, Deadline, Flight, Miss, worst_first},
     locations::Team,
     read_queue::{Read, ReadInFlight, Reads},
+    reply::Delivery,
     request::{Request, Versioned},
     storage::{HEDGE, HEDGE_RENEWALS, Prefer, Storage, Tried},
 };
@@ -49,6 +50,8 @@ struct Lane<'a, R: Request> {
     /// Early reads that storage has answered, in order of that.
     unproven: Vec<(Read<R>, Arc<Team>, R::Found)>,
     retries: FuturesUnordered<BoxFuture<'a, ()>>,
+    /// It is empty between calls.
+    delivery: Delivery<R::Output>,
 }
 
 /// It never ends.
@@ -94,6 +97,7 @@ impl<'a, R: Versioned> Lane<'a, R> {
             first_tries: FuturesUnordered::new(),
             unproven: Vec::new(),
             retries: FuturesUnordered::new(),
+            delivery: Delivery::new(),
         }
     }
 
@@ -137,7 +141,7 @@ impl<'a, R: Versioned> Lane<'a, R> {
                 }
                 Ok(Ok(found)) => {
                     flight.succeed(now);
-                    read.reply.send(Ok(read.request.finish(found, &team.range)));
+                    self.delivery.add(read.reply, Ok(read.request.finish(found, &team.range)));
                     continue;
                 }
                 Err(RpcError::Denied(_)) => {
@@ -151,6 +155,7 @@ impl<'a, R: Versioned> Lane<'a, R> {
             let miss = Miss::Failed { index: flight.fail(now), failure };
             self.retry(read, Some((team, miss)));
         }
+        self.delivery.send();
     }
 
     /// Hands out, or sends again, the early reads whose read versions have come.
@@ -162,16 +167,17 @@ impl<'a, R: Versioned> Lane<'a, R> {
             match early.answer.peek().expect("it has come") {
                 Ok(_) if early.is_proven() => {
                     probe("client: used an early read");
-                    read.reply.send(Ok(read.request.finish(found, &team.range)));
+                    self.delivery.add(read.reply, Ok(read.request.finish(found, &team.range)));
                 }
                 Ok(version) => {
                     probe("client: an early read was not proven");
                     *read.request.version_mut() = *version;
                     refuted.push(read);
                 }
-                Err(rejection) => read.reply.send(Err(rejection.error.clone())),
+                Err(rejection) => self.delivery.add(read.reply, Err(rejection.error.clone())),
             }
         }
+        self.delivery.send();
         if !refuted.is_empty() {
             self.send(&mut refuted, now);
             // They must be polled once, to be woken by their replies.

@@ -7,6 +7,7 @@ use std::{
 };
 
 use futures::{FutureExt, future::poll_fn};
+use ledgerline_runtime::{CACHE_LINE_BYTES, prefetch_for_write};
 use parking_lot::Mutex;
 
 use crate::{
@@ -35,6 +36,39 @@ pub(crate) struct Reply<T> {
     pub(super) submission: Option<Pending<()>>,
 }
 
+/// Results that are sent together. Each channel and each reader was last used by another core, so the
+/// waits for their memory are made to overlap.
+pub(super) struct Delivery<T>(Vec<(Sender<T>, Result<T>)>);
+
+impl<T> Delivery<T> {
+    /// More would push the first out of the cache again, and keep their readers waiting.
+    const RESULTS_MAX: usize = 32;
+
+    pub fn new() -> Self {
+        Self(Vec::new())
+    }
+
+    pub fn add(&mut self, sender: Sender<T>, result: Result<T>) {
+        sender.0.iter().for_each(|state| prefetch_start(Arc::as_ptr(state).cast()));
+        self.0.push((sender, result));
+        if self.0.len() == Self::RESULTS_MAX {
+            self.send();
+        }
+    }
+
+    pub fn send(&mut self) {
+        let readers = self.0.drain(..).filter_map(|(mut sender, result)| sender.settle(|| result));
+        let readers = Vec::from_iter(readers.inspect(|reader| prefetch_start(reader.data())));
+        readers.into_iter().for_each(Waker::wake);
+    }
+}
+
+/// For the value of an `Arc`, whose counts lie before it.
+fn prefetch_start(value: *const ()) {
+    let counts = value.wrapping_byte_sub(2 * size_of::<usize>());
+    (0..3).for_each(|line| prefetch_for_write(counts.wrapping_byte_add(line * CACHE_LINE_BYTES)));
+}
+
 pub(super) fn channel<T>() -> (Sender<T>, Reply<T>) {
     let state = State { result: None, reader: None, sender: None, is_abandoned: false };
     let state = Arc::new(Mutex::new(state));
@@ -43,16 +77,15 @@ pub(super) fn channel<T>() -> (Sender<T>, Reply<T>) {
 
 impl<T> Sender<T> {
     pub fn send(mut self, result: Result<T>) {
-        self.settle(|| result);
+        self.settle(|| result).into_iter().for_each(Waker::wake);
     }
 
-    fn settle(&mut self, result: impl FnOnce() -> Result<T>) {
-        let reader = self.0.take().and_then(|state| {
-            let mut state = state.lock();
-            state.result = Some(result());
-            state.reader.take()
-        });
-        reader.into_iter().for_each(Waker::wake);
+    /// Returns the reader to wake.
+    fn settle(&mut self, result: impl FnOnce() -> Result<T>) -> Option<Waker> {
+        let state = self.0.take()?;
+        let mut state = state.lock();
+        state.result = Some(result());
+        state.reader.take()
     }
 
     /// Ends once the reader has dropped its end.
@@ -70,7 +103,7 @@ impl<T> Sender<T> {
 impl<T> Drop for Sender<T> {
     /// The task that sends reads drops one that is still wanted only if it panics.
     fn drop(&mut self) {
-        self.settle(|| Err(Error::Broken));
+        self.settle(|| Err(Error::Broken)).into_iter().for_each(Waker::wake);
     }
 }
 

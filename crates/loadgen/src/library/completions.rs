@@ -11,6 +11,9 @@ use std::{
 
 use parking_lot::Mutex;
 
+/// Both threads read tickets, so they should share no cache line with anything that is written.
+const TICKETS_MADE_TOGETHER: usize = 256;
+
 #[derive(Default)]
 pub struct Completions {
     ready: Ready,
@@ -57,10 +60,13 @@ impl Completions {
     /// A ticket whose callback will wake `waker`.
     pub fn ticket(&'static self, waker: Waker) -> *mut c_void {
         let Waiting { wakers, unused } = &mut *self.waiting.lock();
-        let ticket = unused.pop().unwrap_or_else(|| {
-            wakers.push(None);
-            Box::leak(Box::new(Ticket { completions: self, number: wakers.len() - 1 }))
-        });
+        if unused.is_empty() {
+            let numbers = (wakers.len()..).take(TICKETS_MADE_TOGETHER);
+            let tickets = numbers.map(|number| Ticket { completions: self, number });
+            unused.extend(&*Vec::from_iter(tickets).leak());
+            wakers.resize(wakers.len() + TICKETS_MADE_TOGETHER, None);
+        }
+        let ticket = unused.pop().expect("some were just made");
         wakers[ticket.number] = Some(waker);
         std::ptr::from_ref(ticket).cast_mut().cast()
     }
