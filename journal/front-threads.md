@@ -76,7 +76,7 @@ Parting adds two round trips and more messages. At 7f152596 and 35,000 offered, 
 
 The first socket threads carried bytes, and left the checksum, the decoding, six passes over the mutations and the payload's encoding to the node.
 Now a connection is one future, which moves between threads, and its socket follows. A socket thread checks a commit and sums up its mutations, and the first thread to write a payload encodes it.
-The pipes, their model check and the thread for large writes are gone. What the threads share is a `Signal` and library channels, so a test with real threads moves connections at random, and the simulator provokes the inbox.
+The pipes, their model check and the thread for large writes are gone. What the threads share is a `Signal` and library channels, so a test with real threads moves connections at random, and the simulator provokes the inbox. They now have [a model check](cache-misses.md#the-model-check-of-the-socket-threads) again.
 
 | | no socket threads | one | three |
 |---|---|---|---|
