@@ -2,7 +2,7 @@
 
 **As it stands:** large direct reads and writes use a few huge pages, so each takes one slot of the device's queue (`runtime/src/io_buffer.rs`).
 A backlog of cold gets waits in storage and not in the kernel, and later gets pass it (`storage/reads/cold_queue.rs`). A client does not hedge a burst that its server is working through.
-**20,000 saves a second still miss their p99 by seconds.**
+**20,000 saves a second still miss their p99 by seconds,** because of [the disk's waves](disk-waves.md).
 
 ## The problem
 

@@ -1,8 +1,8 @@
 # The engine's load on the disk
 
 **As it stands:** flushes and the collector advance with the writes, and none of their I/O holds the writer's lock. Paged-out leaves are read from the kernel's cache on the event loop, and values get three eighths of the memory.
-A save takes 1.1 requests to the disk, where it took 1.5 to 1.7. **That did not bring p99 within 25 ms at 20,000 saves a second**. Once the collector runs, the cluster falls seconds behind for long stretches, and we have not found why.
-We blamed the bytes, but `fio` gets several times as many from that disk. Laps in step on all nodes are a suspect.
+A save takes 1.1 requests to the disk, where it took 1.5 to 1.7. **That did not bring p99 within 25 ms at 20,000 saves a second**. The cause is [the disk's waves](disk-waves.md).
+We had suspected laps in step on all nodes, since a short run of `fio` gets several times as many bytes from that disk.
 
 ## The problem
 

@@ -5,6 +5,8 @@
 
 mod memory;
 #[cfg(feature = "folders")]
+mod pace;
+#[cfg(feature = "folders")]
 mod real;
 
 use std::io::{self, ErrorKind};
@@ -12,6 +14,8 @@ use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 
 pub use memory::MemoryFolder;
+#[cfg(feature = "folders")]
+pub use pace::Pace;
 #[cfg(feature = "folders")]
 pub use real::RealFolder;
 

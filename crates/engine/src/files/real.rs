@@ -62,7 +62,9 @@ impl File for fs::File {
     }
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        FileExt::write_all_at(self, bytes, offset)
+        super::pace::in_pieces(bytes.len(), |part| {
+            FileExt::write_all_at(self, &bytes[part.clone()], offset + part.start as u64)
+        })
     }
 
     fn set_len(&self, bytes: u64) -> io::Result<()> {

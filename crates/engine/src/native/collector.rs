@@ -32,6 +32,8 @@ const GARBAGE_SHARE_MAX_WHEN_SHORT: f64 = 0.05;
 const LAP_DIVISOR: u64 = 48;
 /// A debt of this fraction of the live bytes is worked off at full speed.
 const LUMP_DIVISOR: u64 = 24;
+/// With a debt of this fraction, the collector no longer gives way to other users of the disk.
+const URGENT_DIVISOR: u64 = 48;
 
 pub struct Collector {
     claim: Claim,
@@ -49,6 +51,8 @@ struct Lap {
     victims: BTreeSet<FileNumber>,
     /// No row or run before this key is in a victim.
     position: Vec<u8>,
+    /// The memory of the last step. A node near its budget would give it to the kernel, and fault it in again.
+    rows: Rows,
 }
 
 impl Lap {
@@ -104,7 +108,8 @@ impl Collector {
             std::mem::replace(&mut self.lap.last_live_bytes, live_bytes).saturating_sub(live_bytes);
         writer.collected_bytes += died_bytes + (moved_bytes as f64 * self.lap.garbage_share) as u64;
         writer.earned_bytes = writer.earned_bytes.saturating_sub(moved_bytes);
-        self.lap.position = found.end;
+        found.rows.clear();
+        (self.lap.position, self.lap.rows) = (found.end, found.rows);
         if self.lap.position == KEY_END {
             writer.collected_bytes = 0;
             for number in std::mem::take(&mut self.lap).victims {
@@ -162,8 +167,9 @@ impl Collector {
         Ok((self.claim)(to_move, step_bytes as u64)?.then_some(step_bytes))
     }
 
-    fn search(&self, index: &Index, step_bytes: usize) -> std::result::Result<Found, Miss> {
-        let mut found = Found { end: self.lap.position.clone(), ..Found::default() };
+    fn search(&mut self, index: &Index, step_bytes: usize) -> std::result::Result<Found, Miss> {
+        let (rows, end) = (std::mem::take(&mut self.lap.rows), self.lap.position.clone());
+        let mut found = Found { rows, end, ..Found::default() };
         let limit = Limit { rows: usize::MAX, bytes: step_bytes };
         let in_victim =
             |entry: Entry| entry.pointer().filter(|it| self.lap.victims.contains(&it.file));
@@ -179,6 +185,19 @@ impl Collector {
                 found.partitions.push(partition.range.start.clone());
                 rewritten_bytes += partition.run_bytes() as usize;
             }
+            let mut take = |key: &[u8], pointer: Pointer| {
+                found.pointers.push(pointer);
+                let flow = found.rows.push_blank(key, pointer.bytes, limit);
+                flow.map_break(|()| found.end = [key, &[0]].concat())
+            };
+            if partition.is_resident {
+                let leaves = partition.layer.leaves_in(&start..&partition.range.end);
+                _ = leaf::visit_pointers(leaves, in_victim, |key, pointer| match *key < *start {
+                    true => ControlFlow::Continue(()),
+                    false => take(key, pointer),
+                });
+                continue;
+            }
             let mut entries = partition.layer.leaves().flat_map(|leaf| leaf::entries(leaf));
             if partition.runs.iter().all(|run| run.value_bytes == 0)
                 && !entries.any(|it| in_victim(it).is_some())
@@ -191,10 +210,7 @@ impl Collector {
                 &index.records,
                 Reach::Bulk,
                 &mut |key, entry| {
-                    let Some(pointer) = in_victim(entry) else { return ControlFlow::Continue(()) };
-                    found.pointers.push(pointer);
-                    let flow = found.rows.push_blank(key, pointer.bytes, limit);
-                    flow.map_break(|()| found.end = [key, &[0]].concat())
+                    in_victim(entry).map_or(ControlFlow::Continue(()), |it| take(key, it))
                 },
             )?;
         }
@@ -202,6 +218,14 @@ impl Collector {
             index.records.want(&mut found.reads, slot, key, *pointer)?;
         }
         Ok(found)
+    }
+}
+
+impl Store {
+    pub fn is_collecting_urgent(&self) -> bool {
+        let (free_bytes, writer) = (self.folder.free_bytes().unwrap_or(0), self.writer.lock());
+        writer.debt_bytes() > writer.live_bytes() / URGENT_DIVISOR
+            || writer.is_short_of_room(free_bytes)
     }
 }
 

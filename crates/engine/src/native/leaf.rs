@@ -8,7 +8,7 @@
 //! The shared length is always the longest possible, which lets a search skip rows without building their keys.
 //! Leaves are decoded only after their checksum has passed, so a malformed one is a bug, and panics.
 
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 
 use crate::values::Pointer;
 
@@ -60,7 +60,9 @@ impl<'a> Encoded<'a> {
         } else if self.body.is_empty() {
             Entry::Deleted
         } else {
-            Entry::Pointer(postcard::from_bytes(self.body).expect("a malformed pointer"))
+            let mut body = self.body;
+            let [file, offset, bytes] = [(); 3].map(|()| take_number(&mut body));
+            Entry::Pointer(Pointer { file, offset, bytes: bytes as usize })
         }
     }
 }
@@ -73,6 +75,20 @@ fn take_length(bytes: &mut &[u8]) -> usize {
         _ => postcard::take_from_bytes(bytes).expect("a malformed length"),
     };
     length
+}
+
+/// LEB128, as postcard writes it. Its own decoder is a call for each number.
+#[inline(always)]
+fn take_number(bytes: &mut &[u8]) -> u64 {
+    let (mut number, mut shift) = (0, 0);
+    loop {
+        let byte = *bytes.split_off_first().expect("a malformed pointer");
+        number |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return number;
+        }
+        shift += 7;
+    }
 }
 
 #[inline]
@@ -168,6 +184,32 @@ pub fn floor<'a>(leaf: &'a [u8], key: &[u8]) -> Option<Entry<'a>> {
 /// The entries alone, which spares building the keys.
 pub fn entries(mut leaf: &[u8]) -> impl Iterator<Item = Entry<'_>> {
     std::iter::from_fn(move || Encoded::take(&mut leaf).map(Encoded::entry))
+}
+
+/// Visits the rows for which `pick` gives a pointer. They are few, so only their keys are built, from back to front.
+pub fn visit_pointers<'a>(
+    leaves: impl Iterator<Item = &'a [u8]>,
+    pick: impl Fn(Entry) -> Option<Pointer>,
+    mut visit: impl FnMut(&[u8], Pointer) -> ControlFlow<()>,
+) -> ControlFlow<()> {
+    let (mut suffixes, mut key) = (Vec::new(), Vec::new());
+    for mut leaf in leaves.map(prefetched) {
+        suffixes.clear();
+        while let Some(row) = Encoded::take(&mut leaf) {
+            suffixes.push((row.shared, row.suffix));
+            let Some(pointer) = pick(row.entry()) else { continue };
+            let mut unknown = row.shared + row.suffix.len();
+            key.resize(unknown, 0);
+            for &(shared, suffix) in suffixes.iter().rev() {
+                if shared < unknown {
+                    key[shared..unknown].copy_from_slice(&suffix[..unknown - shared]);
+                    unknown = shared;
+                }
+            }
+            visit(&key, pointer)?;
+        }
+    }
+    ControlFlow::Continue(())
 }
 
 /// Walks a leaf forward, and builds each key in a buffer that it borrows.

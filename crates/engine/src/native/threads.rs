@@ -20,9 +20,9 @@ use super::file_age;
 use super::index::{Get, Query, Scan};
 use super::records::{Diagnose, Reach, retry};
 use super::snapshot_folders::SnapshotFolders;
-use super::store::{Condition, Meanwhile, Setting, Store};
+use super::store::{Condition, Setting, Store};
 use crate::custody::folders::{create_store, path_of};
-use crate::files::RealFolder;
+use crate::files::{Pace, RealFolder};
 use crate::pool::Pool;
 use crate::values::Reader;
 use crate::volume::{claim::claimant, deleter::Deleter, sectors};
@@ -34,6 +34,8 @@ use crate::{
 const READER_THREADS_MAX: usize = 8;
 /// How soon the background threads notice what no write tells them of: hot partitions, and room on the disk.
 const IDLE_POLL: Duration = Duration::from_millis(250);
+/// The time that a step of the collector has to spare, while its debt is small.
+const COLLECTOR_SPARE: Duration = Duration::from_millis(60);
 
 #[derive(Clone)]
 pub struct NativeEngine {
@@ -63,6 +65,7 @@ struct Slot {
 
 struct Running {
     store: Arc<Store>,
+    pace: Pace,
     must_stop: Arc<AtomicBool>,
     threads: Vec<JoinHandle<()>>,
 }
@@ -227,7 +230,8 @@ impl Engine for NativeEngine {
         self.change(move |slot| {
             slot.blocking(|running| {
                 running.store.set_budget(slot.budget());
-                running.store.write(&*batch, &metadata).inspect(|()| running.wake())
+                let write = || running.store.write(&*batch, &metadata);
+                running.pace.spread_over_rest(batch.bytes(), write).inspect(|()| running.wake())
             })
         })
     }
@@ -330,16 +334,21 @@ impl Slot {
 
 impl Running {
     fn start(store: Store) -> std::io::Result<Self> {
-        let mut running =
-            Self { store: store.into(), must_stop: Arc::default(), threads: Vec::new() };
+        let mut running = Self {
+            store: store.into(),
+            pace: Pace::default(),
+            must_stop: Arc::default(),
+            threads: Vec::new(),
+        };
         for (name, step) in [
-            ("engine-tend", Store::tend as fn(&Store, Meanwhile) -> bool),
-            ("engine-collect", Store::collect),
+            ("engine-tend", (|store, _| store.tend(&|| {})) as fn(&Store, &Pace) -> bool),
+            ("engine-collect", collect_gently),
         ] {
             let (store, must_stop) = (running.store.clone(), running.must_stop.clone());
+            let pace = running.pace.clone();
             running.threads.push(thread::Builder::new().name(name.into()).spawn(move || {
                 while !must_stop.load(Relaxed) {
-                    if !step(&store, &|| {}) {
+                    if !step(&store, &pace) {
                         thread::park_timeout(IDLE_POLL);
                     }
                 }
@@ -351,6 +360,16 @@ impl Running {
     fn wake(&self) {
         self.threads.iter().for_each(|it| it.thread().unpark());
     }
+}
+
+/// Garbage can wait for some seconds, and a disk that is congested often recovers by then.
+fn collect_gently(store: &Store, pace: &Pace) -> bool {
+    let step = || store.collect(&|| {});
+    if store.is_collecting_urgent() {
+        return step();
+    }
+    let step_bytes = store.writer.lock().budget.step_bytes();
+    !pace.is_congested() && pace.spread(step_bytes, COLLECTOR_SPARE, step).0
 }
 
 /// A closed store has no thread, and holds no file open.
