@@ -1,6 +1,6 @@
 # What is left in a save's CPU
 
-**As it stands:** a save costs the servers about 5% less CPU and a client about 2%, with no change to any message or timing. The profiles are flat, and **the targets for the top rate, the median and the client's CPU are still missed**.
+**As it stands:** a save costs the servers 3 to 5% less CPU and a client about 2%, with no change to any message or timing. The profiles are flat, and **the targets for the top rate, the median and the client's CPU are still missed**.
 The hand-over between a node's thread and its socket threads has a model check.
 
 ## The problem
@@ -45,6 +45,8 @@ Both builds ran **at once**, so as to share the noise, each with its own cluster
 |---|---|---|---|
 | servers | 415, 443; 429, 422; 432, 422 | 403, 400; 402, 409; 407, 417 | 4.9% less |
 | clients | 284, 285; 277, 274; 286, 279 | 282, 273; 272, 269; 277, 281 | 1.8% less |
+| servers, again, once the new side also had tenants' rights and the bulk transport | 456, 453; 470, 458; 413, 415 | 439, 445; 446, 435; 411, 399 | 3.4% less |
+| clients there | 308, 291; 305, 308; 264, 272 | 299, 290; 292, 298; 260, 270 | 2.2% less |
 
 ## No gain, or not tried
 
