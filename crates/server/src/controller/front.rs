@@ -48,9 +48,12 @@ impl Controller {
         let is_provoked = provoke("controller: changed the front for no reason")
             && runtime.random_below(PROVOKED_ONE_IN) == 0;
         let any_count = || 1 + runtime.random_below(PROVOKED_COUNT_MAX);
+        // Even in a surge, maps must be a period apart, so that those which are kept span the window.
+        let has_rested = roster.get(&sequencer.address)?.load.short().is_some();
         let wanted = match is_provoked {
             true => Shape { proxies: any_count(), resolvers: any_count(), teams },
-            false => Shape::wanted(roster, cluster_state),
+            false if has_rested => Shape::wanted(roster, cluster_state),
+            false => Shape { resolvers: present.resolvers, ..Shape::wanted(roster, cluster_state) },
         };
         let configuration = &cluster_state.configuration;
         let wanted = Shape {

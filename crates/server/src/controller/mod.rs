@@ -40,6 +40,7 @@ mod stand_ins;
 mod state;
 mod status;
 mod succession;
+mod surge;
 #[cfg(test)]
 mod tests;
 mod upgrade;

@@ -14,6 +14,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::Instant;
 
+use super::surge::Surge;
 use crate::health::{
     Steadiness,
     probation::{Charge, Probations},
@@ -55,6 +56,7 @@ pub struct Roster {
     pub committed: BatchId,
     pub last_commit: Option<Instant>,
     pub steadiness: Steadiness,
+    pub surge: Surge,
     /// When a node last came or went.
     last_change: Instant,
     /// A log with less than this free stops all but clears and system transactions.

@@ -1,9 +1,13 @@
 //! How many proxies, resolvers and teams of logs a cluster should have.
 //!
-//! Every further role lengthens every commit, so the counts follow the load, and not the cluster's size.
-//! A cluster begins with a *lone front*, where one node is sequencer, proxy and resolver, and one team.
+//! Every further role lengthens every commit, so the counts follow the load. A small cluster
+//! begins with a *lone front*, where one node is sequencer, proxy and resolver, and one team.
 //! Counts grow on the load of a few seconds, as far as there are spare nodes. They shrink on a longer
 //! average, and the thresholds are far apart.
+//!
+//! That is too slow for a large cluster, whose peak is twenty times what a lone front carries. It is
+//! *provisioned* for the commits that its storage servers and its pipeline nodes can both take. It always
+//! has the roles for a quarter of that, and gets them all at once in a [surge](super::surge).
 //!
 //! Where many nodes share few cores, nothing grows: a node that waits for a core looks busy, and more
 //! roles would only make it wait longer.
@@ -34,8 +38,9 @@ const LOAD_WANTED: f32 = 0.5;
 /// A resolver away from the sequencer costs a round trip, and another team a recovery, so those wait for this load.
 const LOAD_FULL: f32 = 0.85;
 /// Rounds keep a lone front busy at half of what it can carry, and to part it costs two round trips. So it
-/// parts only on two of three signs: this load, several seconds at a full one, and a queue of commits.
-const LOAD_SATURATED: f32 = 0.94;
+/// parts only on two of four signs: these loads over the short and the long period, several seconds at a
+/// full one, and a queue of commits.
+const LOAD_SATURATED: [f32; 2] = [0.94, 0.9];
 /// A node is no spare if those that share its cores are busy for more than this part of them.
 const SHARED_CORES_LOAD_MAX: f32 = 0.4;
 /// A node with shards takes no role above this load.
@@ -44,6 +49,16 @@ const LOAD_OF_A_SPARE_MAX: f32 = 0.6;
 /// each byte four times.
 const PROXY_BYTES: Thresholds = Thresholds { low: 18e6, wanted: 36e6, high: 45e6 };
 const TEAM_BYTES: Thresholds = Thresholds { low: 20e6, wanted: 80e6, high: 110e6 };
+/// The committed bytes a second that one resolver, storage server and pipeline node are provisioned for.
+const RESOLVER_BYTES: f32 = 110e6;
+const STORAGE_SERVER_BYTES: f32 = 6.6e6;
+const PIPELINE_NODE_BYTES: f32 = 11e6;
+/// Where nodes share cores, a storage server counts only for each so many, with its part of the pipeline.
+const CORES_FOR_EACH_SERVER: usize = 3;
+/// The share of the provisioned load that an idle cluster has the roles for.
+const SHARE_KEPT: f32 = 0.25;
+/// A large cluster leaves so many spares, so that a failure puts no role on a storage server.
+const SPARES_KEPT: usize = 2;
 /// No role grows beyond this by itself. The sequencer has messages for each in every round.
 const AUTOMATIC_MAX: usize = 64;
 /// With more nodes than this for each core, and more than [`CROWD_NODES_MIN`] in all, nothing grows.
@@ -69,6 +84,19 @@ impl Shape {
         automatic.unless_configured(cluster_state)
     }
 
+    /// What the cluster should have whatever load has been measured.
+    fn floor(roster: &Roster) -> Self {
+        let bytes = provisioned_bytes(roster);
+        let kept = Self::for_bytes(bytes * SHARE_KEPT);
+        if roster.surge.is_on() && kept != Self::LEAST { Self::for_bytes(bytes) } else { kept }
+    }
+
+    fn for_bytes(bytes: f32) -> Self {
+        let [proxies, resolvers, teams] = [PROXY_BYTES.wanted, RESOLVER_BYTES, TEAM_BYTES.wanted]
+            .map(|each| ((bytes / each).round() as usize).clamp(1, AUTOMATIC_MAX));
+        Self { proxies, resolvers, teams }
+    }
+
     /// With an operator's counts in place of its own.
     pub fn unless_configured(self, ClusterState { configuration, .. }: &ClusterState) -> Self {
         let count = |configured: Option<u32>, own| configured.map_or(own, |count| count as usize);
@@ -84,6 +112,34 @@ impl Shape {
         let count = |wanted: usize| wanted.min(fit).max(1);
         Self { proxies: count(self.proxies), resolvers: count(self.resolvers), ..self }
     }
+}
+
+/// Committed bytes a second. Nodes that are down count too, so that a failure changes nothing.
+fn provisioned_bytes(roster: &Roster) -> f32 {
+    let nodes = roster.members().filter(|member| !member.is_given_up);
+    let pipeline = nodes.clone().filter(|it| it.info.class == NodeClass::Pipeline).count();
+    let by_cores =
+        cores(nodes.clone()).map_or(usize::MAX, |it| it as usize / CORES_FOR_EACH_SERVER);
+    let servers = by_cores.min(nodes.count() - pipeline);
+    (servers as f32 * STORAGE_SERVER_BYTES).min(pipeline as f32 * PIPELINE_NODE_BYTES)
+}
+
+/// How many cores the `nodes` have in all, if each of them knows.
+fn cores<'a>(nodes: impl Iterator<Item = &'a Member>) -> Option<u32> {
+    let sets: Option<BTreeSet<_>> = nodes.map(|member| member.report.cores).collect();
+    sets.map(|all| all.iter().map(|it| it.count).sum())
+}
+
+/// Whether, by the last reports, half of the proxies or of the resolvers have more than they can do.
+pub fn is_overloaded(roster: &Roster, cluster_state: &ClusterState) -> bool {
+    let is_full = |process: &&Process| {
+        let report = roster.get(&process.address).map(|member| &member.report);
+        report.is_some_and(|it| it.busy >= LOAD_SATURATED[1] || !it.commit_wait.is_zero())
+    };
+    cluster_state.generation.as_ref().is_some_and(|Generation { proxies, resolvers, .. }| {
+        2 * proxies.iter().filter(is_full).count() >= proxies.len()
+            || 2 * resolvers.iter().map(|it| &it.process).filter(is_full).count() >= resolvers.len()
+    })
 }
 
 /// The nodes that have no role in the pipeline, and could take one.
@@ -134,8 +190,7 @@ pub fn load_percent(roster: &Roster, cluster_state: &ClusterState) -> u8 {
 pub fn stream_interval(roster: &Roster, cluster_state: &ClusterState) -> Duration {
     let servers = roster.up().filter(|member| member.report.storage.is_some()).count();
     let teams = cluster_state.generation.as_ref().map_or(1, |it| it.logs.teams.len());
-    let cores = roster.up().map(|member| member.report.cores).collect::<Option<BTreeSet<_>>>();
-    stream::interval(servers, teams, cores.map(|all| all.iter().map(|it| it.count).sum()))
+    stream::interval(servers, teams, cores(roster.up()))
 }
 
 fn is_crowded(roster: &Roster) -> bool {
@@ -199,17 +254,22 @@ impl Load<'_> {
         let Generation { proxies, resolvers, logs, .. } = self.generation;
         // A log competes with shards for the disk, so few nodes that have shards count for a team.
         let with_shards = spares.iter().filter(|it| it.info.class == NodeClass::Any).count();
-        let mut left = spares.len();
-        let mut within_spares = |wanted: usize, count: usize, nodes: usize, kept: usize| {
-            let wanted = wanted.min(count + left.saturating_sub(kept) / nodes);
-            left -= wanted.saturating_sub(count) * nodes;
-            wanted
-        };
+        let floor = Shape::floor(self.roster);
+        let mut left =
+            spares.len().saturating_sub(if floor == Shape::LEAST { 0 } else { SPARES_KEPT });
+        let mut within_spares =
+            |[wanted, least]: [usize; 2], count: usize, nodes: usize, kept: usize| {
+                // A count that is nearly at the floor is not worth a change.
+                let least = if 4 * count >= 3 * least { least.min(count) } else { least };
+                let wanted = wanted.max(least).min(count + left.saturating_sub(kept) / nodes);
+                left -= wanted.saturating_sub(count) * nodes;
+                wanted
+            };
         Shape {
-            resolvers: within_spares(self.resolvers(), resolvers.len(), 1, 0),
-            proxies: within_spares(self.proxies(), proxies.len(), 1, 0),
+            resolvers: within_spares([self.resolvers(), floor.resolvers], resolvers.len(), 1, 0),
+            proxies: within_spares([self.proxies(), floor.proxies], proxies.len(), 1, 0),
             teams: within_spares(
-                self.teams(),
+                [self.teams(), floor.teams],
                 logs.teams.len(),
                 LOG_TEAM_SIZE,
                 with_shards * 3 / 4,
@@ -236,8 +296,12 @@ impl Load<'_> {
         if let [only] = &proxies[..] {
             let Some(member) = self.roster.get(&only.address) else { return 1 };
             let has_queue = !member.report.commit_wait.is_zero();
-            let signs =
-                [time[0] >= Some(LOAD_SATURATED), member.recent_load >= LOAD_FULL, has_queue];
+            let signs = [
+                time[0] >= Some(LOAD_SATURATED[0]),
+                time[1] >= Some(LOAD_SATURATED[1]),
+                member.recent_load >= LOAD_FULL,
+                has_queue,
+            ];
             let is_full = signs.into_iter().filter(|&sign| sign).count() >= 2;
             return if is_full { PROXY_BYTES.count(2, self.bytes(time)).max(2) } else { 1 };
         }

@@ -352,6 +352,45 @@ fn teams_and_proxies_follow_the_bytes() {
 }
 
 #[test]
+fn a_lone_front_that_stays_nearly_full_parts_without_a_queue() {
+    let proxies_at = |busy: f32| {
+        shape_after([1, 1, 1], |report, _, is_in_front, _| {
+            report.busy = if is_in_front { busy } else { 0.0 };
+        })[0]
+    };
+    assert_eq!([0.88, 0.93].map(proxies_at), [1, 2]);
+}
+
+#[test]
+fn a_large_cluster_keeps_a_quarter_of_its_roles_and_gets_all_in_a_surge() {
+    let shapes = |servers: u64, pipeline: u64, cores: Option<Cores>| {
+        let mut roster = Roster::default();
+        for node in 0..servers + pipeline {
+            let class = if node < servers { NodeClass::Storage } else { NodeClass::Pipeline };
+            let mut heartbeat = heartbeat(process(node, node), class);
+            heartbeat.report.cores = cores;
+            roster.hear(heartbeat, Instant::default());
+        }
+        let Placement { sequencer, proxies, resolvers, teams } =
+            place(&roster, Configuration::default()).unwrap();
+        let generation =
+            Some(Generation { sequencer, proxies, resolvers, logs: LogSet { teams, ..logs(1) } });
+        let cluster_state = ClusterState { generation, ..cluster_state(Configuration::default()) };
+        [false, true].map(|is_overloaded| {
+            (1..9).for_each(|it| {
+                roster.surge.observe(is_overloaded, Instant(Duration::from_secs(it)))
+            });
+            let Shape { proxies, resolvers, teams } = Shape::wanted(&roster, &cluster_state);
+            [proxies, resolvers, teams]
+        })
+    };
+    assert_eq!(shapes(120, 80, None), [[6, 2, 2], [22, 7, 10]]);
+    assert_eq!(shapes(120, 30, None), [[2, 1, 1], [9, 3, 4]]);
+    assert_eq!(shapes(12, 80, None), [[1, 1, 1]; 2]);
+    assert_eq!(shapes(90, 30, Some(Cores { id: 0, count: 32 })), [[1, 1, 1]; 2]);
+}
+
+#[test]
 fn a_cluster_that_loses_machines_keeps_the_proxies_that_its_load_needs() {
     let two = Configuration { proxies: Some(2), ..Configuration::default() };
     let Placement { sequencer, proxies, resolvers, teams } = place(&roster(30, 15), two).unwrap();

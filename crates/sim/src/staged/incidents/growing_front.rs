@@ -148,3 +148,36 @@ fn hand_overs_in_quick_succession_with_frozen_proxies_keep_transactions_in_one_o
         assert!(switches >= 10 && probes::count("proxy: sent a commit's mutations ahead") > 0);
     });
 }
+
+/// Steps that each double the proxies would take five seconds to get as far.
+#[test]
+fn a_large_cluster_meets_a_sudden_load_with_all_its_roles_at_once() {
+    let mut scenario = Scenario::calm(66);
+    scenario.machines[..28].fill(vec![NodeClass::Pipeline]);
+    scenario.hardware.costs = Some(Costs { cpu: CpuCosts::default(), bytes_per_second: 1 << 30 });
+    stage(scenario, async move |cluster, story| {
+        let generation = || view(story).cluster_state.generation.clone().unwrap();
+        let counts = || {
+            let generation = generation();
+            [generation.proxies.len(), generation.resolvers.len(), generation.logs.teams.len()]
+        };
+        cluster.sleep(3 * SECOND).await;
+        assert_eq!(counts(), [2, 1, 1], "at rest");
+        let cpu = CpuCosts { received_kilobyte: Duration::from_millis(1), ..CpuCosts::default() };
+        for proxy in generation().proxies {
+            cluster.machine_at(&proxy.address).unwrap().processes()[0].charge_for_cpu(cpu);
+        }
+        let (rng, databases) =
+            (cluster.rng.fork(), Vec::from_iter((0..16).map(|_| application(cluster))));
+        let work = async |worker: usize| loop {
+            let write = async |transaction: Transaction| {
+                transaction.add_write_conflict_key((rng.u64() >> 2).to_be_bytes().repeat(250));
+                transaction.clear("key");
+                Ok::<_, Error>(())
+            };
+            databases[worker % databases.len()].run(write).await.unwrap();
+        };
+        race(cluster.sleep(2 * SECOND), async { _ = join_all((0..64).map(work)).await }).await;
+        assert_eq!(counts(), [7, 2, 3], "under load");
+    });
+}
