@@ -24,6 +24,9 @@ const TICKS_PER_ROUND: u32 = 2;
 /// A part should fill about this many files in a round: 23 MB/s with 2 GiB of memory, and at most
 /// 64 MB/s. Its worker is then mostly idle, and catches up quickly.
 const FILES_PER_ROUND: u64 = 8;
+/// A load that outgrows one part may be about to grow tenfold, and a part that falls behind costs the logs
+/// much. So it gets at least a worker for each so many nodes.
+const NODES_FOR_EACH_PART: usize = 4;
 /// Parts are cut by the traffic of this many rounds, and then kept for as long.
 const ROUNDS_MEASURED: usize = 3;
 /// The backup counts commits as lost once the logs have yielded nothing for this multiple of
@@ -154,14 +157,16 @@ impl Session<'_> {
         let part_bytes = FILES_PER_ROUND * (self.backup.file_bytes() * samples.len()) as u64;
         let needed_for = |bytes: u64| match self.job.schedule.workers {
             Some(count) => count.get() as usize,
-            None => bytes.div_ceil(part_bytes).max(1) as usize,
+            None if bytes <= part_bytes => 1,
+            None => (bytes.div_ceil(part_bytes) as usize)
+                .max(self.workers.available() / NODES_FOR_EACH_PART),
         };
         let is_provoked = provoke("backup: cuts its log anew");
-        let needed = needed_for(bytes) + 2 * usize::from(is_provoked);
-        if needed == 1 && parts.len() == 1 {
+        if needed_for(bytes) == 1 && parts.len() == 1 && !is_provoked {
             return None;
         }
         self.workers.survey().await;
+        let needed = needed_for(bytes) + 2 * usize::from(is_provoked);
         let heaviest = |parts: &[KeyRange]| {
             let mut loads = vec![0; parts.len()];
             for (key, bytes) in &sample {
@@ -171,7 +176,9 @@ impl Session<'_> {
         };
         let better =
             cut_evenly(&KeyRange::USER, sample.clone(), needed.min(self.workers.available()));
-        let are_too_many = parts.len() > needed_for(2 * bytes).min(self.workers.available());
+        // With a margin, since the nodes that are available come and go.
+        let most = needed_for(2 * bytes) * 5 / 4;
+        let are_too_many = parts.len() > most.min(self.workers.available());
         let is_worth_it = 3 * heaviest(&better) < 2 * heaviest(parts);
         Some(better)
             .filter(|better| (are_too_many || is_worth_it || is_provoked) && better != parts)

@@ -19,7 +19,7 @@ use ledgerline_protocol::{
         backup::{RunTask, Task, TaskReport},
         control::GetStatus,
     },
-    status::{NodeStatus, Role},
+    status::{NodeClass, NodeStatus, Role},
 };
 use ledgerline_rpc::Replies;
 use ledgerline_runtime::{Instant, probe};
@@ -32,6 +32,8 @@ use crate::host::Host;
 const PATIENCE_WINDOWS: u32 = 6;
 /// A part of a restore may take minutes to plan, or wait as long for its turn.
 const RESTORE_PATIENCE_FACTOR: u32 = 20;
+/// With so many storage servers, no pipeline node gets a task.
+const SERVERS_ENOUGH: usize = 30;
 
 pub struct Workers {
     host: Rc<Host>,
@@ -92,6 +94,11 @@ impl Workers {
         };
         if nodes.iter().copied().filter(is_spare).count() >= COPIES {
             nodes.retain(is_spare);
+        }
+        // A pipeline node that is idle now gets its role when the load comes, and would keep its task.
+        let is_server = |node: &&NodeStatus| node.info.class != NodeClass::Pipeline;
+        if nodes.iter().copied().filter(is_server).count() >= SERVERS_ENOUGH {
+            nodes.retain(is_server);
         }
         nodes.sort_by(|a, b| a.report.busy.total_cmp(&b.report.busy));
         self.nodes.replace(nodes.iter().map(|node| node.info.process.address.clone()).collect());
