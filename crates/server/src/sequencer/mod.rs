@@ -59,6 +59,10 @@ const SETTLING_WINDOWS: u64 = 3;
 const ROUNDS_IN_FLIGHT_MAX: usize = 32;
 /// A batch takes no more payloads once it has the bytes of so many full ones.
 const FULL_PAYLOADS_IN_A_BATCH: usize = 4;
+/// With so many teams, a message to every log costs more than storage gains by it. So while appends are
+/// less than this far apart, the watermark waits for the next ones.
+const TEAMS_TOO_MANY_TO_TELL: usize = 4;
+const APPENDS_FREQUENT: Duration = Duration::from_millis(20);
 const REFOLLOW_DELAY: Duration = Duration::from_millis(50);
 /// A proxy that has lost its role serves the clients that have not heard so, for about this long.
 const PROXY_LINGERS_FOR: Duration = Duration::from_secs(2);
@@ -79,6 +83,8 @@ pub struct Sequencer {
     watermark: Signal<BatchId>,
     /// The highest watermark that the logs have been sent.
     announced: Cell<BatchId>,
+    /// When a decision last went to the logs.
+    last_append: Cell<Instant>,
     /// The least version to give out, in a new cluster or if an operator has asked for a leap.
     version_min: Cell<Version>,
     laggards: RefCell<Laggards>,
@@ -124,6 +130,7 @@ impl Sequencer {
             in_flight: Signal::default(),
             watermark: Signal::new(logs.opening),
             announced: logs.opening.into(),
+            last_append: Cell::default(),
             version_min: version_min.into(),
             laggards: Laggards::new(
                 logs.teams.iter().flatten().map(|log| &log.address),
@@ -182,7 +189,10 @@ impl Sequencer {
     /// Under load this waits until somebody is given it, and so shares a write with other messages.
     fn announce_watermark(&self) -> BatchId {
         let watermark = self.watermark.get();
-        if self.announced.replace(watermark) < watermark {
+        let goes_with_appends = self.teams.len() >= TEAMS_TOO_MANY_TO_TELL
+            && !self.in_flight.read(VecDeque::is_empty)
+            && self.host.runtime.now() - self.last_append.get() < APPENDS_FREQUENT;
+        if !goes_with_appends && self.announced.replace(watermark) < watermark {
             let advance = Advance { generation: self.generation(), watermark };
             Peer::notify(self.teams.iter().flatten(), &advance);
         }

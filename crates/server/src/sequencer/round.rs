@@ -103,9 +103,10 @@ impl Sequencer {
     async fn append(self: &Rc<Self>, decision: Decision) {
         let team = self.logs.team_of(decision.batch_id.number);
         let (runtime, logs) = (&self.host.runtime, &self.teams[team]);
+        let began = runtime.now();
+        self.last_append.set(began);
         let watermark = self.announce_watermark();
         let append = Append { generation: self.generation(), watermark, decision };
-        let began = runtime.now();
         let ask = |member: usize| {
             let reply = logs[member].call(&append);
             let this = self.clone();
