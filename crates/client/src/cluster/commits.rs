@@ -69,7 +69,7 @@ impl Commits {
         let attempt = self.next_attempt.fetch_add(1, Relaxed);
         let commit = build(proxies.ordinal, CommitId { client: self.client, attempt });
         let now = self.runtime().now();
-        let (attempt, proxy) = ((commit.id, commit.read_version), proxies.last_to_answer());
+        let (attempt, proxy) = ((commit.id, commit.read_version), proxies.for_commit(now));
         let parts = [commit.mutations.packed(), commit.reads.packed(), commit.writes.packed()];
         let bytes = parts.iter().map(|part| part.len()).sum::<usize>();
         let is_large = bytes > SMALL_BYTES_MAX;

@@ -31,6 +31,8 @@ use crate::{Error, Result, backoff::Backoff, error::Rejection};
 const RETRY: Backoff = Backoff::from_millis(10, 200);
 /// Each retry asks every proxy, so the wait is that of [`RETRY`] for each of them, up to this.
 const RETRY_ALL_MAX: Duration = Duration::from_secs(2);
+/// With so many requests at one proxy, commits go to another that has under half as many.
+const SPILL_OVER_FROM: u32 = 64;
 const FINAL_WAIT: Duration = Duration::from_secs(2);
 
 /// Clones share their state.
@@ -108,9 +110,17 @@ impl Proxies {
         others.any(|relay| relay.has_answered_since(moment))
     }
 
-    /// A commit cannot be hedged, so it goes to the proxy that was last seen to be well.
-    pub fn last_to_answer(&self) -> &Arc<Server> {
-        &self.servers[self.last_to_answer.load(Relaxed)]
+    /// A commit cannot be hedged, so it goes to the proxy that was last seen to be well. But the proxy that
+    /// gives read versions most freely would get more commits than it can send, so they spill over.
+    pub fn for_commit(&self, now: Instant) -> &Arc<Server> {
+        let last = &self.servers[self.last_to_answer.load(Relaxed)];
+        let queued = last.requests_in_flight();
+        if queued < SPILL_OVER_FROM {
+            return last;
+        }
+        let well = self.servers.iter().filter(|it| it.seems_well(now));
+        let idlest = well.min_by_key(|it| it.requests_in_flight());
+        idlest.filter(|it| 2 * it.requests_in_flight() < queued).unwrap_or(last)
     }
 
     /// Every server whose link is watched.

@@ -28,6 +28,7 @@ const HOME_FACTOR: u64 = 8 * OWN_WRITE_FACTOR;
 /// With this many requests in flight, the client itself has made the server's queue.
 const BURST_REQUESTS_MIN: u32 = 32;
 const SLOW: Duration = Duration::from_millis(100);
+const WELL_FOR: Duration = Duration::from_secs(1);
 const AVOID_FIRST: Duration = Duration::from_millis(10);
 const AVOID_DOUBLINGS_MAX: u32 = 6;
 
@@ -133,6 +134,16 @@ impl Server {
     pub fn is_slow(&self) -> bool {
         let health = self.health.lock();
         health.latency > SLOW || health.last_tried > health.last_answered + SLOW
+    }
+
+    pub fn requests_in_flight(&self) -> u32 {
+        self.health.lock().in_flight
+    }
+
+    /// Whether it has answered a moment ago, and has not failed since.
+    pub fn seems_well(&self, now: Instant) -> bool {
+        let health = self.health.lock();
+        health.failures_in_a_row == 0 && now - health.last_answered < WELL_FOR
     }
 
     pub fn has_answered_since(&self, moment: Instant) -> bool {
