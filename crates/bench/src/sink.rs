@@ -1,5 +1,6 @@
 //! An S3 server for backups too large to keep. It checks each range file and log file, and discards it.
 //! The small objects that a backup needs to go on stay in memory. Any bucket and any credentials will do.
+//! Where one machine's network is too little, several sinks take the files, and one keeps the small objects.
 
 use std::{
     collections::BTreeMap,
@@ -20,7 +21,7 @@ use hyper_util::rt::TokioIo;
 use ledgerline_backup::data_file;
 use parking_lot::Mutex;
 use ring::digest::{SHA256, digest};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 
 const REPORT_EVERY: Duration = Duration::from_secs(5);
 
@@ -29,6 +30,9 @@ pub struct Arguments {
     /// Back up, without a key, to s3://bucket/backup?endpoint=http://ADDRESS
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:9000")]
     listen: SocketAddr,
+    /// Check only the range files and log files, and pass all other requests to this other sink
+    #[arg(long, value_name = "HOST:PORT")]
+    keeper: Option<String>,
 }
 
 #[derive(Default)]
@@ -42,11 +46,12 @@ struct Sink {
 }
 
 /// Runs until a file fails its check.
-pub async fn run(Arguments { listen }: Arguments) -> Result<()> {
+pub async fn run(Arguments { listen, keeper }: Arguments) -> Result<()> {
     let (listener, sink) =
         (std::net::TcpListener::bind(listen)?, Arc::new(Mutex::new(Sink::default())));
     listener.set_nonblocking(true)?;
-    let (threads, serving) = (tokio::runtime::Runtime::new()?, serve(listener, sink.clone()));
+    let (threads, serving) =
+        (tokio::runtime::Runtime::new()?, serve(listener, sink.clone(), keeper));
     let server = std::thread::spawn(move || threads.block_on(serving));
     while !server.is_finished() {
         let (since, before) = (Instant::now(), sink.lock().bytes);
@@ -59,21 +64,45 @@ pub async fn run(Arguments { listen }: Arguments) -> Result<()> {
     server.join().expect("the server has panicked")
 }
 
-async fn serve(listener: std::net::TcpListener, sink: Arc<Mutex<Sink>>) -> Result<()> {
+async fn serve(
+    listener: std::net::TcpListener,
+    sink: Arc<Mutex<Sink>>,
+    keeper: Option<String>,
+) -> Result<()> {
     let listener = TcpListener::from_std(listener)?;
     loop {
         let (stream, sink) = (TokioIo::new(listener.accept().await?.0), sink.clone());
-        let service = service_fn(move |request| {
-            let answer = answer(sink.clone(), request);
-            async {
+        let keeper = keeper.clone();
+        let service = service_fn(move |request: Request<Incoming>| {
+            let (sink, keeper) = (sink.clone(), keeper.clone());
+            async move {
+                let answer = match keeper.filter(|_| !is_data_file(request.uri().path())) {
+                    Some(keeper) => {
+                        pass_on(&keeper, request).await.unwrap_or(Err(StatusCode::BAD_GATEWAY))
+                    }
+                    None => answer(sink, request).await,
+                };
                 let (status, body) =
-                    answer.await.map_or_else(|it| (it, Bytes::new()), |it| (StatusCode::OK, it));
+                    answer.map_or_else(|it| (it, Bytes::new()), |it| (StatusCode::OK, it));
                 let response = Response::builder().status(status).header("etag", "\"0\"");
                 Ok::<_, Infallible>(response.body(Full::new(body)).expect("its head is valid"))
             }
         });
         tokio::spawn(http1::Builder::new().serve_connection(stream, service));
     }
+}
+
+fn is_data_file(path: &str) -> bool {
+    matches!(path.rsplit('/').nth(1), Some("logs" | "ranges"))
+}
+
+async fn pass_on(keeper: &str, request: Request<Incoming>) -> Result<Result<Bytes, StatusCode>> {
+    let stream = TokioIo::new(TcpStream::connect(keeper).await?);
+    let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;
+    tokio::spawn(connection);
+    let (head, body) = sender.send_request(request).await?.into_parts();
+    let body = body.collect().await?.to_bytes();
+    Ok(if head.status.is_success() { Ok(body) } else { Err(head.status) })
 }
 
 async fn answer(sink: Arc<Mutex<Sink>>, request: Request<Incoming>) -> Result<Bytes, StatusCode> {
@@ -87,7 +116,7 @@ async fn answer(sink: Arc<Mutex<Sink>>, request: Request<Incoming>) -> Result<By
         (Method::DELETE, _) => _ = sink.lock().kept.remove(path),
         (Method::PUT, _) => {
             let body = body.collect().await.map_err(|_| StatusCode::BAD_REQUEST)?.to_bytes();
-            if matches!(path.rsplit('/').nth(1), Some("logs" | "ranges")) {
+            if is_data_file(path) {
                 let hash =
                     head.headers.get("x-amz-content-sha256").map_or(&[][..], |it| it.as_bytes());
                 let checked = check(path, hash, &body).context(path.to_owned());
