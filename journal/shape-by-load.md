@@ -1,6 +1,6 @@
 # Roles that follow the load
 
-**As it stands:** a cluster of any size begins with one front and one team of logs. Proxies, resolvers and their key ranges follow the load without a recovery, in steps 2.5 s apart. Teams follow bytes, by a recovery. It has not run on 120 machines.
+**As it stands:** a small cluster begins with one front and one team of logs. Proxies, resolvers and their key ranges follow the load without a recovery, in steps 2.5 s apart. Teams follow bytes, by a recovery. A large cluster also has [a floor, and surges](peak.md).
 
 ## The problem
 

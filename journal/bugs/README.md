@@ -12,7 +12,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | A clear of older rows did not help storage that had no room for the rows before it. Behind a full window, clears of single keys still do not | partly fixed |
 | [every-node-starved](every-node-starved.md) | Nothing commits while every node gets a processor only once in a second or two | open |
 | [export-replaces-a-file](export-replaces-a-file.md) | After a failed attempt, `export` replaced a file that it had not written | fixed |
-| [full-front-does-not-part](full-front-does-not-part.md) | A lone front that is nearly saturated may get no further proxy | open |
+| [full-front-does-not-part](full-front-does-not-part.md) | A lone front that is nearly saturated could get no further proxy | fixed |
 | [full-queue-taken-for-loss](full-queue-taken-for-loss.md) | On narrow links with short queues, large commits got a sound node taken for lossy | fixed |
 | [hidden-crowd](hidden-crowd.md) | Many nodes that cannot see that they share cores may keep losing their controller | open |
 | [large-commits-outrun-storage](large-commits-outrun-storage.md) | Many writers of large commits kept storage so far behind that no read was served. A sudden flood still can, and so can smaller commits if storage is slow | partly fixed |

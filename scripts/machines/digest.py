@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Sums up a run on many machines: digest.py FOLDER, with every machine's results below it.
+"""Sums up a run on many machines: digest.py FOLDER [FROM TO], with every machine's results below it.
 
 Also writes FOLDER/seconds.csv. Latencies are those of the median client, unless they say otherwise.
+Recoveries move the roles, so give FROM and TO, in seconds of each step, to describe those between two.
 """
 
 import csv
@@ -9,6 +10,7 @@ import gzip
 import json
 import sys
 from collections import Counter, defaultdict
+from itertools import pairwise
 from pathlib import Path
 from statistics import mean, median, quantiles
 from typing import Any
@@ -45,7 +47,7 @@ def print_role(name: str, machines: list[list[Json]]) -> float:
     def rate(counter: str) -> float:
         def of(samples: list[Json]) -> float:
             counts = [it[counter] for it in samples if counter in it]
-            steps = (b - a if b >= a else b for a, b in zip(counts, counts[1:], strict=False))
+            steps = (b - a if b >= a else b for a, b in pairwise(counts))
             return float(sum(steps) / (samples[-1]["time"] - samples[0]["time"]))
 
         return mean(map(of, machines))
@@ -114,7 +116,7 @@ def read(folder: Path) -> tuple[list[Json], list[Json], Samples]:
     )
 
 
-def main(folder: Path) -> None:
+def main(folder: Path, window: list[float]) -> None:
     loads, statuses, samples = read(folder)
     print(f"{sum(load['audited'] for load in loads)} of {len(loads)} clients passed their audit")
     start = min(load["steps"][0]["started_unix_seconds"] for load in loads)
@@ -124,8 +126,14 @@ def main(folder: Path) -> None:
         print_latencies(list(steps))
         end = median(step["started_unix_seconds"] + len(step["timeline"]) for step in steps)
         begin = end - steps[0]["seconds"]
+        if window:
+            begin, end = (begin + offset for offset in window)
         first, *_, last = (it["status"] for it in within(statuses, begin, end))
-        efficiency = sum(step["rate"] for step in steps) / print_roles(samples, last, begin, end)
+        timeline = (it for step in steps for it in step["timeline"] if "save" in it["kinds"])
+        low, high = window or (0, steps[0]["seconds"])
+        saves = sum(it["kinds"]["save"]["count"] for it in timeline if low < it["end_seconds"] <= high)
+        efficiency = saves / (high - low) / print_roles(samples, last, begin, end)
+        print(f"  all machines: {describe_pings([within(it, begin, end) for it in samples.values()])}")
         recoveries = last["generation"] - first["generation"]
         print(f"  {efficiency:.0f} saves for each server CPU-second, {recoveries} recoveries")
     rows = seconds([step for load in loads for step in load["steps"]], statuses)
@@ -136,4 +144,4 @@ def main(folder: Path) -> None:
 
 
 if __name__ == "__main__":
-    main(Path(sys.argv[1]))
+    main(Path(sys.argv[1]), [float(word) for word in sys.argv[2:]])
