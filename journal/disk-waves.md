@@ -3,7 +3,7 @@
 **As it stands:** the test bed's disk cannot take 20,000 saves a second. About every 36 s, for up to 13 s, it takes only 320 to 600 MB/s of writes, and that rate needs 580. `fio` alone shows the same waves.
 On a slow disk the engine now spreads its writes, and its collector gives way (`engine/src/files/pace.rs`). That halves the tail beside a noisy neighbour. **It gains nothing at 20,000.**
 
-All runs are on otherwise idle VMs of 32 AMD EPYC threads, with one virtio disk. There were several VMs, and their disks differed: two showed no waves at all under a probe.
+All runs are on otherwise idle VMs of 32 AMD EPYC threads, with one virtio disk. There were several VMs, and their disks differed: one showed no waves at all under a probe.
 
 ## The problem
 
@@ -82,9 +82,25 @@ The neighbour is repeatable. It is `fio`, with three direct writes of 1 MB in fl
 
 `repair --rate 8400 --length 10s --memory 256MiB --pipeline-nodes 6` then copied 304 MB/s, with a p99 of 19.2 ms against a calm 12.5.
 
+## Ten minutes at 12,000
+
+One run of `real-conditions --rate 12000 --length 10min --pause 10s`, with both changes. Every answer was right, and the audit passed. **It missed the target, and no rate has yet met it for ten minutes.**
+
+| | p50 / p99 / p99.9, ms | p99 / p99.9 without 2 s in which the disk paused |
+|---|---|---|
+| save | 8.6 / **63** / **491** | **47** / **295** |
+| sync | 4.1 / 24 / **318** | 23 / **179** |
+
+For about 90 of its first 125 s, the host withheld 7 cores, and a second's p99 was about 40 ms. Afterwards it withheld none: a typical second had 13 ms, about ten had over 25, and the worst had 184.
+A save cost 664 µs, 1.41 requests and 28.8 kB. Files reached 1.44 times the data, and the largest node 252 MiB of its 256. The rate on half the cores has not been measured.
+
 ## The collector's CPU
 
 Its sweep was a third of its time, and copying into fresh memory another quarter. The sweep now builds only the keys that it wants (`visit_pointers` in `native/leaf.rs`), and a lap keeps one buffer.
+We have no paired run of that. The collector now takes 9 µs for each kB that it writes. Before, on a busy machine and a smaller store, it took 12.
+
+In the steady state at 20,000, a save costs 466 to 484 µs. At 12,000, storage's event loops take 3.8 cores, the pipeline 2.9, the collectors 0.6 and the writers 0.6.
+In a profile of three stores, a quarter of the loops' time was sockets and epoll, and no function of ours had over 5%.
 
 ## Not built
 
