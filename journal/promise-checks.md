@@ -2,6 +2,53 @@
 
 **As it stands:** [docs/verdicts.md](../docs/verdicts.md) lists each promise and its check, and this page the runs, newest first. That page at 7f152596 has a verdict for each promise at 3cd6cf4 and at ffcb500, to which the marks below refer.
 
+## After tenants, purges and the transport for bulk
+
+No run lost an acknowledged commit, or gave a client a wrong answer. Every run is listed, and ran once, on 32 cores at a load of 13 to 74.
+`ledgerline-faults` ran with `--rate 1000 --clients 100 --nodes-per-machine 1`, and kept every promise:
+
+| build | seed | further options | faults | commits | gets and scans compared |
+|---|---|---|---|---|---|
+| 95150fd8 | 952147773 | `--machines 6 --keys 10000 --tls --large-clients 1 --held-feed --seconds 120 --faults kill,freeze,partition,large-commits,empty-disks,empty-logs,old-logs,lagging-log,frozen-proxy,replace,power-cut` | 18 | 78,252 | 209,818 |
+| b5b4f4e7 | 584776239 | `--machines 5 --memory-mib 32 --keys 200000 --snapshots --seconds 150 --faults power-cut,power-loss,old-disks,empty-disks,flipped-bits,full-disks,failed-disks,kill,storm -- --purge-after 10s` | 18 | 110,395 | 293,737 |
+| b5b4f4e7 | 497032634 | `--machines 8 --pipeline-machines 5 --keys 10000 --backup --snapshots --tls --held-feed --seconds 150 -- --purge-after 10s` | 18 | 184,887 | 277,224 |
+| b6e6ee3d | 929126518 | `--machines 6 --keys 10000 --tls --large-clients 1 --seconds 80` | 12 | 100,329 | 144,982 |
+| b6e6ee3d | 804528381 | `--machines 5 --memory-mib 32 --keys 200000 --snapshots --seconds 80 --faults power-cut,power-loss,old-disks,empty-disks,flipped-bits,full-disks,failed-disks,kill,storm` | 12 | 60,626 | 161,383 |
+
+**Scenarios that held at b5b4f4e7:** `copy-rate` 701014699, `damage` 561701153, `details` 570760917, `exclude-logs` 223660288, `huge` 684381865, `loaded` 18780643, `memory` 263828294, `no-plain-text` 570221457, `priorities` 667226859, `restore-beside` 299617182, `short-queues` 924852897, `unwritten` 313459444.
+
+**Scenarios that held at b6e6ee3d:** `rot` 614599430.
+
+**Not run:** the other scenarios, among them `hostile` and `hot`, and any later build. No run's clients were tenants: [their review](tenants.md#a-second-reader) is apart.
+Two runs had `--purge-after 10s`, but nothing counted their purges. A reading of 73d6861b, which added those, found no way to lose data.
+
+**Earlier, at be277424,** the harness held with seed 2316436814 (20 faults, 219,274 commits, with a backup, snapshots and TLS) and with seed 1602113049 (15 faults, 182,814 commits, 12 machines).
+So did `priorities`, `damage` and `stop-and-restart`. Of that time's changes to fault tests, fe12d6d8 was as strict, and f1a3505d and ddca1968 were stricter.
+
+**The list of promises** lost none, and reworded G21: a commit of 10 MB fails on "much narrower" links, not on all narrower ones. It has no entry yet for tenants or purges. The guides narrow these:
+
+| what | how |
+|---|---|
+| Queues behind bulk | Up to 220 ms, not 30, while both ends wait for cores |
+| A failover, in the C API | A commit of over 512 kB gets 1037, not 1020 |
+| A busy client's small commits | They too are paced, beside a tenant or another's hot key |
+| A4 | The new known issue floods-lengthen-tenants-tails says that `hostile` can fail, but A4 does not name it |
+
+### The changes to fault tests since d05f20d9
+
+These go up to b6e6ee3d, and every verdict is by reading. **No mutant was run,** and none was deleted. A † marks a commit whose subject did not say that it changed a fault test.
+
+| commit | what changed | verdict |
+|---|---|---|
+| 68c2dff0† | Ten new stories of floods lost their limit of twice the p99. Two more became expected failures, which stop before the check of 95%. A flood must get 40 requests through, not 100 | **Weaker, and not restored.** At b5b4f4e7 eight of the ten had 13 to 55 times the p99, one met the limit, and `beside_estimates` had not ended after 35 s. The other two kept 89% and 83%. It is a known issue |
+| 62f70b5d† | A new test of shares of 1 to 3 allows ratios of 2.5 to 3.2, not 2.85 to 3.15. The test of purges makes empty writes while it waits | **Weaker, and not restored:** that test no longer shows that an idle store ends a purge. Stricter in that it looks again after the store closes |
+| 7c41a19e | Runs of a log are asked for whole | **Weaker:** no run was abandoned. c316e950 restores that, and asserts its trigger |
+| d8bc145f† | The unit test of the copiers' allowance went with it | As strict: the story of shard moves on a narrow network is unchanged |
+| cbc7fd22, 79ef4d66 | Expected failures must pass | Stricter |
+| b5b4f4e7 | A new twin of the hot key's story is an expected failure | As strict: the old story must pass, and the known issue stays |
+| 9670ecd5, 9372bfe4 | Random seeds have a tenant, and purges | Stricter. A fifth of the seeds have other schedules |
+| 89e0d6c8, d02f91be†, de445c52†, 8744ca69†, 90f405f1† | New fields, a shared helper, and patches that follow their lines | As strict |
+
 ## After the native engine, snapshots and the changing front
 
 No run lost an acknowledged commit that it had not given up, or gave a client a wrong answer. Every run is listed. They shared 32 cores with other work, at a load of 50 to 135.

@@ -45,6 +45,25 @@ Time slices are renewed by deficit round robin, only while several tenants are b
 Every collector goes by size, so a bound in time must replace whole files. A store is *purged* when its oldest file was born 20 days ago (`engine/src/native/purge.rs`).
 A file's birth survives restarts and reuse, so no format changed. Tracking which files have garbage would save little: after weeks, nearly all have some. Logs stop reusing their segments twice a day.
 
+## A second reader
+
+A review of 95150fd8 and b5b4f4e7 found no way for a tenant to read, change or learn another's keys.
+
+- **By reading:** every client request and its reply, relays, probes, reserved ranges in conflicts, stamped keys, commit ids, holds, snapshots, the made-up shard map, and the table in backups.
+- **On five real nodes with TLS and `--tenants-only`:** 13 statements of the shell and 16 commands under a tenant's certificate showed no other key. A revocation ended an open feed and a watch in 0.25 s.
+- **In the simulator:** scans, reads of a snapshot, estimates and feeds between every pair of twelve bounds, reversed and empty ones too, leaked nothing.
+  A node reads the shard map itself, at whatever version a tenant names. The guess that 3,000 such scans at absurd versions would put off a revocation was wrong.
+
+Restarts and partitions were only read, with the stories that cover them. Mapped ranges were not tried: they reach a node as plain gets and scans. These remain:
+
+| what | why it stays |
+|---|---|
+| A node that is cut off keeps the old rights for longer than two seconds | Chosen above. The command fails and names it |
+| `--write ''` grants all keys, with no warning | It is the only way to give a rate to an application that uses them all. The guide now says so |
+| A tenant is always told `DEGRADED` | Its status lacks the shards' copies and the nodes' reports. To say `Healthy` without those could be false. The guide now says so |
+| A prefix's new owner can read its past, by a feed or a snapshot | Rights have no starting version. The guide now says so |
+| Any tenant's open feed keeps a restore of all keys from ingesting rows | By reading. It costs only time |
+
 ## Not done
 
 - No mechanism was deleted, and one was added. [A fair queue does not replace the heavy hitter](fair-admission.md#what-a-fair-queue-does-not-replace).
