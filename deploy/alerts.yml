@@ -51,6 +51,20 @@ groups:
         annotations:
           summary: The backup has mended itself, but a stretch of the past cannot be restored. `ledgerline backup verify` says which.
 
+      - alert: LedgerlineStandbyBehind
+        expr: max by (job) (ledgerline_standby_lag_seconds) > 10 or max by (job) (ledgerline_standby_stalled) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The standby is over ten seconds behind, or gets nothing. `ledgerline standby status` says why.
+
+      - alert: LedgerlineSiteUnready
+        expr: max by (job) (ledgerline_cluster_site_unready) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: This site cannot take over, because it has stopped or is being seeded. See `ledgerline standby status`.
+
       - alert: LedgerlineStandIns
         expr: max by (job) (ledgerline_cluster_fallback_servers) > 0
         for: 30m

@@ -67,6 +67,7 @@ pub struct ChangeFeed {
 
 /// A node that serves a feed.
 struct Source {
+    site: ledgerline_protocol::ClusterId,
     node: Address,
     replies: Replies<Result<Changes, TooFarBehind>>,
     /// Whether it has shown that its history is the feed's. Until then nothing of it is passed on.
@@ -181,14 +182,16 @@ impl ChangeFeed {
         {
             return Err(Error::KeyTooLarge { bytes, limit: KEY_BYTES_MAX }.into());
         }
+        let site = database.rpc().cluster_identity().cluster();
         let node = database.feed_node(range, retries).await?;
         let request = FollowChanges { range: range.clone(), after: position.version };
         let replies = database.rpc().peer(&node).paced_stream(&request);
-        Ok(Source { node, replies, is_checked: false })
+        Ok(Source { site, node, replies, is_checked: false })
     }
 
     /// Takes in one reply, or gives up on one node.
     async fn receive(&mut self, retries: &mut Retries) -> Result<(), ChangeFeedError> {
+        self.source.take_if(|it| it.site != self.database.rpc().cluster_identity().cluster());
         if self.source.is_none() {
             self.source = Some(self.open(retries).await?);
         }

@@ -24,14 +24,23 @@ pub struct Database {
 
 impl Database {
     /// Returns at once. Transactions wait until the cluster has been found.
+    ///
+    /// If the cluster has a standby, or is one, they go to whichever site is the primary.
     pub fn connect(runtime: Runtime, cluster: &ClusterFile) -> Self {
         let rpc = Rpc::new(runtime, cluster.id);
-        Self::start(Cluster::new(rpc, Signal::default(), cluster.seeds.clone()))
+        Self::start(Cluster::new(rpc, Signal::default(), cluster.seeds.clone(), false))
+    }
+
+    /// Like [`Self::connect`], but keeps to that very cluster. At a standby, reads see an exact but older snapshot,
+    /// and writes are rejected.
+    pub fn connect_to_site(runtime: Runtime, cluster: &ClusterFile) -> Self {
+        let rpc = Rpc::new(runtime, cluster.id);
+        Self::start(Cluster::new(rpc, Signal::default(), cluster.seeds.clone(), true))
     }
 
     /// For a node, which has connections and follows the view already.
     pub fn attach(rpc: Rpc, view: Signal<Option<Arc<View>>>) -> Self {
-        Self::start(Cluster::new(rpc, view, Vec::new()))
+        Self::start(Cluster::new(rpc, view, Vec::new(), true))
     }
 
     fn start(cluster: Cluster) -> Self {
@@ -109,6 +118,25 @@ impl Database {
             pause.await;
         }
         Ok(())
+    }
+
+    /// Waits until the standby too has all commits up to `version`, after which no failover to it drops them.
+    /// False if one has dropped `version` first. It is an error if the cluster has no standby.
+    pub async fn replicated(&self, version: Version) -> Result<bool> {
+        self.cluster().other_site.replicated(version).await
+    }
+
+    /// Has every commit wait until it is [replicated](Self::replicated). One that a failover drops meanwhile counts
+    /// as not committed, and is retried. It holds for every handle on this connection.
+    pub fn wait_for_standby(&self, waits: bool) {
+        self.cluster().other_site.commits_wait.store(waits, std::sync::atomic::Ordering::Relaxed);
+    }
+
+    /// Whether a failover has dropped `version`, so that what was read or committed there may be gone.
+    pub async fn was_dropped(&self, version: Version) -> Result<bool> {
+        // A proxy answers only a client that knows its site's record.
+        self.run(|tx| tx.read_version()).await?;
+        Ok(self.cluster().other_site.primary().await.is_some_and(|it| it.has_dropped(version)))
     }
 
     /// A transaction to commit and retry by hand. Most callers want [`Self::run`].

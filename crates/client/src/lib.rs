@@ -44,6 +44,8 @@ mod position;
 mod restore_history;
 mod restores;
 mod scan;
+#[doc(hidden)]
+pub mod sites;
 mod snapshot;
 mod snapshots;
 mod tenants;

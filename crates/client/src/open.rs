@@ -11,6 +11,8 @@ use ledgerline_runtime::real;
 use crate::{ClusterFile, Database, Zone};
 
 const ZONE_VARIABLE: &str = "LEDGERLINE_ZONE";
+const SITE_VARIABLE: &str = "LEDGERLINE_SITE";
+const DURABILITY_VARIABLE: &str = "LEDGERLINE_DURABILITY";
 const REREAD_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
@@ -26,6 +28,8 @@ impl Database {
     ///
     /// It uses TLS if `$LEDGERLINE_CERTIFICATE` names a certificate, or if `ledgerline.pem`
     /// lies beside the cluster file. `$LEDGERLINE_ZONE` may name the zone that it runs in.
+    /// `LEDGERLINE_SITE=local` [keeps it to that site](Self::connect_to_site), and `LEDGERLINE_DURABILITY=remote`
+    /// has it [wait for the standby](Self::wait_for_standby).
     pub fn open(path: impl AsRef<Path>) -> Result<Self, OpenError> {
         let path = path.as_ref();
         let open = || {
@@ -37,7 +41,13 @@ impl Database {
 
     /// Like [`Self::open`], for a caller that has read the files, and wants no later changes.
     pub fn connect_with(tls: Option<real::Tls>, cluster: &ClusterFile) -> Self {
-        let database = Self::connect(real::runtime(tls), cluster);
+        let is_set =
+            |name, value| std::env::var(name).is_ok_and(|it| it.eq_ignore_ascii_case(value));
+        let database = match is_set(SITE_VARIABLE, "local") {
+            true => Self::connect_to_site(real::runtime(tls), cluster),
+            false => Self::connect(real::runtime(tls), cluster),
+        };
+        database.wait_for_standby(is_set(DURABILITY_VARIABLE, "remote"));
         let zone = std::env::var(ZONE_VARIABLE).ok().filter(|zone| !zone.is_empty());
         database.set_zone(zone.map(Zone::new));
         database

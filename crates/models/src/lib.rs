@@ -23,6 +23,7 @@ mod fence;
 mod generation;
 mod handover;
 mod register;
+mod sites;
 mod subscription;
 
 use std::{fmt::Debug, hash::Hash};

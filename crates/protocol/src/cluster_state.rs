@@ -11,6 +11,7 @@ use crate::{
     ProtocolVersion, Version, codec,
     limits::{COPIES, LOG_TEAM_SIZE},
     shard_map::Replica,
+    site::Site,
     status::NodeInfo,
 };
 
@@ -58,6 +59,11 @@ impl ClusterState {
             retired: Vec::new(),
             generation: None,
         }
+    }
+
+    /// The site's record, unless the cluster was founded again and no recovery has [revised](Site::refounded) it yet.
+    pub fn site(&self) -> Option<&Site> {
+        self.configuration.site.as_deref().filter(|site| site.founding == self.founding.id)
     }
 
     /// Every set of logs, oldest first. Each holds the batches up to the next one's `first`.
@@ -219,6 +225,17 @@ pub struct Configuration {
     /// Machines to be emptied of roles and data.
     pub excluded: Vec<Machine>,
     pub locks: crate::locks::RangeLocks,
+    /// Set once the cluster has had a standby, or been one. It changes only with the generation.
+    pub site: Option<Arc<Site>>,
+}
+
+impl Configuration {
+    /// The ranges that may not be read at `version`, because a restore or a standby's seeding was filling them.
+    pub fn hidden_at(&self, version: Version) -> impl Iterator<Item = &crate::KeyRange> {
+        static USER: crate::KeyRange = crate::KeyRange::USER;
+        let is_seeding = self.site.as_ref().is_some_and(|site| !site.is_exact_at(version));
+        self.locks.hidden_at(version).chain(is_seeding.then_some(&USER))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

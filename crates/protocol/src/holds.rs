@@ -14,6 +14,7 @@ use crate::{Key, KeyRange, Version, stored::Stored};
 pub const HOLDS: KeyRange = KeyRange::of_static(b"\xff/holds/", b"\xff/holds0");
 /// The name of the backup's hold. Those of change feeds begin with [`FEED_PREFIX`].
 pub const BACKUP: &str = "backup";
+pub const STANDBY: &str = "standby";
 pub const FEED_PREFIX: &str = "feed/";
 
 #[derive(Clone, Debug, PartialEq, Eq)]

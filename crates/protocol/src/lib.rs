@@ -24,6 +24,7 @@ pub mod release;
 pub mod routing;
 pub mod shard_map;
 pub mod share;
+pub mod site;
 pub mod snapshots;
 pub mod status;
 pub mod stored;

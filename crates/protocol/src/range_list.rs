@@ -33,6 +33,10 @@ impl RangeList {
         Some((&self.bounds[start..middle], &self.bounds[middle..end]))
     }
 
+    pub fn last_begin(&self) -> Option<&[u8]> {
+        Some(self.get(self.stops().len().checked_sub(1)?)?.0)
+    }
+
     /// The index of the first range that ends after `key`. `guess` is tried before a search.
     #[inline]
     pub fn first_ending_after(&self, key: &[u8], guess: usize) -> usize {

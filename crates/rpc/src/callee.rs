@@ -154,6 +154,8 @@ struct Input {
 #[derive(Default)]
 struct Window {
     unconsumed_bytes: usize,
+    /// How much more than usual may be unconsumed.
+    extra_bytes: usize,
     closed: bool,
 }
 
@@ -942,6 +944,11 @@ impl<R: Request> Feed<R> {
         self.receiver_has_room().await
     }
 
+    /// Lets the stream run `bytes` ahead of a receiver that is far away.
+    pub fn widen(&self, bytes: usize) {
+        self.window.update(|it| it.extra_bytes = bytes.saturating_sub(STREAM_WINDOW_BYTES));
+    }
+
     fn queue(&self, reply: &R::Reply) {
         let bytes = self.ticket.session.reply::<R>(self.ticket.id, reply);
         self.window.update(|window| window.unconsumed_bytes += stream_cost(bytes));
@@ -950,7 +957,8 @@ impl<R: Request> Feed<R> {
     async fn receiver_has_room(&self) -> Result<(), StreamClosed> {
         let room = |window: &Window| match window {
             Window { closed: true, .. } => Some(Err(StreamClosed)),
-            _ => (window.unconsumed_bytes < STREAM_WINDOW_BYTES).then_some(Ok(())),
+            _ => (window.unconsumed_bytes < STREAM_WINDOW_BYTES + window.extra_bytes)
+                .then_some(Ok(())),
         };
         self.window.wait_for(room).await
     }

@@ -1,6 +1,6 @@
 //! Which cluster a process belongs to, which founding of it, and what version that is at.
 //!
-//! The cluster comes from the cluster file. The founding is learned, once, and then never changes.
+//! The cluster comes from the cluster file. The founding is learned, once, and then changes only for a client that moves to another site.
 //! Until then a process may talk to any, so a connection can be older than what either end knows.
 //! Therefore a caller names its founding before its first request as a member, and the callee
 //! compares it with its own at every frame.
@@ -21,6 +21,8 @@ use ledgerline_runtime::Signal;
 pub struct ClusterIdentity {
     cluster: AtomicU64,
     founding: OnceLock<FoundingId>,
+    /// Unless it is zero, the founding of the site to which a client has moved since.
+    moved_to: AtomicU64,
     heard: Signal<Heard>,
     /// Follows from the two fields above, and spares each frame their lock.
     why_stopped: OnceLock<String>,
@@ -30,8 +32,15 @@ pub struct ClusterIdentity {
 
 impl ClusterIdentity {
     pub fn new(cluster: ClusterId) -> Arc<Self> {
-        let (founding, heard, why_stopped, cluster_version) = Default::default();
-        Arc::new(Self { cluster: cluster.0.into(), founding, heard, why_stopped, cluster_version })
+        let (founding, moved_to, heard, why_stopped, cluster_version) = Default::default();
+        Arc::new(Self {
+            cluster: cluster.0.into(),
+            founding,
+            moved_to,
+            heard,
+            why_stopped,
+            cluster_version,
+        })
     }
 
     pub fn cluster(&self) -> ClusterId {
@@ -48,7 +57,20 @@ impl ClusterIdentity {
     }
 
     pub fn founding(&self) -> Option<FoundingId> {
-        self.founding.get().copied()
+        match self.moved_to.load(Relaxed) {
+            0 => self.founding.get().copied(),
+            moved_to => Some(FoundingId(moved_to)),
+        }
+    }
+
+    /// For a client that follows the primary to the other site. Only new connections go by this.
+    pub fn move_to_site(&self, cluster: ClusterId, founding: &Founding) {
+        self.update(|heard| {
+            self.cluster.store(cluster.0, Relaxed);
+            self.moved_to.store(founding.id.0, Relaxed);
+            self.cluster_version.store(0, Relaxed);
+            heard.add(founding);
+        });
     }
 
     /// Does nothing if the process has joined a founding already.

@@ -162,6 +162,7 @@ impl ChangeFeeds {
                 return Err(TooFarBehind);
             }
         }
+        self.check_seeded(after)?;
         let open = async || CommitReader::after(&self.host, self.rpc.clone(), after, &range).await;
         let reader = race(persist(open), self.give_up_if_lost(feed, after)).await?;
         let mut reader = reader.sharing(&self.fetching);
@@ -186,6 +187,7 @@ impl ChangeFeeds {
             let next = race(next, keep_client);
             let Committed { version, mutations } =
                 race(next, self.give_up_if_lost(feed, sent)).await?;
+            self.check_seeded(sent)?;
             let is_empty = mutations.is_empty();
             commits.extend(
                 (!is_empty).then(|| Committed { version, mutations: cut(mutations, &range) }),
@@ -223,8 +225,14 @@ impl ChangeFeeds {
 
     /// The node has read the logs as far as `through`, and so knows that version's generation.
     fn stretch(&self, commits: Vec<Committed>, through: Version) -> Changes {
-        let generation = self.host.cluster_state().and_then(|it| it.generation_at(through));
+        let shared = self.host.site().and_then(|site| site.history_at(through));
+        let generation = shared.or_else(|| self.host.cluster_state()?.generation_at(through));
         Changes { commits, through, generation }
+    }
+
+    /// Until a standby is seeded, its logs have rows that nobody committed, and lack earlier commits.
+    fn check_seeded(&self, after: Version) -> Result<(), TooFarBehind> {
+        self.host.site().is_none_or(|it| it.is_exact_at(after)).then_some(()).ok_or(TooFarBehind)
     }
 
     /// Runs while a feed that has been sent everything `through` some version waits for the logs.

@@ -21,7 +21,7 @@ use ledgerline_protocol::{
 /// The start of 2025, since 1970. Counting from there keeps versions exact in JSON for longer.
 pub const VERSION_EPOCH: Duration = Duration::from_secs(1_735_689_600);
 /// Nearly nine years of versions.
-pub const FORCED_LEAP_MIN: u64 = 1 << 48;
+pub const FORCED_LEAP_MIN: u64 = ledgerline_protocol::site::LEAP_MIN;
 
 /// The least version of a new cluster's first batch.
 pub fn first_version(unix_time: Duration) -> Version {

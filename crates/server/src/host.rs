@@ -6,11 +6,13 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    Address, ClusterState, Generation, GenerationId, Machine, View,
+    Address, ClusterState, Generation, GenerationId, Machine, Version, View,
     messages::{
         control::Directives,
         coordinator::{AskCoordinator, Question},
+        standby::Progress,
     },
+    site::Site,
     status::{Links, NodeInfo, Stalls},
 };
 use ledgerline_rpc::{Intake, Rpc};
@@ -65,6 +67,10 @@ pub struct Host {
     pub prober: Rc<RefCell<Prober>>,
     /// How late storage applies batches. Zero except in drills.
     pub storage_lag: Signal<Duration>,
+    /// That of the last standby's sequencer on this node.
+    pub progress: Signal<Option<Progress>>,
+    /// See [`Self::limit`]: an attachment and an epoch, and the highest that the node has heard of for those.
+    pub raised_limit: Cell<((u64, u64), Version)>,
 }
 
 impl Host {
@@ -87,6 +93,24 @@ impl Host {
     /// The newest chosen cluster state that the node knows.
     pub fn cluster_state(&self) -> Option<Arc<ClusterState>> {
         self.view.read(|view| view.as_ref().map(|view| view.cluster_state.clone()))
+    }
+
+    pub fn site(&self) -> Option<Arc<Site>> {
+        self.view.read(|view| view.as_ref()?.cluster_state.configuration.site.clone())
+    }
+
+    /// The last version that applications may be given: see `standby/fence.rs`.
+    pub fn limit(&self, site: &Site) -> Version {
+        let Some(witness) = site.witness.as_ref().filter(|_| site.is_primary()) else {
+            return Version(u64::MAX);
+        };
+        let (of, raised) = self.raised_limit.get();
+        let first = site.began.plus(witness.lag_versions_max);
+        if of == (site.attachment, site.epoch) { first.max(raised) } else { first }
+    }
+
+    pub fn raise_limit(&self, site: &Site, to: Version) {
+        self.raised_limit.set(((site.attachment, site.epoch), self.limit(site).max(to)));
     }
 
     /// Waits until `look` finds something in the node's cluster state.

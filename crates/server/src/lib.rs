@@ -36,6 +36,7 @@ pub mod resolver;
 mod sequencer;
 mod settings;
 mod snapshot_records;
+mod standby;
 pub mod storage;
 mod tenants;
 mod twin_file;

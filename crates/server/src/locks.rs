@@ -1,8 +1,8 @@
 //! Enforces the [locks](ledgerline_protocol::locks) of restores, for proxies and storage servers.
 
 use ledgerline_protocol::{
-    ConflictRange, KeyRange, Trust,
-    locks::{RESTORE_KEYS, RangeLocks},
+    Configuration, ConflictRange, KeyRange, Trust,
+    locks::RESTORE_KEYS,
     messages::{
         proxy::Commit,
         storage::{Get, Scan},
@@ -11,16 +11,16 @@ use ledgerline_protocol::{
 
 use crate::host::Host;
 
-fn with_locks<T: Default>(host: &Host, judge: impl FnOnce(&RangeLocks) -> T) -> T {
+fn with_locks<T: Default>(host: &Host, judge: impl FnOnce(&Configuration) -> T) -> T {
     host.view
-        .read(|view| Some(judge(&view.as_ref()?.cluster_state.configuration.locks)))
+        .read(|view| Some(judge(&view.as_ref()?.cluster_state.configuration)))
         .unwrap_or_default()
 }
 
 pub fn forbid_commit(host: &Host, commit: &Commit, trust: Trust) -> bool {
     let is_progress = |read| matches!(read, ConflictRange::Key(key) if RESTORE_KEYS.contains(key));
     let is_restore = || trust != Trust::Client && commit.reads.iter().any(is_progress);
-    with_locks(host, |locks| {
+    with_locks(host, |Configuration { locks, .. }| {
         locks.held().next().is_some()
             && !is_restore()
             && commit.mutations.iter().any(|it| locks.held().any(|lock| lock.forbids(it)))

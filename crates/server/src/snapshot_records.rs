@@ -128,7 +128,7 @@ fn admit(host: &Host, new: &Snapshot, all: &[Snapshot], present: Version) -> Res
     let namesakes = readable().filter(|it| it.name == new.name).count();
     // A lock that is placed after `present` comes with a recovery, which this commit would not survive.
     let is_locked = host.cluster_state().is_some_and(|cluster_state| {
-        cluster_state.configuration.locks.hidden_at(present).any(|it| it.intersects(&new.range))
+        cluster_state.configuration.hidden_at(present).any(|it| it.intersects(&new.range))
     });
     Err(if new.keep.is_zero() {
         "a snapshot must be kept for some time".into()

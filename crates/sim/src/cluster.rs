@@ -128,6 +128,28 @@ impl Cluster {
         copy
     }
 
+    /// Starts the nodes of another cluster, on new machines of the same network.
+    #[cfg(test)]
+    pub fn start_another(&self, machines: usize) -> Rc<Self> {
+        let (id, seeds) = (ClusterId(self.rng.u64()), Vec::new());
+        let other = Rc::new(Self {
+            scenario: self.scenario.clone(),
+            executor: self.executor.clone(),
+            network: self.network.clone(),
+            rng: self.rng.fork(),
+            director: self.executor.start_process("director of another", Scheduling::PERFECT),
+            bucket: self.bucket.clone(),
+            file: RefCell::new(ClusterFile { id, seeds, ..self.file() }),
+            machines: RefCell::default(),
+        });
+        for _ in 0..machines {
+            let seed = other.install(&[NodeClass::Any]).nodes[0].address.clone();
+            other.file.borrow_mut().seeds.push(seed);
+        }
+        other.nodes().iter().for_each(|node| other.start(node));
+        other
+    }
+
     /// Ends all that runs in this cluster, for good.
     pub fn switch_off(&self) {
         self.machines().iter().for_each(|machine| self.cut_power(machine));

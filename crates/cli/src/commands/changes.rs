@@ -49,7 +49,7 @@ impl FollowChanges {
 
     async fn follow(self) -> Result<()> {
         let range = self.range.range()?;
-        let database = self.cluster.connect_available().await?;
+        let database = self.cluster.connect_to_data().await?;
         if let Some(name) = self.hold.as_ref().filter(|_| self.release) {
             return Ok(database.release_changes(name).await?);
         }

@@ -9,6 +9,7 @@ use std::{
 use anyhow::Result;
 use bytesize::ByteSize;
 use clap::Args;
+use ledgerline_client::Database;
 use ledgerline_runtime::race;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -23,16 +24,16 @@ const SLOW_START: Duration = Duration::from_secs(30);
 
 #[derive(Args)]
 pub struct Dev {
-    /// Where data, logs and the cluster file go. The same folder starts again with its data
-    #[arg(long, default_value = "ledgerline-dev")]
-    dir: PathBuf,
+    /// Where data, logs and the cluster file go. The same folder starts again with its data [default: ledgerline-dev, or ledgerline-standby]
+    #[arg(long)]
+    dir: Option<PathBuf>,
     /// How many node processes to start [default: 5, or as last time]
     #[arg(long, value_parser = clap::value_parser!(u16).range(3..=1000))]
     nodes: Option<u16>,
     /// Deal the nodes out to this many zones [default: none, or as last time]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
     zones: Option<u16>,
-    /// The first node's port; the others follow it [default: 4500, or as last time]
+    /// The first node's port; the others follow it [default: 4500, for a standby 4600, or as last time]
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
     /// Each node's memory budget, such as 512MiB [default: a share of half the machine's, up to 2GiB]
@@ -50,6 +51,12 @@ pub struct Dev {
     /// Delay all traffic, so that any two nodes, and a node and a client, are this round trip apart
     #[arg(long, value_name = "MS", value_parser = parse_round_trip)]
     round_trip: Option<Duration>,
+    /// Make it a standby of the cluster that has this cluster file
+    #[arg(long, value_name = "FILE")]
+    standby_of: Option<PathBuf>,
+    /// Put the two sites' nodes this round trip apart
+    #[arg(long, value_name = "MS", requires = "standby_of", value_parser = parse_round_trip)]
+    site_round_trip: Option<Duration>,
     /// Keep the nodes to these cores, such as 0-15
     #[arg(long, value_name = "CORES")]
     node_cores: Option<Cores>,
@@ -78,7 +85,13 @@ impl Dev {
 
     fn plan(self) -> Result<Plan> {
         let own = std::env::current_exe()?;
-        let new = Plan::new(std::path::absolute(self.program.as_ref().unwrap_or(&own))?, self.dir);
+        let dir = if self.standby_of.is_some() { "ledgerline-standby" } else { "ledgerline-dev" };
+        let program = std::path::absolute(self.program.as_ref().unwrap_or(&own))?;
+        let mut new = Plan::new(program, self.dir.unwrap_or(dir.into()));
+        let is_new = Plan::recall(&new.dir).is_none();
+        if let Some(primary) = self.standby_of.as_ref().filter(|_| is_new) {
+            (new.base_port, new.tls) = (4600, files::read_cluster_file(primary)?.requires_tls);
+        }
         let cores = self.forwarder_cores.unwrap_or_default().0;
         let round_trip = self.round_trip.filter(|it| !it.is_zero());
         let old = Plan::recall(&new.dir).unwrap_or_else(|| {
@@ -92,7 +105,10 @@ impl Dev {
             pipeline_nodes: self.pipeline_nodes.unwrap_or(old.pipeline_nodes),
             memory_bytes: self.memory.map(|size| size.as_u64()),
             metrics_base_port: self.metrics_base_port,
-            tls: self.tls,
+            tls: self.tls || old.tls && (self.standby_of.is_some() || old.standby_of.is_some()),
+            standby_of: self.standby_of.map(std::path::absolute).transpose()?.or(old.standby_of),
+            // The sites have recorded the addresses of the forwarder.
+            site_round_trip: self.site_round_trip.or(old.site_round_trip),
             node_arguments: self.node_arguments,
             node_cores: self.node_cores.unwrap_or_default().0,
             delay: round_trip.map(|round_trip| Delay { round_trip, program: own, cores }),
@@ -110,7 +126,12 @@ async fn host(plan: Plan) -> Result<()> {
     let file = files::read_cluster_file(&cluster.cluster_file())?;
     // The console is served from this process, so that it outlives whichever nodes its viewer
     // kills.
-    let console_link = serve_to_operator(cluster.database().clone(), file, 0).await?;
+    let console_link = serve_to_operator(
+        Database::connect_to_site(cluster.database().runtime().clone(), &file),
+        file,
+        0,
+    )
+    .await?;
     print_welcome(&cluster, &console_link);
 
     let mut ended = BTreeSet::new();

@@ -24,6 +24,7 @@ mod restore;
 mod salvage;
 mod shell;
 mod snapshot;
+mod standby;
 mod status;
 mod tenant;
 mod top;
@@ -74,6 +75,9 @@ pub enum Command {
     Backup(backup::Backup),
     /// Load a backup, or some keys of it, as of any moment
     Restore(restore::Restore),
+    /// Keep a second site up to date, and switch or fail over to it
+    #[command(subcommand)]
+    Standby(standby::Standby),
     /// Write the keys of one moment to files, as JSON lines or Parquet
     Export(export::Export),
     /// Load an export, or copy a FoundationDB cluster into this one
@@ -137,6 +141,7 @@ impl Command {
             Self::Snapshot(command) => block_on(command.run()),
             Self::Backup(command) => block_on_threads(command.run()),
             Self::Restore(command) => block_on_threads(command.run()),
+            Self::Standby(command) => block_on(command.run()),
             Self::Export(command) => block_on_threads(command.run()),
             Self::Import(command) => block_on_threads(command.run()),
             Self::ClusterFile(command) => command.run(),
@@ -206,7 +211,7 @@ impl ClusterArgs {
         Ok((file, tls))
     }
 
-    /// A client on the current tokio runtime.
+    /// A client on the current tokio runtime. It keeps to this cluster, even if that is a standby.
     fn connect(&self) -> Result<Cluster> {
         self.connect_to(self.history, &[])
     }
@@ -216,7 +221,7 @@ impl ClusterArgs {
         let (mut file, tls) = self.load()?;
         let more = Vec::from_iter(nodes.iter().filter(|it| !file.seeds.contains(it)).cloned());
         file.seeds.extend(more);
-        let database = Database::connect_with(tls, &file);
+        let database = Database::connect_to_site(ledgerline_runtime::real::runtime(tls), &file);
         if let Some(history) = history {
             database.rpc().cluster_identity().join(history);
             ensure!(database.rpc().founding() == Some(history), "joined another history first");
@@ -233,6 +238,20 @@ impl ClusterArgs {
             crate::terminal::note(format_args!("The cluster is waiting for {reason}"));
         }
         Ok(cluster.database)
+    }
+
+    /// A client such as an application has, which goes to whichever site is the primary.
+    fn connect_as_application(&self) -> Result<Database> {
+        match (self.history, self.load()?) {
+            (Some(_), _) => Ok(self.connect()?.database),
+            (None, (file, tls)) => Ok(Database::connect_with(tls, &file)),
+        }
+    }
+
+    /// Likewise, with the check of [`Self::connect_available`].
+    async fn connect_to_data(&self) -> Result<Database> {
+        self.connect_available().await?;
+        self.connect_as_application()
     }
 
     /// Like [`Self::connect_available`], for a command that would otherwise learn only at its end

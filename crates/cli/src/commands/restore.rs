@@ -111,6 +111,12 @@ impl Restore {
         };
         let catalog = backup::load_catalog(&request.place).await?;
         let database = self.cluster.connect_as_operator().await?;
+        let site = self.cluster.connect()?.status().await?.configuration.site;
+        anyhow::ensure!(
+            site.is_none_or(|site| !site.is_paired()),
+            "a cluster that has a standby, or is one, cannot be restored into: first \
+             `ledgerline standby detach`, or restore elsewhere and `import`"
+        );
         let tenants = match request.range == KeyRange::USER && self.into_prefix.is_none() {
             true => catalog.tenants().await?,
             false => TenantTable::default(),

@@ -9,6 +9,7 @@ mod forwarders;
 mod node;
 mod plan;
 mod program;
+mod standby;
 
 use std::{cell::OnceCell, fs, path::PathBuf, time::Duration};
 
@@ -76,6 +77,7 @@ impl LocalCluster {
             crate::privacy::close_folder(&plan.dir, &["node-"]);
         }
         let tls = prepare(&plan).await?;
+        let link = standby::Link::open(&plan)?;
         let founded = plan.dir.join(FOUNDED_FILE);
         let has_data = founded.exists() && (0..plan.nodes).any(|i| plan.data_dir(i).exists());
         let (nodes, forwarders, client) = Default::default();
@@ -93,9 +95,14 @@ impl LocalCluster {
             cluster.start_wave().await?;
         }
         let plan = cluster.plan.clone();
-        race(commit_once(&plan), cluster.fail_on_exit()).await?;
+        race(race(commit_once(&plan), is_a_site(&plan)), cluster.fail_on_exit()).await?;
         let settled = cluster.wait_for_summary(|summary| cluster.is_at_full_strength(summary));
         _ = timeout(SETTLE_TIMEOUT, settled).await;
+        if let Some(link) = link
+            && cluster.wait_for_summary(|summary| summary.available).await.standby.is_none()
+        {
+            link.attach(&plan).await?;
+        }
         cluster.write_nodes_file()?;
         files::write(&cluster.cluster_file(), fs::read_to_string(plan.nodes_cluster_file())?)?;
         Ok(cluster)
@@ -322,9 +329,20 @@ async fn prepare(plan: &Plan) -> Result<Option<Tls>> {
         }
         return Ok(None);
     }
+    standby::share_authority(plan)?;
     Authority::open(&plan.certificates())?.issue_all(&plan.certificates(), 365 * DAY)?;
     files::write(&beside, fs::read_to_string(plan.certificate(Trust::Operator))?)?;
     Ok(Some(Tls::load(&beside)?))
+}
+
+/// Ends if the cluster is one of two sites, and is available. A commit may have to wait for the other.
+async fn is_a_site(plan: &Plan) -> Result<()> {
+    loop {
+        sleep(100 * POLL).await;
+        if plan.summary().await.is_ok_and(|it| it.available && it.standby.is_some()) {
+            return Ok(());
+        }
+    }
 }
 
 /// Commits a transaction that changes no application's data, but goes through the whole pipeline.

@@ -47,6 +47,9 @@ pub struct Plan {
     #[serde(default)]
     pub node_cores: Vec<usize>,
     pub delay: Option<Delay>,
+    /// The cluster file of a primary, and how far away that is to be.
+    pub standby_of: Option<PathBuf>,
+    pub site_round_trip: Option<Duration>,
     /// The `cgroup.procs` of a control group for the nodes to run in.
     pub cgroup: Option<PathBuf>,
 }
@@ -86,6 +89,8 @@ impl Plan {
             node_arguments: Vec::new(),
             node_cores: Vec::new(),
             delay: None,
+            standby_of: None,
+            site_round_trip: None,
             cgroup: None,
         }
     }

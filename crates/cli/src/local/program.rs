@@ -20,6 +20,8 @@ pub struct Summary {
     pub moved_bytes_per_second: u64,
     pub copies_min: Option<usize>,
     pub nodes: Vec<NodeSummary>,
+    /// Present if the cluster has had a standby, or been one.
+    pub standby: Option<serde_json::Value>,
 }
 
 #[derive(Deserialize)]
@@ -40,7 +42,11 @@ pub struct StorageSummary {
 impl Plan {
     /// Runs one of the program's commands on this cluster, and returns what it printed.
     pub async fn operate(&self, arguments: &[&str]) -> Result<Vec<u8>> {
-        run(self.command().args(arguments).arg("--cluster").arg(self.nodes_cluster_file())).await
+        self.operate_on(&self.nodes_cluster_file(), arguments).await
+    }
+
+    pub(super) async fn operate_on(&self, file: &Path, arguments: &[&str]) -> Result<Vec<u8>> {
+        run(self.command().args(arguments).arg("--cluster").arg(file)).await
     }
 
     /// Fails if no node answers.

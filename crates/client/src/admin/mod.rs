@@ -7,6 +7,7 @@ mod liveness;
 mod refounding;
 mod requests;
 mod salvage;
+mod standby;
 mod write_off;
 
 pub use self::{
@@ -17,5 +18,6 @@ pub use self::{
     refounding::Refounding,
     requests::{AdminError, configure, found, metrics, newest_view, status},
     salvage::{Loaded, SetAsideLog, SetAsideStore},
+    standby::{Attachment, SiteAdmin, StandbyStatus},
     write_off::{WriteOff, shard_at},
 };

@@ -77,8 +77,7 @@ async fn watch_routes(pipeline: &Pipeline, proxies: Arc<Proxies>) {
             pipeline.runtime().sleep(OLD_ROUTES_INTERVAL).await;
         }
     };
-    race(race(pipeline.generation_after(proxies.ordinal), unused), async { _ = watches.await })
-        .await;
+    race(race(pipeline.generation_after(proxies.term), unused), async { _ = watches.await }).await;
 }
 
 struct Watcher<'a> {

@@ -14,11 +14,12 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
 use ledgerline_protocol::{
     Address, Key, KeyRange, SYSTEM_BEGIN, Value, View, Zone, shard_map::Shard,
 };
 use ledgerline_rpc::Rpc;
-use ledgerline_runtime::{Instant, Runtime, Signal, probe};
+use ledgerline_runtime::{Instant, Runtime, Signal, probe, race};
 use parking_lot::Mutex;
 
 use super::server::Server;
@@ -53,6 +54,8 @@ pub(super) struct Team {
     reads: AtomicUsize,
     /// When the map last said so, or was last asked.
     checked: Mutex<Instant>,
+    /// [`Locations::moves`] when it was made.
+    moves: u64,
 }
 
 impl Team {
@@ -100,6 +103,8 @@ pub(crate) struct Locations {
     wanted: Signal<BTreeSet<Key>>,
     servers: Mutex<BTreeMap<Address, Arc<Server>>>,
     uses_homes: AtomicBool,
+    /// How often the client has gone to another site.
+    moves: Signal<u64>,
     /// The client's own zone.
     zone: Mutex<Option<Zone>>,
 }
@@ -158,6 +163,7 @@ impl Locations {
             wanted: Signal::default(),
             servers: Mutex::default(),
             uses_homes: false.into(),
+            moves: Signal::default(),
             zone: Mutex::default(),
         }
     }
@@ -236,6 +242,26 @@ impl Locations {
         self.uses_homes.store(view.is_beyond_memory, Relaxed);
     }
 
+    /// For a client that goes to another site.
+    pub(super) fn forget_all(&self) {
+        self.cache.update(|cache| *cache = Cache { rounds: cache.rounds, ..Cache::default() });
+        self.moves.update(|moves| *moves += 1);
+    }
+
+    pub(super) fn moves(&self) -> u64 {
+        self.moves.get()
+    }
+
+    /// Runs `work`, unless the client leaves the site of `team`, which may be silent for good.
+    pub(super) async fn while_at_site_of<T>(
+        &self,
+        team: &Team,
+        work: impl Future<Output = T>,
+    ) -> Option<T> {
+        race(work.map(Some), self.moves.wait_for(|moves| (*moves != team.moves).then_some(None)))
+            .await
+    }
+
     fn adopt_map_holders(&self, view: &View) {
         let known = self.cache.read(|cache| cache.map_holders.clone());
         let addresses = match (&view.map_holders[..], &known) {
@@ -288,7 +314,15 @@ impl Locations {
         homes.sort_by_key(|index| servers[*index].peer.address());
         let shared = range.begin.iter().zip(&range.end).take_while(|(a, b)| a == b).count();
         let checked = Mutex::new(self.runtime().now());
-        Team { range, servers, homes, shared, reads: AtomicUsize::new(0), checked }
+        Team {
+            range,
+            servers,
+            homes,
+            shared,
+            reads: AtomicUsize::new(0),
+            checked,
+            moves: self.moves(),
+        }
     }
 
     /// Waits until some key is wanted. A cluster with no map is checked for one now and then.

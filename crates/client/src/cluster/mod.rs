@@ -9,6 +9,7 @@
 //! | `server` | what is known of one server. `hedge` asks a second if the first is slow |
 //! | `pipeline` | the routes into the current generation. `links` finds out which are cut |
 //! | `views` | the nodes from which the cluster state is followed |
+//! | `other_site` | what is known of the other site, if there is one |
 //! | `locations` | the cache of the shard map |
 //! | `read_queue` | the reads that are ready to be sent, each a `request` with its `reply` |
 //! | `read_versions` | the transactions that wait to begin, in `waiting`'s order or for `turns` |
@@ -24,6 +25,7 @@ mod early_reads;
 mod hedge;
 mod links;
 mod locations;
+mod other_site;
 mod pipeline;
 mod read_queue;
 mod read_versions;
@@ -42,7 +44,7 @@ use std::sync::Arc;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use ledgerline_protocol::{Address, ClusterFile, View, messages::proxy::Priority};
 use ledgerline_rpc::Rpc;
-use ledgerline_runtime::{Runtime, Signal};
+use ledgerline_runtime::{Runtime, Signal, probe, race};
 pub use locations::Location;
 use parking_lot::Mutex;
 pub(crate) use read_versions::ReadVersion;
@@ -51,8 +53,9 @@ pub(crate) use storage::Wanted;
 pub(crate) use turns::TurnWait;
 
 use self::{
-    commits::Commits, locations::Locations, pipeline::Pipeline, read_versions::ReadVersions,
-    shard_map::ShardMap, storage::Storage, views::ViewFollower, watches::Watches,
+    commits::Commits, locations::Locations, other_site::OtherSite, pipeline::Pipeline,
+    read_versions::ReadVersions, shard_map::ShardMap, storage::Storage, views::ViewFollower,
+    watches::Watches,
 };
 
 /// Wires the parts together, and runs their background work.
@@ -67,11 +70,18 @@ pub(crate) struct Cluster {
     pub storage: Storage,
     pub shard_map: ShardMap,
     pub watches: Watches,
+    pub other_site: OtherSite,
     pipeline: Pipeline,
 }
 
 impl Cluster {
-    pub fn new(rpc: Rpc, view: Signal<Option<Arc<View>>>, seeds: Vec<Address>) -> Self {
+    /// Unless it `stays`, it goes to whichever site is the primary.
+    pub fn new(
+        rpc: Rpc,
+        view: Signal<Option<Arc<View>>>,
+        seeds: Vec<Address>,
+        stays: bool,
+    ) -> Self {
         let pipeline = Pipeline::new(rpc.clone());
         let commits = Commits::new(pipeline.clone());
         let read_versions = Arc::new(ReadVersions::new(pipeline.clone()));
@@ -80,6 +90,7 @@ impl Cluster {
         let shard_map = ShardMap::new(read_versions.clone(), locations.clone(), storage.clone());
         let watches = Watches::new(storage.clone());
         Self {
+            other_site: OtherSite::new(rpc.runtime().clone(), view.clone(), stays),
             rpc,
             view,
             seeds: seeds.into(),
@@ -108,9 +119,8 @@ impl Cluster {
 
     /// The background work, which never ends.
     pub async fn run(&self) {
-        let views = ViewFollower::new(&self.rpc, &self.seeds, &self.view, &self.pipeline);
         let loops = [
-            views.run().boxed(),
+            self.follow_views().boxed(),
             self.adopt_views().boxed(),
             self.commits.resolve_commits_in_doubt().boxed(),
             links::watch_links(&self.pipeline).boxed(),
@@ -138,14 +148,32 @@ impl Cluster {
         FuturesUnordered::from_iter(others.into_iter().chain(loops)).count().await;
     }
 
+    async fn follow_views(&self) {
+        while !self.seeds.lock().is_empty() {
+            let views = ViewFollower::new(&self.rpc, &self.seeds, &self.view, &self.pipeline);
+            let follow = views.run().then(|()| std::future::pending());
+            let (site, view) = race(follow, self.other_site.watch()).await;
+            probe("client: followed the primary to the other site");
+            let (identity, theirs) = (self.rpc.cluster_identity(), &view.cluster_state);
+            identity.move_to_site(site.id, &theirs.founding);
+            identity.raise_cluster_version(theirs.cluster_version);
+            *self.seeds.lock() = theirs.coordinators.addresses().cloned().collect();
+            self.locations.forget_all();
+            self.pipeline.set_refusal(None);
+            self.view.set(Some(view.into()));
+        }
+    }
+
     async fn adopt_views(&self) {
         let mut adopted: Option<Arc<View>> = None;
         loop {
             let is_new =
                 |view: &Arc<View>| adopted.as_ref().is_none_or(|old| !Arc::ptr_eq(old, view));
             let view = self.view.wait_for(|view| view.clone().filter(is_new)).await;
-            self.pipeline.adopt(&view);
-            self.locations.adopt(&view);
+            if self.other_site.may_use(&view) {
+                self.pipeline.adopt(&view);
+                self.locations.adopt(&view);
+            }
             adopted = Some(view);
         }
     }

@@ -35,6 +35,9 @@ const RETRY_ALL_MAX: Duration = Duration::from_secs(2);
 const SPILL_OVER_FROM: u32 = 64;
 const FINAL_WAIT: Duration = Duration::from_secs(2);
 
+/// The epoch of a site, and the ordinal of a generation there.
+type Term = (u64, u64);
+
 /// Clones share their state.
 #[derive(Clone)]
 pub(super) struct Pipeline {
@@ -54,6 +57,8 @@ struct State {
 /// One generation's proxies, as long as the same ones are within reach.
 pub(super) struct Proxies {
     pub ordinal: u64,
+    /// Orders generations even of different sites.
+    pub term: Term,
     routes: Arc<Routes>,
     /// The servers to ask: proxies, or else relays.
     servers: Vec<Arc<Server>>,
@@ -87,7 +92,7 @@ impl Routes {
 }
 
 impl Proxies {
-    fn new(ordinal: u64, routes: Arc<Routes>) -> Arc<Self> {
+    fn new(term @ (_, ordinal): Term, routes: Arc<Routes>) -> Arc<Self> {
         let with = |link, servers: &Vec<Arc<Server>>| {
             let servers: Vec<_> = servers.iter().filter(|it| it.link() == link).cloned().collect();
             (!servers.is_empty()).then_some(servers)
@@ -97,7 +102,14 @@ impl Proxies {
         let servers = best(Link::Well).or_else(|| best(Link::Avoided));
         let refusal = servers.is_none().then(|| routes.refusal()).flatten();
         let servers = servers.unwrap_or_else(|| routes.proxies.clone());
-        Arc::new(Self { ordinal, routes, servers, refusal, last_to_answer: AtomicUsize::new(0) })
+        Arc::new(Self {
+            ordinal,
+            term,
+            routes,
+            servers,
+            refusal,
+            last_to_answer: AtomicUsize::new(0),
+        })
     }
 
     /// Whether anything but this copy has its routes.
@@ -145,10 +157,11 @@ impl Pipeline {
 
     pub fn adopt(&self, view: &View) {
         let Some(generation) = &view.cluster_state.generation else { return };
-        let ordinal = generation.id().ordinal;
+        let site = view.cluster_state.configuration.site.as_ref();
+        let term = (site.map_or(0, |site| site.epoch), generation.id().ordinal);
         let source = (generation.proxies.clone(), generation.resolvers.clone());
         let is_known = |known: &Arc<Proxies>| {
-            known.ordinal > ordinal || known.ordinal == ordinal && known.routes.source == source
+            known.term > term || known.term == term && known.routes.source == source
         };
         if self.state.read(|state| state.proxies.iter().any(is_known)) {
             return;
@@ -165,7 +178,7 @@ impl Pipeline {
                 .map(|it| (it.begin.clone(), Server::new(self.rpc.peer(&it.process.address))))
                 .collect(),
         };
-        self.state.update(|state| state.proxies = Some(Proxies::new(ordinal, routes.into())));
+        self.state.update(|state| state.proxies = Some(Proxies::new(term, routes.into())));
     }
 
     fn servers_at<'a>(&self, addresses: impl Iterator<Item = &'a Address>) -> Vec<Arc<Server>> {
@@ -179,7 +192,7 @@ impl Pipeline {
     /// Call it when a server's link has changed.
     pub fn reroute(&self) {
         self.state.update(|State { proxies, .. }| {
-            *proxies = proxies.take().map(|old| Proxies::new(old.ordinal, old.routes.clone()));
+            *proxies = proxies.take().map(|old| Proxies::new(old.term, old.routes.clone()));
         });
     }
 
@@ -206,7 +219,7 @@ impl Pipeline {
     /// Like [`Self::proxies`], but a copy of its own, and also for a client that is refused.
     pub async fn last_known_proxies(&self) -> Arc<Proxies> {
         let shared = self.state.wait_for(|state| state.proxies.clone()).await;
-        Proxies::new(shared.ordinal, shared.routes.clone())
+        Proxies::new(shared.term, shared.routes.clone())
     }
 
     /// Ends once there are other routes than those of `known`, in any generation.
@@ -216,13 +229,13 @@ impl Pipeline {
     }
 
     /// Also ends if the client is broken, since it would then never hear of one.
-    pub async fn generation_after(&self, ordinal: u64) {
-        self.state.wait_until(|state| state.is_past(ordinal)).await;
+    pub async fn generation_after(&self, term: Term) {
+        self.state.wait_until(|state| state.is_past(term)).await;
     }
 
-    /// Ends when an answer from `server`, of generation `ordinal`, can no longer be counted on.
-    pub async fn server_lost(&self, ordinal: u64, server: &Server) {
-        self.state.wait_until(|state| state.is_past(ordinal) || server.is_cut_off()).await;
+    /// Ends when an answer from `server`, of the generation `term`, can no longer be counted on.
+    pub async fn server_lost(&self, term: Term, server: &Server) {
+        self.state.wait_until(|state| state.is_past(term) || server.is_cut_off()).await;
     }
 
     /// Asks until some proxy of some generation answers, or says that it is overloaded. The request
@@ -239,10 +252,10 @@ impl Pipeline {
         let mut backoff = RETRY;
         // The oldest try that a change of route has left behind, with its generation. It goes on,
         // or a client whose route changed more often than answers came would never get one.
-        let mut earlier: Option<(u64, Pin<Box<_>>)> = None;
+        let mut earlier: Option<(Term, Pin<Box<_>>)> = None;
         loop {
             let proxies = self.proxies().await?;
-            earlier.take_if(|(ordinal, _)| *ordinal != proxies.ordinal);
+            earlier.take_if(|(term, _)| *term != proxies.term);
             let mut current =
                 Some(Box::pin(self.ask_once(proxies.clone(), request(proxies.ordinal), hedge)));
             let answer = async {
@@ -275,7 +288,7 @@ impl Pipeline {
             if let Some(answer) = race(race(answer, earlier_answer), superseded).await {
                 return answer;
             }
-            earlier = earlier.or(current.map(|ask| (proxies.ordinal, ask)));
+            earlier = earlier.or(current.map(|ask| (proxies.term, ask)));
         }
     }
 
@@ -300,12 +313,8 @@ impl Pipeline {
 }
 
 impl State {
-    fn ordinal(&self) -> u64 {
-        self.proxies.as_ref().map_or(0, |proxies| proxies.ordinal)
-    }
-
-    fn is_past(&self, ordinal: u64) -> bool {
-        self.ordinal() > ordinal || self.is_broken
+    fn is_past(&self, term: Term) -> bool {
+        self.proxies.as_ref().is_some_and(|proxies| proxies.term > term) || self.is_broken
     }
 
     fn check_welcome(&self) -> Result<()> {

@@ -79,12 +79,16 @@ impl ShardMap {
         let before = KeyRange::new(SHARDS.begin, pivot.clone());
         let after = KeyRange::new(pivot, SHARDS.end);
         let wanted = |reverse, rows| Wanted { reverse, rows, bytes: usize::MAX, is_bulk: false };
-        let version = ReadVersion::Given(version);
+        let (version, moves) = (ReadVersion::Given(version), self.locations.moves());
         let (before, after) = try_join(
             self.storage.scan(&version, before, wanted(true, rows_before)),
             self.storage.scan(&version, after, wanted(false, rows_after)),
         )
         .await?;
+        // Each site has a map of its own, at the same versions.
+        if self.locations.moves() != moves {
+            return Err(Error::TooOld);
+        }
         before.rows.iter().chain(&after.rows).map(|row| self.locations.decode(row)).collect()
     }
 

@@ -1,6 +1,6 @@
 //! Reads from storage servers, which carry on through moves, lag and failures.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_protocol::{
@@ -181,7 +181,9 @@ impl Storage {
             let (servers, part) = (&team.servers, request.within(&team.range));
             let outcome =
                 hedge::ask(self.runtime(), servers, home, &*part, miss, time_limit, judge);
-            let outcome = outcome.await;
+            let Some(outcome) = self.locations.while_at_site_of(&team, pin!(outcome)).await else {
+                continue;
+            };
             drop(in_flight);
             if !outcome.failures.is_empty() || outcome.denial.is_some() {
                 self.locations.recheck(position, &team);
@@ -233,7 +235,13 @@ impl Storage {
             let best = worst_first(&team.servers, None, self.runtime().now()).pop();
             let server = &team.servers[best.ok_or(Error::CorruptShardMap)?.1];
             let mut replies = server.peer.stream(&request);
-            match self.runtime().timeout(WATCH_RENEWAL, replies.next()).await {
+            let reply = self.runtime().timeout(WATCH_RENEWAL, replies.next());
+            match self
+                .locations
+                .while_at_site_of(&team, reply)
+                .await
+                .unwrap_or(Ok(Err(ledgerline_rpc::RpcError::Lost)))
+            {
                 Ok(Ok(Ok(version))) => return Ok(version),
                 Ok(Ok(Err(ReadError::TooOld))) | Err(_) => backoff = WATCH_RETRY,
                 Ok(Err(RpcError::Denied(reason))) => return Err(Error::Denied(reason)),

@@ -183,7 +183,15 @@ impl Sealed {
                             mutations,
                         }
                     };
-                    Ok(context.cluster().commits.commit(build).await.map(Some))
+                    let other_site = &context.cluster().other_site;
+                    let waits = other_site.do_commits_wait();
+                    if waits {
+                        Box::pin(other_site.primary_with_standby()).await?;
+                    }
+                    Ok(match context.cluster().commits.commit(build).await {
+                        Ok(stamp) if waits => Box::pin(other_site.settle(stamp)).await.map(Some),
+                        outcome => outcome.map(Some),
+                    })
                 }),
             )
             .await;

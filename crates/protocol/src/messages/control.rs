@@ -126,6 +126,8 @@ pub enum Configure {
         id: u64,
         at: crate::Version,
     },
+    /// Changes the cluster's part in a pair of [sites](crate::site), and answers after a recovery.
+    Site(crate::site::SiteChange),
 }
 
 /// To any node, from one that has no controller. Answered as soon as the receiver is the controller

@@ -10,6 +10,7 @@ pub mod resolver;
 mod scope;
 pub mod sequencer;
 pub mod snapshots;
+pub mod standby;
 pub mod storage;
 pub mod tenants;
 
@@ -155,6 +156,11 @@ requests! {
     41 Node     Stream sequencer::BorrowRoom => ();
     42 Node     Call   sequencer::GetWatermark => crate::BatchId;
     43 Node     Stream sequencer::FollowWatermark => crate::BatchId;
+    44 Client   Stream standby::FollowProgress => standby::Progress;
+    45 Node     Stream standby::FollowLimit => crate::Version;
+    46 Node     Stream standby::Ship => standby::Shipment;
+    47 Node     Call   standby::Acknowledge => crate::Version;
+    48 Operator Call   standby::AskWitness => Result<crate::site::Testimony, crate::site::Testimony>;
     49 Operator Call   sequencer::AdvanceVersion => ();
 
     50 Node     Call   resolver::CheckBatch => Vec<(u16, proxy::Abort)>;

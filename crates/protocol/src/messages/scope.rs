@@ -10,6 +10,7 @@ use super::{
     proxy::{Abort, Commit, CommitOutcome, GetReadVersion, ResolveCommits},
     resolver::AwaitTurn,
     snapshots::{LocateSnapshot, ManageSnapshots, ReadSnapshot},
+    standby::FollowProgress,
     storage::{Get, Measure, Scan, Watch},
 };
 use crate::{
@@ -67,6 +68,7 @@ macro_rules! checked {
 
 checked! {
     GetFounding: |_, _| Ok(());
+    FollowProgress: |_, _| Ok(());
     ConfirmUnsealed: |_, _| Ok(());
     // To fence another's attempt takes its id: 128 random bits, which no reply shows.
     ResolveCommits: |_, _| Ok(());

@@ -2,17 +2,22 @@
 
 use std::{convert::Infallible, rc::Rc};
 
+use futures::FutureExt;
 use ledgerline_protocol::{ClusterState, messages::control::Configure};
-use ledgerline_runtime::probe;
+use ledgerline_runtime::{probe, race, seldom};
 
 use super::{paxos::Deposed, roster::Roster, state::Controller, upkeep};
 
 impl Controller {
     /// Ends with the reason to resign.
     pub(super) async fn maintain_cluster_state(self: &Rc<Self>) -> String {
-        self.await_role_holders().await;
-        let Err(why) = self.change_as_needed().await;
-        why
+        let change = async {
+            self.await_role_holders().await;
+            let Err(why) = self.change_as_needed().await;
+            why
+        };
+        race(change.boxed_local(), seldom(async { match self.watch_peer().await {} }).boxed_local())
+            .await
     }
 
     async fn change_as_needed(self: &Rc<Self>) -> Result<Infallible, String> {
@@ -79,6 +84,8 @@ impl Controller {
     ) -> Result<Result<(), String>, Deposed> {
         if let Configure::Finalize(version) = change {
             return self.finalize(version).await;
+        } else if let Configure::Site(change) = change {
+            return self.change_site(change).await;
         }
         // The change may end an exclusion that has only just begun.
         self.give_up_nodes();

@@ -36,6 +36,7 @@ mod retired;
 mod roster;
 mod shape;
 mod short_teams;
+mod site;
 mod stand_ins;
 mod state;
 mod status;

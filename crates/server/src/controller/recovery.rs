@@ -221,7 +221,11 @@ impl Controller {
             assert!(team.len() >= COPIES, "a team has too few logs to commit");
             assert_eq!(machines.len(), team.len(), "two logs of a team share a machine");
         }
+        let site = self.next_site(cluster_state, ending.end().version);
+        let failover = site.as_ref().map(|it| it.began).filter(|it| *it > ending.end().version);
         let leap = is_forced.then(|| history::leap_after(ending.end(), founding));
+        let leap = leap
+            .or(failover.map(|version| BatchId { number: ending.end().number.next(), version }));
         let logs = LogSet {
             generation: id,
             predecessor: old.map(|old| old.generation),
@@ -231,6 +235,10 @@ impl Controller {
         };
         let mut next = cluster_state.clone();
         next.founding.begin(ending.end());
+        if let Some(site) = site {
+            tracing::warn!(role = ?site.role, epoch = site.epoch, from = %site.began, "the site's record changes");
+            next.configuration.site = Some(site.into());
+        }
         old.inspect(|old| next.retire(old, &logs));
         if old.is_none() {
             let founders = self.roster.read(placement::founders);
@@ -397,6 +405,7 @@ impl Controller {
         let is_opening = |it: &Member| it.report.is_opening_store && it.report.disk_error.is_none();
         let opened = self.roster.wait_until(|roster| !roster.up().any(is_opening));
         _ = runtime.timeout(STORES_OPENING_MAX, opened).await;
+        self.await_word_of_peer().await;
         excuse(runtime.now());
     }
 

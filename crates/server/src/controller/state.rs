@@ -11,6 +11,7 @@ use std::{
 use ledgerline_protocol::{
     Address, Ballot, BatchNumber, BootId, ClusterState, GenerationId, Machine, Process, View,
     messages::control::{Complain, Configure},
+    site::{Site, SiteChange},
     status::{Distribution, RecoveryStatus},
 };
 use ledgerline_rpc::Responder;
@@ -50,6 +51,10 @@ pub struct Controller {
     /// Waiting to be judged.
     pub(super) complaint: Cell<Option<Complain>>,
     pub(super) changes: RefCell<VecDeque<(Configure, Responder<Configure>)>>,
+    /// What the recovery under way is to make of the site's record.
+    pub(super) site_change: RefCell<Option<SiteChange>>,
+    /// The newest record of the other site's that has been heard.
+    pub(super) peer_site: Signal<Option<Arc<Site>>>,
     /// Declared lost, and silent ever since: a new machine may take the name of a lost one.
     pub(super) lost: RefCell<BTreeSet<Machine>>,
     pub(super) assessment: RefCell<Assessment>,
@@ -134,6 +139,8 @@ impl Controller {
             news: Signal::default(),
             complaint: Cell::default(),
             changes: RefCell::default(),
+            site_change: RefCell::default(),
+            peer_site: Signal::default(),
             lost: directives.lost.clone().into(),
             assessment: RefCell::new(Assessment {
                 failure_timeout: directives.failure_timeout,

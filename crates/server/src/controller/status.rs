@@ -108,7 +108,10 @@ impl Controller {
         let limit = IDLE_BATCH_INTERVAL_MAX + self.timeouts(TIMEOUTS_WITHOUT_COMMITS);
         let sequencer = cluster_state.generation.as_ref().map(|it| roster.health(&it.sequencer));
         let throttle = self.throttle.borrow();
-        let is_late = last_sign.is_none_or(|at| now - at > limit);
+        // A standby serves reads even while its primary sends nothing.
+        let may_be_idle = self.recovering_since.get().is_none()
+            && cluster_state.site().is_some_and(|site| site.is_standby());
+        let is_late = last_sign.is_none_or(|at| now - at > limit) && !may_be_idle;
         if sequencer != Some(Health::Up) || is_late && !throttle.admission.is_saving_room {
             return Some("the commit pipeline, which is not committing".into());
         }

@@ -33,6 +33,9 @@ impl Controller {
         let complaint = self.complaint.take().filter(|it| it.generation == generation.id());
         failure
             .or_else(|| Some(self.judge(complaint?)))
+            .or_else(|| {
+                self.news_of_peer(cluster_state).map(|_| "the other site has failed over".into())
+            })
             .or_else(|| self.improvement(cluster_state, generation))
     }
 
@@ -165,6 +168,11 @@ pub fn configured(
         Configure::Resolvers(resolvers) => new.resolvers = count(resolvers)?,
         Configure::LogTeams(teams) => new.log_teams = count(teams)?,
         Configure::Include(machines) => new.excluded.retain(|machine| !machines.contains(machine)),
+        // A lock is not mirrored, so the other site would show its keys half restored.
+        Configure::Lock { .. } if old.site.as_ref().is_some_and(|it| it.is_paired()) => {
+            return Err("a cluster that has a standby, or is one, cannot be restored into".into());
+        }
+        Configure::Site(_) => unreachable!("it changes only with a recovery"),
         Configure::Lock { id, range, present } => new.locks.add(id, range, present)?,
         Configure::Unlock { id, at } => new.locks.lift(id, at),
         Configure::Finalize(_) => unreachable!("the cluster version is not configuration"),

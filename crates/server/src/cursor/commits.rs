@@ -33,7 +33,7 @@ const READ_AHEAD_GROUPS: usize = 16;
 pub struct CommitReader {
     cursor: Cursor,
     /// The end of the range. The cursor also follows the records of ingestions, which lie beyond it.
-    end: Key,
+    end: Option<Key>,
     assembler: Assembler<MutationsBuilder>,
     /// Entries that have been read, but not yet handed over.
     entries: VecDeque<Entry>,
@@ -60,16 +60,26 @@ impl CommitReader {
         version: Version,
         range: &KeyRange,
     ) -> Result<Self, NoEntry> {
+        let ranges = RangeList::from_iter([range, &Record::KEYS]);
+        Ok(Self { end: Some(range.end.clone()), ..Self::of_all(host, rpc, version, ranges).await? })
+    }
+
+    /// Likewise for any `ranges`, where no ingestion can happen.
+    pub async fn of_all(
+        host: &Rc<Host>,
+        rpc: Rpc,
+        version: Version,
+        ranges: RangeList,
+    ) -> Result<Self, NoEntry> {
         let (hedges, is_entry_arriving) = Default::default();
         let mut reader = BackgroundReader { hedges, rpc, is_entry_arriving, has_position: false };
         let position = seek::position_at(host, version, &reader).await?;
         reader.has_position = true;
-        let cursor =
-            Cursor::after(host.clone(), position, RangeList::from_iter([range, &Record::KEYS]));
+        let cursor = Cursor::after(host.clone(), position, ranges);
         let (assembler, entries) = (Assembler::new(BUDGET_BYTES), VecDeque::new());
         Ok(Self {
             cursor,
-            end: range.end.clone(),
+            end: None,
             assembler,
             entries,
             group_bytes: 0,
@@ -100,12 +110,14 @@ impl CommitReader {
             self.group_bytes = self.entries.iter().map(Entry::bytes).sum();
         }
         let Entry { batch_id, mutations, .. } = &mut self.entries[0];
-        if mutations.iter().any(|it| it.key >= self.end) {
+        if let Some(end) = &self.end
+            && mutations.iter().any(|it| it.key >= end)
+        {
             // The logs never had the rows of an ingestion.
             if Record::all_in(mutations, batch_id.version).next().is_some() {
                 return Err(NoEntry::Trimmed);
             }
-            *mutations = mutations.iter().filter(|it| it.key < self.end).collect();
+            *mutations = mutations.iter().filter(|it| it.key < end).collect();
         }
         let is_delivery =
             matches!(self.entries[0].chunked_commit, Some(ChunkedCommit::Delivery { .. }));

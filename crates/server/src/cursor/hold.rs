@@ -15,7 +15,7 @@ use super::leaps::Leaps;
 use crate::Settings;
 
 /// The most holds of change feeds, since the distributor reads them all, again and again. The
-/// backup's hold does not count.
+/// holds of the backup and the standby do not count.
 const HOLDS_MAX: usize = 256;
 
 /// Places or moves a hold, as part of `tx`.
@@ -40,7 +40,7 @@ pub async fn place_hold(
         Some(Ok(Hold { broken: Some(why), .. })) if !is_kept_anyway().await? => {
             return Ok(Err(HoldError::Broken(why)));
         }
-        None if name != holds::BACKUP && !make_room(tx).await? => {
+        None if ![holds::BACKUP, holds::STANDBY].contains(&name) && !make_room(tx).await? => {
             return Ok(Err(HoldError::TooMany(HOLDS_MAX)));
         }
         _ => {}

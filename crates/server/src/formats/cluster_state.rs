@@ -27,6 +27,8 @@ pub struct ClusterStateLayout<F: LoadFounding = FoundingLayout> {
     generation: Option<GenerationLayout>,
     #[serde(bound = "")]
     locks: F::Locks,
+    #[serde(bound = "")]
+    site: F::Site,
 }
 
 impl From<&ClusterState> for ClusterStateLayout {
@@ -54,6 +56,7 @@ impl From<&ClusterState> for ClusterStateLayout {
             retired: convert_all(retired),
             generation: generation.as_ref().map(Into::into),
             locks: configuration.locks.0.iter().cloned().map(lock).collect(),
+            site: configuration.site.as_deref().map(Into::into),
         }
     }
 }
@@ -71,6 +74,7 @@ impl<F: LoadFounding> ClusterStateLayout<F> {
             retired,
             generation,
             locks,
+            site,
         } = self;
         let lock = |(id, begin, end, at): LockLayout| RangeLock {
             id,
@@ -84,6 +88,10 @@ impl<F: LoadFounding> ClusterStateLayout<F> {
             coordinators: coordinators.into(),
             configuration: Configuration {
                 locks: RangeLocks(locks.into_iter().map(lock).collect()),
+                site: match site.into_iter().next() {
+                    Some(site) => Some(site.load()?.into()),
+                    None => None,
+                },
                 ..configuration.into()
             },
             founders: convert_all(founders),
@@ -133,7 +141,7 @@ struct ConfigurationLayout {
 
 impl From<&Configuration> for ConfigurationLayout {
     fn from(configuration: &Configuration) -> Self {
-        let Configuration { proxies, resolvers, log_teams, ref excluded, locks: _ } =
+        let Configuration { proxies, resolvers, log_teams, ref excluded, locks: _, site: _ } =
             *configuration;
         let excluded = excluded.iter().map(Machine::to_string).collect();
         Self { proxies, resolvers, log_teams, excluded }
@@ -144,7 +152,7 @@ impl From<ConfigurationLayout> for Configuration {
     fn from(layout: ConfigurationLayout) -> Self {
         let ConfigurationLayout { proxies, resolvers, log_teams, excluded } = layout;
         let excluded = excluded.into_iter().map(Machine::new).collect();
-        Self { proxies, resolvers, log_teams, excluded, locks: RangeLocks::default() }
+        Self { proxies, resolvers, log_teams, excluded, locks: RangeLocks::default(), site: None }
     }
 }
 

@@ -6,7 +6,7 @@ use ledgerline_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::ids::BatchIdLayout;
+use super::{ids::BatchIdLayout, site::SiteLayout};
 
 /// A founding's layout in some version of those formats.
 /// A restore's lock: its id, its first key, its end key, and the version at which it was lifted.
@@ -15,6 +15,8 @@ pub type LockLayout = (u64, bytes::Bytes, bytes::Bytes, Option<u64>);
 pub trait LoadFounding {
     /// How a cluster state of the same format version lists its locks.
     type Locks: IntoIterator<Item = LockLayout> + Serialize + serde::de::DeserializeOwned;
+    /// And its site's record, if it can have one.
+    type Site: IntoIterator<Item = SiteLayout> + Serialize + serde::de::DeserializeOwned;
 
     /// `None` if no founding has this layout.
     fn load(self) -> Option<Founding>;
@@ -45,6 +47,7 @@ impl From<&Founding> for FoundingLayout {
 
 impl LoadFounding for FoundingLayout {
     type Locks = Vec<LockLayout>;
+    type Site = Option<SiteLayout>;
 
     fn load(self) -> Option<Founding> {
         let Self { id, branches, forced_generation, extra_leap, former_addresses } = self;
@@ -116,6 +119,7 @@ pub struct SixthFoundingLayout {
 
 impl LoadFounding for SixthFoundingLayout {
     type Locks = [LockLayout; 0];
+    type Site = [SiteLayout; 0];
 
     /// Version 6 does not say whether it was the last branch that was forced. Taking it for that one
     /// can only stop a parent that shares addresses with it, and an operator can undo that.

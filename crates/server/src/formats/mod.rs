@@ -2,7 +2,7 @@
 //!
 //! | format | where | layout in |
 //! |---|---|---|
-//! | `identity`, `register` | [twin files](crate::twin_file) | [`node`], [`cluster_state`], [`lineage`] |
+//! | `identity`, `register` | [twin files](crate::twin_file) | [`node`], [`cluster_state`], [`lineage`], [`site`] |
 //! | `log-frame`, `log-index` | [log segments](crate::log::segment) | [`log`] |
 //! | `manifest` | the engine's metadata | [`storage`] |
 //! | `store-header` | each store's header | [`storage`] |
@@ -25,6 +25,7 @@ mod known_node;
 mod lineage;
 mod log;
 mod node;
+mod site;
 mod storage;
 #[cfg(test)]
 mod tests;

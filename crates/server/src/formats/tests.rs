@@ -26,6 +26,7 @@ use ledgerline_protocol::{
         log::{Batch, ChunkedCommit, Stripe},
     },
     shard_map::{self, DistributorLock, Move, Replica, Shard},
+    site::{Remote, SharedHistory, Site, SiteRole, Witness},
     stored::{self, FormatError, Stored},
 };
 use serde_reflection::{ContainerFormat, Format, Tracer, TracerConfig};
@@ -221,6 +222,22 @@ fn cluster_state(revision: u64) -> Arc<ClusterState> {
                 range: KeyRange::new("a", "b"),
                 lifted_at: Some(Version(4)),
             }]),
+            site: Some(Arc::new(Site {
+                history: SharedHistory { id: 21, after: Version(22), through: Some(Version(23)) },
+                attachment: 24,
+                epoch: 25,
+                role: SiteRole::HandedOver,
+                began: Version(26),
+                first_ordinal: 27,
+                founding: FoundingId(28),
+                peer: Some(Remote { id: ClusterId(29), seeds: vec![Address::new("west:1")] }),
+                exact_from: Some(Version(30)),
+                dropped: vec![(Version(31), Version(32))],
+                witness: Some(Witness {
+                    cluster: Remote { id: ClusterId(33), seeds: vec![Address::new("north:1")] },
+                    lag_versions_max: 34,
+                }),
+            })),
         },
         founders: vec![replica(1)],
         retired: vec![log_set(1)],
@@ -263,6 +280,7 @@ fn an_identity_of_version_6_keeps_its_parent_and_the_rest_of_its_cluster_state()
         Founding { branches, forced_generation: Some(16), ..Founding::bare(FoundingId(13)) };
     let mut expected = ClusterState { founding, ..ClusterState::clone(&cluster_state(30)) };
     expected.configuration.locks.0.clear();
+    expected.configuration.site = None;
     assert_eq!(identity.cluster_state.as_deref(), Some(&expected));
 }
 

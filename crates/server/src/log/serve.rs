@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use ledgerline_protocol::{
-    BatchId, BatchNumber, RangeList, Version, Versionstamp,
+    BatchId, BatchNumber, Mutation, MutationKind, MutationsBuilder, RangeList, Version,
+    Versionstamp, codec,
     messages::log::{Entry, FindCommits, FoundCommits, Subscribe, Unserved},
+    messages::standby::COMMIT_IDS,
 };
 use ledgerline_rpc::{Feed, StreamClosed};
 use ledgerline_runtime::{provoke, yield_now};
@@ -173,7 +175,13 @@ async fn entries(
         assert_eq!(batch.batch_id.number, *next, "found another batch than the one wanted");
         scanned += batch.bytes() + SCAN_OVERHEAD_BYTES;
         pause_if_large(batch.bytes()).await;
-        let mutations = replica.filter.select(&batch, ranges);
+        let mut mutations = replica.filter.select(&batch, ranges);
+        if ranges.last_begin() == Some(&COMMIT_IDS.begin) {
+            let (mut all, ids) = (MutationsBuilder::default(), codec::encode(&batch.commits));
+            all.extend(&mutations);
+            all.push(Mutation::new(MutationKind::Set, &COMMIT_IDS.begin, &ids));
+            mutations = all.finish();
+        }
         let chunked_commit = batch
             .chunked_commit
             .as_ref()

@@ -60,6 +60,7 @@ use crate::{
     log::Log,
     memory::Share,
     proxy::{ClientLines, Inspected},
+    standby::SiteService,
     storage::Storage,
     tenants::Tenants,
 };
@@ -123,6 +124,7 @@ pub async fn run(
             backup: Backup::new(host.clone(), &database, object_stores).into(),
             change_feeds: ChangeFeeds::new(host.clone(), tasks.clone(), &database),
             tenants: Tenants::new(host.clone(), tasks.clone(), &database),
+            sites: SiteService::new(host.clone(), tasks.clone(), &database),
             load: Load::new(&runtime).into(),
             leaving: handle.leaving,
             remembered: Signal::default(),
@@ -220,6 +222,8 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
         prober: Default::default(),
         storage_lag,
         loans: Rc::default(),
+        progress: Signal::default(),
+        raised_limit: Cell::default(),
     }
 }
 

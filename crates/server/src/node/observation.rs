@@ -21,6 +21,8 @@ pub struct Observation {
     pub metrics: NodeMetrics,
     /// The status of the whole cluster, if this node is the controller.
     pub cluster: Option<Status>,
+    /// The progress of a standby, if this node is its sequencer.
+    pub standby: Option<ledgerline_protocol::messages::standby::Progress>,
 }
 
 pub(super) type Observers = Signal<Vec<oneshot::Sender<Observation>>>;
@@ -75,6 +77,11 @@ impl Node {
                 .map_or(0, |cluster_state| cluster_state.ordinal()),
             metrics: self.totals(),
             cluster: self.controller.get().map(|controller| controller.status()),
+            standby: self.host.progress.get().filter(|progress| {
+                self.host
+                    .cluster_state()
+                    .is_some_and(|it| it.ordinal() == progress.generation.ordinal)
+            }),
             report,
         }
     }

@@ -45,6 +45,7 @@ pub(super) struct Node {
     pub(super) database: Database,
     pub(super) backup: Rc<Backup>,
     pub(super) change_feeds: Rc<ChangeFeeds>,
+    pub(super) sites: Rc<crate::standby::SiteService>,
     pub(super) load: RefCell<Load>,
     pub(super) disk_tester: DiskTester,
     /// The highest version that a controller has said to be committed.

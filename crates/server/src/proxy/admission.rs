@@ -174,7 +174,7 @@ impl Proxy {
     pub fn on_get_read_version(&self, request: GetReadVersion, reply: Responder<GetReadVersion>) {
         let priority = permitted(request.priority, reply.trust());
         let transactions = request.transactions.clamp(1, GetReadVersion::TRANSACTIONS_MAX);
-        if self.failed.get() {
+        if self.failed.get() || self.predates_role(request.ordinal) {
             return reply.send(&Err(Refusal::Unavailable));
         }
         let (flow, standing) = self.flow_of(&reply);
@@ -201,6 +201,8 @@ impl Proxy {
         };
         if crate::locks::forbid_commit(&self.host, &commit, reply.trust()) {
             return reply.send(&CommitOutcome::NotCommitted(Abort::Locked));
+        } else if let Some(refusal) = self.refusal_by_site(&commit) {
+            return reply.send(&CommitOutcome::NotCommitted(refusal));
         }
         let priority = permitted(commit.priority, reply.trust());
         let (caller, (mut flow, standing)) = (reply.caller(), self.flow_of(&reply));

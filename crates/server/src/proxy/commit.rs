@@ -71,6 +71,9 @@ impl Proxy {
         for (transaction, index) in transactions.into_iter().zip(first_index..=u16::MAX) {
             let outcome = match aborts.next_if(|(aborted, _)| *aborted == index) {
                 Some((_, abort)) => CommitOutcome::NotCommitted(abort),
+                None if self.is_fenced_at(batch_id.version) && transaction.is_primarys_alone() => {
+                    CommitOutcome::Unknown
+                }
                 None => {
                     self.host.metrics.committed_bytes.add(transaction.mutation_bytes());
                     CommitOutcome::Committed(Versionstamp { version: batch_id.version, index })

@@ -19,6 +19,7 @@ mod resolve;
 mod room;
 mod routes;
 mod shares;
+mod site;
 mod transaction;
 
 use std::{
@@ -65,6 +66,7 @@ pub struct Proxy {
     /// The node's own, because commits under way are answered after the generation has ended.
     tasks: Tasks,
     generation: GenerationId,
+    site: Option<Arc<ledgerline_protocol::site::Site>>,
     /// No other proxy of the generation has this number, or ever had.
     index: usize,
     complainer: Complainer,
@@ -115,6 +117,7 @@ impl Proxy {
         let this = Rc::new(Self {
             tasks: tasks.clone(),
             generation: generation.id(),
+            site: host.site(),
             index: revision as usize * ROLES_MAX + place,
             complainer: Complainer { host: host.clone(), generation: generation.id() },
             sequencer: peer(&generation.sequencer),

@@ -44,6 +44,7 @@ pub(super) struct Reader {
     /// The client is asking this generation's logs itself.
     is_confirming: bool,
     is_invited: bool,
+    is_of_system: bool,
 }
 
 #[derive(Default)]
@@ -73,7 +74,9 @@ impl Proxy {
         let waiting =
             [&self.readers, &self.confirming_readers].map(|it| it.read(|it| it.waiting.len()));
         let waiting = self.admission_queues.readers() + waiting.iter().sum::<usize>();
-        let is_kept = waiting < WAITING_WITH_PROBES_MAX && probes.are_permitted();
+        // A standby's resolvers never see the primary's writes, and so can prove nothing.
+        let is_standby = self.site.as_ref().is_some_and(|site| site.is_standby());
+        let is_kept = waiting < WAITING_WITH_PROBES_MAX && probes.are_permitted() && !is_standby;
         let probes = if is_kept { probes } else { Probes::default() };
         self.host.metrics.early_reads.add(probes.ranges.iter().count());
         let arrival = self.host.runtime.now();
@@ -87,7 +90,9 @@ impl Proxy {
             self.next_sample.set(arrival + SAMPLE_INTERVAL);
         }
         let is_confirming = confirming == Some(self.id()) && !is_sample;
-        Reader { reply, probes, arrival, is_confirming, is_invited }
+        let is_of_system =
+            priority == Priority::System && reply.trust() != ledgerline_protocol::Trust::Client;
+        Reader { reply, probes, arrival, is_confirming, is_invited, is_of_system }
     }
 
     pub(super) fn admit_reader(&self, reader: Reader) {
@@ -155,6 +160,10 @@ impl Proxy {
             }
             let load_percent = this.host.directives.read(|directives| directives.load_percent);
             for (reader, proof) in round.into_iter().zip(proofs) {
+                if !reader.is_of_system && version.as_ref().is_ok_and(|it| this.is_fenced_at(*it)) {
+                    reader.reply.send(&Err(Refusal::Unavailable));
+                    continue;
+                }
                 metrics.early_reads_proven.add(proof.unwritten.count_ones() as usize);
                 let granted = |version| Granted {
                     version,

@@ -91,6 +91,9 @@ impl ClientLines {
 
 impl Proxy {
     pub fn on_resolve(self: &Rc<Self>, request: ResolveCommits, reply: Responder<ResolveCommits>) {
+        if self.predates_role(request.ordinal) {
+            return reply.send(&Err(Refusal::Unavailable));
+        }
         let (this, attempts, limit) =
             (self.clone(), request.attempts, ResolveCommits::ATTEMPTS_MAX);
         if attempts.len() > limit {
@@ -110,6 +113,9 @@ impl Proxy {
         let fence = self.fence_line.run(ids.len().max(FENCE_ATTEMPTS_MIN), self.fence(&ids));
         let fence = fence.await?;
         let watermark = self.watermark.get();
+        if self.is_fenced_at(watermark.version) {
+            return Err(Refusal::Unavailable);
+        }
         let cluster_state = self.host.cluster_state().ok_or(Refusal::Unavailable)?;
 
         let after = attempts.iter().map(|&(_, read)| read).min().unwrap_or(fence.version);
@@ -117,6 +123,7 @@ impl Proxy {
         let searched_above = searches.iter().map(|search| search.searched_above).max();
         let searched_above =
             searched_above.unwrap_or_default().max(forgotten_through(&cluster_state));
+        let searched_above = searched_above.max(self.commit_ids_known_from());
         let found: BTreeMap<_, _> = searches.into_iter().flat_map(|search| search.found).collect();
         let resolution = |(id, read_version): &(CommitId, Version)| {
             if let Some(&stamp) = found.get(id) {

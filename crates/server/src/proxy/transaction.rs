@@ -192,6 +192,10 @@ impl Transaction {
         self.sent_bytes = 0;
     }
 
+    pub fn is_primarys_alone(&self) -> bool {
+        self.mutations.iter().any(ledgerline_protocol::site::is_primarys_alone)
+    }
+
     pub fn only_clears(&self) -> bool {
         self.summary.clears == self.summary.mutations
     }

@@ -6,7 +6,7 @@
 //! mutations ([`pending`]). From then on, only small messages move ([`round`]), and the first three
 //! logs of each team to sync are enough. A slow proxy delays only its own clients, and a slow log
 //! nobody. The sequencer also lends the proxies room for large payloads ([`loans`]), and moves
-//! key ranges between [`resolvers`].
+//! key ranges between [`resolvers`]. That of a standby [`follow`]s the primary.
 //!
 //! Invariants:
 //!
@@ -15,6 +15,7 @@
 //!   Nothing above it is acknowledged, read or delivered to storage, so no recovery ever has to
 //!   take anything back.
 
+mod follow;
 mod loans;
 mod pending;
 mod resolvers;
@@ -143,7 +144,10 @@ impl Sequencer {
         });
         tasks.spawn(this.clone().follow_proxies());
         tasks.spawn(this.clone().follow_maps());
-        tasks.spawn(this.clone().begin_rounds());
+        match this.host.site().filter(|site| site.is_standby()) {
+            Some(site) => tasks.spawn(this.clone().follow_primary(site)),
+            None => tasks.spawn(this.clone().begin_rounds()),
+        }
         tasks.spawn(this.clone().expire_unstaged());
         tasks.spawn(this.clone().report_fault());
         this

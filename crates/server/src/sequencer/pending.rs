@@ -177,6 +177,20 @@ pub fn number<R>(requests: &mut Vec<Request<R>>, version: Version) -> (Vec<Reque
     (late, first_indexes)
 }
 
+/// Likewise, behind a payload that has `taken` some indexes. One that must be first, or has no room, counts as late.
+pub fn number_after<R>(
+    taken: u16,
+    requests: &mut Vec<Request<R>>,
+    version: Version,
+) -> (Vec<Request<R>>, Vec<u16>) {
+    let fit = requests.iter().try_fold(taken, |sum, it| sum.checked_add(it.order.transactions));
+    for request in requests.iter_mut().filter(|it| it.order.is_chunked || fit.is_none()) {
+        request.order.deadline = Some(Version(0));
+    }
+    let (late, first_indexes) = number(requests, version);
+    (late, first_indexes.into_iter().map(|index| taken + index).collect())
+}
+
 #[cfg(test)]
 mod tests {
     use ledgerline_protocol::GenerationId;

@@ -11,7 +11,7 @@ use ledgerline_protocol::{
     BatchId,
     limits::COPIES,
     messages::{
-        log::{Append, Decision, LogError},
+        log::{Append, Decision, LogError, PayloadId},
         proxy::Abort,
         sequencer::{Dropped, Order, Ordered},
     },
@@ -35,24 +35,39 @@ impl Sequencer {
         batches: Vec<(BatchId, Vec<Request>)>,
     ) -> impl Future<Output = ()> + use<> {
         let (end, _) = *batches.last().expect("a batch for each team");
-        let answers =
-            batches.into_iter().map(|(batch_id, requests)| self.commit_batch(batch_id, requests));
+        let answers = batches
+            .into_iter()
+            .map(|(batch_id, requests)| self.commit_batch(batch_id, None, requests));
+        self.end_round(end, answers.collect())
+    }
+
+    pub(super) fn end_round<F: Future<Output = Vec<Answer>>>(
+        self: &Rc<Self>,
+        end: BatchId,
+        answers: Vec<F>,
+    ) -> impl Future<Output = ()> + use<F> {
         let (answers, this) = (join_all(answers), self.clone());
         async move { this.on_durable(end, answers.await.into_iter().flatten().collect()) }
     }
 
     /// The future ends once the batch is durable, with the answers that are due when it is committed.
     /// Losers too are answered only then, so that their retry sees what beat them.
-    fn commit_batch(
+    ///
+    /// At a standby, the batch begins with a `mirrored` payload of so many transactions, which are not checked.
+    pub(super) fn commit_batch(
         self: &Rc<Self>,
         batch_id: BatchId,
+        mirrored: Option<(PayloadId, u16)>,
         mut requests: Vec<Request>,
     ) -> impl Future<Output = Vec<Answer>> + use<> {
         self.return_misrouted(&mut requests);
         if requests.len() > 1 && provoke("sequencer: took one of a batch's payloads for late") {
             requests[0].order.deadline = Some(Default::default());
         }
-        let (late, first_indexes) = pending::number(&mut requests, batch_id.version);
+        let (late, first_indexes) = match mirrored {
+            Some((_, taken)) => pending::number_after(taken, &mut requests, batch_id.version),
+            None => pending::number(&mut requests, batch_id.version),
+        };
         for late in late {
             probe("sequencer: dropped a payload that was past its deadline");
             late.reply.send(&Err(Dropped::PastDeadline));
@@ -62,7 +77,7 @@ impl Sequencer {
         requests.iter().for_each(|request| stages.sequence.record(now - request.arrival));
         let orders = first_indexes.iter().copied().zip(requests.iter().map(|it| &it.order));
         let check = self.check(batch_id, &Vec::from_iter(orders));
-        self.clone().decide(batch_id, requests, first_indexes, check)
+        self.clone().decide(batch_id, mirrored.map(|it| it.0), requests, first_indexes, check)
     }
 
     /// Takes out the payloads whose shares were not made for the present routing.
@@ -79,13 +94,15 @@ impl Sequencer {
     async fn decide(
         self: Rc<Self>,
         batch_id: BatchId,
+        mirrored: Option<PayloadId>,
         requests: Vec<Request>,
         first_indexes: Vec<u16>,
         check: impl Future<Output = BTreeMap<u16, Abort>>,
     ) -> Vec<Answer> {
         let stages = &self.host.metrics.stages;
         let mut aborts = self.host.timed(&stages.resolve, check).await;
-        let payloads = requests.iter().map(|request| request.order.payload).collect();
+        let payloads =
+            mirrored.into_iter().chain(requests.iter().map(|it| it.order.payload)).collect();
         let decision = Decision { batch_id, payloads, aborted: aborts.keys().copied().collect() };
         self.host.timed(&stages.append, self.append(decision)).await;
 

@@ -69,7 +69,7 @@ impl Export {
         ensure!(may_exist || !self.to.exists(), "{to} exists already");
         // The read cache would only keep rows in memory that are never read again.
         let options = Options { read_your_writes: false, ..Options::default() };
-        let database = self.cluster.connect_available().await?.with_options(options);
+        let database = self.cluster.connect_to_data().await?.with_options(options);
         fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
         let lock = File::open(folder)?;
         lock.try_lock().with_context(|| format!("another export may be writing {to}"))?;

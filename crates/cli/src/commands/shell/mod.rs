@@ -31,7 +31,11 @@ pub struct Shell {
 
 impl Shell {
     pub async fn run(self) -> Result<()> {
-        let mut session = Session::new(self.cluster.connect()?, self.timeout);
+        let mut session = Session::new(
+            self.cluster.connect()?,
+            self.cluster.connect_as_application()?,
+            self.timeout,
+        );
         let outcome = match self.exec {
             Some(script) => session.run(&script).await,
             None if io::stdin().is_terminal() => converse(&mut session).await,

@@ -20,6 +20,7 @@ use crate::{
 
 pub struct Session {
     cluster: Cluster,
+    database: Database,
     options: Options,
     /// The transaction between `begin` and `commit`, and when it began.
     open: Option<(Transaction, Instant)>,
@@ -28,9 +29,9 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(cluster: Cluster, timeout: Duration) -> Self {
+    pub fn new(cluster: Cluster, database: Database, timeout: Duration) -> Self {
         let options = Options { timeout: Some(timeout), ..Options::default() };
-        Self { cluster, options, open: None, snapshot: None, over: false }
+        Self { cluster, database, options, open: None, snapshot: None, over: false }
     }
 
     pub fn prompt(&self) -> &'static str {
@@ -120,7 +121,7 @@ impl Session {
     }
 
     fn database(&self) -> Database {
-        self.cluster.database.with_options(self.options)
+        self.database.with_options(self.options)
     }
 
     /// The open transaction, with time for one more statement however long its user has thought.

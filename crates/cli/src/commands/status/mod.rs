@@ -4,6 +4,7 @@ pub mod json;
 pub mod keepers;
 pub mod releases;
 pub mod snapshots;
+pub mod standby;
 mod text;
 mod zones;
 
@@ -11,6 +12,8 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use clap::Args;
+use futures::future::OptionFuture;
+use ledgerline_client::admin::SiteAdmin;
 use ledgerline_protocol::status::{
     NodeStatus, Status,
     health::{
@@ -77,9 +80,13 @@ impl ShowStatus {
             }
             _ => None,
         };
+        let sites = SiteAdmin::new(cluster.database.runtime(), (&cluster.file).into());
+        let site = answer.as_ref().ok().and_then(|status| status.configuration.site.clone());
+        let sites = OptionFuture::from(site.map(|site| sites.status_with(site))).await;
         match &answer {
             Ok(status) if self.json => {
                 let mut json = json::status(status);
+                json["standby"] = sites.as_ref().map(standby::json).into();
                 json["unfinished_restore"] = restore.into();
                 say!("{json:#}")?
             }
@@ -90,7 +97,9 @@ impl ShowStatus {
                 steps.extend(keepers.map(|(_, step)| step));
                 steps.extend(history::step_for_stopped_seeds(&cluster).await);
                 steps.extend(restore);
-                print(std::fmt::from_fn(|f| Report(status).write(f, &steps)))?
+                print(std::fmt::from_fn(|f| Report(status).write(f, &steps)))?;
+                let mut shown = sites.iter().filter(|it| it.site.is_paired());
+                shown.try_for_each(|it| say!("\n{}", standby::describe(it)))?
             }
             Err(error) if self.json => {
                 let (waiting_for, unheard) = (Some(format!("{error:#}")), cluster.file.seeds);

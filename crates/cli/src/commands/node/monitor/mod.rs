@@ -124,7 +124,7 @@ impl Monitor {
 
     async fn console(&self) -> &Console {
         let Monitored { cluster, tls, .. } = &self.node;
-        let connect = || Database::connect(real::runtime(tls.clone()), cluster);
+        let connect = || Database::connect_to_site(real::runtime(tls.clone()), cluster);
         self.console.get_or_init(async || Console::public(connect(), cluster.clone())).await
     }
 }

@@ -59,6 +59,15 @@ impl Collector for Scrape {
         page.work(&node.metrics)?;
         page.clients(&node.metrics)?;
         page.node(&node.report)?;
+        let lag = node.standby.as_ref().and_then(|it| it.lag).unwrap_or_default();
+        let help = "How far behind a standby is, at its sequencer's node. Zero elsewhere.";
+        page.gauge("standby_lag_seconds", help, lag.as_secs_f64())?;
+        let is_stalled = node.standby.iter().any(|it| it.trouble.is_some() || it.lag.is_none());
+        page.flag(
+            "standby_stalled",
+            "Whether that node gets nothing from the primary.",
+            is_stalled,
+        )?;
         node.cluster.iter().try_for_each(|status| page.cluster(status))
     }
 }
@@ -215,6 +224,11 @@ impl Page<'_> {
             let age = backup.lag.map_or(f64::INFINITY, |lag| lag.as_secs() as f64);
             self.gauge("cluster_backup_lag_seconds", help, age)?;
         }
+        let site = status.configuration.site.as_deref().filter(|site| !site.is_primary());
+        let is_ready = site.map(|site| site.is_standby() && site.exact_from.is_some());
+        self.flag("cluster_standby", "Whether it is a seeded standby.", is_ready == Some(true))?;
+        let help = "Whether it is a site that has stopped, or is being seeded.";
+        self.flag("cluster_site_unready", help, is_ready == Some(false))?;
         self.snapshots(status)?;
         let up = status.nodes.iter().filter(|node| node.down_for.is_none());
         let lags = up.filter_map(|node| {

@@ -1,0 +1,202 @@
+//! `ledgerline standby`: a second site that repeats the primary's history.
+
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Result, bail, ensure};
+use clap::{Args, Subcommand};
+use ledgerline_client::admin::SiteAdmin;
+use ledgerline_protocol::site::{Remote, Site, Witness};
+use ledgerline_runtime::{Runtime, real};
+
+use super::{ClusterArgs, status::standby};
+use crate::{
+    files,
+    terminal::{Consent, Progress, say},
+};
+
+const LAG_MAX_DEFAULT: Duration = Duration::from_secs(2);
+const POLL: Duration = Duration::from_millis(200);
+
+#[derive(Subcommand)]
+pub enum Standby {
+    /// Make this cluster the standby of another. It must be empty, or a former site of that one
+    Attach(Attach),
+    /// Say whether the standby is ready, and how far behind it is
+    Status {
+        #[command(flatten)]
+        cluster: ClusterArgs,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+        /// First wait until the standby is ready
+        #[arg(long)]
+        wait: bool,
+    },
+    /// Make this standby the primary, and the primary its standby. Nothing is lost
+    Switchover {
+        #[command(flatten)]
+        cluster: ClusterArgs,
+    },
+    /// Make this standby the primary after the other site is lost. Drops the last commits
+    Failover {
+        #[command(flatten)]
+        cluster: ClusterArgs,
+        #[command(flatten)]
+        consent: Consent,
+        /// Go on without the witness's consent, or at a site that has stopped
+        #[arg(long)]
+        force: bool,
+    },
+    /// Have this primary go on without a standby
+    Detach {
+        #[command(flatten)]
+        cluster: ClusterArgs,
+        #[command(flatten)]
+        consent: Consent,
+        /// Go on without the witness's consent
+        #[arg(long)]
+        force: bool,
+    },
+    /// Give this site new addresses for the other site, or for the witness
+    Readdress {
+        #[command(flatten)]
+        cluster: ClusterArgs,
+        /// That one's cluster file
+        file: PathBuf,
+    },
+}
+
+#[derive(Args)]
+pub struct Attach {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// The primary's cluster file
+    #[arg(long, value_name = "FILE")]
+    primary: PathBuf,
+    /// The cluster file of a third cluster, which keeps both sites from being the primary [default: as last time]
+    #[arg(long, value_name = "FILE")]
+    witness: Option<PathBuf>,
+    /// With a witness, a failover drops at most this stretch of commits [default: 2s]
+    #[arg(long, value_name = "TIME", requires = "witness", value_parser = crate::units::duration)]
+    max_lag: Option<Duration>,
+    #[command(flatten)]
+    consent: Consent,
+}
+
+impl Standby {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Self::Attach(command) => command.run().await,
+            Self::Status { cluster, json, wait } => {
+                show_status(&open(&cluster)?.1, json, wait).await
+            }
+            Self::Switchover { cluster } => announce(&*open(&cluster)?.1.switch_over().await?),
+            Self::Failover { cluster, consent, force } => {
+                fail_over(&open(&cluster)?.1, consent, force).await
+            }
+            Self::Detach { cluster, consent, force } => {
+                say!(
+                    "The standby will get no more commits. To attach it again copies everything."
+                )?;
+                consent.ask("detach")?;
+                open(&cluster)?.1.detach(force).await?;
+                Ok(say!("This cluster has no standby now.")?)
+            }
+            Self::Readdress { cluster, file } => {
+                open(&cluster)?.1.readdress(remote(&file)?).await?;
+                Ok(say!("This site goes by the addresses in {}.", file.display())?)
+            }
+        }
+    }
+}
+
+fn open(arguments: &ClusterArgs) -> Result<(Runtime, SiteAdmin)> {
+    let (file, tls) = arguments.load()?;
+    let runtime = real::runtime(tls);
+    Ok((runtime.clone(), SiteAdmin::new(&runtime, (&file).into())))
+}
+
+fn remote(file: &Path) -> Result<Remote> {
+    Ok((&files::read_cluster_file(file)?).into())
+}
+
+impl Attach {
+    async fn run(self) -> Result<()> {
+        let lag_max = self.max_lag.unwrap_or(LAG_MAX_DEFAULT);
+        let allowed = Duration::from_millis(1500)..=Duration::from_mins(10);
+        ensure!(allowed.contains(&lag_max), "--max-lag must be from 1500ms to 10min");
+        let lag_versions_max = lag_max.as_micros() as u64;
+        let witness = self.witness.as_deref().map(remote).transpose()?;
+        let witness = witness.map(|cluster| Witness { cluster, lag_versions_max });
+
+        let (runtime, site) = open(&self.cluster)?;
+        let primary = SiteAdmin::new(&runtime, remote(&self.primary)?);
+        let plan = site.plan_attachment(&primary).await?;
+        let backup = ledgerline_backup::job::status(&self.cluster.connect()?.database).await?;
+        ensure!(
+            backup.is_none_or(|status| !status.job.is_running),
+            "this cluster's backup would record its rows half seeded: `ledgerline backup stop` it, \
+             and start another once the standby is ready"
+        );
+        if plan.replaces_data() {
+            say!(
+                "All rows of this site will be replaced by the primary's. Commits that only this \
+                 site has are lost for good, and it cannot fail over until it is seeded."
+            )?;
+            self.consent.ask("attach")?;
+        }
+        let witness = witness.or_else(|| plan.witness().cloned());
+        site.attach(&primary, plan, witness).await?;
+        Ok(say!("The standby is being seeded. `ledgerline standby status --wait` waits for that.")?)
+    }
+}
+
+async fn show_status(site: &SiteAdmin, json: bool, wait: bool) -> Result<()> {
+    let (mut status, mut progress) = (site.status().await?, Progress::default());
+    while wait && !status.is_ready() {
+        if status.site.peer.is_none() || !status.site.is_primary() && !status.site.is_standby() {
+            bail!(standby::describe(&status));
+        }
+        progress.show(format!("Waiting. {}", standby::describe(&status)));
+        tokio::time::sleep(POLL).await;
+        status = site.status().await?;
+    }
+    drop(progress);
+    if json {
+        return Ok(say!("{:#}", standby::json(&status))?);
+    }
+    say!("{}", standby::describe(&status))?;
+    for (kept, resumed) in &status.site.dropped {
+        say!("A failover has dropped the versions between {kept} and {resumed}.")?;
+    }
+    Ok(())
+}
+
+async fn fail_over(site: &SiteAdmin, consent: Consent, is_forced: bool) -> Result<()> {
+    let status = site.status().await?;
+    if status.site.is_primary() {
+        return Ok(say!("This site is the primary already.")?);
+    }
+    say!("{} What it lacks will be dropped.", standby::describe(&status))?;
+    if status.site.witness.is_none() || is_forced {
+        say!(
+            "You vouch that the other site has stopped, or that no client can reach it. Otherwise \
+             it goes on as a primary until it hears from this one, and all that it commits is lost."
+        )?;
+    }
+    consent.ask("failover")?;
+    announce(&*site.fail_over(is_forced).await?)
+}
+
+fn announce(site: &Site) -> Result<()> {
+    Ok(match site.dropped.last().filter(|(_, resumed)| *resumed == site.began) {
+        Some((kept, resumed)) => say!(
+            "This site is the primary. It has every commit up to version {kept}. Any later ones of \
+             the other site are dropped, and versions go on from {resumed}."
+        ),
+        None => say!("This site is the primary, from version {}. Nothing was lost.", site.began),
+    }?)
+}

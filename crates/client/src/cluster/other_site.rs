@@ -1,0 +1,169 @@
+//! A client's eye on the other [site](ledgerline_protocol::site): has it become the primary, and which commits does it
+//! have? Nothing here runs for a cluster that has no other site.
+
+use std::{
+    convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use ledgerline_protocol::{
+    Version, Versionstamp, View,
+    messages::standby::Progress,
+    site::{Remote, Site},
+};
+use ledgerline_runtime::{Runtime, Signal, race};
+
+use crate::{Error, Result, error::Rejection, sites::Distant};
+
+/// The standby's progress is followed until nobody has waited for it for this long.
+const LINGER: Duration = Duration::from_secs(10);
+
+pub(crate) struct OtherSite {
+    runtime: Runtime,
+    view: Signal<Option<Arc<View>>>,
+    /// The client keeps to its cluster file's site, whatever that one's role.
+    stays: bool,
+    /// Every commit waits until it is at both sites.
+    pub commits_wait: AtomicBool,
+    progress: Signal<Option<Progress>>,
+    is_awaited: Signal<bool>,
+}
+
+impl OtherSite {
+    pub fn new(runtime: Runtime, view: Signal<Option<Arc<View>>>, stays: bool) -> Self {
+        let (commits_wait, progress, is_awaited) = Default::default();
+        Self { runtime, view, stays, commits_wait, progress, is_awaited }
+    }
+
+    /// Whether transactions may go to the generation of `view`.
+    pub fn may_use(&self, view: &View) -> bool {
+        self.stays || view.cluster_state.configuration.site.as_deref().is_none_or(Site::is_primary)
+    }
+
+    /// Ends with the other site and its view, once the client should go there.
+    pub async fn watch(&self) -> (Remote, View) {
+        let peer_in = |view: &Option<Arc<View>>| site_in(view)?.peer.clone();
+        loop {
+            let peer = self.view.wait_for(peer_in).await;
+            let replaced = async {
+                self.view.wait_until(|view| peer_in(view).as_ref() != Some(&peer)).await;
+                None
+            };
+            let watch = race(async { Some(self.until_primary(&peer).await) }, async {
+                match self.follow_progress(&peer).await {}
+            });
+            if let Some(view) = race(replaced, Box::pin(watch)).await {
+                return (peer, view);
+            }
+        }
+    }
+
+    async fn until_primary(&self, peer: &Remote) -> View {
+        if self.stays {
+            return std::future::pending().await;
+        }
+        let (newest, mut known) = (Signal::new(None::<View>), peer.clone());
+        let rank = |view: &View| Some((view.cluster_state.site()?.epoch, view.recency()));
+        loop {
+            let distant = Distant::new(&self.runtime, &known);
+            let follow = distant.follow_views(|view| {
+                if newest.read(|newest| newest.as_ref().and_then(rank) < rank(&view)) {
+                    newest.set(Some(view));
+                }
+            });
+            let is_primary = |theirs: &View| {
+                let theirs = theirs.cluster_state.site();
+                self.view.read(|own| site_in(own).zip(theirs).is_some_and(|(a, b)| a.yields_to(b)))
+            };
+            // The coordinators are replaced when they fail, and the addresses in the record are not.
+            let seeds_in = |theirs: &View| {
+                let coordinators = &theirs.cluster_state.coordinators;
+                let others = peer.seeds.iter().filter(|seed| !coordinators.includes(seed));
+                Vec::from_iter(coordinators.addresses().chain(others).cloned())
+            };
+            let is_news = |it: &&View| is_primary(it) || seeds_in(it) != known.seeds;
+            let news = newest.wait_for(|newest| newest.as_ref().filter(is_news).cloned());
+            let theirs = race(news, async { match follow.await {} }).await;
+            if is_primary(&theirs) {
+                return theirs;
+            }
+            known.seeds = seeds_in(&theirs);
+        }
+    }
+
+    async fn follow_progress(&self, peer: &Remote) -> Infallible {
+        let standby = Distant::new(&self.runtime, peer);
+        loop {
+            self.is_awaited.wait_until(|is_awaited| *is_awaited).await;
+            let unwanted = async {
+                while self.is_awaited.update(std::mem::take) {
+                    // Has those who still wait say so again.
+                    self.progress.update(|_| ());
+                    self.runtime.sleep(LINGER).await;
+                }
+            };
+            let follow = standby.follow_progress(|progress| self.progress.set(Some(progress)));
+            race(unwanted, async { match follow.await {} }).await;
+        }
+    }
+
+    pub fn do_commits_wait(&self) -> bool {
+        self.commits_wait.load(Relaxed)
+    }
+
+    /// The primary's record, once the client is there.
+    pub async fn primary(&self) -> Option<Arc<Site>> {
+        let look = |view: &Option<Arc<View>>| {
+            let site = &view.as_ref()?.cluster_state.configuration.site;
+            (self.stays || site.as_deref().is_none_or(Site::is_primary)).then(|| site.clone())
+        };
+        self.view.wait_for(look).await
+    }
+
+    pub async fn primary_with_standby(&self) -> Result<Arc<Site>> {
+        let site = self.primary().await.filter(|site| site.is_primary() && site.peer.is_some());
+        site.ok_or_else(|| Error::Rejected("the cluster has no standby to wait for".into()))
+    }
+
+    /// The outcome of a commit that counts only once it is at both sites.
+    pub async fn settle(&self, stamp: Versionstamp) -> Result<Versionstamp, Rejection> {
+        match self.replicated(stamp.version).await {
+            Ok(true) => Ok(stamp),
+            Ok(false) => Err(Error::Interrupted.into()),
+            Err(_) => Err(Error::CommitUnresolved("its standby was detached".into()).into()),
+        }
+    }
+
+    /// Waits until `version` is at both sites. False if a failover has dropped it.
+    pub async fn replicated(&self, version: Version) -> Result<bool> {
+        loop {
+            if self.primary().await.is_some_and(|site| site.has_dropped(version)) {
+                return Ok(false);
+            }
+            let site = self.primary_with_standby().await?;
+            let reached = self.progress.wait_for(|progress| {
+                if !self.is_awaited.get() {
+                    self.is_awaited.set(true);
+                }
+                (progress.as_ref()?.version_for(&site)? >= version).then_some(true)
+            });
+            let changed = async {
+                let is_same =
+                    |it: &Arc<View>| it.cluster_state.configuration.site == Some(site.clone());
+                self.view.wait_until(|view| !view.iter().any(is_same)).await;
+                false
+            };
+            if race(changed, reached).await {
+                return Ok(!site.has_dropped(version));
+            }
+        }
+    }
+}
+
+fn site_in(view: &Option<Arc<View>>) -> Option<&Site> {
+    view.as_ref()?.cluster_state.site()
+}

@@ -1,0 +1,324 @@
+//! Switchovers, failovers and the witness, with the shipped rules of [`ledgerline_protocol::site`].
+//!
+//! Each site is one reliable machine here: the other models show that a recovery keeps all that was committed, and
+//! ends a generation at one version. Every request may arrive at any later time, any number of times, or never, which
+//! covers partitions and a crash at each step.
+
+use std::{
+    collections::BTreeSet,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+};
+
+use ledgerline_protocol::{
+    ClusterId, FoundingId, Version,
+    site::{Claim, Remote, Site, SiteChange, SiteRole, Testimony, Turning},
+};
+use stateright::{Model, Property};
+
+use super::{Checkable, is_full};
+
+const ONCE: &str = "no version is used twice";
+const PREFIX: &str = "a standby that follows has a prefix of the primary's history";
+const NAMED: &str = "the last primary has every commit whose version it does not call dropped";
+const SOLE: &str = "without a failover, there is never a second primary";
+const BOUNDED: &str = "no primary goes further than the lag allowed beyond what a failover keeps";
+const ATTACHMENT: u64 = 7;
+const LAG_MAX: u64 = 1;
+
+struct Sites {
+    has_witness: bool,
+    flaw: Option<Flaw>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Flaw {
+    TakesOverEarly,
+    /// The leap does not depend on the epoch.
+    LeapsAlike,
+    IgnoresWitness,
+    /// The primary says that its standby is close again before that has all that was allowed alone.
+    RejoinsEarly,
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+struct Cluster {
+    site: Site,
+    /// Each commit's version, and the site that made it.
+    history: Vec<(Version, usize)>,
+    end: Version,
+    limit: Version,
+    /// The last that it has said to the witness in this epoch, and whether that has consented.
+    said: Option<(Testimony, bool)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+struct State {
+    clusters: [Cluster; 2],
+    /// The requests that have been sent to each site.
+    requests: [Vec<SiteChange>; 2],
+    claims: BTreeSet<Testimony>,
+    /// How often primaries have spoken to the witness.
+    statements: usize,
+    witness: Testimony,
+    /// With the epoch of each.
+    acknowledged: BTreeSet<(Version, usize, u64)>,
+    /// For each failover, the epoch that it ended and the last version that it kept.
+    failovers: BTreeSet<(u64, Version)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Action {
+    Commit(usize),
+    Fetch(usize),
+    Switchover(usize),
+    Failover(usize),
+    Hear(usize),
+    Deliver(usize, usize),
+    Acknowledge(usize),
+    Say(usize, bool),
+    Judge(Testimony),
+}
+
+fn apply(change: &SiteChange, site: Option<&Site>, end: Version) -> Option<Site> {
+    change.apply(site, Turning { end, ordinal: 0, founding: FoundingId(0) })
+}
+
+impl State {
+    fn send(&mut self, to: usize, change: SiteChange) -> Option<()> {
+        let is_new = !self.requests[to].contains(&change);
+        is_new.then(|| self.requests[to].push(change))?;
+        self.requests[to].sort_by_key(|it| BuildHasherDefault::<DefaultHasher>::new().hash_one(it));
+        Some(())
+    }
+
+    fn last_primary(&self) -> Option<&Cluster> {
+        let last = self.clusters.iter().map(|it| it.site.epoch).max()?;
+        self.clusters.iter().find(|it| it.site.is_primary() && it.site.epoch == last)
+    }
+}
+
+impl Sites {
+    fn deliver(&self, state: &mut State, at: usize, change: &SiteChange) -> Option<()> {
+        let own = &mut state.clusters[at];
+        let mut site = apply(change, Some(&own.site), own.end)?;
+        if let SiteChange::FailOver { epoch, .. } = *change {
+            state.failovers.insert((epoch, own.end));
+            if self.flaw == Some(Flaw::LeapsAlike) {
+                site.began = own.end.plus(100);
+            }
+        }
+        own.end = own.end.max(site.began);
+        (own.limit, own.said, own.site) = (site.began.plus(LAG_MAX), None, site);
+        Some(())
+    }
+}
+
+impl Checkable for Sites {}
+
+impl Model for Sites {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let remote = |id| Remote { id: ClusterId(id), seeds: Vec::new() };
+        let (attachment, end, replacing) = (ATTACHMENT, Version(1), None);
+        let pair = SiteChange::Pair { replacing, attachment, standby: remote(1), witness: None };
+        let primary = apply(&pair, None, end).unwrap();
+        let follow =
+            SiteChange::Follow { replacing, primary: remote(0), of: primary.clone().into() };
+        let standby = apply(&follow, None, end);
+        let standby = apply(&SiteChange::Seeded { attachment }, standby.as_ref(), end).unwrap();
+        let limit = end.plus(LAG_MAX);
+        let cluster = |site| Cluster { site, history: Vec::new(), end, limit, said: None };
+        let (requests, claims, statements, witness, acknowledged, failovers) = Default::default();
+        let clusters = [primary, standby].map(cluster);
+        vec![State { clusters, requests, claims, statements, witness, acknowledged, failovers }]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        let (commits_max, commands_max, statements_max) = match (is_full(), self.has_witness) {
+            (false, true) => (2, 3, 3),
+            (false, false) => (3, 4, 0),
+            (true, true) => (3, 3, 3),
+            (true, false) => (3, 5, 0),
+        };
+        let is_command =
+            |it: &&_| matches!(it, SiteChange::HandOver { .. } | SiteChange::FailOver { .. });
+        let commands = state.requests.iter().flatten().filter(is_command).count();
+        for (at, Cluster { site, .. }) in state.clusters.iter().enumerate() {
+            actions.push(Action::Hear(at));
+            actions.extend((0..state.requests[at].len()).map(|it| Action::Deliver(at, it)));
+            if site.is_standby() {
+                actions.push(Action::Fetch(at));
+            }
+            if !site.is_primary() && commands < commands_max {
+                actions.extend([Action::Switchover(at), Action::Failover(at)]);
+            }
+            if site.is_primary() && state.acknowledged.len() < commits_max {
+                actions.push(Action::Commit(at));
+            }
+            if site.is_primary() && self.has_witness {
+                actions.push(Action::Acknowledge(at));
+                let statements = [true, false].map(|is_alone| Action::Say(at, is_alone));
+                actions.extend(statements.iter().filter(|_| state.statements < statements_max));
+            }
+        }
+        actions.extend(state.claims.iter().copied().map(Action::Judge));
+    }
+
+    fn next_state(&self, old: &State, action: Action) -> Option<State> {
+        let (mut state, attachment) = (old.clone(), ATTACHMENT);
+        match action {
+            Action::Commit(at) => {
+                let own = &mut state.clusters[at];
+                if own.said.is_some_and(|(said, is_granted)| said.is_alone && is_granted) {
+                    own.limit = own.end.plus(LAG_MAX);
+                }
+                own.end = own.end.plus(1);
+                (own.end <= own.limit || !self.has_witness).then_some(())?;
+                own.history.push((own.end, at));
+                state.acknowledged.insert((own.end, at, own.site.epoch));
+            }
+            Action::Fetch(at) => {
+                let (own, other) = (&mut state.clusters[at], &old.clusters[1 - at]);
+                let (epoch, end) = (own.site.epoch, own.end);
+                let last = match other.site.role {
+                    SiteRole::Primary if other.site.epoch == epoch => None,
+                    SiteRole::HandedOver if other.site.epoch == epoch + 1 => Some(other.site.began),
+                    _ => return None,
+                };
+                if last.is_some_and(|last| last == end || self.flaw == Some(Flaw::TakesOverEarly)) {
+                    state.send(at, SiteChange::TakeOver { attachment, epoch, at: end })?;
+                } else {
+                    // The logs refuse a position within a leap.
+                    (!other.site.has_dropped(end)).then_some(())?;
+                    let next = *other.history.iter().find(|(version, _)| *version > end)?;
+                    own.history.push(next);
+                    own.end = next.0;
+                }
+            }
+            Action::Switchover(at) => {
+                let epoch = old.clusters[at].site.epoch;
+                state.send(1 - at, SiteChange::HandOver { attachment, epoch })?;
+            }
+            Action::Failover(at) => {
+                let Site { epoch, role, .. } = old.clusters[at].site;
+                if self.has_witness && self.flaw != Some(Flaw::IgnoresWitness) {
+                    (role != SiteRole::Stopped).then_some(())?;
+                    state.witness = Claim::FailOver { epoch: epoch + 1 }.judge(old.witness).ok()?;
+                }
+                state.send(at, SiteChange::FailOver { attachment, epoch })?;
+            }
+            Action::Hear(at) => {
+                let (from, theirs) = (ClusterId(1 - at as u64), old.clusters[1 - at].site.clone());
+                let news = SiteChange::Heard { from, theirs: theirs.into() };
+                news.is_due(Some(&old.clusters[at].site)).ok()?.then_some(())?;
+                state.send(at, news)?;
+            }
+            Action::Deliver(at, index) => self.deliver(&mut state, at, &old.requests[at][index])?,
+            Action::Acknowledge(at) => {
+                let (own, other) = (&mut state.clusters[at], &old.clusters[1 - at]);
+                (other.site.is_standby() && other.site.epoch == own.site.epoch).then_some(())?;
+                own.limit = own.limit.max(other.end.plus(LAG_MAX));
+            }
+            Action::Say(at, is_alone) => {
+                let (own, other) = (&mut state.clusters[at], &old.clusters[1 - at]);
+                let is_close = other.site.is_standby()
+                    && other.site.epoch == own.site.epoch
+                    && other.end.plus(LAG_MAX) >= own.limit;
+                (is_alone || is_close || self.flaw == Some(Flaw::RejoinsEarly)).then_some(())?;
+                let testimony = Testimony { epoch: own.site.epoch, version: own.end, is_alone };
+                own.said = Some((testimony, false));
+                state.claims.insert(testimony);
+                state.statements += 1;
+            }
+            Action::Judge(testimony) => {
+                state.witness = Claim::Primary(testimony).judge(old.witness).ok()?;
+                for own in
+                    state.clusters.iter_mut().filter(|it| it.said == Some((testimony, false)))
+                {
+                    own.said = Some((testimony, true));
+                }
+            }
+        }
+        // The witness would refuse these.
+        state.claims.retain(|claim| *claim >= state.witness);
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(ONCE, |_, state: &State| {
+                let versions = state.acknowledged.iter().map(|(version, ..)| version);
+                BTreeSet::from_iter(versions).len() == state.acknowledged.len()
+            }),
+            Property::always(PREFIX, |_, state: &State| {
+                state.last_primary().is_none_or(|primary| {
+                    let follows =
+                        |it: &&Cluster| it.site.is_standby() && !primary.site.has_dropped(it.end);
+                    state
+                        .clusters
+                        .iter()
+                        .filter(follows)
+                        .all(|it| primary.history.starts_with(&it.history))
+                })
+            }),
+            Property::always(NAMED, |_, state: &State| {
+                state.last_primary().is_none_or(|Cluster { site, history, .. }| {
+                    let is_named = |&(version, at, _): &_| {
+                        history.contains(&(version, at)) != site.has_dropped(version)
+                    };
+                    state.acknowledged.iter().all(is_named)
+                })
+            }),
+            Property::always(SOLE, |_, state: &State| {
+                !state.failovers.is_empty() || !state.clusters.iter().all(|it| it.site.is_primary())
+            }),
+            Property::always(BOUNDED, |model: &Self, state: &State| {
+                let is_bounded = |&(ended, kept): &(u64, Version)| {
+                    let dropped =
+                        state.acknowledged.iter().filter(|it| it.2 == ended && it.0 > kept);
+                    dropped.count() as u64 <= LAG_MAX
+                };
+                !model.has_witness || state.failovers.iter().all(is_bounded)
+            }),
+            Property::sometimes("the primary goes there and back", |_, state: &State| {
+                state.failovers.is_empty() && state.acknowledged.iter().any(|it| it.2 == 2)
+            }),
+            Property::sometimes("two failovers drop a commit", |_, state: &State| {
+                let has_lost = |it: &Cluster| it.history.len() < state.acknowledged.len();
+                state.failovers.len() == 2 && state.last_primary().is_some_and(has_lost)
+            }),
+        ]
+    }
+}
+
+#[test]
+fn a_switchover_loses_nothing_and_a_failover_names_what_it_drops() {
+    Sites { has_witness: false, flaw: None }.assert_safe();
+}
+
+#[test]
+fn a_witness_bounds_what_a_failover_drops() {
+    Sites { has_witness: true, flaw: None }.assert_safe();
+}
+
+#[test]
+fn a_standby_takes_over_only_with_the_last_version() {
+    Sites { has_witness: false, flaw: Some(Flaw::TakesOverEarly) }.assert_breaks(NAMED);
+}
+
+#[test]
+fn each_epoch_must_leap_to_versions_of_its_own() {
+    Sites { has_witness: false, flaw: Some(Flaw::LeapsAlike) }.assert_breaks(ONCE);
+}
+
+#[test]
+fn a_failover_needs_the_witness() {
+    Sites { has_witness: true, flaw: Some(Flaw::IgnoresWitness) }.assert_breaks(BOUNDED);
+}
+
+#[test]
+fn a_primary_stays_alone_until_its_standby_has_caught_up() {
+    Sites { has_witness: true, flaw: Some(Flaw::RejoinsEarly) }.assert_breaks(BOUNDED);
+}

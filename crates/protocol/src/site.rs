@@ -1,0 +1,406 @@
+//! Two clusters that hold one history: a primary, and a standby that repeats its commits at the same versions.
+//!
+//! Each cluster keeps a [`Site`] in its cluster state, which changes only with a recovery. So a generation has one
+//! role, and the version at which a role ends is known exactly. An *epoch* is one site's time as the primary.
+//!
+//! - In a *switchover*, the primary hands over: it ends its epoch at some version and becomes a standby. The other
+//!   site takes over once it has that very version. Nothing is lost, and there is never a second primary.
+//! - In a *failover*, the standby begins the next epoch from what it has. Its versions leap to a stretch that only
+//!   that epoch uses, and those between are *dropped*. The old primary stops once it hears of the later epoch.
+//!   Only a [`Witness`] stops one that hears nothing.
+//!
+//! These rules are plain functions, which `ledgerline-models` takes through every history.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Address, ClusterFile, ClusterId, Founding, FoundingId, GenerationId, KeyRange, Mutation,
+    MutationKind, SYSTEM_BEGIN, Version, lineage::BranchKind, messages::sequencer::AdvanceVersion,
+    tenants::RESTORE_NOTICES,
+};
+
+const FEED_HOLDS: KeyRange = KeyRange::of_static(b"\xff/holds/feed/", b"\xff/holds/feed0");
+/// The keys that a standby gets from its primary, in order. All others are each site's own.
+pub static MIRRORED: [KeyRange; 5] = [
+    KeyRange::USER,
+    FEED_HOLDS,
+    KeyRange::of_static(b"\xff/metadataVersion", b"\xff/metadataVersion\0"),
+    RESTORE_NOTICES,
+    KeyRange::of_static(b"\xff/tenants-stamp", b"\xff/tenants0"),
+];
+/// At a standby that is being seeded: its attachment in 8 bytes, and then the first key that it lacks.
+pub const SEEDING_KEY: &[u8] = b"\xff/standby/seeding";
+/// The least leap that a change feed takes for the mark of another history. Nearly nine years of versions.
+pub const LEAP_MIN: u64 = 1 << 48;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Site {
+    pub history: SharedHistory,
+    /// Drawn each time that a standby is attached. A primary serves only the standby that has the same.
+    pub attachment: u64,
+    pub epoch: u64,
+    pub role: SiteRole,
+    /// The version at which the site was last paired, handed over, or became the primary.
+    pub began: Version,
+    /// The generation with which this record last changed, and the cluster's founding then.
+    pub first_ordinal: u64,
+    pub founding: FoundingId,
+    /// The other site, unless it was detached.
+    pub peer: Option<Remote>,
+    /// The version from which this site has the mirrored keys exactly. `None` while it is being seeded.
+    pub exact_from: Option<Version>,
+    /// For each failover, the last version that it kept and the first that it used.
+    pub dropped: Vec<(Version, Version)>,
+    pub witness: Option<Witness>,
+}
+
+/// Names the versions that both sites share, so that a feed's position is good at either.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SharedHistory {
+    pub id: u64,
+    pub after: Version,
+    /// Set in a cluster that may be a clone, and so has gone its own way from here.
+    pub through: Option<Version>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SiteRole {
+    Primary,
+    Standby,
+    /// A standby that was the primary of the epoch before, up to [`Site::began`].
+    HandedOver,
+    /// It follows nobody, and takes no application's commit. It keeps its data.
+    Stopped,
+}
+
+/// Another cluster. Nodes dial only these addresses of it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Remote {
+    pub id: ClusterId,
+    pub seeds: Vec<Address>,
+}
+
+impl From<&ClusterFile> for Remote {
+    fn from(file: &ClusterFile) -> Self {
+        Self { id: file.id, seeds: file.seeds.clone() }
+    }
+}
+
+/// A third cluster, which decides whether the primary goes on alone or the standby replaces it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Witness {
+    pub cluster: Remote,
+    /// How far the primary may go beyond its standby without the witness's consent.
+    pub lag_versions_max: u64,
+}
+
+/// Each is safe to repeat, and does nothing if it arrives late.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum SiteChange {
+    /// Gives a primary a standby, in place of the attachment that it is `replacing`.
+    Pair {
+        replacing: Option<u64>,
+        attachment: u64,
+        standby: Remote,
+        witness: Option<Witness>,
+    },
+    /// Makes a cluster the standby of `primary`, whose record is `of`. Its own rows are replaced.
+    Follow {
+        replacing: Option<u64>,
+        primary: Remote,
+        of: Box<Site>,
+    },
+    Seeded {
+        attachment: u64,
+    },
+    HandOver {
+        attachment: u64,
+        epoch: u64,
+    },
+    TakeOver {
+        attachment: u64,
+        epoch: u64,
+        at: Version,
+    },
+    FailOver {
+        attachment: u64,
+        epoch: u64,
+    },
+    /// The record of the cluster `from`.
+    Heard {
+        from: ClusterId,
+        theirs: Box<Site>,
+    },
+    Detach {
+        attachment: u64,
+    },
+    /// New addresses for the peer or the witness.
+    Readdress(Remote),
+}
+
+/// Where a recovery has ended the last generation, and what it is about to begin.
+#[derive(Clone, Copy)]
+pub struct Turning {
+    pub end: Version,
+    pub ordinal: u64,
+    pub founding: FoundingId,
+}
+
+impl Site {
+    pub fn is_primary(&self) -> bool {
+        self.role == SiteRole::Primary
+    }
+
+    pub fn is_standby(&self) -> bool {
+        matches!(self.role, SiteRole::Standby | SiteRole::HandedOver)
+    }
+
+    /// Whether it is anything but a primary on its own.
+    pub fn is_paired(&self) -> bool {
+        self.peer.is_some() || !self.is_primary()
+    }
+
+    pub fn is_exact_at(&self, version: Version) -> bool {
+        self.exact_from.is_some_and(|from| from <= version)
+    }
+
+    pub fn has_dropped(&self, version: Version) -> bool {
+        self.dropped.iter().any(|&(kept, resumed)| kept < version && version < resumed)
+    }
+
+    /// What stands for [`generation_at`](crate::ClusterState::generation_at) in a feed's position.
+    pub fn history_at(&self, version: Version) -> Option<GenerationId> {
+        let SharedHistory { id, after, through } = self.history;
+        (after < version && through.is_none_or(|through| version <= through))
+            .then_some(GenerationId { ordinal: 0, attempt: id })
+    }
+
+    /// Whether a client of this site should go to the one that has the record `theirs`.
+    pub fn yields_to(&self, theirs: &Self) -> bool {
+        theirs.history.id == self.history.id
+            && theirs.is_primary()
+            && (theirs.epoch, true) > (self.epoch, self.is_primary())
+    }
+
+    fn must_heed(&self, from: ClusterId, theirs: &Self) -> bool {
+        let is_peer = self.peer.as_ref().is_some_and(|peer| peer.id == from);
+        let is_news = match self.role {
+            SiteRole::Primary => theirs.epoch > self.epoch,
+            SiteRole::Stopped => theirs.is_primary() && theirs.epoch > self.epoch,
+            SiteRole::Standby | SiteRole::HandedOver => {
+                self.yields_to(theirs)
+                    && (theirs.epoch, &theirs.dropped) != (self.epoch, &self.dropped)
+            }
+        };
+        is_peer && theirs.history.id == self.history.id && is_news
+    }
+
+    /// The first version after a failover from `end`. It depends on the epoch, since both sites may fail over from
+    /// the same version if a switchover was left half done.
+    fn leap_from(&self, end: Version) -> Version {
+        let own = self.history.after.plus((self.epoch + 1).saturating_mul(2 * LEAP_MIN));
+        own.max(end.plus(LEAP_MIN << (self.epoch % 2))).plus(self.attachment % (LEAP_MIN / 2))
+    }
+
+    /// The record after `readdress`, `force-recover` or `history`, if one has happened since it was written.
+    ///
+    /// A standby may have lost batches, so it stops. Any cluster that may be a clone forgets the other site, or its
+    /// clients would follow that one.
+    pub fn refounded(&self, founding: &Founding, turning: Turning) -> Option<Self> {
+        if founding.id == self.founding {
+            return None;
+        }
+        let mut site = self.clone();
+        if !site.is_primary() {
+            site.role = SiteRole::Stopped;
+        }
+        let mut since = founding.branches.iter().skip_while(|it| it.parent != self.founding);
+        if since.any(|branch| branch.kind != BranchKind::Replacing) {
+            (site.peer, site.witness) = (None, None);
+            site.history.through.get_or_insert(turning.end);
+        }
+        Some(site.beginning(turning))
+    }
+
+    fn beginning(self, Turning { ordinal, founding, .. }: Turning) -> Self {
+        Self { first_ordinal: ordinal, founding, ..self }
+    }
+}
+
+impl SiteChange {
+    /// Whether it has yet to be made, or why it cannot be.
+    pub fn is_due(&self, site: Option<&Site>) -> Result<bool, &'static str> {
+        use SiteChange::*;
+        const OVERTAKEN: &str = "the sites have changed meanwhile: see `ledgerline standby status`";
+        let Some(site) = site else {
+            return match self {
+                Pair { replacing: None, .. } | Follow { replacing: None, .. } => Ok(true),
+                _ => Err("this cluster has no standby, and is none"),
+            };
+        };
+        let is_at = |attachment, epoch| (site.attachment, site.epoch) == (attachment, epoch);
+        let due_if = |holds: bool| holds.then_some(true).ok_or(OVERTAKEN);
+        match *self {
+            Pair { attachment, .. } if attachment == site.attachment => Ok(false),
+            Pair { replacing, .. } => {
+                due_if(site.is_primary() && replacing == Some(site.attachment))
+            }
+            Follow { ref of, .. } if of.attachment == site.attachment => Ok(false),
+            Follow { replacing, ref of, .. } => {
+                due_if(site.yields_to(of) && replacing == Some(site.attachment))
+            }
+            Seeded { attachment } if attachment == site.attachment && site.is_standby() => {
+                Ok(site.exact_from.is_none())
+            }
+            HandOver { attachment, epoch } if is_at(attachment, epoch + 1) => {
+                due_if(site.role == SiteRole::HandedOver).map(|_| false)
+            }
+            HandOver { attachment, epoch } => {
+                due_if(is_at(attachment, epoch) && site.is_primary() && site.peer.is_some())
+            }
+            TakeOver { attachment, epoch, .. } | FailOver { attachment, epoch }
+                if is_at(attachment, epoch + 1) && site.is_primary() =>
+            {
+                Ok(false)
+            }
+            TakeOver { .. } | FailOver { .. } if site.exact_from.is_none() => {
+                Err("the standby has not been seeded yet, so it has only a part of the data")
+            }
+            TakeOver { attachment, epoch, .. } => {
+                due_if(is_at(attachment, epoch) && site.is_standby())
+            }
+            FailOver { .. } if site.leap_from(site.began) >= AdvanceVersion::MAX => {
+                Err("the versions have no room for another leap")
+            }
+            FailOver { attachment, epoch } => {
+                due_if(is_at(attachment, epoch) && !site.is_primary())
+            }
+            Heard { from, ref theirs } => Ok(site.must_heed(from, theirs)),
+            Detach { attachment } if attachment == site.attachment && site.is_primary() => {
+                Ok(site.peer.is_some())
+            }
+            Seeded { .. } | Detach { .. } => Err(OVERTAKEN),
+            Readdress(ref new) => {
+                let mut known = site.peer.iter().chain(site.witness.iter().map(|it| &it.cluster));
+                let old = known.find(|it| it.id == new.id);
+                old.map(|old| old != new).ok_or("that is neither the other site nor the witness")
+            }
+        }
+    }
+
+    /// The record after the change, unless it is not due. If its [`Site::began`] is above the end, versions leap there.
+    pub fn apply(&self, old: Option<&Site>, mut turning: Turning) -> Option<Site> {
+        use SiteChange::*;
+        self.is_due(old).ok()?.then_some(())?;
+        let (end, old) = (turning.end, old.cloned());
+        let new = match self.clone() {
+            Pair { attachment, standby, witness, .. } => {
+                let history = SharedHistory { id: attachment, after: end, through: None };
+                let old = old.unwrap_or(Site {
+                    history,
+                    attachment,
+                    epoch: 0,
+                    role: SiteRole::Primary,
+                    began: end,
+                    first_ordinal: turning.ordinal,
+                    founding: turning.founding,
+                    peer: None,
+                    exact_from: Some(Version(0)),
+                    dropped: Vec::new(),
+                    witness: None,
+                });
+                let history = if old.history.through.is_some() { history } else { old.history };
+                Site { history, attachment, peer: Some(standby), witness, ..old }
+            }
+            Follow { primary, of, .. } => {
+                Site { role: SiteRole::Standby, peer: Some(primary), exact_from: None, ..*of }
+            }
+            Seeded { .. } => Site { exact_from: Some(end), ..old? },
+            HandOver { epoch, .. } => Site { epoch: epoch + 1, role: SiteRole::HandedOver, ..old? },
+            TakeOver { at, .. } if at != end => return None,
+            TakeOver { epoch, .. } => Site { epoch: epoch + 1, role: SiteRole::Primary, ..old? },
+            FailOver { epoch, .. } => {
+                let mut old = old?;
+                turning.end = old.leap_from(end);
+                old.dropped.push((end, turning.end));
+                Site { epoch: epoch + 1, role: SiteRole::Primary, ..old }
+            }
+            Heard { theirs, .. } => match old? {
+                old if old.is_standby() && !(old.is_exact_at(end) && theirs.has_dropped(end)) => {
+                    let Site { epoch, dropped, .. } = *theirs;
+                    Site { epoch, role: SiteRole::Standby, dropped, ..old }
+                }
+                old => Site { epoch: theirs.epoch, role: SiteRole::Stopped, ..old },
+            },
+            Detach { .. } => Site { peer: None, witness: None, ..old? },
+            Readdress(new) => {
+                let mut site = old?;
+                let witness = site.witness.iter_mut().map(|it| &mut it.cluster);
+                let known = site.peer.iter_mut().chain(witness);
+                known.filter(|it| it.id == new.id).for_each(|it| it.clone_from(&new));
+                site
+            }
+        };
+        let begins =
+            matches!(self, Pair { .. } | HandOver { .. } | TakeOver { .. } | FailOver { .. });
+        let began = if begins { turning.end } else { new.began.min(end) };
+        Some(Site { began, ..new }.beginning(turning))
+    }
+}
+
+/// Whether only the primary may commit `mutation`. Each site breaks the holds that cost its own logs too much.
+pub fn is_primarys_alone(Mutation { kind, key, operand }: Mutation) -> bool {
+    let mut ranges = MIRRORED.iter().filter(|range| **range != FEED_HOLDS);
+    match kind {
+        MutationKind::ClearRange => ranges.any(|it| *key < *it.end && *it.begin < *operand),
+        MutationKind::SetVersionstampedKey => {
+            let known = Mutation::stamp_template(key).map_or(key, |(key, at)| &key[..at]);
+            ranges.any(|it| it.contains(known) || it.begin.starts_with(known))
+        }
+        _ => key < SYSTEM_BEGIN || ranges.any(|it| it.contains(key)),
+    }
+}
+
+/// What a witness knows of one attachment. A later one compares greater.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Testimony {
+    pub epoch: u64,
+    /// That epoch's primary had reached this when it said so.
+    pub version: Version,
+    /// The primary may be any distance ahead of its standby.
+    pub is_alone: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Claim {
+    Primary(Testimony),
+    /// A standby is about to begin this epoch.
+    FailOver {
+        epoch: u64,
+    },
+}
+
+impl Testimony {
+    /// The primary is giving up its standby, and is alone for good.
+    pub fn last(epoch: u64) -> Self {
+        Self { epoch, version: Version(u64::MAX), is_alone: true }
+    }
+}
+
+impl Claim {
+    /// The witness's next record if it consents, or else its present one.
+    pub fn judge(self, known: Testimony) -> Result<Testimony, Testimony> {
+        match self {
+            Self::Primary(new) if new >= known => Ok(new),
+            Self::Primary(new) if new.is_alone && known == Testimony::last(new.epoch) => Ok(known),
+            Self::FailOver { epoch } if epoch == known.epoch => Ok(known),
+            Self::FailOver { epoch } if epoch > known.epoch + u64::from(known.is_alone) => {
+                Ok(Testimony { epoch, version: Version(0), is_alone: true })
+            }
+            _ => Err(known),
+        }
+    }
+}

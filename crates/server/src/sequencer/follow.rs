@@ -1,0 +1,311 @@
+//! The sequencer of a standby, which takes its versions from the primary and none from the clock.
+//!
+//! Each of the primary's batches becomes one batch here, with the same version. Its mutations and commit ids are the
+//! first payload, so versionstamps keep their meaning, and commits in doubt can be resolved at either site. The
+//! standby's own transactions, such as its distributor's, follow in the same batch. They touch no mirrored key, and
+//! use up no version. So while the primary is out of reach, nothing commits here.
+
+use std::{cell::Cell, convert::Infallible, rc::Rc, sync::Arc, time::Duration};
+
+use futures::future::join;
+use ledgerline_client::{Database, Options, Transaction, sites::Distant};
+use ledgerline_protocol::{
+    BatchId, KEYSPACE_END, Key, Mutations, Version, holds,
+    limits::COPIES,
+    messages::{
+        control::{Configure, Space},
+        log::{Payload, PayloadId, Stage},
+        sequencer::Dropped,
+        standby::{Acknowledge, Mirrored, Progress, Ship, Shipment},
+    },
+    site::{SEEDING_KEY, Site, SiteChange},
+};
+use ledgerline_rpc::{Peer, RpcError};
+use ledgerline_runtime::{probe, race};
+
+use super::{InFlight, Sequencer};
+
+/// No proxy has this number.
+const PROXY: usize = usize::MAX;
+/// A round has about one full payload's bytes. One with far more waits until it is alone.
+const ROUNDS_IN_FLIGHT_MAX: usize = 16;
+const FULL_PAYLOADS_OF_A_LARGE_ROUND: usize = 3;
+/// A fourth log with more than this unread goes without.
+const UNSENT_BYTES_MAX: usize = 32 << 20;
+/// An idle primary sends four batches a second. A node that is silent for this long is left for another, which gets
+/// twice as long, up to the limit.
+const SILENCE: Duration = Duration::from_millis(1500);
+const SILENCE_MAX: Duration = Duration::from_secs(6);
+const RETRY_AFTER: Duration = Duration::from_millis(20);
+const RETRY_AFTER_MAX: Duration = Duration::from_millis(500);
+const MEASURE_INTERVAL: Duration = Duration::from_millis(200);
+const MEASURES_PER_HOLD: u64 = 5;
+/// Beyond this backlog of its own storage, the standby pauses: for the backlog's length after every so many bytes.
+const BACKLOG_MAX: Duration = Duration::from_millis(100);
+const BYTES_PER_PAUSE: f64 = 8e6;
+
+struct Follower {
+    sequencer: Rc<Sequencer>,
+    site: Arc<Site>,
+    primary: Distant,
+    database: Database,
+    /// The last batch that has a number.
+    last: Cell<BatchId>,
+    /// A version of the primary's that this site has, or is about to.
+    follows_from: Cell<Option<Version>>,
+}
+
+impl Sequencer {
+    pub(super) async fn follow_primary(self: Rc<Self>, site: Arc<Site>) {
+        let (host, peer) = (&self.host, site.peer.as_ref().expect("a standby has a primary"));
+        host.progress.set(Some(Progress {
+            generation: self.generation(),
+            attachment: site.attachment,
+            epoch: site.epoch,
+            version: site.exact_from.map(|_| self.logs.opening.version),
+            lag: None,
+            received_bytes: 0,
+            trouble: None,
+        }));
+        let database = Database::attach(host.rpc.clone(), host.view.clone());
+        let this = Follower {
+            primary: Distant::new(&host.runtime, peer),
+            database: database.with_options(Options::system()),
+            last: self.logs.opening.into(),
+            follows_from: Cell::default(),
+            sequencer: self.clone(),
+            site,
+        };
+        let upkeep = race(race(this.publish(), this.measure()), this.turn_away_while_stalled());
+        let (never, ()) = join(race(this.follow(), upkeep), this.release_hold()).await;
+        match never {}
+    }
+}
+
+impl Follower {
+    async fn follow(&self) -> Infallible {
+        let (runtime, site) = (&self.sequencer.host.runtime, &self.site);
+        let mut seeded_to = self.recall_seeding().await;
+        let first = runtime.random_below(self.primary.seeds().len());
+        let (mut nodes, mut failures) = (self.primary.seeds().iter().cycle().skip(first), 0u32);
+        loop {
+            let (attachment, epoch, after) = (site.attachment, site.epoch, self.last.get().version);
+            self.follows_from.set(seeded_to.as_ref().map(|_| after));
+            let insists = failures as usize >= self.primary.seeds().len();
+            let ask = Ship { attachment, epoch, after, seeded_to: seeded_to.clone(), insists };
+            let node = self.primary.rpc().peer(nodes.next().expect("a site has an address"));
+            let silence = SILENCE_MAX.min(SILENCE * (1 + failures / 2));
+            let trouble = self.receive(&node, &ask, silence, &mut seeded_to).await;
+            failures = if self.last.get().version > after { 0 } else { 100.min(failures + 1) };
+            if failures > 1 {
+                self.set_trouble(Some(trouble));
+                runtime.sleep(RETRY_AFTER_MAX.min(RETRY_AFTER * failures)).await;
+            }
+        }
+    }
+
+    /// As for [`Ship::seeded_to`], at the generation's opening.
+    async fn recall_seeding(&self) -> Option<Key> {
+        if self.site.exact_from.is_some() {
+            return Some(Key::from_static(KEYSPACE_END));
+        }
+        loop {
+            if let Ok(value) = self.database.run(|tx| tx.get(SEEDING_KEY)).await {
+                let attachment = self.site.attachment.to_be_bytes();
+                return value?.strip_prefix(&attachment).map(Key::copy_from_slice);
+            }
+            self.sequencer.host.runtime.sleep(RETRY_AFTER_MAX).await;
+        }
+    }
+
+    /// Takes in one stream, and says why it has ended.
+    async fn receive(
+        &self,
+        node: &Peer,
+        ask: &Ship,
+        silence: Duration,
+        seeded_to: &mut Option<Key>,
+    ) -> String {
+        let (runtime, &Ship { attachment, epoch, .. }) = (&self.sequencer.host.runtime, ask);
+        let mut stream = node.stream(ask);
+        loop {
+            let is_seeded = seeded_to.as_deref() == Some(KEYSPACE_END);
+            if is_seeded && self.site.exact_from.is_none() {
+                match self.end_with(SiteChange::Seeded { attachment }).await {}
+            }
+            let mut arrival = node.watch_arrival();
+            let mut next = runtime.patiently(silence, stream.next()).await;
+            while next.is_err() && arrival.goes_on() {
+                next = runtime.patiently(silence, stream.next()).await;
+            }
+            match next.unwrap_or(Err(RpcError::Lost)) {
+                Ok(Shipment::Batches { batches, seeded_to: reached }) => {
+                    *seeded_to = Some(reached);
+                    self.mirror(batches).await;
+                }
+                Ok(Shipment::HandedOver(at)) => {
+                    match self.end_with(SiteChange::TakeOver { attachment, epoch, at }).await {}
+                }
+                Ok(Shipment::Gone) if is_seeded => {
+                    return "the primary's logs no longer have the commits that the standby needs: \
+                            seed it again, with `ledgerline standby attach`"
+                        .into();
+                }
+                Ok(Shipment::Gone) => {
+                    probe("standby: began its seeding again");
+                    *seeded_to = None;
+                    return "seeding fell behind the primary's logs, and begins again".into();
+                }
+                Ok(Shipment::Refused(why)) => return why,
+                Err(RpcError::Refused(why)) => return format!("{} refuses: {why}", node.address()),
+                Err(_) => return "the primary sends nothing".into(),
+            }
+        }
+    }
+
+    /// Begins one round, once there is room for it.
+    async fn mirror(&self, batches: Vec<Mirrored>) {
+        let (sequencer, host) = (&self.sequencer, &self.sequencer.host);
+        if host.directives.read(|it| it.admission.space != Space::Enough) {
+            self.set_trouble(Some("the standby is short of disk".into()));
+            host.directives.wait_until(|it| it.admission.space == Space::Enough).await;
+        }
+        self.set_trouble(None);
+        let bytes: usize = batches.iter().map(|it| it.mutations.packed().len()).sum();
+        let is_large = bytes > FULL_PAYLOADS_OF_A_LARGE_ROUND * host.settings.batch_bytes;
+        let rounds_max = if is_large { 1 } else { ROUNDS_IN_FLIGHT_MAX };
+        sequencer.in_flight.wait_until(|rounds| rounds.len() < rounds_max).await;
+        let (before, window_versions) = (self.last.get().version, host.settings.window_versions);
+        sequencer.resolvers.borrow_mut().update_routing(before, window_versions);
+        let batches = Vec::from_iter(batches.into_iter().map(|batch| {
+            let batch_id =
+                BatchId { number: self.last.get().number.next(), version: batch.version };
+            assert!(batch_id.version > self.last.replace(batch_id).version, "a version came twice");
+            self.follows_from.update(|from| from.or(Some(batch.version)));
+            let team = sequencer.logs.team_of(batch_id.number);
+            let own = sequencer.pending.update(|pending| pending.take(team));
+            sequencer.commit_batch(batch_id, Some(self.stage(team, batch_id, batch)), own)
+        }));
+        let end = self.last.get();
+        sequencer.in_flight.update(|rounds| rounds.push_back(InFlight { end, answers: None }));
+        sequencer.tasks.spawn(sequencer.end_round(end, batches));
+        self.update(|progress| progress.received_bytes += bytes as u64);
+
+        let backlog = host.directives.read(|directives| directives.admission.backlog);
+        if backlog > BACKLOG_MAX {
+            let pause = backlog.min(SILENCE).mul_f64(bytes as f64 / BYTES_PER_PAUSE);
+            if pause >= Duration::from_millis(1) {
+                host.runtime.sleep(pause).await;
+            }
+        }
+    }
+
+    /// Sends the logs a payload in which each commit has the index that it had at the primary. Returns its id, and
+    /// how many indexes it takes.
+    fn stage(&self, team: usize, batch_id: BatchId, batch: Mirrored) -> (PayloadId, u16) {
+        let sequencer = &self.sequencer;
+        let count = batch.commits.iter().map(|(_, index)| index + 1).max().unwrap_or(1);
+        let mut transactions = vec![(None, Mutations::default()); count.into()];
+        transactions[0].1 = batch.mutations;
+        for (id, index) in batch.commits {
+            transactions[usize::from(index)].0 = Some(id);
+        }
+        let stage = Stage {
+            generation: sequencer.generation(),
+            id: PayloadId { proxy: PROXY, sequence: batch_id.number.0 },
+            settled_below: sequencer.watermark().number.0,
+            payload: Payload { transactions, chunked_commit: None },
+        };
+        let mut logs = Vec::from_iter(&sequencer.teams[team]);
+        let behind = logs.iter().position(|log| log.unsent_bytes() > UNSENT_BYTES_MAX);
+        behind.filter(|_| logs.len() > COPIES).map(|behind| logs.remove(behind));
+        Peer::notify(logs, &stage);
+        (stage.id, count)
+    }
+
+    /// Has the controller end this generation with `change`, once all that has come is durable.
+    async fn end_with(&self, change: SiteChange) -> Infallible {
+        let (host, change) = (&self.sequencer.host, Configure::Site(change));
+        self.sequencer.watermark.wait_until(|it| *it == self.last.get()).await;
+        loop {
+            let controller = host.controller.wait_for(Clone::clone).await;
+            let answer = host.runtime.timeout(SILENCE, host.rpc.call(&controller, &change)).await;
+            if let Ok(Ok(Err(why))) = answer {
+                self.set_trouble(Some(why));
+            }
+            host.runtime.sleep(5 * RETRY_AFTER).await;
+        }
+    }
+
+    async fn publish(&self) -> Infallible {
+        loop {
+            let watermark = self.sequencer.watermark();
+            self.update(|it| it.version = self.site.exact_from.map(|_| watermark.version));
+            self.sequencer.watermark.wait_until(|it| *it > watermark).await;
+        }
+    }
+
+    /// Measures the lag, and moves the hold on the primary's logs.
+    async fn measure(&self) -> Infallible {
+        let (runtime, &Site { attachment, epoch, .. }) =
+            (&self.sequencer.host.runtime, &*self.site);
+        let (mut measured, mut count) = (None, 0);
+        loop {
+            let (before, pause) =
+                (self.sequencer.watermark().version, runtime.sleep(MEASURE_INTERVAL));
+            if self.follows_from.get().is_some_and(|from| from <= before) {
+                let hold = (count % MEASURES_PER_HOLD == 0).then_some(before);
+                let present = self.primary.call(&Acknowledge { attachment, epoch, hold }).await;
+                // The primary has answered about halfway through the call.
+                let meanwhile = before.plus(self.sequencer.watermark().version.since(before) / 2);
+                let now = runtime.now();
+                measured = present.map(|it| (it.time_since(meanwhile), now)).or(measured);
+                self.update(|it| it.lag = measured.map(|(lag, at)| lag + (now - at)));
+                count += u64::from(present.is_some());
+            }
+            pause.await;
+        }
+    }
+
+    /// A proxy that is kept waiting would bring about a recovery.
+    async fn turn_away_while_stalled(&self) -> Infallible {
+        let Sequencer { host, pending, teams, .. } = &*self.sequencer;
+        loop {
+            let before = self.last.get();
+            host.runtime.sleep(host.timeouts(2.0)).await;
+            while self.last.get() == before && pending.read(|it| it.has_ready()) {
+                probe("standby: turned away its own commits, for want of the primary");
+                for request in (0..teams.len()).flat_map(|team| pending.update(|it| it.take(team)))
+                {
+                    request.reply.send(&Err(Dropped::PastDeadline));
+                }
+            }
+        }
+    }
+
+    /// A site that was the primary has held its logs for the other.
+    async fn release_hold(&self) {
+        let release = async |tx: Transaction| {
+            tx.clear(holds::key(holds::STANDBY));
+            Ok(())
+        };
+        while self.database.run(release).await.is_err() {
+            self.sequencer.host.runtime.sleep(RETRY_AFTER_MAX).await;
+        }
+    }
+
+    fn set_trouble(&self, trouble: Option<String>) {
+        let progress = &self.sequencer.host.progress;
+        if progress.read(|it| it.as_ref().is_some_and(|it| it.trouble != trouble)) {
+            trouble
+                .iter()
+                .for_each(|trouble| tracing::warn!(trouble, "the standby does not follow"));
+            self.update(|progress| progress.trouble = trouble);
+        }
+    }
+
+    fn update(&self, change: impl FnOnce(&mut Progress)) {
+        let is_own = |it: &&mut Progress| it.generation == self.sequencer.generation();
+        self.sequencer.host.progress.update(|it| it.as_mut().filter(is_own).map(change));
+    }
+}
