@@ -81,7 +81,7 @@ impl Ledger {
     }
 
     /// Demands that a feed from `position`, before which no row was written, gives each row once and in order.
-    /// It may end only at a version that was dropped.
+    /// It may end only at a version that was dropped, or that is from before the present primary was seeded.
     pub async fn follow(&self, database: &Database, position: Position) {
         let (mut feed, mut rows) = (database.changes(ROWS, position), 0);
         while !self.is_closed.get() {
@@ -91,11 +91,10 @@ impl Ledger {
                     self.readings.borrow_mut().push((changes.through, rows as u64, Duration::ZERO));
                 }
                 Err(ChangeFeedError::TooFarBehind(at)) => {
-                    return assert_eq!(
-                        database.was_dropped(at).await,
-                        Ok(true),
-                        "a feed has ended"
-                    );
+                    let is_dropped = database.was_dropped(at).await.unwrap();
+                    let view = database.view().get().unwrap();
+                    let is_seeded = view.cluster_state.site().unwrap().is_exact_at(at);
+                    return assert!(is_dropped || !is_seeded, "a feed has ended at {at}");
                 }
                 Err(error) => panic!("a feed was told: {error}"),
             }
