@@ -53,6 +53,25 @@ A failover spends 1.5 s of that on trying for a switchover. Nothing was measured
 - Only the controller listened to the other site, and a generation can outlive it. The sequencer now listens too, and seals its logs.
 - A leap of a fixed length is not enough: both sites can fail over from one version. The model shows it in eight steps, and each epoch now has versions of its own.
 
+## An independent review
+
+It read the change for two primaries, wrong answers and lost data. All three faults lay in what the model leaves out, and each now has a story in `standby/mishaps.rs`.
+
+| fault | why the model missed it | fix |
+|---|---|---|
+| After `force-recover` a standby stops, but its own versions leap and go on. `failover --force` took their end for the last one kept, so lost commits did not count as dropped | Its stopped sites stand still | The record keeps the version at which the site stopped |
+| If only the operator was cut off from the primary, the standby raised the limit all through the failover's wait. Both sites then served, despite the witness | It bounds versions, and has no time | The wait runs from the standby's last progress, and the witness is asked after it |
+| If all the primary's disks went back, the standby followed on from its own later version, and was no prefix | Its sites never forget | The standby's position must be the very version of a batch |
+
+Left open, and known from reading alone:
+
+- The last check passes if the new history has a batch at the same microsecond. Shipping each batch's generation would make it exact.
+- A link that heals between the end of that wait and the failover raises the limit once more. The old primary then hears of the failover over the same link. To close the gap, `FailOver` must name the last version that it may keep.
+- A frozen primary's versions stand still, so it wakes below its limit. Feeds and watches ignore the limit.
+- A forced failover back to an old primary revives commits that clients were told were dropped, and may have retried.
+
+Nothing was found in switchovers, seeding, chunked commits, early reads, read versions that clients confirm, or rights. Of the new requests, clients may send only `FollowProgress`, which shows a tenant the whole stream's bytes but no key.
+
 ## Not checked
 
 The fault harness and `scripts/check-promises` know nothing of sites, and the simulator's random seeds draw none: the stories in `staged/incidents/standby` have their own faults. The rules have flawed variants in the model, but no mutants.

@@ -40,7 +40,7 @@ pub struct Site {
     pub attachment: u64,
     pub epoch: u64,
     pub role: SiteRole,
-    /// The version at which the site was last paired, handed over, or became the primary.
+    /// The version at which the site was last paired, handed over, stopped, or became the primary.
     pub began: Version,
     /// The generation with which this record last changed, and the cluster's founding then.
     pub first_ordinal: u64,
@@ -213,7 +213,7 @@ impl Site {
         }
         let mut site = self.clone();
         if !site.is_primary() {
-            site.role = SiteRole::Stopped;
+            site = site.stopped(turning.end);
         }
         let mut since = founding.branches.iter().skip_while(|it| it.parent != self.founding);
         if since.any(|branch| branch.kind != BranchKind::Replacing) {
@@ -221,6 +221,15 @@ impl Site {
             site.history.through.get_or_insert(turning.end);
         }
         Some(site.beginning(turning))
+    }
+
+    fn stopped(self, end: Version) -> Self {
+        Self { role: SiteRole::Stopped, began: self.last_kept(end), ..self }
+    }
+
+    /// The last version of the shared history that this site has. A stopped site's own versions go on without it.
+    fn last_kept(&self, end: Version) -> Version {
+        if self.role == SiteRole::Stopped { self.began.min(end) } else { end }
     }
 
     fn beginning(self, Turning { ordinal, founding, .. }: Turning) -> Self {
@@ -323,7 +332,7 @@ impl SiteChange {
             FailOver { epoch, .. } => {
                 let mut old = old?;
                 turning.end = old.leap_from(end);
-                old.dropped.push((end, turning.end));
+                old.dropped.push((old.last_kept(end), turning.end));
                 Site { epoch: epoch + 1, role: SiteRole::Primary, ..old }
             }
             Heard { theirs, .. } => match old? {
@@ -331,7 +340,7 @@ impl SiteChange {
                     let Site { epoch, dropped, .. } = *theirs;
                     Site { epoch, role: SiteRole::Standby, dropped, ..old }
                 }
-                old => Site { epoch: theirs.epoch, role: SiteRole::Stopped, ..old },
+                old => Site { epoch: theirs.epoch, ..old.stopped(end) },
             },
             Detach { .. } => Site { peer: None, witness: None, ..old? },
             Readdress(new) => {

@@ -13,7 +13,7 @@ use ledgerline_protocol::{
     },
     site::{Claim, Remote, Site, SiteChange, SiteRole, Testimony, Witness},
 };
-use ledgerline_runtime::{Runtime, Signal, race};
+use ledgerline_runtime::{Instant, Runtime, Signal, race};
 
 use super::requests::AdminError;
 use crate::{ClusterFile, Database, Options, Scan, Transaction, sites::Distant};
@@ -303,6 +303,22 @@ impl SiteAdmin {
     /// Makes this site the primary, by a switchover if the other still takes part. `is_forced` does without the
     /// witness's consent.
     pub async fn fail_over(&self, is_forced: bool) -> Result<Arc<Site>> {
+        let (reached, followed_at) = (Signal::new(None), Signal::new(self.runtime.now()));
+        let watch = self.nodes.follow_progress(|progress| {
+            if progress.version > reached.get() {
+                reached.set(progress.version);
+                followed_at.set(self.runtime.now());
+            }
+        });
+        race(self.replace_primary(is_forced, &followed_at), async { match watch.await {} }).await
+    }
+
+    /// This site has had nothing from the primary since `followed_at`.
+    async fn replace_primary(
+        &self,
+        is_forced: bool,
+        followed_at: &Signal<Instant>,
+    ) -> Result<Arc<Site>> {
         let site = self.own_record().await?;
         if site.is_primary() {
             return Ok(site);
@@ -338,6 +354,23 @@ impl SiteAdmin {
                 }
             }
         }
+        // A primary goes on until it reaches its limit, which rises for as long as this site follows it.
+        if let Some(witness) = &site.witness {
+            let limit = Duration::from_micros(witness.lag_versions_max).mul_f32(1.25);
+            let still_follows = || followed_at.get() - began > VIEW_TIMEOUT;
+            while self.runtime.now() - followed_at.get() < limit {
+                match still_follows() {
+                    true if is_forced => break,
+                    true => {
+                        return refuse(
+                            "the primary does not answer this command, but the standby still follows it. \
+                         Use `switchover`, from a machine that reaches both",
+                        );
+                    }
+                    false => self.runtime.sleep(POLL).await,
+                }
+            }
+        }
         match self.ask_witness(&site, Claim::FailOver { epoch: epoch + 1 }).await {
             Some(true) => {}
             _ if is_forced => {}
@@ -352,11 +385,6 @@ impl SiteAdmin {
                     "the witness does not answer. If the primary has stopped for good, add --force",
                 );
             }
-        }
-        // A primary that is cut off goes on until it reaches its limit.
-        if let Some(witness) = &site.witness {
-            let limit = Duration::from_micros(witness.lag_versions_max).mul_f32(1.25);
-            self.runtime.sleep((began + limit) - self.runtime.now()).await;
         }
         self.change(fail_over, CHANGE_TIMEOUT).await
     }

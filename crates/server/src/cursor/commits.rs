@@ -31,6 +31,8 @@ const READ_AHEAD_GROUPS: usize = 16;
 
 /// What was committed to one key range, version by version.
 pub struct CommitReader {
+    /// The version of the batch after which it has begun.
+    pub origin: Version,
     cursor: Cursor,
     /// The end of the range. The cursor also follows the records of ingestions, which lie beyond it.
     end: Option<Key>,
@@ -75,9 +77,10 @@ impl CommitReader {
         let mut reader = BackgroundReader { hedges, rpc, is_entry_arriving, has_position: false };
         let position = seek::position_at(host, version, &reader).await?;
         reader.has_position = true;
-        let cursor = Cursor::after(host.clone(), position, ranges);
+        let cursor = Cursor::after(host.clone(), position.number, ranges);
         let (assembler, entries) = (Assembler::new(BUDGET_BYTES), VecDeque::new());
         Ok(Self {
+            origin: position.version,
             cursor,
             end: None,
             assembler,

@@ -45,14 +45,14 @@ pub async fn position_at(
     host: &Rc<Host>,
     version: Version,
     reader: &impl Reader,
-) -> Result<BatchNumber, NoEntry> {
+) -> Result<BatchId, NoEntry> {
     let mut present = watermark(host).await;
     while present.version < version {
         host.runtime.sleep(WATERMARK_RETRY_AFTER).await;
         present = watermark(host).await;
     }
     if present.version == version {
-        return Ok(present.number);
+        return Ok(present);
     }
     // Invariant: batch `high` is above the version. Batch `low` is not, or else could not be read,
     // and the error is kept.
@@ -74,7 +74,8 @@ pub async fn position_at(
             outcome => (low, low_version) = (number, outcome),
         }
     }
-    if history::is_skipped(version, low_version?, high.version) {
+    let low = BatchId { number: low, version: low_version? };
+    if history::is_skipped(version, low.version, high.version) {
         probe("cursor: was asked for a version of another history");
         return Err(NoEntry::Trimmed);
     }

@@ -51,6 +51,14 @@ impl SiteService {
         };
         let ranges = MIRRORED.iter().chain([&COMMIT_IDS]).collect();
         let mut reader = match CommitReader::of_all(host, self.rpc.clone(), reached, ranges).await {
+            // The standby has a batch that this site has not, so this one's disks have gone back.
+            Ok(reader) if ask.seeded_to.is_some() && reader.origin != reached => {
+                return Some(Shipment::Refused(
+                    "the standby has commits that the primary has lost. Keep them with `ledgerline \
+                     standby failover --force`, or drop them with `ledgerline standby attach`"
+                        .into(),
+                ));
+            }
             Ok(reader) => reader,
             Err(why) => return (why == NoEntry::Trimmed).then_some(Shipment::Gone),
         };

@@ -1,6 +1,7 @@
 //! A primary and its standby: seeding, switchovers, failovers and the witness.
 
 mod ledger;
+mod mishaps;
 mod sites;
 
 use std::time::Duration;
