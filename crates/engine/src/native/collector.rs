@@ -222,9 +222,11 @@ impl Collector {
 }
 
 impl Store {
+    /// A purge has no debt that would grow, so a disk that is always slow would put it off for ever.
     pub fn is_collecting_urgent(&self) -> bool {
         let (free_bytes, writer) = (self.folder.free_bytes().unwrap_or(0), self.writer.lock());
         writer.debt_bytes() > writer.live_bytes() / URGENT_DIVISOR
+            || writer.purge.is_some()
             || writer.is_short_of_room(free_bytes)
     }
 }
