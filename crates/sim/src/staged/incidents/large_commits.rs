@@ -60,7 +60,10 @@ fn a_crowd_of_large_commits_causes_no_recovery() {
 
 #[test]
 fn large_commits_go_on_although_more_are_waiting_than_can_make_it_in_time() {
-    stage(Scenario::calm(3), async |cluster, story| {
+    let mut scenario = Scenario::calm(3);
+    // Each commit takes five syncs, so forty of them take longer than a read version lasts.
+    scenario.hardware.disk = Latency::steady(15 * SECOND / 1000);
+    let probes = stage_and_count_probes(scenario, async |cluster, story| {
         let commits = Cell::new(0);
         let load = async |client: u32| {
             let fill = async |transaction: Transaction| {
@@ -85,6 +88,7 @@ fn large_commits_go_on_although_more_are_waiting_than_can_make_it_in_time() {
         race(count, work).await;
         assert!(commits.get() >= 30, "{commits:?}");
     });
+    assert!(probes.contains_key("proxy: passed over a large commit that had grown old"));
 }
 
 #[test]
