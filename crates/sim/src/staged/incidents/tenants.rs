@@ -28,9 +28,9 @@ use crate::{
 };
 
 /// Part of every key and value of the other tenants. The tenant under test never sends it.
-const SECRET: &str = "secret";
+pub(super) const SECRET: &str = "secret";
 
-fn scenario() -> Scenario {
+pub(super) fn scenario() -> Scenario {
     let mut scenario = Scenario::calm(5);
     scenario.settings.shard_bytes_max = 16 << 10;
     scenario
@@ -50,7 +50,7 @@ pub(super) fn connect(cluster: &Cluster, tenant: &str) -> Database {
     cluster.connect(&cluster.director, machine, ledgerline_protocol::Trust::Client)
 }
 
-async fn nodes(story: &Story) -> Vec<Address> {
+pub(super) async fn nodes(story: &Story) -> Vec<Address> {
     status(story).await.nodes.into_iter().map(|it| it.info.process.address).collect()
 }
 
@@ -60,7 +60,7 @@ pub(super) async fn set_tenant(story: &Story, name: &str, tenant: &Tenant) {
     assert_eq!(operator.confirm_tenants(version, &nodes(story).await).await, []);
 }
 
-async fn write(database: &Database, change: impl Fn(&Transaction)) -> Result<()> {
+pub(super) async fn write(database: &Database, change: impl Fn(&Transaction)) -> Result<()> {
     database
         .run(async |tx| {
             change(&tx);
@@ -75,7 +75,7 @@ fn assert_denied<T: Debug>(outcome: Result<T>) {
 }
 
 /// The tenant `own` writes `m/` and reads `r/`. Others' keys lie around and between those, in many shards.
-async fn share_cluster(cluster: &Rc<Cluster>, story: &Story) -> Database {
+pub(super) async fn share_cluster(cluster: &Rc<Cluster>, story: &Story) -> Database {
     for (start, word) in
         [("a/", SECRET), ("m/", "public"), ("p/", SECRET), ("r/", "public"), ("z/", SECRET)]
     {
