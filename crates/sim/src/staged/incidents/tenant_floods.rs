@@ -144,10 +144,14 @@ floods! {
     beside_many_keys: ManyKeys,
     beside_appends: Appends,
     beside_range_clears: Clears,
-    beside_commits_that_lose_conflicts: Losers,
     beside_gets: Gets,
     beside_scans: Scans,
     beside_estimates: Estimates,
+}
+
+#[test]
+fn beside_commits_that_lose_conflicts() {
+    check(Flood::Losers, true);
 }
 
 /// Known issue: floods-lengthen-tenants-tails.
