@@ -11,7 +11,9 @@ use crate::world::current_process;
 /// Prints the nodes' and the faults' tracing, each line with simulated time and its process.
 pub fn print_traces(filter: Targets) {
     let lines = tracing_subscriber::fmt::layer().with_timer(WhenAndWho).with_target(false);
-    let subscriber = tracing_subscriber::registry().with(lines).with(filter);
+    // A client whose spans are enabled wakes once more for each read version, which would change the run.
+    let events = tracing_subscriber::filter::filter_fn(|it| !it.is_span());
+    let subscriber = tracing_subscriber::registry().with(lines).with(filter).with(events);
     tracing::subscriber::set_global_default(subscriber).expect("tracing is set up once");
 }
 
