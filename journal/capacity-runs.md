@@ -237,3 +237,20 @@ On 120 machines the same model put the median save at 27 ms, where we measured 5
 3. **Every commit waits for the slowest resolver, and for each team's third log.** The model has no slow hosts. Real ones set the tail on 120 machines already.
 4. **The counts of roles** that a cluster picks by size stop at 24 proxies, 8 resolvers and 16 teams. Load or `ledgerline configure` raises them, to at most 256.
 5. **One controller and one distributor** hear from every node. Each took under a fifth of a core.
+
+## Modelled
+
+From [the simulator](cost-model.md), with a round trip of 1 ms and the counts set by hand. This is of a later build, whose roles follow the load. On [twelve storage machines](../docs/capacity.md#measured-on-12-storage-machines), it had each role's CPU within a fifth, and **half the latency**.
+
+| storage nodes | 906 | 60 | 120 | 240 |
+|---|---|---|---|---|
+| saves a second | 15,000 | 50,000 | 100,000 | 200,000 |
+| proxies, resolvers, teams | 1, 1, 1 | 4, 1, 2 | 7, 2, 4 | 13, 4, 8 |
+| save p50, ms | 11.0 | 10.5 | 12.6 | 17.3 |
+| cores for a storage node | 0.01 | 0.23 | 0.25 | 0.26 |
+| for a log | 0.53 | 0.39 | 0.44 | 0.41 |
+| for a proxy | | 0.47 | 0.54 | 0.53 |
+| for a resolver | | | 0.57 | 0.74 |
+| for the sequencer, with the roles that are blank | 0.93 | 0.70 | 0.84 | 0.81 |
+
+**The sequencer sets the limit.** It exchanges messages with every log and proxy in each round, so rounds lengthen as those multiply. We expect about 50 ms at 1,000,000 saves a second, and have not run that.
