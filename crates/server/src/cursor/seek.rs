@@ -74,12 +74,11 @@ pub async fn position_at(
             outcome => (low, low_version) = (number, outcome),
         }
     }
-    let low = BatchId { number: low, version: low_version? };
-    if history::is_skipped(version, low.version, high.version) {
+    if history::is_skipped(version, low_version?, high.version) {
         probe("cursor: was asked for a version of another history");
         return Err(NoEntry::Trimmed);
     }
-    Ok(low)
+    Ok(BatchId { number: low, version: low_version.unwrap_or_default() })
 }
 
 /// Two batches for the distributor. The later is the last at or below `version`, of those up to the
