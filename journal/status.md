@@ -1,7 +1,8 @@
 # Status
 
 **As it stands:** the native engine, snapshots, tenants and a standby site are in. The headline targets are missed, and no subject is done.
-No known bug loses data or answers wrongly, beyond limits that their files prove.
+**The standby has [four open ways to answer wrongly](../docs/known-issues.md), around failovers and disks that go back.** They were found by reading, and have no tests.
+Without a standby, no known bug loses data or answers wrongly, beyond limits that their files prove.
 
 ## Worst first
 
@@ -59,6 +60,6 @@ Three alternating runs on a quiet machine, by [the earlier method](second-speed-
 
 ## Next
 
-1. Find why overload looks like a broken link.
+1. Close the standby's four faults. Then find why overload looks like a broken link.
 2. Shorten a quiet tenant's tail beside a flood.
 3. Run every mutant and 100,000 seeds, and draw the standby in the outside check.
