@@ -58,6 +58,13 @@ Three alternating runs on a quiet machine, by [the earlier method](second-speed-
 
 92e1d3c0 gives a story of large commits slower syncs and one more assertion, since nothing waited in it any more.
 
+CI goes on skipping the scenario `hostile`. Its known issue had stopped naming it, although no run had shown it to pass. On the final code it was cut off after 210 s.
+
+## What the final code has passed
+
+No whole run of `.ci/run` finished on it. At e7a92dc5 the lints, 59 test binaries, all 677 stories and the tests of random seeds passed. So did a minute of the harness with TLS, snapshots and a backup (seed 3922813100).
+One later edit to `cursor/seek.rs` changes no behaviour, and has had only clippy and the check that mutants apply. The rotation played nothing to its end.
+
 ## Next
 
 1. Close the standby's four faults. Then find why overload looks like a broken link.
