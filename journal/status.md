@@ -58,7 +58,7 @@ Three alternating runs on a quiet machine, by [the earlier method](second-speed-
 
 92e1d3c0 gives a story of large commits slower syncs and one more assertion, since nothing waited in it any more.
 
-CI goes on skipping the scenario `hostile`. Its known issue had stopped naming it, although no run had shown it to pass. On the final code it was cut off after 210 s.
+CI goes on skipping the scenario `hostile`. Its known issue had been reworded, so that the rotation drew it. We put back the words that skip it, since no run has shown it to pass. On the final code it was cut off after 210 s.
 
 ## What the final code has passed
 
