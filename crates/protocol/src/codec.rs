@@ -9,7 +9,7 @@ use crate::ProtocolVersion;
 
 /// The newest [protocol version](crate::release) that this build speaks. The first change to a
 /// message or a stored format after a release raises it: CONTRIBUTING.md has the recipe.
-pub const PROTOCOL_VERSION: ProtocolVersion = 11;
+pub const PROTOCOL_VERSION: ProtocolVersion = 12;
 /// The oldest: that of the release before, if a rolling upgrade from it is supported.
 pub const PROTOCOL_VERSION_MIN: ProtocolVersion = 11;
 
