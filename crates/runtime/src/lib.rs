@@ -66,6 +66,10 @@ pub trait Environment: Send + Sync + 'static {
     /// Whether other threads should run the connections, if the process has any for that. Call it a few
     /// times a second while they should, since each call fits their number to their load.
     fn use_socket_threads(&self, _are_wanted: bool) {}
+    /// A cheaper [`Self::random`], for jitter and choices. A copy of the process may draw the same.
+    fn pseudorandom(&self) -> u64 {
+        self.random()
+    }
     fn random(&self) -> u64;
     fn connect(&self, address: &Address) -> BoxFuture<'static, std::io::Result<Box<dyn Socket>>>;
     /// Waits until the name in `address` has been looked up once, and says whether it was found.
@@ -156,18 +160,19 @@ impl Runtime {
         self.0.use_socket_threads(are_wanted);
     }
 
+    /// For ids and nonces: no copy of the process, such as a child of `fork`, draws the same.
     pub fn random(&self) -> u64 {
         self.0.random()
     }
 
-    /// A number in `0..bound`.
+    /// A number in `0..bound`. Not for ids: see [`Environment::pseudorandom`].
     pub fn random_below(&self, bound: usize) -> usize {
-        ((u128::from(self.random()) * bound as u128) >> 64) as usize
+        ((u128::from(self.0.pseudorandom()) * bound as u128) >> 64) as usize
     }
 
     /// A number in `0.0..1.0`.
     pub fn random_fraction(&self) -> f64 {
-        (self.random() >> 11) as f64 / (1u64 << 53) as f64
+        (self.0.pseudorandom() >> 11) as f64 / (1u64 << 53) as f64
     }
 
     pub fn connect(&self, to: &Address) -> BoxFuture<'static, std::io::Result<Box<dyn Socket>>> {

@@ -31,6 +31,7 @@ impl<R: 'static> RecordStore<R> {
 
     fn progress_tag(&self) -> [u8; 8] {
         static PROCESS: LazyLock<RandomState> = LazyLock::new(RandomState::new);
-        PROCESS.hash_one((TypeId::of::<R>(), self.space.bytes())).to_le_bytes()
+        // A child of `fork` inherits the hasher's keys.
+        PROCESS.hash_one((std::process::id(), TypeId::of::<R>(), self.space.bytes())).to_le_bytes()
     }
 }

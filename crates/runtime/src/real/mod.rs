@@ -32,6 +32,7 @@ use ledgerline_protocol::{
     status::{Cores, Packets},
 };
 pub use listener::TcpListener;
+use rand::{TryRngCore, rngs::OsRng};
 use rustix::{
     thread::{CpuSet, sched_getaffinity},
     time::{ClockId, clock_gettime},
@@ -132,8 +133,13 @@ impl Environment for Real {
         Some(Runtime::new(Self { start: self.start, ..Self::new(self.tls.clone(), None) }))
     }
 
-    fn random(&self) -> u64 {
+    fn pseudorandom(&self) -> u64 {
         rand::random()
+    }
+
+    /// Asks the kernel each time, since `fork` would copy any generator in the process.
+    fn random(&self) -> u64 {
+        OsRng.try_next_u64().expect("the kernel gives random bytes")
     }
 
     fn connect(&self, address: &Address) -> BoxFuture<'static, io::Result<Box<dyn Socket>>> {
