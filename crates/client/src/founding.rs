@@ -32,7 +32,7 @@ pub async fn of_seeds(
     let (runtime, identity) = (rpc.runtime(), rpc.cluster_identity());
     offered.inspect(|founding| identity.hear_of(founding));
     look_up_any(rpc, seeds).await;
-    let asked = seeds.iter().take(SEEDS_ASKED_MAX).map(|seed| rpc.call(seed, &GetFounding));
+    let asked = seeds.iter().take(SEEDS_ASKED_MAX).map(|seed| rpc.seed(seed).call(&GetFounding));
     let mut answers: FuturesUnordered<_> = asked.collect();
     let (majority, mut votes) = (answers.len() / 2 + 1, BTreeMap::<_, usize>::new());
     let may_join = |id| why_not_join(rpc, id).is_none();

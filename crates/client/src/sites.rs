@@ -11,7 +11,7 @@ use ledgerline_protocol::{
     Address, View,
     limits::COPIES,
     messages::{
-        Call,
+        Call, ForAnyNode,
         control::FollowView,
         standby::{FollowProgress, Progress},
     },
@@ -52,9 +52,9 @@ impl Distant {
     }
 
     /// The first answer of any node, if one comes soon. The request must be safe to repeat.
-    pub async fn call<R: Call + Sync>(&self, request: &R) -> Option<R::Reply> {
+    pub async fn call<R: Call + ForAnyNode + Sync>(&self, request: &R) -> Option<R::Reply> {
         self.ask_any(|node| {
-            let reply = self.rpc.call(node, request);
+            let reply = self.rpc.seed(node).call(request);
             async { reply.await.ok() }
         })
         .await
@@ -63,7 +63,7 @@ impl Distant {
     /// A standby's progress, and the stream of its later reports.
     pub async fn progress(&self) -> Option<(Progress, Replies<Progress>)> {
         self.ask_any(|node| {
-            let mut reports = self.rpc.stream(node, &FollowProgress { forwarded: false });
+            let mut reports = self.rpc.seed(node).stream(&FollowProgress { forwarded: false });
             async { Some((reports.next().await.ok()?, reports)) }
         })
         .await
@@ -113,7 +113,7 @@ impl Distant {
         let follow = |lane: usize| async move {
             let mut backoff = RETRY;
             for index in (lane..self.seeds.len()).step_by(COPIES).cycle() {
-                let mut views = self.rpc.stream(&self.seeds[index], &FollowView);
+                let mut views = self.rpc.seed(&self.seeds[index]).stream(&FollowView);
                 let mut next =
                     runtime.timeout(TIMEOUT, views.next()).await.ok().and_then(Result::ok);
                 while let Some(view) = next {

@@ -47,7 +47,7 @@ pub fn callee(input: &[u8]) {
             Learn::TAG => assert!(incoming.call::<Learn>().is_none(), "a client is no operator"),
             _ => {}
         };
-        let identity = ClusterIdentity::new(CLUSTER);
+        let identity = ClusterIdentity::of_node(CLUSTER, Address::new("node:1"));
         let serve = ledgerline_rpc::serve(&runtime, &identity, &intake, accepted, handle);
         let run_tasks = std::future::poll_fn(|_| {
             std::mem::take(&mut *tasks.lock()).into_iter().for_each(run_to_end);

@@ -68,6 +68,9 @@ pub struct NodeReport {
     pub cores: Option<Cores>,
     pub stalls: Stalls,
     pub links: Links,
+    /// Some of its misdials of the last few seconds.
+    #[serde(with = "crate::codec::Since::<12>")]
+    pub misdials: Vec<Misdial>,
     pub disk_free_bytes: u64,
     /// The same for nodes that share their free space, if that is known.
     pub volume: Option<u64>,
@@ -194,6 +197,23 @@ pub struct Links {
     /// That keeps happening, with more peers than could be at fault themselves.
     pub is_lossy: bool,
     pub round_trip: Duration,
+}
+
+/// A connection that was meant for one node, and has reached another.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Misdial {
+    pub dialled: Address,
+    pub reached: Address,
+}
+
+impl Misdial {
+    pub const REMEDY: &str = "look for a stale DNS record, or a forwarder with the wrong target";
+}
+
+impl fmt::Display for Misdial {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} leads to another node, {}", self.dialled, self.reached)
+    }
 }
 
 /// What one connection has sent so far.

@@ -16,7 +16,7 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, future::poll_fn};
 use ledgerline_protocol::{
-    ClusterId, ProtocolRange, ProtocolVersion, Trust, codec,
+    Address, ClusterId, ProtocolRange, ProtocolVersion, Trust, codec,
     messages::{self, Request},
     metrics::ClientName,
     tenants::Rights,
@@ -30,6 +30,7 @@ use tokio::io::AsyncRead;
 
 use crate::{
     Access, CallerId, ClusterIdentity, Meter,
+    addressee::ADDRESSEE,
     frame::{self, FRAME_BYTES_MAX, FrameReader, Header, Hello, Kind},
     inbox::{self, Body, Handler, Inbox, Prepared, Received},
     intake::{Connection, Holding, Intake},
@@ -135,6 +136,8 @@ struct Session {
     silent_ticks: AtomicU32,
     /// By its certificate, or without TLS, by a request that only nodes make.
     is_node: AtomicBool,
+    /// The caller has named this node as its addressee.
+    is_addressed: AtomicBool,
     /// The caller is a node, and has sent a request that the [`Intake`] favours.
     is_vital: AtomicBool,
     /// The [`Intake`] wants this connection's memory back.
@@ -196,6 +199,7 @@ impl Closing {
             input: Mutex::default(),
             silent_ticks: AtomicU32::new(0),
             is_node: AtomicBool::new(trust == Trust::Node && client == ClientId::NODES),
+            is_addressed: AtomicBool::new(false),
             is_vital: AtomicBool::new(false),
             evicted: Signal::new(false),
             closed: Signal::new(false),
@@ -303,6 +307,13 @@ impl Session {
                 self.is_vital.store(true, Relaxed);
             }
             match reader.next(FRAME_BYTES_MAX)? {
+                Some((ADDRESSEE, body)) => {
+                    let addressee: Address = codec::decode(&body).map_err(io::Error::other)?;
+                    if addressee != *cluster_identity.address() {
+                        return Err(Box::pin(self.end_misdial(reader)).await);
+                    }
+                    self.is_addressed.store(true, Relaxed);
+                }
                 Some((Header { kind: Kind::Founding, .. }, body)) => {
                     founding = Some(codec::decode(&body).map_err(io::Error::other)?);
                 }
@@ -474,6 +485,20 @@ impl Session {
             runtime.sleep(REFUSAL_LINGER).await;
         }
         io::Error::other(reason)
+    }
+
+    /// Tells the caller whom it has reached, and drops all that it sends until it hangs up.
+    async fn end_misdial(&self, mut reader: FrameReader<impl AsyncRead + Unpin>) -> io::Error {
+        self.pacing.lock().set_suspended(true);
+        self.outbox.push(Header::new(Kind::Misdial, 0), self.cluster_identity.address());
+        let drain = async {
+            reader.discard(usize::MAX);
+            while reader.fill(&self.runtime).await.is_ok() {
+                reader.discard(usize::MAX);
+            }
+        };
+        _ = self.runtime.timeout(REFUSAL_LINGER, drain).await;
+        io::Error::other("it meant another node")
     }
 
     async fn fill(
@@ -875,6 +900,11 @@ impl<R: Request> Responder<R> {
 
     pub fn caller(&self) -> CallerId {
         self.ticket.session.caller
+    }
+
+    /// Whether the caller makes sure whom it has reached. One of protocol 11 does not.
+    pub fn caller_names_addressees(&self) -> bool {
+        self.ticket.session.is_addressed.load(Relaxed)
     }
 
     /// Whether the caller has gone, or has so much unread that a new request would not be read now.

@@ -15,14 +15,16 @@ use std::{
 use futures::{FutureExt, Stream, channel::mpsc, future::BoxFuture};
 use ledgerline_protocol::{
     Address, ClusterId, FoundingId, ProtocolRange, codec,
-    messages::{self, Request},
+    messages::{self, ForAnyNode, Request},
+    status::Misdial,
 };
 use ledgerline_runtime::{Instant, Runtime, Signal, Socket, race, seldom};
 use parking_lot::Mutex;
 use tokio::io::AsyncRead;
 
 use crate::{
-    ClusterIdentity, PendingReply, Replies, RpcError,
+    ClusterIdentity, PendingReply, Replies, RpcError, Seed,
+    addressee::{ADDRESSEE, Answerer, Misdials},
     callee::SMALL_FRAME_BYTES_MAX,
     frame::{self, FRAME_BYTES_MAX, FrameReader, Header, Hello, Kind},
     lease::Lease,
@@ -63,6 +65,7 @@ struct Dialer {
     protocols: ProtocolRange,
     loopback: Option<Loopback>,
     stall: Stall,
+    misdials: Misdials,
 }
 
 struct Loopback {
@@ -96,9 +99,10 @@ impl Rpc {
     }
 
     fn with(runtime: Runtime, cluster: ClusterId, loopback: Option<Loopback>) -> Self {
-        let (cluster_identity, protocols) = (ClusterIdentity::new(cluster), runtime.protocols());
-        let stall = Stall::default();
-        let dialer = Dialer { runtime, cluster_identity, protocols, loopback, stall };
+        let address = loopback.as_ref().map(|own| own.address.clone());
+        let cluster_identity = ClusterIdentity::new(cluster, address);
+        let (protocols, (stall, misdials)) = (runtime.protocols(), Default::default());
+        let dialer = Dialer { runtime, cluster_identity, protocols, loopback, stall, misdials };
         Self { dialer: Arc::new(dialer), peers: Arc::default() }
     }
 
@@ -135,12 +139,23 @@ impl Rpc {
     pub fn separate_on(&self, runtime: Runtime) -> Self {
         let (cluster_identity, protocols) =
             (self.dialer.cluster_identity.clone(), runtime.protocols());
-        let stall = self.stall().clone();
-        let dialer = Dialer { runtime, cluster_identity, protocols, loopback: None, stall };
+        let (stall, misdials) = (self.stall().clone(), Misdials::default());
+        let dialer =
+            Dialer { runtime, cluster_identity, protocols, loopback: None, stall, misdials };
         Self { dialer: Arc::new(dialer), peers: Arc::default() }
     }
 
-    /// The peer at `address`. Keep the result to spare a hot path the lookup.
+    /// The misdials of the last few seconds, on these connections and the [separate](Self::separate) ones.
+    pub fn misdials(&self) -> Vec<Misdial> {
+        self.dialer.misdials.recent(|| self.runtime().now())
+    }
+
+    /// For an address that a person has given as a way into the cluster, and that may be an alias.
+    pub fn seed(&self, address: &Address) -> Seed {
+        Seed(self.peer(address))
+    }
+
+    /// The node that has `address`, and no other. Keep the result to spare a hot path the lookup.
     pub fn peer(&self, address: &Address) -> Peer {
         let mut peers = self.peers.lock();
         let peer = peers.entry(address.clone()).or_insert_with(|| {
@@ -170,7 +185,7 @@ impl Rpc {
     }
 }
 
-/// One address. It is dialled when first used, and again by the first request after a failure.
+/// The node that has one address. It is dialled when first used, and again by the first request after a failure.
 #[derive(Clone)]
 pub struct Peer(Arc<PeerState>);
 
@@ -195,6 +210,16 @@ struct Route {
     requests_reached: AtomicU64,
     has_dial_failed: AtomicBool,
     is_background: AtomicBool,
+}
+
+impl Route {
+    fn on_misdial(&self, reached: Address) -> RpcError {
+        self.has_dial_failed.store(true, Relaxed);
+        let reason = format!("that address leads to another node, {reached}");
+        let misdial = Misdial { dialled: self.address.clone(), reached };
+        self.dialer.misdials.add(misdial, self.dialer.runtime.now());
+        RpcError::NotSent(reason)
+    }
 }
 
 impl Peer {
@@ -240,7 +265,7 @@ impl Peer {
 
     /// Answered by the peer's event loop, whatever its roles are doing.
     pub fn ping(&self) -> PendingReply<()> {
-        let (connection, id) = self.open_slot();
+        let (connection, id) = self.open_slot(Answerer::Addressee);
         connection.outbox.push(Header::new(Kind::Ping, id), &());
         PendingReply::new(connection, id)
     }
@@ -300,7 +325,7 @@ impl Peer {
     pub fn notify<'a, R: messages::Notice>(peers: impl IntoIterator<Item = &'a Self>, request: &R) {
         let (header, mut encoded) = (Header { kind: Kind::Notice, tag: R::TAG, id: 0 }, None);
         for peer in peers {
-            let (connection, id) = peer.open_slot();
+            let (connection, id) = peer.open_slot(Answerer::Addressee);
             connection.calls.lock().slots.remove(id);
             if connection.outbox.queued_bytes() < QUEUED_BYTES_MAX {
                 connection.outbox.push_shared(header, request, &mut encoded);
@@ -346,8 +371,26 @@ impl Peer {
         self.send_by(|it, id| _ = it.outbox.push(Header { kind, tag: R::TAG, id }, request))
     }
 
+    pub(crate) fn send_to_any_node<R: ForAnyNode>(
+        &self,
+        kind: Kind,
+        request: &R,
+    ) -> (Arc<Connection>, u64) {
+        self.send_for(Answerer::AnyNode, |it, id| {
+            _ = it.outbox.push(Header { kind, tag: R::TAG, id }, request)
+        })
+    }
+
     fn send_by(&self, push: impl FnOnce(&Connection, u64)) -> (Arc<Connection>, u64) {
-        let (connection, id) = self.open_slot();
+        self.send_for(Answerer::Addressee, push)
+    }
+
+    fn send_for(
+        &self,
+        answerer: Answerer,
+        push: impl FnOnce(&Connection, u64),
+    ) -> (Arc<Connection>, u64) {
+        let (connection, id) = self.open_slot(answerer);
         if connection.outbox.queued_bytes() < QUEUED_BYTES_MAX {
             push(&connection, id);
         } else {
@@ -357,14 +400,20 @@ impl Peer {
         (connection, id)
     }
 
-    fn open_slot(&self) -> (Arc<Connection>, u64) {
+    fn open_slot(&self, answerer: Answerer) -> (Arc<Connection>, u64) {
         let Dialer { cluster_identity, protocols, .. } = &*self.0.route.dialer;
+        let introduce = |connection: &Connection| {
+            if answerer == Answerer::Addressee {
+                connection.name_addressee(self.address());
+            }
+            connection.name_founding(cluster_identity);
+            connection.name_version(cluster_identity, *protocols);
+        };
         let mut current = self.0.connection.lock();
         if let Some(connection) = &*current
             && let Some(id) = connection.open_slot()
         {
-            connection.name_founding(cluster_identity);
-            connection.name_version(cluster_identity, *protocols);
+            introduce(connection);
             return (connection.clone(), id);
         }
         // One that has only run out of ids ends once its calls have.
@@ -372,8 +421,7 @@ impl Peer {
         let connection = current.insert(Arc::default()).clone();
         let id = connection.open_slot().expect("a new connection is open");
         connection.greet(cluster_identity.cluster(), *protocols);
-        connection.name_founding(cluster_identity);
-        connection.name_version(cluster_identity, *protocols);
+        introduce(&connection);
         drop(current);
         self.0.route.dialer.spawn(self.address(), connection.clone().run(self.0.route.clone()));
         (connection, id)
@@ -439,6 +487,7 @@ pub(crate) struct Connection {
     pub calls: Mutex<Calls>,
     /// Its peer has been dropped, so no new request can come.
     is_orphan: Signal<bool>,
+    has_named_addressee: AtomicBool,
     has_named_founding: AtomicBool,
     request_version: AtomicU32,
     /// Settled before the first reply arrives.
@@ -498,6 +547,14 @@ impl Connection {
         }
     }
 
+    /// Call it under the peer's lock, so that no request overtakes it.
+    fn name_addressee(&self, address: &Address) {
+        if !self.has_named_addressee.load(Relaxed) {
+            self.has_named_addressee.store(true, Relaxed);
+            self.outbox.push(ADDRESSEE, address);
+        }
+    }
+
     /// Tells the callee our founding. Call it under the peer's lock, so that no request overtakes
     /// it.
     fn name_founding(&self, cluster_identity: &ClusterIdentity) {
@@ -540,6 +597,9 @@ impl Connection {
 
     async fn converse(&self, peer: &Route) -> RpcError {
         let Route { dialer, address, .. } = peer;
+        if let Some(delay) = dialer.misdials.delay(address, || dialer.runtime.now()) {
+            dialer.runtime.sleep(delay).await;
+        }
         let began = dialer.runtime.now();
         let dialled = dialer.dial(address).await;
         if dialer.loopback.is_none() && dialer.runtime.now() - began > NEAR_DIAL_MAX {
@@ -616,8 +676,12 @@ impl Connection {
             if frame_bytes > SMALL_FRAME_BYTES_MAX {
                 peer.large_reply_bytes.fetch_add(bytes, Relaxed);
             }
-            peer.signs_of_life.fetch_add(1, Relaxed);
+            let mut sign_of_life = Some(|| peer.signs_of_life.fetch_add(1, Relaxed));
             while let Some((Header { kind, tag, id }, body)) = reader.next(FRAME_BYTES_MAX)? {
+                // Another node sends these two as well.
+                if !matches!(kind, Kind::Version | Kind::Misdial) {
+                    sign_of_life.take().map(|count| count());
+                }
                 if id > last_answered || kind == Kind::Pong {
                     last_answered = last_answered.max(id);
                     peer.requests_reached.fetch_add(1, Relaxed);
@@ -634,6 +698,9 @@ impl Connection {
                         let version = codec::decode(&body).map_err(io::Error::other)?;
                         self.reply_version.store(version, Relaxed);
                     }
+                    Kind::Misdial => {
+                        return Ok(peer.on_misdial(codec::decode(&body).map_err(io::Error::other)?));
+                    }
                     Kind::Refuse if id == 0 => return Ok(refusal(&body)),
                     Kind::Refuse => self.deliver(id, |slot| slot.end = Some(refusal(&body))),
                     Kind::Deny => {
@@ -643,6 +710,7 @@ impl Connection {
                     _ => return Err(frame::invalid("a caller's frame from a callee")),
                 }
             }
+            sign_of_life.filter(|_| reader.unfinished().0 > 0).map(|count| count());
         }
     }
 

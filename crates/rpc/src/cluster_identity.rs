@@ -14,12 +14,14 @@ use std::sync::{
 };
 
 use ledgerline_protocol::{
-    ClusterId, Founding, FoundingId, ProtocolVersion, Standing, lineage::Heard,
+    Address, ClusterId, Founding, FoundingId, ProtocolVersion, Standing, lineage::Heard,
 };
 use ledgerline_runtime::Signal;
 
 pub struct ClusterIdentity {
     cluster: AtomicU64,
+    /// `None` unless the process is a node.
+    address: Option<Address>,
     founding: OnceLock<FoundingId>,
     /// Unless it is zero, the founding of the site to which a client has moved since.
     moved_to: AtomicU64,
@@ -31,16 +33,25 @@ pub struct ClusterIdentity {
 }
 
 impl ClusterIdentity {
-    pub fn new(cluster: ClusterId) -> Arc<Self> {
+    pub fn of_node(cluster: ClusterId, address: Address) -> Arc<Self> {
+        Self::new(cluster, Some(address))
+    }
+
+    pub(crate) fn new(cluster: ClusterId, address: Option<Address>) -> Arc<Self> {
         let (founding, moved_to, heard, why_stopped, cluster_version) = Default::default();
         Arc::new(Self {
             cluster: cluster.0.into(),
+            address,
             founding,
             moved_to,
             heard,
             why_stopped,
             cluster_version,
         })
+    }
+
+    pub(crate) fn address(&self) -> &Address {
+        self.address.as_ref().expect("only a node is called")
     }
 
     pub fn cluster(&self) -> ClusterId {

@@ -58,6 +58,8 @@ pub(crate) enum Kind {
     Version,
     /// A refusal of one request for want of a tenant's rights, with its reason.
     Deny,
+    /// The callee is not the [addressee](crate::addressee), and has this address. It ends the connection.
+    Misdial,
 }
 
 impl Kind {
@@ -65,7 +67,7 @@ impl Kind {
         use Kind::*;
         let all = [
             Hello, Ping, Call, OpenStream, Credit, Cancel, Pong, Reply, End, Refuse, Founding,
-            Notice, Version, Deny,
+            Notice, Version, Deny, Misdial,
         ];
         all.get(usize::from(byte)).copied()
     }
@@ -80,7 +82,7 @@ pub(crate) struct Hello {
     pub cluster: ClusterId,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Header {
     pub kind: Kind,
     pub tag: u8,

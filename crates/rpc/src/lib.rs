@@ -7,11 +7,14 @@
 //! while the connection lasts. Nothing here retries, and apart from dropping a connection that
 //! has been silent for seconds, nothing here times out.
 //!
+//! Only the node whose address was dialled can answer a request, unless that is sent to a [`Seed`].
+//!
 //! Memory is bounded on both sides: a caller refuses to queue more than a fixed amount, a callee
 //! stops reading from a caller that does not read its replies, [`Intake`] bounds what callers have
 //! half sent or left open, and a stream sends only what its receiver has room for.
 
 mod access;
+mod addressee;
 mod callee;
 mod caller;
 mod cluster_identity;
@@ -27,6 +30,7 @@ mod slots;
 mod time_slice;
 
 pub use access::{Access, Meter};
+pub use addressee::Seed;
 pub use callee::{Feed, Incoming, Responder, StreamClosed, Turn, serve, serve_movable};
 pub use caller::{Arrival, Peer, Rpc};
 pub use cluster_identity::ClusterIdentity;

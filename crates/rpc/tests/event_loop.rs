@@ -33,6 +33,7 @@ impl Callee {
         let (this, address) = (self.clone(), Address::new("node:1"));
         let (rpc, mut sockets, _) =
             Rpc::with_loopback(self.runtime.clone(), CLUSTER, address.clone());
+        let identity = ClusterIdentity::of_node(CLUSTER, address.clone());
         self.tasks.spawn(async move {
             let accepted = Accepted {
                 socket: sockets.next().await.unwrap(),
@@ -40,7 +41,6 @@ impl Callee {
                 client,
                 name: Default::default(),
             };
-            let identity = ClusterIdentity::new(CLUSTER);
             serve(&this.runtime, &identity, &this.intake, accepted, handle).await;
         });
         rpc.peer(&address)

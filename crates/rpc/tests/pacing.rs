@@ -36,7 +36,8 @@ async fn with_peer(work: impl AsyncFnOnce(&Peer)) {
             }),
         };
         let serve = async {
-            let (identity, intake) = (ClusterIdentity::new(CLUSTER), Intake::new(1 << 30));
+            let (identity, intake) =
+                (ClusterIdentity::of_node(CLUSTER, address.clone()), Intake::new(1 << 30));
             serve(&runtime, &identity, &intake, listener.accept().await.unwrap(), handle).await;
             panic!("the connection has ended");
         };

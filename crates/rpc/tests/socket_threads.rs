@@ -47,7 +47,7 @@ fn start(runtime: &Runtime, tasks: &Tasks) -> (impl Fn() -> Peer + use<>, Rc<[Ce
     let prepared = Rc::<[Cell<u32>; 2]>::default();
     let (rpc, counts, spawner) =
         (Rpc::new(runtime.clone(), CLUSTER), prepared.clone(), tasks.clone());
-    let runtime = runtime.clone();
+    let (runtime, identity) = (runtime.clone(), ClusterIdentity::of_node(CLUSTER, address.clone()));
     tasks.spawn(async move {
         while let Ok(accepted) = listener.accept().await {
             let (runtime, counts, mut expected) = (runtime.clone(), counts.clone(), 0..);
@@ -58,8 +58,9 @@ fn start(runtime: &Runtime, tasks: &Tasks) -> (impl Fn() -> Peer + use<>, Rc<[Ce
                 counts[usize::from(is_from_socket_thread)].update(|count| count + 1);
                 reply.send(&());
             };
+            let identity = identity.clone();
             spawner.spawn(async move {
-                let (identity, intake) = (ClusterIdentity::new(CLUSTER), Intake::new(1 << 30));
+                let intake = Intake::new(1 << 30);
                 serve_movable::<Numbered>(
                     &runtime,
                     &identity,

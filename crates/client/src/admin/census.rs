@@ -97,7 +97,7 @@ impl Nodes {
         nodes.add(status);
         let mut others = directory(rpc, cluster).await;
         others.retain(|address, _| !nodes.0.contains_key(address));
-        let ask = |at| rpc.runtime().timeout(ROLL_CALL_TIMEOUT, rpc.call(at, &Identify));
+        let ask = |at| rpc.runtime().timeout(ROLL_CALL_TIMEOUT, rpc.seed(at).call(&Identify));
         let found = join_all(others.keys().map(ask)).await.into_iter().flatten().flatten();
         nodes.0.extend(found.map(|it| (it.info.process.address.clone(), it.info.replica())));
         nodes

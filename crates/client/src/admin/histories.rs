@@ -10,7 +10,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_rpc::Rpc;
 
-use super::requests::{AdminError, Directory, any_success, call, known_nodes};
+use super::requests::{AdminError, Directory, any_success, call_seed, known_nodes};
 
 /// What the nodes in reach say, whatever their foundings.
 pub struct Histories {
@@ -44,7 +44,7 @@ impl Histories {
         next.extend(others.iter().cloned());
         let (rpc, mut asked, mut answers) = (rpc.unaffiliated(), BTreeSet::new(), Vec::new());
         while !next.is_empty() {
-            answers.extend(join_all(next.iter().map(|node| call(&rpc, node, &Survey))).await);
+            answers.extend(join_all(next.iter().map(|node| call_seed(&rpc, node, &Survey))).await);
             asked.append(&mut next);
             for known in answers.iter().flatten().filter_map(|node| node.cluster_state.as_ref()) {
                 let members = known.processes().map(|process| &process.address);

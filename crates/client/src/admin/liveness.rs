@@ -14,7 +14,7 @@ use std::{
 
 use futures::future::join_all;
 use ledgerline_protocol::{
-    Address, ClusterFile, FoundingId, Machine,
+    Address, ClusterFile, FoundingId, Machine, Process,
     messages::control::{Contact, Identify, Seek},
 };
 use ledgerline_rpc::{Rpc, RpcError};
@@ -57,7 +57,8 @@ impl Liveness {
         let known = directory(rpc, cluster).await;
         // A seed may be a node that has moved.
         let unnamed = known.iter().filter(|(_, machines)| machines.is_empty());
-        let unnamed = Vec::from_iter(unnamed.map(|(address, _)| address.clone()));
+        let unnamed =
+            Directory::from_iter(unnamed.map(|(at, _)| (at.clone(), [machine.clone()].into())));
         let mut own = known.clone();
         own.values_mut().for_each(|machines| machines.retain(|it| it == machine));
         own.retain(|_, machines| !machines.is_empty());
@@ -100,7 +101,7 @@ async fn examine(rpc: &Rpc, known: &Directory, nodes: &Directory) -> Verdicts {
     let seek = &Seek(nodes.keys().cloned().collect());
     let witnesses = known.keys().filter(|it| !nodes.is_empty() && !nodes.contains_key(it));
     let ask = async |witness| (Some(witness), call(rpc, witness, seek).await.unwrap_or_default());
-    let (own, mut reports) = futures::join!(dial_all(rpc, &seek.0), join_all(witnesses.map(ask)));
+    let (own, mut reports) = futures::join!(dial_all(rpc, nodes), join_all(witnesses.map(ask)));
     reports.insert(0, (None, own));
 
     let mut verdicts = BTreeMap::new();
@@ -146,29 +147,40 @@ fn judge<'a>(
         Some(sign) => Liveness::Listening(sign),
         // A firewall in front of one witness may refuse in the node's place.
         None if closed > silent => Liveness::Stopped,
-        None => Liveness::Silent(format!("{address} neither takes nor refuses connections")),
+        None => Liveness::Silent(format!(
+            "{address} is silent, is behind a firewall, or leads to another node"
+        )),
     }
 }
 
-/// What this process finds at each address, whatever founding the node there belongs to.
-pub async fn dial_all(rpc: &Rpc, addresses: &[Address]) -> BTreeMap<Address, Contact> {
+/// What this process finds at each address, where it looks for those machines, whatever founding the node
+/// there belongs to.
+pub async fn dial_all(rpc: &Rpc, nodes: &Directory) -> BTreeMap<Address, Contact> {
     let (founding, rpc) = (rpc.founding(), &rpc.unaffiliated());
-    let addresses = BTreeSet::from_iter(addresses).into_iter();
-    let contacts =
-        addresses.map(async |address| (address.clone(), dial(rpc, founding, address).await));
+    let contacts = nodes
+        .iter()
+        .map(async |(at, machines)| (at.clone(), dial(rpc, founding, at, machines).await));
     join_all(contacts).await.into_iter().collect()
 }
 
-async fn dial(rpc: &Rpc, founding: Option<FoundingId>, address: &Address) -> Contact {
+async fn dial(
+    rpc: &Rpc,
+    founding: Option<FoundingId>,
+    address: &Address,
+    sought: &BTreeSet<Machine>,
+) -> Contact {
     let runtime = rpc.runtime();
     runtime.look_up(address).await;
     let (identity, is_listening, connection) = futures::join!(
-        runtime.timeout(DIAL_TIMEOUT, rpc.call(address, &Identify)),
+        runtime.timeout(DIAL_TIMEOUT, rpc.seed(address).call(&Identify)),
         runtime.timeout(DIAL_TIMEOUT, runtime.is_listening(address)),
         runtime.timeout(DIAL_TIMEOUT, runtime.connect(address)),
     );
+    // A stale name leads to some other node, which knows nothing of this one.
+    let is_bystander = |it: &Process| it.address != *address && !sought.contains(&it.machine);
     match (identity, connection) {
         (Ok(Ok(identity)), _) => match identity.founding.filter(|it| Some(*it) != founding) {
+            None if is_bystander(&identity.info.process) => Contact::Silent,
             None => Contact::Answers(identity.info.process.machine),
             Some(other) => Contact::Refuses(format!("it is of another founding, {other}")),
         },

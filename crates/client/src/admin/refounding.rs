@@ -32,7 +32,8 @@ use ledgerline_rpc::Rpc;
 use super::histories::{Histories, History};
 use super::liveness::{Liveness, Plan, Verdicts};
 use super::requests::{
-    AdminError, Directory, POLL, any_success, appoint, call, declare_lost, known_nodes, status,
+    AdminError, Directory, POLL, any_success, appoint, call, call_seed, declare_lost, known_nodes,
+    status,
 };
 
 /// The newest are kept. It takes only one node of a superseded history to tell all its others.
@@ -286,7 +287,7 @@ impl Found {
     ) -> Result<Self, AdminError> {
         let mut addresses = known_nodes(rpc, cluster).await;
         addresses.extend(others.iter().cloned());
-        let answers = join_all(addresses.iter().map(|node| call(rpc, node, &Survey))).await;
+        let answers = join_all(addresses.iter().map(|node| call_seed(rpc, node, &Survey))).await;
         let Histories { nodes, heard, .. } = Histories::of(cluster, answers)?;
         let mut foundings = nodes.iter().flat_map(|node| &node.standing).map(|it| it.founding.id);
         if let Some(reason) = foundings.find_map(|id| heard.standing(id).why_stopped()) {

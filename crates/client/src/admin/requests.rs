@@ -11,7 +11,7 @@ use ledgerline_protocol::{
     Address, ClusterFile, ClusterState, Coordinators, Machine, View,
     limits::COPIES,
     messages::{
-        Call,
+        Call, ForAnyNode,
         control::{Configure, DeclareLost, FollowView, GetMetrics, GetStatus, Identify, Learn},
     },
     metrics::NodeMetrics,
@@ -52,7 +52,8 @@ pub enum AdminError {
 
 /// Makes a cluster of the nodes that the file names. All must be up, and none may be part of one.
 pub async fn found(rpc: &Rpc, cluster: &ClusterFile) -> Result<(), AdminError> {
-    let identities = join_all(cluster.seeds.iter().map(|seed| call(rpc, seed, &Identify))).await;
+    let identities =
+        join_all(cluster.seeds.iter().map(|seed| call_seed(rpc, seed, &Identify))).await;
     if identities.iter().flatten().any(|identity| identity.founding.is_some()) {
         return Err(AdminError::AlreadyFounded);
     }
@@ -62,7 +63,7 @@ pub async fn found(rpc: &Rpc, cluster: &ClusterFile) -> Result<(), AdminError> {
     let newest = nodes.map(|node| node.release.protocols.newest);
     let cluster_version = newest.min().expect("there are coordinators");
     let learn = Learn(Arc::new(ClusterState { cluster_version, ..first }));
-    let joined = join_all(cluster.seeds.iter().map(|seed| call(rpc, seed, &learn))).await;
+    let joined = join_all(cluster.seeds.iter().map(|seed| call_seed(rpc, seed, &learn))).await;
     if joined.contains(&Ok(false)) {
         return Err(AdminError::JoinedAnother);
     }
@@ -91,8 +92,8 @@ pub async fn status(rpc: &Rpc, cluster: &ClusterFile) -> Result<Status, AdminErr
     let request = GetStatus { forwarded: false };
     // The first request finds out that its connection led to a node that has since restarted,
     // or which protocol version to use.
-    let ask = async |seed| match rpc.call(seed, &request).await {
-        Err(RpcError::Lost | RpcError::Refused(_)) => rpc.call(seed, &request).await,
+    let ask = async |seed| match rpc.seed(seed).call(&request).await {
+        Err(RpcError::Lost | RpcError::Refused(_)) => rpc.seed(seed).call(&request).await,
         answer => answer,
     };
     let answers = cluster.seeds.iter().map(|seed| answer_of(rpc, seed, ask(seed)));
@@ -182,7 +183,7 @@ pub(super) async fn directory(rpc: &Rpc, cluster: &ClusterFile) -> Directory {
 pub async fn newest_view(rpc: &Rpc, cluster: &ClusterFile) -> Result<View, AdminError> {
     founding::join(rpc, &cluster.seeds, None).await;
     let views = cluster.seeds.iter().map(|seed| async move {
-        answer_of(rpc, seed, async { rpc.stream(seed, &FollowView).next().await }).await
+        answer_of(rpc, seed, async { rpc.seed(seed).stream(&FollowView).next().await }).await
     });
     let view = best_answer(rpc, views, |_| false, View::recency).await?;
     rpc.cluster_identity().raise_cluster_version(view.cluster_state.cluster_version);
@@ -195,6 +196,15 @@ pub(super) async fn call<R: Call>(
     request: &R,
 ) -> Result<R::Reply, AdminError> {
     answer_of(rpc, to, async { rpc.call(to, request).await }).await
+}
+
+/// Asks whichever node `seed` leads to.
+pub(super) async fn call_seed<R: Call + ForAnyNode>(
+    rpc: &Rpc,
+    seed: &Address,
+    request: &R,
+) -> Result<R::Reply, AdminError> {
+    answer_of(rpc, seed, async { rpc.seed(seed).call(request).await }).await
 }
 
 /// `reply` must not send its request until it is polled, by when the name has been looked up.

@@ -134,7 +134,12 @@ impl<'a> ViewFollower<'a> {
 
     async fn take_views(&self, node: &Address) -> Result<(), RpcError> {
         let is_first_contact = self.view.read(Option::is_none);
-        let mut views = self.rpc.stream(node, &FollowView);
+        let may_be_alias = self.seeds().contains(node)
+            && self.view.read(|view| view.as_ref().is_none_or(|it| !is_coordinator(it, node)));
+        let mut views = match may_be_alias {
+            true => self.rpc.seed(node).stream(&FollowView),
+            false => self.rpc.stream(node, &FollowView),
+        };
         let mut last = None;
         loop {
             let lagging = async {

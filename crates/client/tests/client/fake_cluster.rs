@@ -434,7 +434,7 @@ impl Environment for FakeCluster {
             let intake = ledgerline_rpc::Intake::new(usize::MAX);
             let is_foreign = this.world.read(|world| world.health[node] == Health::Foreign);
             let cluster = if is_foreign { ClusterId(0) } else { CLUSTER };
-            let cluster_identity = ledgerline_rpc::ClusterIdentity::new(cluster);
+            let cluster_identity = ledgerline_rpc::ClusterIdentity::of_node(cluster, address(node));
             let serving = serve(&runtime, &cluster_identity, &intake, accepted, handle);
             let mut serving = std::pin::pin!(race(this.world.wait_until(is_dead), serving));
             let is_cut_off = |world: &World| world.health[node] == Health::CutOff;

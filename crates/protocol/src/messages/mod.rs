@@ -1,5 +1,6 @@
 //! Every request that a node answers, grouped by the role that answers it.
 
+mod any_node;
 pub mod backup;
 pub mod changes;
 pub mod control;
@@ -16,7 +17,7 @@ pub mod tenants;
 
 use serde::{Serialize, de::DeserializeOwned};
 
-pub use self::scope::Scoped;
+pub use self::{any_node::ForAnyNode, scope::Scoped};
 use crate::{
     Trust,
     limits::{TRANSACTION_BYTES_MAX, TRANSACTION_ITEMS_MAX},
@@ -119,6 +120,7 @@ macro_rules! requests {
 }
 
 // A node routes by these ranges: 30s to its proxy, 40s sequencer, 55 to 69 log, 70 and up storage.
+// The RPC layer keeps 0 for itself.
 requests! {
     1  Client   Stream control::FollowView => crate::View;
     2  Client   Call   control::GetStatus => crate::status::Status;

@@ -6,9 +6,9 @@ use std::{
     time::Duration,
 };
 
-use super::{DiskTest, DroppedCommits, NodeStatus, Problem, Role, Status};
+use super::{DiskTest, DroppedCommits, Misdial, NodeStatus, Problem, Role, Status};
 use crate::{
-    Machine,
+    Address, Machine,
     limits::{COPIES, failures_survivable_max},
 };
 
@@ -68,6 +68,21 @@ pub fn is_nearly_full(status: &Status, node: &NodeStatus) -> bool {
     node.report.disk_free_bytes / DISK_LOW_RESERVES < status.disk_reserve_bytes
 }
 
+/// The misdials that keep nodes from one another, each with the nodes that have made it.
+pub fn misdials(status: &Status) -> BTreeMap<&Misdial, Vec<&Address>> {
+    let mut callers = BTreeMap::<_, Vec<_>>::new();
+    for node in status.nodes.iter().filter(|node| node.down_for.is_none()) {
+        for misdial in &node.report.misdials {
+            callers.entry(misdial).or_default().push(&node.info.process.address);
+        }
+    }
+    // The name of a node that has left may lead anywhere.
+    let is_wanted = |node: &&NodeStatus| node.down_for.is_none() || !is_excluded(status, node);
+    let members = status.nodes.iter().filter(is_wanted).map(|node| &node.info.process.address);
+    callers.retain(|it, _| members.clone().chain(&status.unheard).any(|at| *at == it.dialled));
+    callers
+}
+
 /// Whether there is nothing for an operator to do, or to wait for, before stopping a machine.
 pub fn is_healthy(status: &Status) -> bool {
     let in_trouble = |node: &NodeStatus| {
@@ -85,6 +100,7 @@ pub fn is_healthy(status: &Status) -> bool {
         && status.failures_survivable >= failures_survivable_max(machines_included(status))
         && status.distribution.as_ref().is_some_and(|map| map.copies_min as usize >= COPIES)
         && status.unheard.is_empty()
+        && misdials(status).is_empty()
         && !is_starved(status)
         && !status.nodes.iter().any(|node| in_trouble(node) && !is_excluded(status, node))
 }

@@ -36,7 +36,8 @@ pub(super) async fn check_labelled_id(
     let listed = listed.filter(|it| it.info.id == node).map(|it| it.info.process.address);
     let mut others = BTreeSet::from_iter(listed.chain(cluster.seeds.iter().cloned()));
     others.remove(own);
-    let asking = others.iter().map(|at| runtime.timeout(INQUIRY_TIMEOUT, rpc.call(at, &Identify)));
+    let asking =
+        others.iter().map(|at| runtime.timeout(INQUIRY_TIMEOUT, rpc.seed(at).call(&Identify)));
     match join_all(asking).await.into_iter().flatten().flatten().find(|it| it.info.id == node) {
         Some(other) => Err(NodeError::IdTaken { address: other.info.process.address }),
         None => Ok(()),
@@ -48,7 +49,7 @@ impl Node {
     pub(super) async fn check_address(&self) -> Result<bool, NodeError> {
         let own = &self.host.info.process;
         // Dial the address: the node's usual connections to itself never touch the network.
-        let answer = self.any_founding.call(&own.address, &Identify);
+        let answer = self.any_founding.seed(&own.address).call(&Identify);
         let Ok(Ok(identity)) = self.host.runtime.timeout(TIMEOUT, answer).await else {
             return Ok(false);
         };

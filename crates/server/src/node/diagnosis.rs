@@ -92,7 +92,7 @@ impl Node {
         });
         let (replies, is_committing) = futures::join!(join_all(replies), self.is_committing());
         status.available = is_committing;
-        let (mut voters, mut refusal) = (0, None);
+        let (mut voters, mut refusal, misdials) = (0, None, rpc.misdials());
         let (mut silent, mut blank) = (Vec::<&Process>::new(), Vec::new());
         let (mut mute, mut absent, mut foreign) = (Vec::new(), Vec::new(), Vec::new());
         for (member, (reply, pong, is_listening)) in members.iter().zip(replies) {
@@ -106,6 +106,7 @@ impl Node {
                 }
                 // Some other node has its address.
                 Ok(Err(_)) if pong == Ok(Ok(())) => silent.push(member),
+                _ if misdials.iter().any(|it| it.dialled == member.address) => silent.push(member),
                 _ if is_listening == Ok(true) => mute.push(member),
                 _ => {
                     silent.push(member);

@@ -66,7 +66,7 @@ impl Node {
             if let Some(cluster_state) = self.host.cluster_state() {
                 let seeds = self.cluster.seeds.iter().take(SEEDS_ASKED_MAX);
                 for node in BTreeSet::from_iter(seeds.chain(missing)) {
-                    drop(self.host.rpc.call(node, &Learn(cluster_state.clone())));
+                    drop(self.host.rpc.seed(node).call(&Learn(cluster_state.clone())));
                 }
             }
             self.host.runtime.sleep(INFORM_SEEDS_EVERY).await;
@@ -141,6 +141,7 @@ impl Node {
             let (disk, process) = (self.host.info.id, &self.host.info.process);
             let has_moved =
                 cluster_state.iter().any(|it| it.coordinators.has_moved(disk, &process.address));
+            let is_coordinator = cluster_state.iter().any(|it| it.coordinators.includes(address));
             let request = FindController {
                 moved: has_moved.then(|| (disk, process.clone())),
                 revision,
@@ -148,7 +149,11 @@ impl Node {
                 cluster_state: cluster_state.filter(|_| needs_cluster_state),
             };
             let asked = self.host.runtime.now();
-            match self.host.bypass.call(address, &request).await {
+            let reply = match is_coordinator {
+                true => self.host.bypass.call(address, &request),
+                false => self.host.bypass.seed(address).call(&request),
+            };
+            match reply.await {
                 Ok(FindControllerReply {
                     cluster_state,
                     is_behind,
@@ -171,7 +176,11 @@ impl Node {
                         }
                     }
                     if is_controller && !is_behind {
-                        return address.clone();
+                        if is_coordinator {
+                            return address.clone();
+                        }
+                        // This may be an alias. The controller is being asked at its own address too.
+                        self.host.runtime.sleep(FIND_CONTROLLER_HOLD).await;
                     }
                 }
                 Err(error @ RpcError::Refused(_)) => {

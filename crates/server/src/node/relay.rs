@@ -38,7 +38,8 @@ impl Relayable for GetReadVersion {
     const UNAVAILABLE: Self::Reply = Err(Refusal::Unavailable);
 
     fn authorized(self, caller: &Responder<Self>) -> Result<Self, Self::Reply> {
-        Ok(Self { priority: permitted(self.priority, caller.trust()), ..self })
+        let confirming = self.confirming.filter(|_| caller.caller_names_addressees());
+        Ok(Self { priority: permitted(self.priority, caller.trust()), confirming, ..self })
     }
 }
 

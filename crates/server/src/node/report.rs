@@ -5,6 +5,9 @@ use ledgerline_protocol::status::{NodeClass, NodeReport, PresentDelays};
 use super::state::Node;
 use crate::history;
 
+/// A heartbeat must stay small.
+const MISDIALS_MAX: usize = 4;
+
 impl Node {
     pub(super) fn report(&self) -> NodeReport {
         let pipeline = self.pipeline.get();
@@ -27,6 +30,7 @@ impl Node {
             cores: self.host.runtime.cores(),
             stalls: self.host.stalls.get(),
             links: self.host.links.borrow().clone(),
+            misdials: self.host.rpc.misdials().into_iter().take(MISDIALS_MAX).collect(),
             disk_free_bytes: self.disks.iter().map(|it| it.free_bytes()).min().unwrap_or(0),
             unnamed_host: self.host.settings.unnamed_host,
             volume: self.disk.volume(),

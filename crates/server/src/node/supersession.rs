@@ -90,7 +90,7 @@ impl Node {
             tracing::error!("{by} {error}");
         }
         self.exchange_with_all([by].into(), INQUIRY_TIMEOUT).await;
-        let inquiry = self.any_founding.call(by, &Identify);
+        let inquiry = self.any_founding.seed(by).call(&Identify);
         if let Ok(Ok(identity)) = host.runtime.timeout(INQUIRY_TIMEOUT, inquiry).await
             && let Some(theirs) = identity.cluster_state
             && !self.may_be_clone(&theirs).await
@@ -119,7 +119,7 @@ impl Node {
         addresses.remove(self.host.address());
         let Some(request) = &identity.standing().map(ExchangeStandings) else { return addresses };
         let exchanges = addresses.into_iter().map(async |address| {
-            match runtime.timeout(timeout, self.any_founding.call(address, request)).await {
+            match runtime.timeout(timeout, self.any_founding.seed(address).call(request)).await {
                 Ok(Ok(theirs)) => theirs.iter().for_each(|it| identity.hear(it)),
                 _ => return Some(address),
             }

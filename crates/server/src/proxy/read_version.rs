@@ -7,7 +7,7 @@
 //! Rounds overlap instead.
 //!
 //! A client can ask the logs itself, and save a round trip. Its request then needs only roles of this
-//! node, and waits for no round.
+//! node, and waits for no round. A client of protocol 11 could count one log twice, so it may not.
 
 use std::{convert::Infallible, rc::Rc, time::Duration};
 
@@ -82,6 +82,7 @@ impl Proxy {
         let arrival = self.host.runtime.now();
         let load_percent = self.host.directives.read(|directives| directives.load_percent);
         let is_invited = self.invitations.borrow_mut().on_request(arrival, load_percent)
+            && reply.caller_names_addressees()
             && priority == Priority::Normal
             && self.network_load() < 1.0
             && self.sequencer.address() == self.host.address();
@@ -89,7 +90,8 @@ impl Proxy {
         if is_sample {
             self.next_sample.set(arrival + SAMPLE_INTERVAL);
         }
-        let is_confirming = confirming == Some(self.id()) && !is_sample;
+        let is_confirming =
+            confirming == Some(self.id()) && reply.caller_names_addressees() && !is_sample;
         let is_of_system =
             priority == Priority::System && reply.trust() != ledgerline_protocol::Trust::Client;
         Reader { reply, probes, arrival, is_confirming, is_invited, is_of_system }

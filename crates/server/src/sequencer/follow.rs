@@ -20,7 +20,7 @@ use ledgerline_protocol::{
     },
     site::{SEEDING_KEY, Site, SiteChange},
 };
-use ledgerline_rpc::{Peer, RpcError};
+use ledgerline_rpc::{Peer, RpcError, Seed};
 use ledgerline_runtime::{probe, race};
 
 use super::{InFlight, Sequencer};
@@ -93,7 +93,7 @@ impl Follower {
             self.follows_from.set(seeded_to.as_ref().map(|_| after));
             let insists = failures as usize >= self.primary.seeds().len();
             let ask = Ship { attachment, epoch, after, seeded_to: seeded_to.clone(), insists };
-            let node = self.primary.rpc().peer(nodes.next().expect("a site has an address"));
+            let node = self.primary.rpc().seed(nodes.next().expect("a site has an address"));
             let silence = SILENCE_MAX.min(SILENCE * (1 + failures / 2));
             let trouble = self.receive(&node, &ask, silence, &mut seeded_to).await;
             failures = if self.last.get().version > after { 0 } else { 100.min(failures + 1) };
@@ -121,7 +121,7 @@ impl Follower {
     /// Takes in one stream, and says why it has ended.
     async fn receive(
         &self,
-        node: &Peer,
+        node: &Seed,
         ask: &Ship,
         silence: Duration,
         seeded_to: &mut Option<Key>,

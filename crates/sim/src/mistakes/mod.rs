@@ -28,6 +28,8 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::probe;
 
+#[cfg(test)]
+pub use self::absence::links_out_of;
 use crate::{
     audit,
     cluster::{Cluster, Node},

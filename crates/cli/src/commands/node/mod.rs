@@ -319,8 +319,9 @@ fn check_certificate(tls: &Tls) -> Result<()> {
 /// Stops a new node that its seeds will not have, before it ties its folder to the wrong cluster.
 /// Seeds that are silent prove nothing: they may be starting too.
 async fn check_seeds(rpc: &Rpc, cluster: &ClusterFile) -> Result<()> {
-    let ask =
-        async |seed| (seed, rpc.runtime().timeout(SEEDS_TIMEOUT, rpc.call(seed, &Identify)).await);
+    let ask = async |seed| {
+        (seed, rpc.runtime().timeout(SEEDS_TIMEOUT, rpc.seed(seed).call(&Identify)).await)
+    };
     let mut answers: FuturesUnordered<_> = cluster.seeds.iter().map(ask).collect();
     let mut refusal = None;
     while let Some((seed, answer)) = answers.next().await {

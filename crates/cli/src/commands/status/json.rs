@@ -92,6 +92,7 @@ fn node(status: &Status, node: &NodeStatus) -> Value {
         "up": node.down_for.is_none(),
         "down_seconds": node.down_for.map(|time| time.as_secs_f64()),
         "problem": node.problem,
+        "misdials": report.misdials,
         "excluded": super::is_excluded(status, node),
         "roles": node.roles,
         "cpu_seconds": report.cpu.as_secs_f64(),

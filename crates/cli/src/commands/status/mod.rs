@@ -2,6 +2,7 @@
 
 pub mod json;
 pub mod keepers;
+mod misdials;
 pub mod releases;
 pub mod snapshots;
 pub mod standby;
@@ -96,6 +97,7 @@ impl ShowStatus {
                 let mut steps = Report(status).next_steps_beside(&stopped);
                 steps.extend(keepers.map(|(_, step)| step));
                 steps.extend(history::step_for_stopped_seeds(&cluster).await);
+                steps.extend(misdials::own_steps(cluster.database.rpc(), status).await);
                 steps.extend(restore);
                 print(std::fmt::from_fn(|f| Report(status).write(f, &steps)))?;
                 let mut shown = sites.iter().filter(|it| it.site.is_paired());

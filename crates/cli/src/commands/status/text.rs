@@ -219,7 +219,8 @@ impl Report<'_> {
 
     /// The nodes at `elsewhere` seem to be down, but run a history that is superseded or read out.
     pub fn next_steps_beside(&self, elsewhere: &[Address]) -> Vec<String> {
-        let mut steps = self.steps_for_nodes(elsewhere);
+        let mut steps = Vec::from_iter(super::misdials::next_steps(self.0));
+        steps.extend(self.steps_for_nodes(elsewhere));
         let unheard = self
             .0
             .unheard

@@ -27,6 +27,19 @@ async fn mean_time(cluster: &Cluster, database: &Database) -> Duration {
     (cluster.timeline().now() - began) / 100
 }
 
+pub(super) async fn keep_reading_since(
+    cluster: &Cluster,
+    reader: &Database,
+    acknowledged: &Cell<Version>,
+) {
+    loop {
+        let least = acknowledged.get();
+        let version = reader.begin().read_version().await.unwrap();
+        assert!(version >= least, "P2: a read version misses an acknowledged commit");
+        cluster.sleep(SECOND / 100).await;
+    }
+}
+
 #[test]
 fn a_read_version_takes_one_round_trip_and_two_for_a_client_that_reaches_no_log() {
     const ROUND_TRIP: Duration = Duration::from_millis(10);
@@ -57,14 +70,7 @@ fn a_client_that_is_cut_off_together_with_its_proxy_gets_no_stale_read_version()
         let cut = island.map(|machine| links(machine, others.clone())).concat();
 
         let acknowledged = Cell::new(Version(0));
-        let read = async {
-            loop {
-                let least = acknowledged.get();
-                let version = reader.begin().read_version().await.unwrap();
-                assert!(version >= least, "P2: a read version misses an acknowledged commit");
-                cluster.sleep(SECOND / 100).await;
-            }
-        };
+        let read = keep_reading_since(cluster, &reader, &acknowledged);
         race(read, async {
             cluster.sleep(SECOND).await;
             cluster.network.cut(&cut);
