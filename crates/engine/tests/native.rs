@@ -29,11 +29,24 @@ fn filled(folder: &std::path::Path, keys: u32, value_bytes: usize) -> NativeEngi
     engine
 }
 
+/// A flush that is still due would write sound runs after the damage.
+fn wait_until_flushed(folder: &std::path::Path) {
+    let lengths = || {
+        let files = fs::read_dir(folder.join("live")).unwrap().flatten();
+        Vec::from_iter(files.map(|it| (it.path(), it.metadata().map(|it| it.len()).ok())))
+    };
+    let mut last = Vec::new();
+    while std::mem::replace(&mut last, lengths()) != last {
+        std::thread::sleep(Duration::from_secs(1));
+    }
+}
+
 #[test]
 fn a_scan_of_what_is_stored_meets_the_damage_under_resident_rows_and_cached_values() {
     for (keys, value_bytes) in [(20_000, 100), (1, 1000)] {
         let folder = tempfile::tempdir().unwrap();
         let engine = filled(folder.path(), keys, value_bytes);
+        wait_until_flushed(folder.path());
         let scan = || {
             block_on(engine.scan_stored(
                 b""..KEY_END,
