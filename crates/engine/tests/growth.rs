@@ -89,3 +89,26 @@ fn an_idle_store_does_not_grow_with_its_uptime() {
         assert!(bytes < 3 << 20, "a store of one row takes {bytes} bytes");
     });
 }
+
+/// RocksDB's engine held its leaves to a quarter of a mebibyte here, and its other memory was not counted.
+#[test]
+fn memory_that_is_taken_back_leaves_the_heap() {
+    const OWN_BYTES: usize = 1 << 20;
+    let (_turn, folder) = (TURN.lock(), tempfile::tempdir().unwrap());
+    let engine = NativeEngine::new(folder.path(), OWN_BYTES, OWN_BYTES as u64 / 2);
+    engine.set_cache_bytes(64 << 20);
+    block_on(engine.open()).unwrap();
+    let before = HEAP.0.load(Relaxed);
+    let kept = || HEAP.0.load(Relaxed).saturating_sub(before);
+    let key = |row: u32| Vec::from(row.to_be_bytes());
+    set(&engine, (0..100_000).map(key), 20);
+    let rows = (10_000..30_000).map(|row| (key(row), None)).collect();
+    persist(&engine, SimpleBatch { clears: Vec::new(), rows });
+    assert!(kept() > OWN_BYTES);
+
+    engine.set_cache_bytes(0);
+    set(&engine, (0..0).map(key), 0);
+    assert!(kept() < OWN_BYTES, "{} bytes kept in all", kept());
+    block_on(engine.lend(OWN_BYTES)).unwrap();
+    assert!(kept() < OWN_BYTES / 4, "{} bytes kept in all, of a quarter", kept());
+}

@@ -45,12 +45,15 @@ pub(crate) struct TimeSlice(Mutex<Duration>);
 impl TimeSlice {
     /// `renewal` says how much of the used time a round of the event loop makes up for.
     async fn enter(&self, renewal: impl Fn() -> Duration) -> MutexGuard<'_, Duration> {
-        let mut used = match self.0.try_lock() {
-            Ok(used) => used,
-            Err(_) => self.0.lock().await,
+        let (mut used, mut has_waited) = match self.0.try_lock() {
+            Ok(used) => (used, false),
+            Err(_) => (self.0.lock().await, true),
         };
         while *used >= LENGTH {
-            yield_now().await;
+            // The hand-over from another connection has taken a round too, which would skew tenants' shares.
+            if !std::mem::take(&mut has_waited) || renewal() == Duration::MAX {
+                yield_now().await;
+            }
             // A longer turn was a stall of the thread.
             *used = COMMON_LENGTH.min(*used).saturating_sub(renewal());
         }
@@ -189,10 +192,7 @@ mod tests {
             while turns[0].get() < 100 {
                 yield_now().await;
             }
-            let total = f64::from(turns[0].get() + turns[1].get());
-            for (count, share) in turns.iter().zip([0.25, 0.75]) {
-                assert!(f64::from(count.get()) >= 0.95 * share * total, "{turns:?}");
-            }
+            assert!((285..=315).contains(&turns[1].get()), "{turns:?}");
         })
         .await
     }
