@@ -99,7 +99,7 @@ impl TenantDrill {
         self.confirmed.set(None);
         let changed = match rights == [Right::None; AREAS] {
             true => database.revoke_tenant(NAME).await,
-            false => database.set_tenant(NAME, &tenant).await,
+            false => database.reinstate_tenant(NAME, &tenant).await,
         };
         let Ok(version) = changed else { return };
         let nodes = || Vec::from_iter(self.cluster.nodes().iter().map(|it| it.address.clone()));

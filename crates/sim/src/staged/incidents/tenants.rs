@@ -70,7 +70,7 @@ pub(super) async fn write(database: &Database, change: impl Fn(&Transaction)) ->
 }
 
 #[track_caller]
-fn assert_denied<T: Debug>(outcome: Result<T>) {
+pub(super) fn assert_denied<T: Debug>(outcome: Result<T>) {
     assert!(matches!(outcome, Err(Error::Denied(_))), "{outcome:?}");
 }
 
@@ -252,6 +252,7 @@ fn narrowed_and_revoked_rights_end_feeds_and_watches_within_two_seconds() {
         let (own, operator) = (connect(cluster, "own"), &story.operator.database);
         for is_revoked in [true, false] {
             assert_eq!(own.run(|tx| tx.get("m/x")).await.unwrap_err().code(), 6000);
+            operator.reinstate_tenant("own", &writer_of("m/")).await.unwrap();
             set_tenant(story, "own", &writer_of("m/")).await;
             cluster.sleep(3 * SECOND).await;
             let watch = own.run(async |tx| Ok(tx.watch("m/x"))).await.unwrap();
