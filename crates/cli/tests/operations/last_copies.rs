@@ -120,8 +120,9 @@ async fn rows_that_turn_up_after_a_write_off_can_be_printed_loaded_and_discarded
     assert!(!cluster.fixture.shell("get kept; set later new").await.output().contains("yes"));
 
     cluster.added[0] = cluster.spawn(FOUNDERS);
-    let list = async || cluster.fixture.run(&["salvage", "list"]).await.output();
-    eventually(async { while !list().await.contains("kept-1") {} }).await;
+    let list = async || cluster.fixture.run(&["salvage", "list"]).await;
+    eventually(async { while !list().await.stdout.contains("kept-1") {} }).await;
+    list().await.fails_with(&["more may be set aside", "is down"]);
     assert_eq!(
         cluster.salvage("print", &["kept-1"]).await.output(),
         "{\"key\":\"kept\",\"value\":\"yes\"}\n{\"key\":\"later\",\"value\":\"old\"}\n"
@@ -137,4 +138,14 @@ async fn rows_that_turn_up_after_a_write_off_can_be_printed_loaded_and_discarded
     assert!(folder.exists());
     cluster.salvage("discard", &["kept-1", "--yes"]).await.output();
     assert!(!folder.exists());
+}
+
+#[tokio::test]
+async fn a_list_of_stores_set_aside_fails_unless_every_node_was_asked() {
+    let mut fixture = Fixture::start(|_| {}).await;
+    eventually(fixture.cluster.wait_for_full_strength()).await;
+    assert_eq!(fixture.run(&["salvage", "list"]).await.output(), "No store is set aside.\n");
+    (0..2).for_each(|node| fixture.cluster.node(node).kill());
+    eventually(async { while fixture.run(&["salvage", "list"]).await.success {} }).await;
+    fixture.run(&["salvage", "list"]).await.fails_with(&["more may be set aside"]);
 }
