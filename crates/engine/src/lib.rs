@@ -167,7 +167,8 @@ pub trait Engine {
 
     fn scan(&self, range: Range<&[u8]>, direction: Direction, limit: Limit) -> Pending<Rows>;
 
-    /// Like [`Self::scan`], but past the caches of rows, so that it meets any damage on the disk.
+    /// Like [`Self::scan`], but past the caches of rows, so that it meets any damage on the disk. It succeeds
+    /// only if the store would open again.
     fn scan_stored(
         &self,
         range: Range<&[u8]>,

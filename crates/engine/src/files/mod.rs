@@ -100,6 +100,9 @@ pub trait File: Send + Sync {
         BLOCK_BYTES
     }
 
+    /// Has the kernel forget what it has cached of the file, so that reads meet the disk.
+    fn drop_cache(&self) {}
+
     /// Tells the kernel not to read ahead for this handle.
     fn expect_random_reads(&self) {}
 

@@ -92,8 +92,12 @@ impl File for fs::File {
         _ = rustix::fs::fcntl_setfl(self, if is_direct { OFlags::DIRECT } else { OFlags::empty() });
         if is_direct {
             // What the kernel has cached so far would never be read again.
-            _ = rustix::fs::fadvise(self, 0, None, Advice::DontNeed);
+            self.drop_cache();
         }
+    }
+
+    fn drop_cache(&self) {
+        _ = rustix::fs::fadvise(self, 0, None, Advice::DontNeed);
     }
 
     /// A kernel that is too old to say has no sectors larger than [`BLOCK_BYTES`].

@@ -59,6 +59,8 @@ pub enum Fault {
     Io,
     /// Only reads fail, until [`ModelDisk::heal`].
     FailingReads,
+    /// Snapshots cannot be saved, until [`ModelDisk::heal`].
+    NoLinks,
     /// Reads that reach the range fail their checksum, until the store is destroyed.
     CorruptRange(Range<Vec<u8>>),
     /// Opening fails its checksum, until the store is destroyed.
@@ -75,7 +77,12 @@ impl Fault {
     fn is_damage(&self) -> bool {
         !matches!(
             self,
-            Self::Full | Self::RoomFor(_) | Self::RoomInAll(_) | Self::Io | Self::FailingReads
+            Self::Full
+                | Self::RoomFor(_)
+                | Self::RoomInAll(_)
+                | Self::Io
+                | Self::FailingReads
+                | Self::NoLinks
         )
     }
 

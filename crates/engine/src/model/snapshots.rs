@@ -29,6 +29,8 @@ impl Snapshots for ModelEngine {
             disk.write_error.clone().map_or(Ok(()), Err)?;
             if disk.faults.contains(&super::Fault::Full) {
                 return Err(crate::EngineError::DiskFull);
+            } else if disk.faults.contains(&super::Fault::NoLinks) {
+                return Err(crate::EngineError::Io("the file system has no hard links".into()));
             }
             let saved = Disk {
                 rows: disk.rows.clone(),

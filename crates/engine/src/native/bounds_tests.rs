@@ -114,3 +114,22 @@ fn a_claim_hands_back_no_more_than_its_step_moves() {
     let again = steps.iter().map(|(left, claimed)| left.saturating_sub(*claimed)).sum::<u64>();
     assert!(again < 3_000_000, "{again} bytes were claimed again, to move 6 MB");
 }
+
+/// A node with much memory writes more at once than a full disk has room to copy.
+#[test]
+fn a_clear_frees_a_full_disk_that_one_large_write_has_filled() {
+    const RESERVE_BYTES: u64 = 4 << 20;
+    let (folder, budget) = (Arc::default(), Budget { disk_reserve_bytes: RESERVE_BYTES, ..BUDGET });
+    let store = Store::open(setting(&folder, budget), None).unwrap();
+    write(&store, 0..12_000, Some(vec![7; 1000]));
+    store.make_durable().unwrap();
+    drop(store);
+
+    let claim = Box::new(|to_move, _| Ok(to_move <= RESERVE_BYTES / 2));
+    let always_short = Budget { disk_reserve_bytes: 1 << 40, ..BUDGET };
+    let store = Store::open(Setting { claim, ..setting(&folder, always_short) }, None).unwrap();
+    write(&store, (0..12_000).step_by(4), None);
+    while store.tend(&|| {}) || store.collect(&|| {}) {}
+    let used = store.index.records.files.list().unwrap().values().sum::<u64>();
+    assert!((9_000_000..10_500_000).contains(&used), "{used} bytes for 9 MB");
+}

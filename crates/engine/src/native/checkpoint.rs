@@ -13,7 +13,7 @@ use std::io::{self, ErrorKind};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use super::journal::{Sequence, recreate};
+use super::journal::{Sequence, open_uncached, recreate};
 use super::run::Run;
 use super::store::Condition;
 use super::usage::FileUsage;
@@ -82,6 +82,14 @@ impl Checkpoint {
             };
         }
         first
+    }
+
+    /// Fails unless both files are intact on the disk.
+    pub fn check(folder: &dyn Folder) -> Result<()> {
+        [NAME, COPY_NAME].iter().try_for_each(|name| {
+            open_uncached(folder, name)?;
+            Self::read_file(folder, name).map(drop)
+        })
     }
 
     fn read_file(folder: &dyn Folder, name: &str) -> Result<Option<Self>> {

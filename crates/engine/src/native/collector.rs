@@ -331,7 +331,7 @@ fn repoint(
         }));
         store.commit(
             journal,
-            &Change { files: Vec::from_iter(synced.file()), ..Change::default() },
+            &Change { files: synced.files().collect(), ..Change::default() },
             &rows,
             vec![synced],
         )

@@ -14,6 +14,7 @@
 //!
 //! Only a quarantined store repairs a record, so that a live one reports the damage. Early records have no parity.
 
+use std::hash::Hasher;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
@@ -223,7 +224,10 @@ impl Journal {
 
     pub fn drop_before(&mut self, needed: Sequence, free: impl Fn(Removed)) -> io::Result<()> {
         for first in self.extent.segments_before(needed) {
-            free(Removed::from(&*self.folder, &segment_name(first))?);
+            match Removed::from(&*self.folder, &segment_name(first)) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                removed => free(removed?),
+            }
             self.extent.segments.remove(&first);
             self.open.take_if(|_| self.extent.segments.is_empty());
         }
@@ -257,12 +261,61 @@ pub fn recreate(folder: &dyn Folder, name: &str) -> io::Result<Arc<dyn File>> {
     }
 }
 
+/// Opens a file that the store needs, so that the next reads come from the disk.
+pub fn open_uncached(folder: &dyn Folder, name: &str) -> Result<Arc<dyn File>> {
+    match folder.open(name, Access::Read) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            Err(EngineError::Corrupt(format!("the store has no file {name}")))
+        }
+        file => Ok(file.inspect(|file| file.drop_cache())?),
+    }
+}
+
+/// Fails unless the segment that begins with `records` has them all. It takes little memory, however large they are.
+pub fn check_segment(folder: &dyn Folder, records: std::ops::Range<Sequence>) -> Result<()> {
+    const PIECE_BYTES: usize = 1 << 18;
+    let file = open_uncached(folder, &segment_name(records.start))?;
+    let (mut offset, file_bytes, mut piece) = (0, file.len()?, Vec::new());
+    for sequence in records {
+        let damage =
+            || EngineError::Corrupt(format!("record {sequence} of the journal is damaged"));
+        let [checksum, _, payload_bytes, padded_bytes] =
+            read_header(&*file, offset..file_bytes, sequence)?.ok_or_else(damage)?;
+        let (mut hash, end) = (XxHash3_64::new(), offset + HEADER_BYTES as u64 + payload_bytes);
+        for start in (offset + 8..end).step_by(PIECE_BYTES) {
+            piece.resize(PIECE_BYTES.min((end - start) as usize), 0);
+            file.read_exact_at(&mut piece, start)?;
+            hash.write(&piece);
+        }
+        if hash.finish() != checksum {
+            return Err(damage());
+        }
+        offset += padded_bytes;
+    }
+    Ok(())
+}
+
 fn sector_bytes(file: &dyn File) -> usize {
     file.alignment().max(BLOCK_BYTES)
 }
 
 fn segment_name(first: Sequence) -> String {
     format!("{first:012}{SUFFIX}")
+}
+
+/// The fields of the header at the start of `place`, if they may be those of the record `expected`.
+fn read_header(
+    file: &dyn File,
+    place: std::ops::Range<u64>,
+    expected: Sequence,
+) -> io::Result<Option<[u64; 4]>> {
+    let Some(room) = place.end.checked_sub(place.start + HEADER_BYTES as u64) else {
+        return Ok(None);
+    };
+    let mut header = [[0; 8]; 4];
+    file.read_exact_at(header.as_flattened_mut(), place.start)?;
+    let fields @ [_, sequence, payload_bytes, _] = header.map(u64::from_le_bytes);
+    Ok((sequence == expected && payload_bytes <= room).then_some(fields))
 }
 
 /// Reads the record at the start of `place`. Returns its length with padding, if it is intact.
@@ -272,15 +325,11 @@ fn read_record(
     expected: Sequence,
     record: &mut Vec<u8>,
 ) -> io::Result<Option<u64>> {
-    let Some(room) = place.end.checked_sub(place.start + HEADER_BYTES as u64) else {
+    let Some([checksum, _, payload_bytes, padded_bytes]) =
+        read_header(file, place.clone(), expected)?
+    else {
         return Ok(None);
     };
-    let mut header = [[0; 8]; 4];
-    file.read_exact_at(header.as_flattened_mut(), place.start)?;
-    let [checksum, sequence, payload_bytes, padded_bytes] = header.map(u64::from_le_bytes);
-    if sequence != expected || payload_bytes > room {
-        return Ok(None);
-    }
     record.resize(HEADER_BYTES + payload_bytes as usize, 0);
     file.read_exact_at(record, place.start)?;
     Ok((checksum == XxHash3_64::oneshot(&record[8..])).then_some(padded_bytes))

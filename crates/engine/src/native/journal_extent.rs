@@ -48,7 +48,8 @@ impl Extent {
         old.map(|(records, _)| records.start).collect()
     }
 
-    fn spans(&self) -> impl Iterator<Item = (std::ops::Range<Sequence>, u64)> {
+    /// Each segment's records, and its bytes.
+    pub fn spans(&self) -> impl Iterator<Item = (std::ops::Range<Sequence>, u64)> {
         let ends = self.segments.keys().copied().skip(1).chain([self.last + 1]);
         let segments = self.segments.iter().zip(ends);
         segments.map(|((first, it), end)| (*first..end, it.file_bytes + it.overhead_bytes))

@@ -11,7 +11,7 @@
 //!               └────▶ collector: empties files that are mostly garbage, or all of them in a purge
 //! ```
 //!
-//! Only `threads` and `file_age` have threads or a clock, so the simulator runs all the rest. These rules make a crash safe:
+//! Only `threads`, `scrub` and `file_age` have threads or a clock, so the simulator runs all the rest. These rules make a crash safe:
 //!
 //! 1. Values are synced before the [`journal`] points to them.
 //! 2. Runs and the journal are synced before a [`checkpoint`] names them.
@@ -47,9 +47,12 @@ mod purge;
 mod records;
 mod recovery;
 mod run;
+#[cfg(feature = "rocksdb")]
+mod scrub;
 mod snapshot;
 #[cfg(feature = "rocksdb")]
 mod snapshot_folders;
+mod start_check;
 mod store;
 mod streams;
 #[cfg(test)]

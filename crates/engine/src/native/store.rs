@@ -121,7 +121,7 @@ impl Store {
         let mut rows = Vec::from_iter(entries);
         let synced = self.separate_values(&mut rows).inspect_err(|error| self.stop(error))?;
         let clears = batch.clears().map(|clear| (clear.start, clear.end)).collect();
-        let files = synced.iter().filter_map(Synced::file).collect();
+        let files = synced.iter().flat_map(Synced::files).collect();
         let change = Change { metadata: Some(metadata), files, clears };
         self.with_journal(|journal| self.commit(journal, &change, &rows, synced))
     }
@@ -188,7 +188,7 @@ impl Store {
     }
 
     /// A step that finds the disk full is tried again later. The next write reports any other failure.
-    fn after_step(&self, outcome: Result<bool>) -> bool {
+    pub fn after_step(&self, outcome: Result<bool>) -> bool {
         match &outcome {
             Ok(_) | Err(EngineError::DiskFull) => {}
             Err(error) => self.stop(error),
@@ -196,7 +196,7 @@ impl Store {
         outcome == Ok(true)
     }
 
-    fn stop(&self, error: &EngineError) {
+    pub fn stop(&self, error: &EngineError) {
         self.writer.lock().failure.get_or_insert_with(|| error.clone());
     }
 }

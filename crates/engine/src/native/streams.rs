@@ -30,14 +30,18 @@ pub struct Streams {
     /// Between two appends.
     pub open: BTreeMap<Stream, Appender>,
     /// During an append, whose records do not count as live yet.
-    lent: BTreeMap<Stream, FileNumber>,
+    lent: BTreeMap<FileNumber, Stream>,
     /// Files that no checkpoint names, oldest first.
     pub spares: VecDeque<Retired>,
 }
 
 impl Streams {
     pub fn is_lent(&self, number: FileNumber) -> bool {
-        self.lent.values().any(|it| *it == number)
+        self.lent.contains_key(&number)
+    }
+
+    fn end_loans(&mut self, stream: Stream) {
+        self.lent.retain(|_, it| *it != stream);
     }
 
     pub fn is_growing(&self, number: FileNumber) -> bool {
@@ -51,15 +55,22 @@ pub struct Appends<'a> {
     stream: Stream,
     expected_bytes: u64,
     appender: Option<Appender>,
+    /// The files that it has filled and synced before that one, and their lengths.
+    closed: Vec<(FileNumber, u64)>,
 }
 
 /// What has been appended is durable. [`Writer::take_back`] must get this before the index points there.
 #[must_use]
-pub struct Synced(Stream, Option<Appender>);
+pub struct Synced {
+    stream: Stream,
+    closed: Vec<(FileNumber, u64)>,
+    last: Option<Appender>,
+}
 
 impl Synced {
-    pub fn file(&self) -> Option<(FileNumber, u64)> {
-        self.1.as_ref().map(|appender| (appender.number, appender.len()))
+    pub fn files(&self) -> impl Iterator<Item = (FileNumber, u64)> {
+        let last = self.last.as_ref().map(|appender| (appender.number, appender.len()));
+        self.closed.iter().copied().chain(last)
     }
 }
 
@@ -78,6 +89,8 @@ impl Store {
         let recent = writer.first_recent_file(free_bytes).filter(|_| self.is_sound());
         // Fewer are not worth a sync of their own.
         let hot_bytes_min = writer.budget.step_bytes() / 32;
+        // On a full disk, the collector must find room for all that is live in a file.
+        let file_bytes_max = writer.file_bytes().max(writer.budget.disk_reserve_bytes / 4);
         drop(writer);
         let (mut hot, mut rest): (Vec<_>, Vec<_>) =
             large.into_iter().partition(|(.., replaced)| {
@@ -90,6 +103,7 @@ impl Store {
             let bytes = values.iter().map(|it| it.1.len() as u64).sum();
             let appended = self.append(stream, bytes, |appends| {
                 for ((key, entry), value, replaced) in values {
+                    appends.close_file_at(file_bytes_max)?;
                     let pointer = appends.appender()?.append(key, value)?;
                     self.index.records.files.cache().insert_written(pointer, value, replaced);
                     *entry = Entry::Pointer(pointer);
@@ -108,12 +122,13 @@ impl Store {
         expected_bytes: u64,
         fill: impl FnOnce(&mut Appends) -> Result<T>,
     ) -> Result<(T, Synced)> {
-        let mut appends = Appends { store: self, stream, expected_bytes, appender: None };
+        let mut appends =
+            Appends { store: self, stream, expected_bytes, appender: None, closed: Vec::new() };
         let outcome = fill(&mut appends).and_then(|filled| {
             appends.appender.as_mut().map(Appender::sync).transpose()?;
-            Ok((filled, Synced(stream, appends.appender)))
+            Ok((filled, Synced { stream, closed: appends.closed, last: appends.appender }))
         });
-        outcome.inspect_err(|_| _ = self.writer.lock().streams.lent.remove(&stream))
+        outcome.inspect_err(|_| self.writer.lock().streams.end_loans(stream))
     }
 }
 
@@ -125,13 +140,21 @@ impl Appends<'_> {
         Ok(self.appender.as_mut().expect("there is one by now"))
     }
 
+    /// Has the next value begin a file, if the present one has so many `bytes`.
+    fn close_file_at(&mut self, bytes: u64) -> Result<()> {
+        let Some(mut full) = self.appender.take_if(|it| it.len() >= bytes) else { return Ok(()) };
+        full.sync()?;
+        self.closed.push((full.number, full.len()));
+        Ok(full.finish()?)
+    }
+
     fn borrow(&self) -> Result<Appender> {
         let mut writer = self.store.writer.lock();
         // A file that is too long may not be collectable on a full disk.
         let room = writer.file_bytes().saturating_sub(self.expected_bytes);
         let open = writer.streams.open.remove(&self.stream);
         if let Some(open) = &open {
-            writer.streams.lent.insert(self.stream, open.number);
+            writer.streams.lent.insert(open.number, self.stream);
         }
         let full = match open {
             Some(open) if open.len() < room => return Ok(open),
@@ -144,7 +167,7 @@ impl Appends<'_> {
         full.map(Appender::finish).transpose()?;
         let appender = self.store.index.records.files.create_from(number, spare)?;
         let mut writer = self.store.writer.lock();
-        writer.streams.lent.insert(self.stream, number);
+        writer.streams.lent.insert(number, self.stream);
         writer.files.entry(number).or_default().has_runs = self.stream == Stream::Runs;
         writer.choose_access(number);
         Ok(appender)
@@ -152,11 +175,12 @@ impl Appends<'_> {
 }
 
 impl Writer {
-    pub fn take_back(&mut self, Synced(stream, appender): Synced) {
-        let Some(appender) = appender else { return };
-        self.streams.lent.remove(&stream);
-        let file = self.files.get_mut(&appender.number).expect("a file that is lent is not dead");
-        file.bytes = appender.len();
+    pub fn take_back(&mut self, synced: Synced) {
+        for (number, bytes) in synced.files() {
+            self.files.get_mut(&number).expect("a file that is lent is not dead").bytes = bytes;
+        }
+        let Synced { stream, last: Some(appender), .. } = synced else { return };
+        self.streams.end_loans(stream);
         if appender.len() < self.file_bytes() || appender.has_unused_blocks() {
             self.streams.open.insert(stream, appender);
         }

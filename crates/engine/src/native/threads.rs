@@ -18,7 +18,8 @@ use super::budget::Budget;
 use super::conversion;
 use super::file_age;
 use super::index::{Get, Query, Scan};
-use super::records::{Diagnose, Reach, retry};
+use super::records::{Diagnose, Reach};
+use super::scrub::{self, Scrubber};
 use super::snapshot_folders::SnapshotFolders;
 use super::store::{Condition, Setting, Store};
 use crate::custody::folders::{create_store, path_of};
@@ -59,12 +60,14 @@ struct Slot {
     /// See [`Engine::lend`].
     lent_bytes: AtomicUsize,
     purge_after: OnceLock<Duration>,
+    scrub_rest: OnceLock<Duration>,
     /// Locked for writing only to open and close.
     open: RwLock<Option<Running>>,
 }
 
 struct Running {
     store: Arc<Store>,
+    scrubber: Arc<Scrubber>,
     pace: Pace,
     must_stop: Arc<AtomicBool>,
     threads: Vec<JoinHandle<()>>,
@@ -82,6 +85,12 @@ impl NativeEngine {
     /// Has the live store [purged](super::purge) whenever one of its files is this old.
     pub fn purging_after(self, age: Duration) -> Self {
         self.slot.purge_after.get_or_init(|| age);
+        self
+    }
+
+    /// Has the live store rest for this long, and not half an hour, before each [scrub](super::scrub).
+    pub fn scrubbing_after(self, rest: Duration) -> Self {
+        self.slot.scrub_rest.get_or_init(|| rest);
         self
     }
 
@@ -222,8 +231,9 @@ impl Engine for NativeEngine {
     ) -> Pending<Rows> {
         let (slot, scan) =
             (self.slot.clone(), Scan(range.start.into()..range.end.into(), direction, limit));
-        self.readers
-            .run(move || slot.blocking(|running| retry(|| running.store.index.scan_stored(&scan))))
+        self.readers.run(move || {
+            slot.blocking(|running| running.scrubber.scan_stored(&running.store, &scan))
+        })
     }
 
     fn write(&self, batch: Arc<dyn Batch>, metadata: Vec<u8>) -> Pending<()> {
@@ -274,6 +284,7 @@ impl Slot {
             cache_bytes: 0.into(),
             lent_bytes: 0.into(),
             purge_after: OnceLock::new(),
+            scrub_rest: OnceLock::new(),
             open: RwLock::default(),
         })
     }
@@ -292,6 +303,13 @@ impl Slot {
             let path = self.path.clone();
             let watch = move || file_age::purge_when_old(&store, &path, age, &must_stop);
             running.threads.push(thread::Builder::new().name("engine-age".into()).spawn(watch)?);
+        }
+        if self.condition == Condition::Sound {
+            let Running { store, scrubber, must_stop, .. } = &running;
+            let (store, scrubber, must_stop) = (store.clone(), scrubber.clone(), must_stop.clone());
+            let rest = *self.scrub_rest.get_or_init(|| scrub::REST);
+            let scrub = move || scrubber.run(&store, rest, &must_stop);
+            running.threads.push(thread::Builder::new().name("engine-scrub".into()).spawn(scrub)?);
         }
         *open = Some(running);
         Ok(metadata)
@@ -336,6 +354,7 @@ impl Running {
     fn start(store: Store) -> std::io::Result<Self> {
         let mut running = Self {
             store: store.into(),
+            scrubber: Arc::default(),
             pace: Pace::default(),
             must_stop: Arc::default(),
             threads: Vec::new(),

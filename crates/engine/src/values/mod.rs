@@ -22,7 +22,7 @@ mod ring;
 mod wave;
 mod write_behind;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -82,14 +82,18 @@ impl ValueFiles {
     pub fn open(folder: Arc<dyn Folder>) -> io::Result<Self> {
         let (open, is_direct, cache) = Default::default();
         let files = Self { folder, open, is_direct, cache };
-        for name in files.folder.list()? {
-            if let Some((stem, EXTENSION)) = name.split_once('.')
-                && let Ok(number) = stem.parse()
-            {
-                files.add(number)?;
-            }
+        for number in files.in_folder()? {
+            files.add(number)?;
         }
         Ok(files)
+    }
+
+    fn in_folder(&self) -> io::Result<BTreeSet<FileNumber>> {
+        let number = |name: &String| match name.split_once('.')? {
+            (stem, EXTENSION) => stem.parse().ok(),
+            _ => None,
+        };
+        Ok(self.folder.list()?.iter().filter_map(number).collect())
     }
 
     pub fn cache(&self) -> &Cache {
@@ -123,7 +127,9 @@ impl ValueFiles {
         &self,
         expected: impl IntoIterator<Item = (FileNumber, u64)>,
     ) -> crate::Result<()> {
-        let lengths = self.list()?;
+        // An open file may have lost its name.
+        let (mut lengths, named) = (self.list()?, self.in_folder()?);
+        lengths.retain(|number, _| named.contains(number));
         match expected.into_iter().find(|(number, bytes)| lengths.get(number) < Some(bytes)) {
             Some((number, _)) => {
                 Err(crate::EngineError::Corrupt(format!("value file {number} is missing or short")))
