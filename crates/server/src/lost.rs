@@ -36,11 +36,11 @@ impl Lost {
         }
     }
 
-    /// What was said of these `machines`, for another node.
-    pub fn among(&self, machines: &BTreeSet<Machine>) -> Declarations {
-        let among =
-            |lost: &[Machine]| lost.iter().filter(|it| machines.contains(it)).cloned().collect();
-        Declarations { coordinators: among(&self.coordinators), logs: among(&self.logs) }
+    /// What to tell another node. A log is left out once its machine is no longer `silent`. A coordinator never is,
+    /// since this node still counts votes without it.
+    pub fn to_pass_on(&self, silent: &BTreeSet<Machine>) -> Declarations {
+        let logs = self.logs.iter().filter(|it| silent.contains(it)).cloned().collect();
+        Declarations { coordinators: self.coordinators.clone(), logs }
     }
 
     pub fn add(&mut self, Declarations { coordinators, logs }: Declarations) {

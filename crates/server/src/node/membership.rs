@@ -241,12 +241,11 @@ impl Node {
         }
     }
 
-    /// Empty unless this node's cluster state has that `revision`. A machine that a controller has
-    /// heard from since is left out, so that a declaration does not spread after it has done its work.
+    /// Empty unless this node's cluster state has that `revision`.
     fn declarations_at(&self, revision: Option<u64>) -> Declarations {
         let own = self.host.cluster_state().filter(|own| Some(own.revision) == revision);
         let silent = self.host.directives.read(|directives| directives.lost.clone());
-        own.map(|_| self.host.lost.read(|lost| lost.among(&silent))).unwrap_or_default()
+        own.map(|_| self.host.lost.read(|lost| lost.to_pass_on(&silent))).unwrap_or_default()
     }
 
     fn learn_declarations(&self, revision: Option<u64>, told: Declarations) {
