@@ -23,6 +23,8 @@ use crate::crowding;
 pub const FAILURE_TIMEOUT_MAX: Duration = Duration::from_secs(3);
 /// A node that loses more than this share of its time to stalls is unfit, however short they are.
 const STALLED_SHARE_MAX: f32 = 0.25;
+/// A transaction that meets a conflict takes about twenty round trips, and must end within ten seconds.
+const ROUND_TRIP_MAX: Duration = Duration::from_millis(500);
 
 pub type Report<'a> = (&'a Process, &'a NodeReport);
 
@@ -81,9 +83,20 @@ pub fn own_problem(report: &NodeReport, limits: &Limits) -> Option<Problem> {
         Some(Problem::Stalls)
     } else if report.write_wait > limits.write {
         Some(Problem::HungDisk)
+    } else if report.links.is_lossy {
+        Some(Problem::PacketLoss)
     } else {
-        report.links.is_lossy.then_some(Problem::PacketLoss)
+        is_distant(report, limits).then_some(Problem::NarrowLink)
     }
+}
+
+/// Whether all the node's links are far slower than the others', yet within a failure timeout that has grown.
+/// Batches then still flow steadily, but a transaction needs many such round trips.
+fn is_distant(report: &NodeReport, limits: &Limits) -> bool {
+    let stall = report.present.map_or(report.stalls.recurring, |it| it.stall);
+    let round_trip = report.links.round_trip.saturating_sub(stall);
+    round_trip > ROUND_TRIP_MAX.max(limits.present_norm * OUTLIER_FACTOR)
+        && limits.stall > ROUND_TRIP_MAX
 }
 
 /// The two machines of a broken link, the lesser first.
