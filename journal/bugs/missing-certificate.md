@@ -20,3 +20,5 @@ A client with a copy of the cluster file from before the mark is protected only 
 
 **Second reader.** Beside a cluster without TLS, a node and twelve commands all refused a marked file, as did `status` with one address marked, or an empty `LEDGERLINE_CERTIFICATE`. So did a `ledgerline.pem` that was empty, a folder, or a link to itself.
 A Rust program that itself passes `None` to `Database::connect_with` still gets plain text. The systemd unit no longer starts a node that never had TLS, until the variable is emptied; the guide now says so.
+
+**A remainder,** found by an independent test: `connect_with(None, …)` and its three siblings ignored the file's `:tls`. All now go through one constructor, which dials nothing and refuses every request. Its test is `a_client_without_a_certificate_does_not_use_a_file_that_requires_tls`.

@@ -27,15 +27,13 @@ impl Database {
     ///
     /// If the cluster has a standby, or is one, they go to whichever site is the primary.
     pub fn connect(runtime: Runtime, cluster: &ClusterFile) -> Self {
-        let rpc = Rpc::new(runtime, cluster.id);
-        Self::start(Cluster::new(rpc, Signal::default(), cluster.seeds.clone(), false))
+        Self::start(Cluster::of_file(runtime, cluster, false))
     }
 
     /// Like [`Self::connect`], but keeps to that very cluster. At a standby, reads see an exact but older snapshot,
     /// and writes are rejected.
     pub fn connect_to_site(runtime: Runtime, cluster: &ClusterFile) -> Self {
-        let rpc = Rpc::new(runtime, cluster.id);
-        Self::start(Cluster::new(rpc, Signal::default(), cluster.seeds.clone(), true))
+        Self::start(Cluster::of_file(runtime, cluster, true))
     }
 
     /// For a node, which has connections and follows the view already.

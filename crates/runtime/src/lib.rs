@@ -72,6 +72,10 @@ pub trait Environment: Send + Sync + 'static {
     }
     fn random(&self) -> u64;
     fn connect(&self, address: &Address) -> BoxFuture<'static, std::io::Result<Box<dyn Socket>>>;
+    /// Whether its connections lack TLS.
+    fn is_plain_text(&self) -> bool {
+        true
+    }
     /// Waits until the name in `address` has been looked up once, and says whether it was found.
     /// That can take longer than a dial may, so do it before a request that is not tried again.
     fn look_up(&self, _address: &Address) -> BoxFuture<'static, bool> {
@@ -177,6 +181,10 @@ impl Runtime {
 
     pub fn connect(&self, to: &Address) -> BoxFuture<'static, std::io::Result<Box<dyn Socket>>> {
         self.0.connect(to)
+    }
+
+    pub fn is_plain_text(&self) -> bool {
+        self.0.is_plain_text()
     }
 
     /// See [`Environment::look_up`]. It starts at once, not at the first poll.

@@ -45,9 +45,12 @@ pub struct Dev {
     /// Serve each node's metrics, and its own console, over HTTP, from this port upward
     #[arg(long, value_name = "PORT")]
     metrics_base_port: Option<u16>,
-    /// Make certificates, and use TLS on every connection
+    /// Make certificates, and use TLS on every connection. The folder remembers that
     #[arg(long)]
     tls: bool,
+    /// Stop using TLS in a folder that was made with --tls. Whoever can reach a port may then do anything
+    #[arg(long, conflicts_with = "tls")]
+    insecure: bool,
     /// Delay all traffic, so that any two nodes, and a node and a client, are this round trip apart
     #[arg(long, value_name = "MS", value_parser = parse_round_trip)]
     round_trip: Option<Duration>,
@@ -105,7 +108,7 @@ impl Dev {
             pipeline_nodes: self.pipeline_nodes.unwrap_or(old.pipeline_nodes),
             memory_bytes: self.memory.map(|size| size.as_u64()),
             metrics_base_port: self.metrics_base_port,
-            tls: self.tls || old.tls && (self.standby_of.is_some() || old.standby_of.is_some()),
+            tls: self.tls || old.tls && !self.insecure,
             standby_of: self.standby_of.map(std::path::absolute).transpose()?.or(old.standby_of),
             // The sites have recorded the addresses of the forwarder.
             site_round_trip: self.site_round_trip.or(old.site_round_trip),

@@ -51,6 +51,17 @@ fn free_ports() -> String {
 }
 
 #[tokio::test]
+async fn dev_keeps_tls_until_it_is_told_to_drop_it() {
+    let dir = TempDir::new().unwrap();
+    let first = ["--tls", "--nodes", "3", "--base-port", &free_ports()];
+    for (flags, has_tls) in [(&first[..], true), (&[], true), (&["--insecure"], false)] {
+        Dev::start(dir.path(), flags).await.stop().await;
+        let file = fs::read_to_string(dir.path().join("cluster/ledgerline.cluster")).unwrap();
+        assert_eq!(file.contains(":tls"), has_tls, "{flags:?}");
+    }
+}
+
+#[tokio::test]
 async fn dev_starts_again_with_its_data_and_its_nodes_can_be_started_by_hand() {
     let dir = TempDir::new().unwrap();
     let file = dir.path().join("cluster/ledgerline.cluster");

@@ -104,6 +104,19 @@ impl Cluster {
         }
     }
 
+    /// If the file requires TLS and the runtime has none, nothing is dialled, and every request is refused.
+    pub fn of_file(runtime: Runtime, file: &ClusterFile, stays: bool) -> Self {
+        let lacks_certificate = file.requires_tls && runtime.is_plain_text();
+        let seeds = if lacks_certificate { Vec::new() } else { file.seeds.clone() };
+        let cluster = Self::new(Rpc::new(runtime, file.id), Signal::default(), seeds, stays);
+        if lacks_certificate {
+            let reason =
+                "the cluster file requires TLS (`:tls`), and this client has no certificate";
+            cluster.pipeline.set_refusal(Some(reason.into()));
+        }
+        cluster
+    }
+
     pub fn runtime(&self) -> &Runtime {
         self.rpc.runtime()
     }

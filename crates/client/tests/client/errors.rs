@@ -157,3 +157,15 @@ async fn the_metadata_version_is_cleared_like_any_system_key() {
     let system = db.with_options(Options::system());
     commit(&system, |tx| tx.clear(METADATA_VERSION_KEY)).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_client_without_a_certificate_does_not_use_a_file_that_requires_tls() {
+    let cluster = FakeCluster::new();
+    let (runtime, plain) = (ledgerline_runtime::Runtime::new(cluster.clone()), cluster.connect());
+    let (id, seeds) = (crate::fake_cluster::CLUSTER, plain.seeds());
+    let file = ledgerline_protocol::ClusterFile { id, seeds, requires_tls: true };
+    for connect in [Database::connect, Database::connect_to_site] {
+        let outcome = commit(&connect(runtime.clone(), &file), |_| {}).await;
+        assert!(matches!(&outcome, Err(Error::Refused(why)) if why.contains("TLS")), "{outcome:?}");
+    }
+}

@@ -128,6 +128,10 @@ impl Environment for Real {
         self.threads.iter().for_each(|threads| threads.set_in_use(are_wanted));
     }
 
+    fn is_plain_text(&self) -> bool {
+        self.tls.is_none()
+    }
+
     fn side_thread(&self) -> Option<Runtime> {
         let _inside = side_thread::SIDE_THREAD.as_ref()?.enter();
         Some(Runtime::new(Self { start: self.start, ..Self::new(self.tls.clone(), None) }))

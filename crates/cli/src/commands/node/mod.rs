@@ -174,7 +174,7 @@ fn parse_copy_rate(text: &str) -> Result<ByteSize> {
 
 impl Node {
     pub async fn run(self) -> Result<()> {
-        logging::start(self.log_format);
+        logging::start(self.log_format)?;
 
         let (cluster, tls) = self.cluster.load()?;
         tls.iter().try_for_each(check_certificate)?;
