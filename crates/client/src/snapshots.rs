@@ -126,7 +126,9 @@ impl Database {
         let all =
             self.manage_snapshots(ManageSnapshots::Create { nonce, name, range, keep }).await?;
         let record = all.into_iter().map(|it| it.snapshot).find(|it| it.id.nonce == nonce);
-        record.ok_or_else(|| Error::Snapshot("the new snapshot has been deleted at once".into()))
+        let gone = || Error::Snapshot("the new snapshot has been deleted at once".into());
+        let record = record.ok_or_else(gone)?;
+        check_readable(&record).map(|()| record)
     }
 
     fn open_snapshot(

@@ -111,7 +111,8 @@ impl<'a> Redundancy<'a> {
             && self.distribution.teams.iter().all(|team| team.iter().any(|node| up.contains(node)))
     }
 
-    /// Whether a running node of `machine` keeps rows that an operator may want to salvage.
+    /// Whether a node of `machine` keeps rows that an operator may want to salvage. A silent node still has those that
+    /// it last reported, and one that is opening its store has yet to say what it has.
     ///
     /// A node takes a while to find that its rows have been written off, and to set them aside. So once there
     /// has been a write-off, all rows count until the node has let go of them, unless its disk is too bad for that.
@@ -120,12 +121,12 @@ impl<'a> Redundancy<'a> {
         let is_undecided = |node: &NodeStatus| {
             let has_rows = node.report.storage.iter().any(|it| it.holds_shards || it.is_rebuilding);
             let may_have_rows =
-                (has_rows || node.report.is_opening_store) && self.distribution.may_have_write_offs;
+                node.report.is_opening_store || has_rows && self.distribution.may_have_write_offs;
             (may_have_rows || node.report.dropped_commits == DroppedCommits::Unknown)
                 && !has_bad_disk(self.status, node)
         };
         nodes.any(|node| {
-            node.down_for.is_none() && (!set_aside(node).is_empty() || is_undecided(node))
+            !set_aside(node).is_empty() || node.down_for.is_none() && is_undecided(node)
         })
     }
 

@@ -19,14 +19,14 @@ use ledgerline_protocol::{
         log::{Batch, ChunkedCommit},
         storage::StoreHoldings,
     },
-    status::DroppedCommits,
+    status::{DroppedCommits, Role},
 };
 use serde_json::{Value, json};
 
 use super::{ClusterArgs, changes::line, parse_address, range::RangeArgs};
 use crate::{
     escape::Escaped,
-    terminal::{Consent, note, say},
+    terminal::{Consent, say},
 };
 
 /// A longer list of a store's ranges is cut short.
@@ -129,16 +129,22 @@ impl Salvage {
 
 async fn list(cluster: &ClusterArgs) -> Result<()> {
     let cluster = cluster.connect()?;
-    let mut is_any = false;
-    for node in cluster.status().await?.nodes {
+    let (status, mut is_any) = (cluster.status().await?, false);
+    let mut gaps = Vec::from_iter(status.unheard.iter().map(|it| format!("{it} is down")));
+    if !status.nodes.iter().any(|node| node.roles.contains(&Role::Controller)) {
+        gaps.push("the cluster has no controller to name its nodes".into());
+    }
+    for node in status.nodes.iter().cloned() {
         let address = &node.info.process.address;
         if node.down_for.is_some() {
-            note(format_args!("{address} is down, and may have more"));
+            if !status.safe_to_remove.contains(&node.info.process.machine) {
+                gaps.push(format!("{address} is down"));
+            }
             continue;
         }
         match node.report.dropped_commits {
             DroppedCommits::None => {}
-            DroppedCommits::Unknown => note(format_args!("{address} has yet to read its log")),
+            DroppedCommits::Unknown => gaps.push(format!("{address} has yet to read its log")),
             DroppedCommits::SetAside => {
                 describe_log(address)?;
                 is_any = true;
@@ -159,6 +165,7 @@ async fn list(cluster: &ClusterArgs) -> Result<()> {
             }
         }
     }
+    ensure!(gaps.is_empty(), "more may be set aside than is listed: {}", gaps.join(", "));
     if !is_any {
         say!("No store is set aside.")?;
     }

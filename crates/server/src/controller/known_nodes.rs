@@ -51,7 +51,10 @@ impl Controller {
         let mut machines = BTreeSet::clone(&self.lost.borrow());
         machines.extend(self.cluster_state().configuration.excluded.iter().cloned());
         if !machines.is_empty() {
-            self.roster.update(|roster| roster.give_up(machines));
+            self.roster.update(|roster| {
+                roster.forget_kept_data(&self.lost.borrow());
+                roster.give_up(machines)
+            });
         }
     }
 }

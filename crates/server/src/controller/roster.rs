@@ -10,7 +10,7 @@ use ledgerline_protocol::{
     limits::COPIES,
     messages::control::Heartbeat,
     shard_map::Replica,
-    status::{NodeInfo, NodeReport, Problem},
+    status::{DroppedCommits, NodeInfo, NodeReport, Problem},
 };
 use ledgerline_runtime::Instant;
 
@@ -313,6 +313,17 @@ impl Roster {
         if self.up().any(|member| member.info.id == id) {
             let old = self.members.values_mut().filter(|it| it.info.id == id && !it.is_up());
             old.for_each(|member| member.is_given_up = true);
+        }
+    }
+
+    /// The snapshots and the rows set aside that silent nodes last reported are lost with their machines.
+    pub fn forget_kept_data(&mut self, lost: &BTreeSet<Machine>) {
+        let silent = self.members.values_mut().filter(|member| !member.is_up());
+        for Member { report, .. } in silent.filter(|it| lost.contains(&it.process().machine)) {
+            report.dropped_commits = DroppedCommits::None;
+            if let Some(storage) = &mut report.storage {
+                (storage.set_aside, storage.snapshots) = Default::default();
+            }
         }
     }
 

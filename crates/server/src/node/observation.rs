@@ -125,6 +125,7 @@ impl Node {
             (report.disk_error.is_some(), "it cannot write its disk"),
             (is_coordinator && report.voting.is_none(), "its coordinator is catching up"),
             (self.is_storage_behind(report), "its storage is catching up"),
+            (self.storage.is_refilling(), "its storage is copying its shards afresh"),
         ];
         troubles.into_iter().find_map(|(applies, reason)| applies.then_some(reason))
     }

@@ -112,6 +112,8 @@ pub struct Shards {
     /// What is assigned but not held. A server may have thousands of ranges, too many to compare
     /// for each chunk that it copies.
     missing: RefCell<RangeSet>,
+    /// The part of `missing` that has been so since the first assignment. The rest is moving here.
+    missing_from_start: RefCell<Option<RangeSet>>,
     /// The ranges that the stream carries: all that are held or assigned. With them is their
     /// edition, which counts their changes.
     followed: Signal<(u64, RangeSet)>,
@@ -120,8 +122,8 @@ pub struct Shards {
 impl Shards {
     pub fn new(shared: Rc<Shared>) -> Self {
         let followed = Signal::new((0, shared.store.borrow().held().without([])));
-        let (assignment, withdrawn, missing) = Default::default();
-        Self { shared, assignment, withdrawn, missing, followed }
+        let (assignment, withdrawn, missing, missing_from_start) = Default::default();
+        Self { shared, assignment, withdrawn, missing, missing_from_start, followed }
     }
 
     pub fn assignment(&self) -> Option<Assignment> {
@@ -138,6 +140,19 @@ impl Shards {
 
     pub fn on_copied(&self, range: &KeyRange) {
         self.missing.borrow_mut().remove(range);
+        self.missing_from_start.borrow_mut().iter_mut().for_each(|it| it.remove(range));
+    }
+
+    /// Whether the server has yet to copy some shard that it lacked when it started.
+    pub fn is_refilling(&self) -> bool {
+        self.missing_from_start.borrow().as_ref().is_some_and(|it| !it.is_empty())
+    }
+
+    fn set_missing(&self, missing: RangeSet) {
+        let first = self.missing_from_start.take().unwrap_or_else(|| missing.clone());
+        let settled = first.without(missing.ranges());
+        self.missing_from_start.replace(Some(first.without(settled.ranges())));
+        self.missing.replace(missing);
     }
 
     /// The ranges to read from the logs, after their edition.
@@ -172,7 +187,7 @@ impl Shards {
             self.assignment.set(Some(assignment));
             let mut store = self.shared.store.borrow_mut();
             store.cancel_copies(|range| assigned.max_over(range).is_none());
-            self.missing.replace(assigned.without(store.held().ranges()));
+            self.set_missing(assigned.without(store.held().ranges()));
             store.drain_for(&self.missing.borrow());
             drop(store);
             self.on_ranges_changed();

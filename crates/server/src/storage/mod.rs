@@ -203,6 +203,12 @@ impl Storage {
         Some([parked, cold, ("storage_window_bytes", server.shared.store.borrow().window.bytes())])
     }
 
+    /// Whether some shard of this node is not in its live store yet, after damage or a start without it.
+    pub fn is_refilling(&self) -> bool {
+        !self.quarantine.is_empty()
+            || self.server().is_ok_and(|server| server.shards.is_refilling())
+    }
+
     pub fn is_opening(&self) -> bool {
         matches!(*self.state.borrow(), State::Opening(_))
     }

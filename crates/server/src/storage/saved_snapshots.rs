@@ -53,6 +53,8 @@ struct Saved {
     loan: Cell<Option<Loan>>,
     last_read: Cell<Instant>,
     bytes: Cell<u64>,
+    /// Saving it failed. What files there are wait to be erased, and are no copy.
+    is_incomplete: Cell<bool>,
 }
 
 /// The parts of what a store has `held` that it can answer for at the version of `id`.
@@ -69,7 +71,9 @@ impl SavedSnapshots {
 
     /// Each with the disk space that it holds.
     pub fn report(&self) -> Vec<(SnapshotId, u64)> {
-        self.saved.borrow().iter().map(|(id, saved)| (*id, saved.bytes.get())).collect()
+        let saved = self.saved.borrow();
+        let whole = saved.iter().filter(|(_, saved)| !saved.is_incomplete.get());
+        whole.map(|(id, saved)| (*id, saved.bytes.get())).collect()
     }
 
     pub fn is_short_of_disk(&self) -> bool {
@@ -79,11 +83,12 @@ impl SavedSnapshots {
     /// The live store must be at the snapshot's version. If its disk fails, this copy is lost.
     pub async fn save(&self, id: SnapshotId) {
         probe("storage: began to save a snapshot");
-        if let Err(error) = self.files.save(&id.to_string()).await {
+        let outcome = self.files.save(&id.to_string()).await;
+        if let Err(error) = &outcome {
             tracing::warn!(%error, %id, "storage cannot save a snapshot");
         }
         // Even a failure may have left files.
-        self.saved.borrow_mut().entry(id).or_default();
+        self.saved.borrow_mut().entry(id).or_default().is_incomplete.set(outcome.is_err());
         self.added.set(());
     }
 

@@ -33,13 +33,13 @@ async fn get(story: &Story, key: &str) -> Option<Value> {
     story.operator.database.run(|tx| tx.get(key)).await.unwrap()
 }
 
-async fn lose_all_but(cluster: &Rc<Cluster>, story: &Story, spared: &Machine) {
+pub(super) async fn lose_all_but(cluster: &Rc<Cluster>, story: &Story, spared: &Machine) {
     let shard = users_shard(story).await;
     let others = shard.assignees().filter(|it| it.machine != spared.name);
     others.for_each(|it| cluster.destroy(&machine_at(cluster, &it.address)));
 }
 
-async fn write_off(cluster: &Cluster, story: &Story) {
+pub(super) async fn write_off(cluster: &Cluster, story: &Story) {
     let (database, file) = (&story.operator.database, cluster.file());
     let plan = WriteOff::plan(database, &file).await.unwrap().unwrap();
     assert_eq!(plan.ranges().count(), 1);

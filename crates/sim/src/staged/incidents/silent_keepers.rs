@@ -1,0 +1,154 @@
+//! What operators are told of a node that is silent, or that lacks what it should have.
+
+use std::{rc::Rc, time::Duration};
+
+use ledgerline_client::{Error, Options};
+use ledgerline_engine::Fault;
+use ledgerline_protocol::{
+    KeyRange, Trust,
+    messages::control::{Configure, GetStatus},
+    snapshots::SNAPSHOTS,
+};
+
+use super::{
+    SECOND,
+    last_copies::with_owners_and_spares,
+    set_aside::{lose_all_but, write_off},
+    stage,
+    tenants::write,
+};
+use crate::{
+    cluster::{Cluster, Machine},
+    scenario::Scenario,
+    staged::{
+        inspect::{status, view},
+        losses::declare_lost,
+    },
+    story::Story,
+    world::Link,
+};
+
+async fn is_safe(story: &Story, machine: &Machine) -> bool {
+    let controller = view(story).controller.clone().unwrap();
+    let status =
+        story.operator.database.rpc().call(&controller, &GetStatus { forwarded: false }).await;
+    status.unwrap().safe_to_remove.contains(&machine.name)
+}
+
+/// Excludes the machine, and then pauses, restarts and stops it.
+async fn assert_never_safe(cluster: &Rc<Cluster>, story: &Story, machine: &Machine) {
+    let watch = async |seconds, when| {
+        for _ in 0..seconds * 20 {
+            assert!(!is_safe(story, machine).await, "it is called safe to remove {when}");
+            cluster.sleep(SECOND / 20).await;
+        }
+    };
+    assert!(story.operator.configure(Configure::Exclude(vec![machine.name.clone()])).await);
+    watch(40, "while it runs").await;
+    let process = machine.nodes[0].process().unwrap();
+    process.pause();
+    watch(3, "in a pause").await;
+    cluster.cut_power(machine);
+    cluster.restore_power(machine);
+    watch(2, "as it starts").await;
+    machine.nodes[0].leave();
+    watch(1, "as it stops").await;
+    cluster.cut_power(machine);
+    watch(2, "while it is down").await;
+}
+
+#[test]
+fn a_silent_machine_keeps_its_rows_set_aside_until_it_is_declared_lost() {
+    with_owners_and_spares(async move |cluster, story, owners, _| {
+        let keeper = &owners[0];
+        cluster.sleep(12 * SECOND).await;
+        cluster.cut_power(keeper);
+        lose_all_but(cluster, story, keeper).await;
+        cluster.sleep(5 * SECOND).await;
+        write_off(cluster, story).await;
+        cluster.restore_power(keeper);
+        cluster.sleep(3 * SECOND).await;
+        assert_never_safe(cluster, story, keeper).await;
+        declare_lost(cluster, story, keeper).await;
+        while !is_safe(story, keeper).await {
+            cluster.sleep(SECOND / 10).await;
+        }
+    });
+}
+
+#[test]
+fn a_silent_machine_keeps_its_snapshot_until_that_ends() {
+    with_owners_and_spares(async move |cluster, story, owners, _| {
+        let (database, keep) = (&story.operator.database, Duration::from_hours(1));
+        let snapshot = database.create_snapshot("a", KeyRange::ALL, keep).await.unwrap();
+        assert_never_safe(cluster, story, &owners[0]).await;
+        snapshot.delete().await.unwrap();
+        while !is_safe(story, &owners[0]).await {
+            cluster.sleep(SECOND / 10).await;
+        }
+    });
+}
+
+#[test]
+fn a_snapshot_that_could_not_be_saved_is_not_counted() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        let (database, keep) = (&story.operator.database, Duration::from_hours(1));
+        cluster.nodes()[0].drive.borrow().corrupt_engine(Fault::NoLinks);
+        let snapshot = database.create_snapshot("a", KeyRange::ALL, keep).await.unwrap();
+        cluster.sleep(20 * SECOND).await;
+        assert_eq!(status(story).await.keepers_of(snapshot.record().id).count(), 2);
+    });
+}
+
+#[test]
+fn a_node_is_not_ready_until_it_has_copied_the_shards_that_it_started_without() {
+    for is_damaged in [true, false] {
+        let mut scenario = Scenario::calm(3);
+        scenario.settings.copy_bytes_per_second = 100 << 10;
+        stage(scenario, async move |cluster, story| {
+            for part in 0..30 {
+                write(&story.operator.database, |tx| tx.set(format!("k{part}"), [7; 90_000]))
+                    .await
+                    .unwrap();
+            }
+            cluster.sleep(12 * SECOND).await;
+            let node = &cluster.nodes()[2];
+            cluster.take_down(node);
+            match is_damaged {
+                true => node.drive.borrow().corrupt_engine(Fault::CorruptMetadata),
+                false => node.drive.borrow_mut().replace_stores(&Default::default()),
+            }
+            cluster.bring_up(node);
+            cluster.sleep(SECOND).await;
+            while node.handle().unwrap().observe().await.unwrap().unready.is_some() {
+                cluster.sleep(SECOND / 10).await;
+            }
+            let bytes =
+                node.handle().unwrap().observe().await.unwrap().report.storage.unwrap().bytes;
+            assert!(bytes > 2_500_000, "it is ready with {bytes} bytes");
+        });
+    }
+}
+
+/// The node's answer is lost, and the client asks again after the snapshot's time is up.
+#[test]
+fn a_snapshot_that_ends_before_its_maker_hears_of_it_is_an_error() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        let machine = cluster.network.add_machine();
+        let maker = cluster.connect(&cluster.director, machine, Trust::Operator);
+        maker.snapshots().await.unwrap();
+        let links =
+            Vec::from_iter(cluster.machines().iter().map(|it| Link { from: it.id, to: machine }));
+        let deafen = async {
+            let system = story.operator.database.with_options(Options::system());
+            while system.run(|tx| tx.get_range(SNAPSHOTS)).await.unwrap().rows.is_empty() {}
+            cluster.network.cut(&links);
+            cluster.sleep(5 * SECOND).await;
+            cluster.network.heal(&links);
+        };
+        cluster.network.slow_down(&links, SECOND / 20);
+        let (made, ()) = futures::join!(maker.create_snapshot("a", KeyRange::ALL, SECOND), deafen);
+        let made = made.map(|it| it.record().clone());
+        assert!(matches!(&made, Err(Error::Snapshot(why)) if why.contains("expired")), "{made:?}");
+    });
+}
