@@ -283,3 +283,25 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [written-off-shard-cleared-twice](written-off-shard-cleared-twice.md) | The new owner of a written-off shard cleared it again if its store was damaged before there were other copies | fixed |
 | [wrong-machine-blamed](wrong-machine-blamed.md) | A sound machine was blamed for a link, and lost its roles by a needless recovery | fixed |
 | [zone-forgotten](zone-forgotten.md) | A new controller does not know a machine's zone while the node that names it is down | fixed |
+| [check-misses-journal-damage](check-misses-journal-damage.md) | `check` passed each of three stores with a damaged journal, and after a restart no row could be read | fixed |
+| [declaration-known-to-one](declaration-known-to-one.md) | Of three machines that were all up, none became controller, for good | fixed |
+| [dev-drops-tls](dev-drops-tls.md) | `dev` without `--tls`, on a folder that was made with it, silently opened the data to all | fixed |
+| [dropped-selector-denies-commit](dropped-selector-denies-commit.md) | A tenant that dropped the future of a `get_key` had its commit denied | partly fixed |
+| [empty-prefix-grants-all](empty-prefix-grants-all.md) | `tenant set --write ''`, as from an unset variable, granted every key | fixed |
+| [ended-snapshot-handed-out](ended-snapshot-handed-out.md) | `create_snapshot` could return a snapshot that had already ended, with a life of a day in its record | fixed |
+| [exclude-forgets-snapshot](exclude-forgets-snapshot.md) | A restart made a machine with a snapshot safe to remove | partly fixed |
+| [large-write-blocks-collector](large-write-blocks-collector.md) | A clear could leave a full disk full | partly fixed |
+| [log-level-silences-node](log-level-silences-node.md) | `LEDGERLINE_LOG=warning` turned the log off | fixed |
+| [new-owner-reads-prefix-past](new-owner-reads-prefix-past.md) | A prefix's new owner could read what the earlier one had cleared, by a feed, a snapshot or an old read version | fixed |
+| [pause-makes-keeper-safe](pause-makes-keeper-safe.md) | A pause of seconds made a machine with the only copy of some rows safe to remove | partly fixed |
+| [ready-without-its-shards](ready-without-its-shards.md) | `/ready` succeeded while a node was still copying the shards that it had lost | fixed |
+| [revoked-name-revives-certificates](revoked-name-revives-certificates.md) | Setting a revoked name again revived all its certificates, leaked ones too | fixed |
+| [revoked-rights-outlive-cut-off](revoked-rights-outlive-cut-off.md) | A node that was cut off went on serving a revoked tenant | fixed |
+| [salvage-list-misses-stores](salvage-list-misses-stores.md) | Without a controller, `salvage list` said that no store was set aside | fixed |
+| [selector-denied-after-tenant-set](selector-denied-after-tenant-set.md) | After `tenant set`, a running client's selector within its rights was denied | fixed |
+| [slow-links-keep-roles](slow-links-keep-roles.md) | A machine whose links all took 0.6 s each way kept its roles while the failure timeout was long, and a transaction took over ten seconds | fixed |
+| [status-counts-conflicts-as-commits](status-counts-conflicts-as-commits.md) | `status` showed 170 commits a second for 16 | partly fixed |
+| [survivable-ignores-unread-damage](survivable-ignores-unread-damage.md) | A damaged store counted as a copy until somebody read the bad block | fixed |
+| [tenant-map-has-holes](tenant-map-has-holes.md) | While a tenant's rights changed, its list of shards could have a hole or an overlap, so an estimate left a part out | fixed |
+| [tenant-status-false](tenant-status-false.md) | `status` told a tenant `DEGRADED` on a healthy cluster | fixed |
+| [unsaved-snapshot-listed](unsaved-snapshot-listed.md) | A snapshot that no node could save was listed on three | partly fixed |

@@ -23,7 +23,8 @@ impl TenantTable {
         let restore = database.run(async |tx| {
             let is_wanted = !self.0.is_empty() && tx.get(STAMP_KEY).await?.is_none();
             if is_wanted {
-                self.0.iter().for_each(|(name, tenant)| tx.write_tenant(name, Some(tenant)));
+                let write = self.0.iter().map(|(name, it)| tx.write_tenant(name, Some(it)));
+                futures::future::try_join_all(write).await?;
             }
             Ok(is_wanted)
         });

@@ -6,25 +6,34 @@ use futures::future::{join_all, try_join_all};
 use ledgerline_protocol::{
     messages::tenants::ConfirmTenants,
     stored,
-    tenants::{self, Rights, STAMP_KEY, TENANTS, Tenant},
+    tenants::{self, Rights, STAMP_KEY, STARTS, Starts, TENANTS, Tenant},
 };
 
-use crate::{Address, Database, Error, Options, Result, Transaction, Version, Versionstamp};
+use crate::{
+    Address, Database, Error, Key, KeyRange, Options, Result, Transaction, Version, Versionstamp,
+};
 
+/// A value that is to be nothing but its commit's versionstamp.
+const BARE_STAMP: [u8; Versionstamp::BYTES + size_of::<u32>()] = [0; _];
+/// It outlasts the [`tenants::LEASE`] of a node that does not answer.
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(5);
 const CONFIRM_RETRY: Duration = Duration::from_millis(100);
 
 impl Database {
     /// Adds a tenant, or replaces its record. Takes an operator's certificate, and returns a version for
-    /// [`Self::confirm_tenants`].
+    /// [`Self::confirm_tenants`]. A name that was revoked is refused.
     pub async fn set_tenant(&self, name: &str, tenant: &Tenant) -> Result<Version> {
-        tenants::check_name(name).and_then(|()| tenant.check()).map_err(Error::Rejected)?;
-        self.change_tenant(name, Some(tenant)).await
+        self.change_tenant(name, Some(tenant), |_| {}).await
     }
 
-    /// Likewise, removes a tenant's record if there is one. Its keys stay.
+    /// Likewise, also if the name was revoked. All certificates that were ever made for it then work again.
+    pub async fn reinstate_tenant(&self, name: &str, tenant: &Tenant) -> Result<Version> {
+        self.change_tenant(name, Some(tenant), |tx| tx.clear(tenants::withdrawn_key(name))).await
+    }
+
+    /// Removes a tenant's record if there is one. Its keys stay.
     pub async fn revoke_tenant(&self, name: &str) -> Result<Version> {
-        self.change_tenant(name, None).await
+        self.change_tenant(name, None, |_| {}).await
     }
 
     pub async fn tenants(&self) -> Result<BTreeMap<String, Tenant>> {
@@ -40,6 +49,7 @@ impl Database {
     }
 
     /// Waits until `nodes` enforce the table as of `version`, and returns those that have not said so in time.
+    /// By then, those serve no tenant by an older table either.
     pub async fn confirm_tenants(&self, version: Version, nodes: &[Address]) -> Vec<Address> {
         let unconfirmed = async |node: &Address| {
             let confirmed = async {
@@ -52,10 +62,18 @@ impl Database {
         join_all(nodes.iter().map(unconfirmed)).await.into_iter().flatten().collect()
     }
 
-    async fn change_tenant(&self, name: &str, tenant: Option<&Tenant>) -> Result<Version> {
-        let commit = |tx: Transaction| {
-            tx.write_tenant(name, tenant);
-            tx.commit()
+    async fn change_tenant(
+        &self,
+        name: &str,
+        tenant: Option<&Tenant>,
+        prepare: impl Fn(&Transaction),
+    ) -> Result<Version> {
+        let checked = tenants::check_name(name).and_then(|()| tenant.map_or(Ok(()), Tenant::check));
+        checked.map_err(Error::Rejected)?;
+        let commit = async |tx: Transaction| {
+            prepare(&tx);
+            tx.write_tenant(name, tenant).await?;
+            tx.commit().await
         };
         let stamp = self.with_options(Options::system()).run(commit).await?;
         Ok(stamp.expect("the transaction has written").version)
@@ -64,12 +82,68 @@ impl Database {
 
 impl Transaction {
     /// Writes a tenant's record, or with `None` removes it. Takes access to system keys.
-    pub fn write_tenant(&self, name: &str, tenant: Option<&Tenant>) {
+    ///
+    /// Its rights to the keys that it could read before keep their starts. The others start at this commit.
+    pub async fn write_tenant(&self, name: &str, tenant: Option<&Tenant>) -> Result<()> {
+        let rows = KeyRange::prefix(&tenants::starts_key(name));
+        let key = |prefix: &Key| [&rows.begin[..], prefix].concat();
+        let withdrawn = tenants::withdrawn_key(name);
+        let (mut starts, record, mark) = futures::try_join!(
+            self.starts_in(rows.clone()),
+            self.get(tenants::key(name)),
+            self.get(&withdrawn)
+        )?;
+        if tenant.is_some() && mark.is_some() {
+            return Err(Error::Rejected(format!(
+                "the tenant `{name}` was revoked, and new rights would revive all its certificates. \
+                 Use a new name, or if none has leaked, `ledgerline tenant set --reinstate`"
+            )));
+        }
+        let mut old = starts.remove(name).unwrap_or_default();
+        // A right that was stored without a start covers all versions.
+        let previous = record.as_ref().and_then(|it| stored::decode::<Tenant>(it).ok());
+        for prefix in previous.iter().flat_map(Tenant::prefixes) {
+            old.entry(prefix.clone()).or_default();
+        }
+        self.clear_range(&rows.begin, &rows.end);
+        let prefixes = || tenant.into_iter().flat_map(Tenant::prefixes);
+        let is_kept = |old: &&Key| prefixes().any(|prefix| old.starts_with(prefix));
+        for prefix in prefixes().chain(old.keys().filter(is_kept)) {
+            let covering = old.iter().filter(|(old, _)| prefix.starts_with(old));
+            match covering.map(|(_, start)| *start).min() {
+                Some(version) => {
+                    self.set(key(prefix), Versionstamp { version, index: 0 }.to_bytes())
+                }
+                None => self.set_versionstamped_value(key(prefix), BARE_STAMP),
+            }
+        }
         match tenant {
             Some(tenant) => self.set(tenants::key(name), stored::encode(tenant)),
             None => self.clear(tenants::key(name)),
         }
-        self.set_versionstamped_value(STAMP_KEY, [0; Versionstamp::BYTES + size_of::<u32>()]);
+        if tenant.is_none() && record.is_some() {
+            self.set(withdrawn, "");
+        }
+        self.set_versionstamped_value(STAMP_KEY, BARE_STAMP);
+        Ok(())
+    }
+
+    /// Where each tenant's rights start. Takes access to system keys.
+    pub async fn tenants_starts(&self) -> Result<BTreeMap<String, Starts>> {
+        self.starts_in(STARTS).await
+    }
+
+    async fn starts_in(&self, range: KeyRange) -> Result<BTreeMap<String, Starts>> {
+        let mut all = BTreeMap::<String, Starts>::new();
+        for (key, value) in self.get_range(range).await?.rows {
+            let mut parts = key[STARTS.begin.len()..].splitn(2, |byte| *byte == b'/');
+            let name = String::from_utf8_lossy(parts.next().unwrap_or_default()).into();
+            // A start that cannot be decoded never comes.
+            let start = value.first_chunk().map_or(u64::MAX, |it| u64::from_be_bytes(*it));
+            let prefix = key.slice_ref(parts.next().unwrap_or_default());
+            all.entry(name).or_default().insert(prefix, Version(start));
+        }
+        Ok(all)
     }
 
     /// Takes access to system keys. A record that cannot be decoded is left out, and so grants nothing.

@@ -256,7 +256,7 @@ impl fmt::Display for Problem {
             Self::Stalls => "is starved of processor time",
             Self::HungDisk => "has a disk that hangs",
             Self::SlowLog => "is far slower than its team, as log",
-            Self::NarrowLink => "has a link too narrow for large commits",
+            Self::NarrowLink => "has a link that is slow, or too narrow for large commits",
         })
     }
 }
@@ -410,6 +410,9 @@ pub struct Status {
     pub missing: Vec<Process>,
     /// The last few recoveries, oldest first.
     pub recoveries: Vec<RecoveryStatus>,
+    /// Only a tenant's status has this: whether the whole one was [healthy](health::is_healthy).
+    #[serde(with = "crate::codec::Since::<12>")]
+    pub redacted_health: Option<bool>,
 }
 
 impl Status {
@@ -433,13 +436,20 @@ impl Status {
         })
     }
 
-    /// Whether a running node of `machine` has a copy of a snapshot, which no other node would make up.
+    /// Whether a node of `machine` has a copy of a snapshot, which no other node would make up. A silent node still
+    /// has those that it last reported, until they are known to have ended.
     pub fn has_snapshots_on(&self, machine: &Machine) -> bool {
-        let up = self
-            .nodes
-            .iter()
-            .filter(|it| it.down_for.is_none() && it.info.process.machine == *machine);
-        up.flat_map(|node| &node.report.storage).any(|storage| !storage.snapshots.is_empty())
+        let records =
+            self.distribution.as_ref().filter(|it| it.are_holds_known).map(|it| &it.snapshots);
+        let may_be_readable = |id: &SnapshotId| {
+            records.is_none_or(|all| {
+                all.iter().any(|it| it.snapshot.id == *id && it.snapshot.ended.is_none())
+            })
+        };
+        self.nodes.iter().filter(|it| it.info.process.machine == *machine).any(|node| {
+            let mut kept = node.report.storage.iter().flat_map(|storage| &storage.snapshots);
+            kept.any(|(id, _)| node.down_for.is_none() || may_be_readable(id))
+        })
     }
 
     /// The status for viewers who may see no keys. Any new field that holds a key must be emptied

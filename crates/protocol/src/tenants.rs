@@ -3,17 +3,28 @@
 //! A tenant's certificate carries its name, and its [`Tenant`] record lies under `\xff/tenants/`. Keys are never
 //! rewritten, and no request names a tenant. Each request says what it needs of the caller's [`Rights`] in
 //! [`Scoped`](crate::messages::Scoped).
+//!
+//! A right to read *starts* at the version of the commit that gave it, so a prefix's new owner cannot read its past.
+
+use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ConflictRange, Key, KeyRange, METADATA_VERSION_KEY, SYSTEM_BEGIN, shard_map::SHARDS,
+    ConflictRange, Key, KeyRange, METADATA_VERSION_KEY, SYSTEM_BEGIN, Version, shard_map::SHARDS,
     stored::Stored,
 };
 
 pub const TENANTS: KeyRange = KeyRange::of_static(b"\xff/tenants/", b"\xff/tenants0");
 /// Gets a new versionstamp with every change to [`TENANTS`], so that nodes need poll only one key.
 pub const STAMP_KEY: &[u8] = b"\xff/tenants-stamp";
+/// `NAME/PREFIX` in this range has the versionstamp at which that right to read starts.
+pub const STARTS: KeyRange = KeyRange::of_static(b"\xff/tenants-start/", b"\xff/tenants-start0");
+/// `NAME` in this range marks a name that was revoked. Its certificates are still valid, and may have leaked.
+const WITHDRAWN: &[u8] = b"\xff/tenants-withdrawn/";
+/// A node serves tenants for this long after it began its last read of the table. It is a little under the two
+/// seconds that are promised for a revocation.
+pub const LEASE: Duration = Duration::from_millis(1900);
 /// Where restores leave their notices for layers.
 pub const RESTORE_NOTICES: KeyRange = KeyRange::of_static(b"\xff/restored/", b"\xff/restored0");
 pub const PREFIXES_MAX: usize = 64;
@@ -45,8 +56,13 @@ impl Default for Tenant {
 }
 
 impl Tenant {
+    /// All that it may read.
+    pub fn prefixes(&self) -> impl Iterator<Item = &Key> {
+        self.read.iter().chain(&self.write)
+    }
+
     pub fn check(&self) -> Result<(), String> {
-        let prefixes = || self.read.iter().chain(&self.write);
+        let prefixes = || self.prefixes();
         Err(if !(1..=PREFIXES_MAX).contains(&prefixes().count()) {
             format!("a tenant has 1 to {PREFIXES_MAX} prefixes to read or write")
         } else if prefixes().any(|prefix| prefix.len() > PREFIX_BYTES_MAX) {
@@ -66,6 +82,19 @@ impl Tenant {
 pub fn key(name: &str) -> Key {
     [&TENANTS.begin[..], name.as_bytes()].concat().into()
 }
+
+pub fn withdrawn_key(name: &str) -> Key {
+    [WITHDRAWN, name.as_bytes()].concat().into()
+}
+
+/// What comes before the prefix in a tenant's keys in [`STARTS`].
+pub fn starts_key(name: &str) -> Key {
+    [&STARTS.begin[..], name.as_bytes(), b"/"].concat().into()
+}
+
+/// For each prefix, the version since which a tenant has had the right to read it without a break. Where prefixes
+/// overlap, the earliest counts.
+pub type Starts = BTreeMap<Key, Version>;
 
 pub fn check_name(name: &str) -> Result<(), String> {
     let is_label = name.bytes().all(|it| matches!(it, b'a'..=b'z' | b'0'..=b'9' | b'-'))
@@ -96,16 +125,46 @@ pub struct Rights {
     pub readable: KeySet,
     pub writable: KeySet,
     pub share: u32,
+    starts: Starts,
+    /// From this version on, all of `readable` may be read.
+    pub last_start: Version,
 }
 
 impl Rights {
-    pub fn new(name: &str, Tenant { read, write, share, .. }: &Tenant) -> Self {
-        let readable = read.iter().chain(write).map(|it| &it[..]).chain([METADATA_VERSION_KEY]);
+    /// Rights that cover all versions.
+    pub fn new(name: &str, tenant: &Tenant) -> Self {
         Self {
             name: name.into(),
-            share: *share,
-            readable: KeySet::of_prefixes(readable),
-            writable: KeySet::of_prefixes(write.iter().map(|it| &it[..])),
+            share: tenant.share,
+            readable: KeySet::readable(tenant.prefixes()),
+            writable: KeySet::of_prefixes(tenant.write.iter().map(|it| &it[..])),
+            starts: Starts::new(),
+            last_start: Version(0),
+        }
+    }
+
+    pub fn starting_at(self, starts: Starts) -> Self {
+        Self { last_start: starts.values().copied().max().unwrap_or_default(), starts, ..self }
+    }
+
+    /// The keys that may be read as they were at `version`.
+    pub fn readable_at(&self, version: Version) -> KeySet {
+        let started = self.starts.iter().filter(|(_, start)| **start <= version);
+        match version >= self.last_start {
+            true => self.readable.clone(),
+            false => KeySet::readable(started.map(|(prefix, _)| prefix)),
+        }
+    }
+
+    /// Whether the right to read some of `ranges`, which are all readable now, starts after `version`.
+    pub fn start_after<'a>(
+        &self,
+        version: Version,
+        ranges: impl IntoIterator<Item = ConflictRange<'a>>,
+    ) -> bool {
+        version < self.last_start && {
+            let readable = self.readable_at(version);
+            !ranges.into_iter().all(|range| readable.covers(range))
         }
     }
 
@@ -131,6 +190,10 @@ impl Rights {
 pub struct KeySet(Vec<KeyRange>);
 
 impl KeySet {
+    fn readable<'a>(prefixes: impl Iterator<Item = &'a Key>) -> Self {
+        Self::of_prefixes(prefixes.map(|it| &it[..]).chain([METADATA_VERSION_KEY]))
+    }
+
     fn of_prefixes<'a>(prefixes: impl Iterator<Item = &'a [u8]>) -> Self {
         let mut ranges = Vec::from_iter(prefixes.filter_map(|prefix| match prefix {
             METADATA_VERSION_KEY => Some(KeyRange::single(prefix)),

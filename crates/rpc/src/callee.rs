@@ -360,15 +360,20 @@ impl Session {
         }
     }
 
-    /// Every request passes here before a role sees it. The error is the frame and the reason to answer with.
+    /// Every request passes here before a role sees it.
     fn admit<R: Request>(
         &self,
         version: ProtocolVersion,
         body: &[u8],
-    ) -> Result<R, (Kind, String)> {
-        let mut request: R = self.decode(version, body).map_err(|why| (Kind::Refuse, why))?;
+    ) -> Result<R, Stopped<R::Reply>> {
+        let mut request: R =
+            self.decode(version, body).map_err(|why| Stopped::Refused(Kind::Refuse, why))?;
         if let Some(rights) = &self.access.rights {
-            request = request.for_tenant(rights).map_err(|why| (Kind::Deny, why))?;
+            request =
+                request.for_tenant(rights).map_err(|why| Stopped::Refused(Kind::Deny, why))?;
+            if let Some(reply) = request.predates_tenant(rights) {
+                return Err(Stopped::Answered(reply));
+            }
         } else if self.trust == Trust::Operator {
             self.log_command(&request);
         }
@@ -691,6 +696,13 @@ impl Session {
     }
 }
 
+/// Why no role gets a request.
+enum Stopped<Reply> {
+    /// With the frame and the reason to answer with.
+    Refused(Kind, String),
+    Answered(Reply),
+}
+
 /// The frames that one connection has had handled in a row.
 struct Streak {
     frames: usize,
@@ -799,7 +811,13 @@ impl Incoming {
         let Body::Encoded(body) = &self.body else { panic!("a prepared request opened as plain") };
         match self.ticket.session.admit(self.version, body) {
             Ok(request) => Some((request, self.ticket)),
-            Err((kind, reason)) => {
+            Err(Stopped::Answered(reply)) => {
+                let mut ticket = self.ticket;
+                ticket.session.reply::<R>(ticket.id, &reply);
+                ticket.answered = ticket.window.is_none();
+                None
+            }
+            Err(Stopped::Refused(kind, reason)) => {
                 let session = &self.ticket.session;
                 session.log_refusal(&reason);
                 if let (Kind::Deny, Some(meter)) = (kind, &session.access.meter) {

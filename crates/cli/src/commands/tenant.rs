@@ -5,7 +5,7 @@ use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use ledgerline_protocol::{
     Key, Version,
-    tenants::{Rights, SHARE_MAX, Tenant, check_name},
+    tenants::{LEASE, Rights, SHARE_MAX, Tenant, check_name},
 };
 use serde_json::{Value, json};
 
@@ -55,6 +55,15 @@ pub struct Set {
     /// It may read and write the keys that start with this. May be repeated
     #[arg(long, value_name = "PREFIX", value_parser = parse_prefix)]
     write: Vec<Key>,
+    /// It may read every key of every tenant
+    #[arg(long, conflicts_with = "read")]
+    read_all: bool,
+    /// It may read and write every key of every tenant
+    #[arg(long, conflicts_with_all = ["read", "read_all"])]
+    write_all: bool,
+    /// Allow a name that was revoked. All its old certificates then work again
+    #[arg(long)]
+    reinstate: bool,
     /// Its weight when the cluster is overloaded
     #[arg(long, default_value_t = 1, value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=i64::from(SHARE_MAX)))]
@@ -72,6 +81,10 @@ pub fn parse_name(name: &str) -> Result<String, String> {
 }
 
 fn parse_prefix(text: &str) -> Result<Key> {
+    ensure!(
+        !text.is_empty(),
+        "an empty prefix would grant every key. If you mean that, use --read-all or --write-all"
+    );
     Ok(unescaped(text)?.into())
 }
 
@@ -83,13 +96,18 @@ impl TenantCommand {
                 let cluster = connect(&cluster).await?;
                 let exists = cluster.database.tenants().await?.contains_key(&name);
                 ensure!(exists, "there is no tenant `{name}`");
-                confirm(&cluster, cluster.database.revoke_tenant(&name).await?).await?;
+                confirm_end_of_old_rights(&cluster, cluster.database.revoke_tenant(&name).await?)
+                    .await?;
                 Ok(say!("Revoked the tenant `{name}`. Its keys are still there.")?)
             }
             Self::List { cluster, json } => list(&connect(&cluster).await?, json).await,
             Self::Confirm { cluster } => {
                 let cluster = connect(&cluster).await?;
-                confirm(&cluster, cluster.database.run(|tx| tx.read_version()).await?).await?;
+                confirm_end_of_old_rights(
+                    &cluster,
+                    cluster.database.run(|tx| tx.read_version()).await?,
+                )
+                .await?;
                 Ok(say!("Every node enforces the present rights.")?)
             }
         }
@@ -98,7 +116,9 @@ impl TenantCommand {
 
 impl Set {
     async fn run(self) -> Result<()> {
-        let Self { cluster, name, read, write, share, rate, size } = self;
+        let Self { cluster, name, mut read, mut write, share, rate, size, .. } = self;
+        read.extend(self.read_all.then(Key::new));
+        write.extend(self.write_all.then(Key::new));
         let [rate, size] = [rate, size].map(|limit| limit.map(|it| it.as_u64()));
         let tenant = Tenant { read, write, share, rate, size };
         tenant.check().map_err(anyhow::Error::msg)?;
@@ -108,13 +128,26 @@ impl Set {
             );
         }
         let cluster = connect(&cluster).await?;
-        confirm(&cluster, cluster.database.set_tenant(&name, &tenant).await?).await?;
+        let had_rights = cluster.database.tenants().await?.contains_key(&name);
+        let version = match self.reinstate {
+            true => cluster.database.reinstate_tenant(&name, &tenant).await?,
+            false => cluster.database.set_tenant(&name, &tenant).await?,
+        };
+        match had_rights {
+            true => confirm_end_of_old_rights(&cluster, version).await?,
+            false => confirm(&cluster, version).await?,
+        }
         Ok(say!("{}", describe(&name, &tenant))?)
     }
 }
 
 async fn connect(args: &ClusterArgs) -> Result<Cluster> {
     Ok(Cluster { database: args.connect_as_operator().await?, file: args.load()?.0 })
+}
+
+/// A node that the cluster has forgotten is not asked, and may serve by the old rights until its lease ends.
+async fn confirm_end_of_old_rights(cluster: &Cluster, version: Version) -> Result<()> {
+    tokio::join!(confirm(cluster, version), tokio::time::sleep(LEASE)).0
 }
 
 async fn confirm(cluster: &Cluster, version: Version) -> Result<()> {
@@ -163,7 +196,10 @@ async fn list(Cluster { database, .. }: &Cluster, as_json: bool) -> Result<()> {
 
 fn describe(name: &str, Tenant { read, write, share, rate, size }: &Tenant) -> String {
     let right = |verb, prefixes: &[Key]| {
-        let prefixes = Vec::from_iter(prefixes.iter().map(|it| Escaped(it).to_string()));
+        let prefixes = Vec::from_iter(prefixes.iter().map(|it| match it.is_empty() {
+            true => "every key".into(),
+            false => Escaped(it).to_string(),
+        }));
         (!prefixes.is_empty()).then(|| format!("may {verb} {}", prefixes.join(" and ")))
     };
     let parts = [

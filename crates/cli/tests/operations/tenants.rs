@@ -36,6 +36,13 @@ async fn a_tenant_is_granted_watched_and_revoked() {
     shell(&fixture, billing, "get users/1").await.fails_with(&["`billing` is unknown"]);
     fixture.run(&["tenant", "set", "billing"]).await.fails_with(&["1 to 64 prefixes"]);
     fixture.run(&["tenant", "set", "billing", "--read", r"\xff"]).await.fails_with(&["system key"]);
+    for right in ["--read", "--write"] {
+        let unset = fixture.run(&["tenant", "set", "billing", right, ""]).await;
+        assert!(!unset.success && format!("{unset:?}").contains("--write-all"), "{unset:?}");
+    }
+    let all = fixture.run(&["tenant", "set", "billing", "--read-all"]).await.output();
+    assert!(all.contains("may read every key"), "{all}");
+    assert_eq!(shell(&fixture, billing, "get notes/1").await.output(), "private\n");
     assert!(!fixture.run(&["tenant", "set", "node", "--read", "a"]).await.success);
     fixture
         .run(&["tenant", "set", "billing", "--write", "billing/", "--read", "users/"])
@@ -47,8 +54,10 @@ async fn a_tenant_is_granted_watched_and_revoked() {
     );
     shell(&fixture, billing, "get notes/1").await.fails_with(&["`billing` may not read"]);
     shell(&fixture, billing, "clearrange a z").await.fails_with(&["`billing` may not write"]);
-    let widen = ["tenant", "set", "billing", "--write", "", "--certificate", billing];
+    let widen = ["tenant", "set", "billing", "--write-all", "--certificate", billing];
     fixture.run(&widen).await.fails_with(&["operator"]);
+    let status = fixture.run(&["status", "--wait", "--certificate", billing]).await.output();
+    assert!(status.starts_with("Healthy") && !status.contains("0 B"), "{status}");
     fixture.run(&["top", "--certificate", billing]).await.fails_with(&["may not read"]);
     let folder = TempDir::new().unwrap();
     for (prefix, is_allowed) in [("billing/", true), ("notes/", false)] {

@@ -202,6 +202,20 @@ impl Locations {
         probe("client: followed a shard that had moved");
     }
 
+    /// Forgets `stale`, and looks `position` up again.
+    pub(super) async fn locate_afresh(
+        &self,
+        position: Position<'_>,
+        stale: &Arc<Team>,
+    ) -> Result<Arc<Team>> {
+        self.cache.update(|cache| {
+            if cache.teams.get(&stale.range.begin).is_some_and(|team| Arc::ptr_eq(team, stale)) {
+                cache.teams.remove(&stale.range.begin);
+            }
+        });
+        self.locate(position).await
+    }
+
     /// For a team that may be out of date, though it can still be read.
     pub(super) fn recheck(&self, position: Position<'_>, team: &Team) {
         let now = self.runtime().now();

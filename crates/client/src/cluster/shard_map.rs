@@ -117,6 +117,9 @@ impl ShardMap {
             }
             found.retain(|shard| shard.range.end > next && shard.range.begin < range.end);
             found.sort_by(|a, b| a.range.cmp(&b.range));
+            // A tenant's rows are cut to its rights, which the nodes that gave them may know differently.
+            let joined = found.windows(2).take_while(|it| it[0].range.end == it[1].range.begin);
+            found.truncate(1 + joined.count());
             if let Some(first) = found.first_mut().filter(|_| !shards.is_empty()) {
                 first.range.begin = next;
             }

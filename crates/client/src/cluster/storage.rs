@@ -185,12 +185,16 @@ impl Storage {
                 continue;
             };
             drop(in_flight);
-            if !outcome.failures.is_empty() || outcome.denial.is_some() {
+            if !outcome.failures.is_empty() {
                 self.locations.recheck(position, &team);
             }
             if let Some((answer, _)) = outcome.answer {
                 return Ok(request.finish(answer, &team.range));
             } else if let Some(reason) = outcome.denial {
+                // A tenant's scan ends where its rights do only if the map was made for those rights.
+                if self.locations.locate_afresh(position, &team).await?.range != team.range {
+                    continue;
+                }
                 return Err(Error::Denied(reason));
             }
             // Not on the first replica's word: one that is short of memory keeps a shorter window.

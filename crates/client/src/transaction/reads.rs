@@ -76,6 +76,7 @@ impl Transaction {
         self.operate(|context, attempt, options| {
             let reach = reach([&selector], options)?;
             let mut read = self.range_read(context, reach, attempt, options);
+            read.is_open_ended = true;
             Ok(async move {
                 let selecting = read.view.select(&read.context, &selector);
                 let key =
@@ -94,6 +95,7 @@ impl Transaction {
         self.operate(|context, attempt, options| {
             let mut read =
                 self.range_read(context, reach_of_scan(&scan, options)?, attempt, options);
+            read.is_open_ended = scan.begin.offset != 1 || scan.end.offset != 1;
             Ok(async move { read.next_page(&scan, None).await })
         })
     }
@@ -226,6 +228,7 @@ impl Transaction {
             },
             conflicts: !self.is_snapshot,
             unfinished: (!self.is_snapshot).then(|| attempt.unfinished_reads.insert(reach)),
+            is_open_ended: false,
             seen: SmallVec::new(),
         }
     }
@@ -273,6 +276,8 @@ struct RangeRead {
     conflicts: bool,
     /// The read's entry among the attempt's unfinished reads.
     unfinished: Option<usize>,
+    /// It has a selector, so that entry reaches an end of the key space.
+    is_open_ended: bool,
     /// What it has depended on, and the attempt has not been told yet.
     seen: SmallVec<[KeyRange; 1]>,
 }
@@ -347,6 +352,15 @@ impl RangeRead {
         }
         for range in self.seen.drain(..).filter(|_| self.conflicts) {
             attempt.note_range_read(&range, self.view.overlay.as_ref());
+        }
+    }
+}
+
+/// Nothing depends on the keys that a dropped selector might have reached, and a tenant has no right to most of them.
+impl Drop for RangeRead {
+    fn drop(&mut self) {
+        if let Some(entry) = self.unfinished.filter(|_| self.is_open_ended) {
+            _ = self.context.with_attempt(|attempt| attempt.unfinished_reads.remove(entry));
         }
     }
 }

@@ -36,6 +36,11 @@ pub trait Request: Serialize + DeserializeOwned + Send + 'static {
         Err(format!("the tenant `{}` may not make this request", rights.name))
     }
 
+    /// See [`Scoped::predates`].
+    fn predates_tenant(&self, _: &Rights) -> Option<Self::Reply> {
+        None
+    }
+
     /// See [`Scoped::redact`].
     fn reply_for_tenant(_: &Self::Reply, _: &Rights) -> Option<Self::Reply> {
         unreachable!("a tenant was allowed a request that is not a client's")
@@ -77,6 +82,10 @@ macro_rules! scope {
     (Client) => {
         fn for_tenant(self, rights: &Rights) -> Result<Self, String> {
             Scoped::confine(self, rights)
+        }
+
+        fn predates_tenant(&self, rights: &Rights) -> Option<Self::Reply> {
+            Scoped::predates(self, rights)
         }
 
         fn reply_for_tenant(reply: &Self::Reply, rights: &Rights) -> Option<Self::Reply> {

@@ -4,27 +4,33 @@ use std::{sync::Arc, time::Duration};
 
 use super::{
     Request,
-    changes::{Changes, FollowChanges, HoldChanges},
+    changes::{Changes, FollowChanges, HoldChanges, TooFarBehind},
     control::{FollowView, GetFounding, GetMetrics, GetStatus},
     log::ConfirmUnsealed,
     proxy::{Abort, Commit, CommitOutcome, GetReadVersion, ResolveCommits},
     resolver::AwaitTurn,
     snapshots::{LocateSnapshot, ManageSnapshots, ReadSnapshot},
     standby::FollowProgress,
-    storage::{Get, Measure, Scan, Watch},
+    storage::{Get, Measure, ReadError, Scan, Watch},
 };
 use crate::{
     ConflictRange, KeyRange, Mutation, MutationKind, SYSTEM_BEGIN, Version, Versionstamp, View,
     early_reads::Probes,
     key_after,
-    status::{NodeReport, NodeStatus, Status},
-    tenants::{self, Rights},
+    status::{NodeReport, NodeStatus, Status, health::is_healthy},
+    tenants::{self, KeySet, Rights},
 };
 
 /// A request that clients may send. The table of requests does not compile without this, so none can go unchecked.
 pub trait Scoped: Request {
     /// The request as a tenant may make it, or why it may not.
     fn confine(self, rights: &Rights) -> Result<Self, String>;
+
+    /// The answer to a confined request that reaches back to before the tenant's rights start, if it is one after
+    /// which the client begins anew. No role then sees the request.
+    fn predates(&self, _: &Rights) -> Option<Self::Reply> {
+        None
+    }
 
     /// What a tenant gets in place of `reply`. `None` if the reply can name only keys that the request was
     /// confined to.
@@ -51,13 +57,18 @@ fn span<'a>(begin: &'a [u8], end: &'a [u8]) -> ConflictRange<'a> {
 
 /// For requests that pass or fail unchanged, and whose replies name no other keys.
 macro_rules! checked {
-    ($($request:ty: |$it:pat_param, $rights:pat_param| $check:expr;)*) => {$(
+    ($($request:ty: |$it:pat_param, $rights:pat_param| $check:expr $(, predates: $old:expr)?;)*) => {$(
         impl Scoped for $request {
             fn confine(self, rights: &Rights) -> Result<Self, String> {
                 let ($it, $rights) = (&self, rights);
                 let verdict: Result<(), String> = $check;
                 verdict.map(|()| self)
             }
+
+            $(fn predates(&self, rights: &Rights) -> Option<Self::Reply> {
+                let ($it, $rights) = (self, rights);
+                $old.then_some(Err(ReadError::TooOld))
+            })?
 
             fn redact(_: &Self::Reply, _: &Rights) -> Option<Self::Reply> {
                 None
@@ -73,10 +84,10 @@ checked! {
     // To fence another's attempt takes its id: 128 random bits, which no reply shows.
     ResolveCommits: |_, _| Ok(());
     GetMetrics: |_, rights| Err(format!("the tenant `{}` may not read metrics", rights.name));
-    Get: |get, rights| rights.check_read(ConflictRange::Key(&get.key));
-    Watch: |watch, rights| rights.check_read(ConflictRange::Key(&watch.key));
-    Scan: |scan, rights| check_scan(scan, rights);
-    ReadSnapshot: |read, rights| check_scan(&read.scan, rights);
+    Get: |get, rights| rights.check_read(ConflictRange::Key(&get.key)),
+        predates: rights.start_after(get.version, [ConflictRange::Key(&get.key)]);
+    Scan: |scan, rights| check_scan(scan, rights), predates: scan_predates(scan, rights);
+    ReadSnapshot: |read, rights| check_snapshot(&read.scan, rights);
     Measure: |ask, rights| ask.ranges.iter().try_for_each(|it| rights.check_read(keys_of(it)));
     // A turn holds up the range's writers.
     AwaitTurn: |ask, rights| ask.ranges.iter().try_for_each(|it| rights.check_write(keys_of(it)));
@@ -86,11 +97,38 @@ fn check_scan(Scan { range, .. }: &Scan, rights: &Rights) -> Result<(), String> 
     if tenants::is_filtered(range) { Ok(()) } else { rights.check_read(keys_of(range)) }
 }
 
+fn scan_predates(Scan { range, version, .. }: &Scan, rights: &Rights) -> bool {
+    !tenants::is_filtered(range) && rights.start_after(*version, [keys_of(range)])
+}
+
+fn check_snapshot(scan: &Scan, rights: &Rights) -> Result<(), String> {
+    check_scan(scan, rights)?;
+    let name = &rights.name;
+    match scan_predates(scan, rights) {
+        true => Err(format!("the snapshot is older than the right of `{name}` to those keys")),
+        false => Ok(()),
+    }
+}
+
+impl Scoped for Watch {
+    /// A replica that is behind would compare the value with one from before the right.
+    fn confine(self, rights: &Rights) -> Result<Self, String> {
+        rights.check_read(ConflictRange::Key(&self.key))?;
+        Ok(Self { version: self.version.max(rights.last_start), ..self })
+    }
+
+    fn redact(_: &Self::Reply, _: &Rights) -> Option<Self::Reply> {
+        None
+    }
+}
+
 impl Scoped for GetReadVersion {
     /// A proof tells whether a range was written. Many transactions share the request, so it loses its probes, and
     /// is not refused.
     fn confine(self, rights: &Rights) -> Result<Self, String> {
-        let is_inside = self.probes.ranges.iter().all(|range| rights.readable.covers(range));
+        let Probes { base, ranges } = &self.probes;
+        let is_inside = ranges.iter().all(|range| rights.readable.covers(range))
+            && !rights.start_after(*base, ranges.iter());
         Ok(if is_inside { self } else { Self { probes: Probes::default(), ..self } })
     }
 
@@ -106,6 +144,11 @@ impl Scoped for Commit {
         self.reads.iter().try_for_each(|range| rights.check_read(range))?;
         self.writes.iter().try_for_each(|range| rights.check_write(range))?;
         Ok(self)
+    }
+
+    fn predates(&self, rights: &Rights) -> Option<CommitOutcome> {
+        let is_old = rights.start_after(self.read_version, self.reads.iter());
+        is_old.then_some(CommitOutcome::NotCommitted(Abort::TooOld))
     }
 
     /// A conflict may name a range that another client has reserved.
@@ -150,6 +193,11 @@ impl Scoped for FollowChanges {
             ConflictRange::Key([]) => Ok(self),
             keys => rights.check_read(keys).map(|()| self.clone()),
         }
+    }
+
+    fn predates(&self, rights: &Rights) -> Option<Self::Reply> {
+        let keys = Some(keys_of(&self.range)).filter(|keys| *keys != ConflictRange::Key(&[]));
+        rights.start_after(self.after, keys).then_some(Err(TooFarBehind))
     }
 
     fn redact(reply: &Self::Reply, rights: &Rights) -> Option<Self::Reply> {
@@ -217,6 +265,7 @@ impl Scoped for GetStatus {
             nodes: nodes.collect(),
             limited_by: status.limited_by.as_ref().map(|_| "load: ask an operator".into()),
             unheard: status.unheard.clone(),
+            redacted_health: Some(is_healthy(status)),
             ..Status::default()
         })
     }
@@ -258,12 +307,18 @@ impl Scoped for LocateSnapshot {
         Ok(self)
     }
 
-    /// Every node claims all that the tenant may not read, so a read there is refused, and not taken for a loss.
     fn redact(held: &Vec<KeyRange>, rights: &Rights) -> Option<Vec<KeyRange>> {
+        Some(Self::shown(held, &rights.readable))
+    }
+}
+
+impl LocateSnapshot {
+    /// Every node claims all that the tenant may not read, so a read there is refused, and not taken for a loss.
+    pub fn shown(held: &[KeyRange], readable: &KeySet) -> Vec<KeyRange> {
         let shown = |(piece, is_readable): (KeyRange, bool)| match is_readable {
             true => held.iter().filter_map(|range| range.intersection(&piece)).collect(),
             false => vec![piece],
         };
-        Some(rights.readable.tiling().into_iter().flat_map(shown).collect())
+        readable.tiling().into_iter().flat_map(shown).collect()
     }
 }

@@ -85,6 +85,9 @@ pub fn misdials(status: &Status) -> BTreeMap<&Misdial, Vec<&Address>> {
 
 /// Whether there is nothing for an operator to do, or to wait for, before stopping a machine.
 pub fn is_healthy(status: &Status) -> bool {
+    if let Some(verdict) = status.redacted_health {
+        return verdict;
+    }
     let in_trouble = |node: &NodeStatus| {
         node.down_for.is_some()
             // A machine that is merely slow keeps its data and its vote, so that alone does not

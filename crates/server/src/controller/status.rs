@@ -76,6 +76,7 @@ impl Controller {
                 distribution: distribution.clone(),
                 nodes,
                 recoveries: self.recent_recoveries(),
+                redacted_health: None,
             }
         });
         let space = self.throttle.borrow().admission.space;

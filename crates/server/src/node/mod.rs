@@ -270,6 +270,7 @@ impl Node {
         let (identity, access, limits) =
             (rpc.cluster_identity(), grant.access.clone(), grant.clone());
         let route = move |incoming| match limits.held_back_by(&incoming) {
+            _ if limits.has_lapsed() => {}
             None => _ = this.route(incoming),
             Some(account) => {
                 let node = this.clone();

@@ -155,7 +155,9 @@ impl SnapshotRequests {
             Some(live) => Rc::new(ranges_at(live.store.borrow().held(), id)),
             None => self.saved.ranges(id).await.unwrap_or_default(),
         };
-        responder.send(&ranges.ranges().cloned().collect());
+        let held = Vec::from_iter(ranges.ranges().cloned());
+        let readable = responder.rights().map(|rights| rights.readable_at(id.version));
+        responder.send(&readable.map(|it| LocateSnapshot::shown(&held, &it)).unwrap_or(held));
     }
 
     async fn on_read(

@@ -90,8 +90,8 @@ impl Account {
     }
 
     /// A new record starts without debt.
-    pub(super) fn set(&self, name: &str, tenant: Tenant) {
-        self.rights.set(Some(Arc::new(Rights::new(name, &tenant))));
+    pub(super) fn set(&self, rights: Rights, tenant: Tenant) {
+        self.rights.set(Some(Arc::new(rights)));
         self.tenant.replace(tenant);
         self.uncharged_bytes.store(0, Relaxed);
         self.unreported_bytes.take();

@@ -2,8 +2,8 @@
 //!
 //! - A node follows the table from its first tenant's connection on, and serves no tenant before it has read it.
 //! - A connection's rights never change. When the tenant's do, the node hangs up, which ends its feeds and watches.
-//! - A node that cannot read the table keeps the one that it has, so that an outage of the system keys is not one of
-//!   every tenant. [`ConfirmTenants`] tells an operator which nodes have a change.
+//! - A node that has not read the table within its [`LEASE`] hangs up on all tenants, since any may have been revoked.
+//!   [`ConfirmTenants`] tells an operator which nodes have a change, whatever their clocks do.
 
 mod account;
 mod ledger;
@@ -17,6 +17,7 @@ use std::{
     time::Duration,
 };
 
+use futures::future::try_join;
 use ledgerline_client::{Database, Options};
 use ledgerline_protocol::{
     Trust, Version,
@@ -25,16 +26,16 @@ use ledgerline_protocol::{
         tenants::{ConfirmTenants, ReportUsage},
     },
     metrics::{ClientName, Usage},
-    tenants::{STAMP_KEY, Tenant},
+    tenants::{LEASE, Rights, STAMP_KEY, Starts, Tenant},
 };
 use ledgerline_rpc::{Access, Incoming, Meter};
-use ledgerline_runtime::{Accepted, ClientId, Instant, Signal, Tasks, race, seldom};
+use ledgerline_runtime::{Accepted, ClientId, Instant, Runtime, Signal, Tasks, race, seldom};
 
 use self::{account::Account, ledger::Ledger};
 use crate::host::Host;
 
-/// A quarter of the time in which a change must take effect.
-const POLL_EVERY: Duration = Duration::from_millis(500);
+/// The rest of the [`LEASE`] is the longest outage that tenants' connections outlast.
+const POLL_EVERY: Duration = Duration::from_millis(250);
 /// A connection or a confirmation that has waited this long for the table is dropped.
 const TABLE_WAIT_MAX: Duration = Duration::from_secs(2);
 const REPORT_EVERY: Duration = Duration::from_millis(100);
@@ -51,6 +52,7 @@ pub struct Tenants {
     is_following: Cell<bool>,
     /// The version as of which `accounts` is right.
     read_at: Signal<Option<Version>>,
+    lease: Lease,
     accounts: RefCell<BTreeMap<String, Rc<Account>>>,
     ledger: Ledger,
     /// Each with whether it was unused at the last sweep.
@@ -59,23 +61,47 @@ pub struct Tenants {
     stored_bytes: RefCell<BTreeMap<String, u64>>,
 }
 
+/// How long the node may go on serving tenants by the table that it has.
+#[derive(Clone)]
+struct Lease {
+    runtime: Runtime,
+    end: Rc<Cell<Instant>>,
+}
+
+impl Lease {
+    fn left(&self) -> Duration {
+        self.end.get() - self.runtime.now()
+    }
+
+    async fn lapse(&self) {
+        while !self.left().is_zero() {
+            self.runtime.sleep(self.left()).await;
+        }
+    }
+}
+
 /// One connection's standing with the node.
 #[derive(Clone)]
 pub struct Grant {
     pub access: Access,
     account: Option<Rc<Account>>,
+    lease: Lease,
 }
 
 impl Grant {
-    /// Runs `connection` until its rights change.
+    /// Runs `connection` until its rights change, or may have.
     pub async fn while_valid(&self, connection: impl Future<Output = ()>) {
         let outdated = async {
-            match &self.account {
-                Some(account) => account.rights.wait_until(|it| *it != self.access.rights).await,
-                None => pending().await,
-            }
+            let Some(account) = &self.account else { return pending().await };
+            let changed = account.rights.wait_until(|it| *it != self.access.rights);
+            race(changed, self.lease.lapse()).await
         };
         race(seldom(outdated), connection).await
+    }
+
+    /// A node that wakes from a freeze may read a request before its timer closes the connection.
+    pub fn has_lapsed(&self) -> bool {
+        self.account.is_some() && self.lease.left().is_zero()
     }
 
     /// The account at which the request must wait for its tenant's limits, if it must.
@@ -90,6 +116,7 @@ impl Tenants {
         let (is_following, read_at, accounts, meters, next_sweep) = Default::default();
         let ledger = Ledger::new(tasks.clone(), database.clone());
         Rc::new(Self {
+            lease: Lease { runtime: host.runtime.clone(), end: Rc::default() },
             host,
             tasks,
             database,
@@ -124,7 +151,7 @@ impl Tenants {
             }
             access.meter = Some(self.meter(&accepted.name, account.as_deref()));
         }
-        Some(Grant { access, account })
+        Some(Grant { access, account, lease: self.lease.clone() })
     }
 
     fn meter(&self, name: &ClientName, account: Option<&Account>) -> Arc<Meter> {
@@ -180,7 +207,9 @@ impl Tenants {
     }
 
     async fn wait_for_table(&self, version: Version) -> Option<()> {
-        let read = self.read_at.wait_until(|read_at| *read_at >= Some(version));
+        let read = self
+            .read_at
+            .wait_until(|read_at| *read_at >= Some(version) && !self.lease.left().is_zero());
         self.host.runtime.timeout(TABLE_WAIT_MAX, read).await.ok()
     }
 
@@ -196,14 +225,21 @@ impl Tenants {
         let mut known_stamp = None;
         loop {
             let read = self.database.run(async |tx| {
-                let stamp = Some(tx.get(STAMP_KEY).await?);
-                let table = if stamp == known_stamp { None } else { Some(tx.tenants().await?) };
-                Ok((tx.read_version().await?, stamp, table))
+                let began = self.host.runtime.now();
+                // Seeding a standby writes the stamp and the table at different versions.
+                let seeding = self.host.site().map(|site| site.first_ordinal);
+                let stamp = Some((seeding, tx.get(STAMP_KEY).await?));
+                let table = match stamp == known_stamp {
+                    true => None,
+                    false => Some(try_join(tx.tenants(), tx.tenants_starts()).await?),
+                };
+                Ok((began, tx.read_version().await?, stamp, table))
             });
             match read.await {
-                Ok((version, stamp, table)) => {
+                Ok((began, version, stamp, table)) => {
                     known_stamp = stamp;
-                    table.into_iter().for_each(|table| self.adopt(table));
+                    table.into_iter().for_each(|(table, starts)| self.adopt(table, starts));
+                    self.lease.end.set(began + LEASE);
                     self.read_at.set(Some(version));
                 }
                 Err(error) => tracing::warn!(%error, "cannot read the table of tenants"),
@@ -212,7 +248,7 @@ impl Tenants {
         }
     }
 
-    fn adopt(&self, table: BTreeMap<String, Tenant>) {
+    fn adopt(&self, table: BTreeMap<String, Tenant>, mut starts: BTreeMap<String, Starts>) {
         let accounts = &mut *self.accounts.borrow_mut();
         let is_lasting = |name: &String| accounts.contains_key(name) == table.contains_key(name);
         self.meters.borrow_mut().retain(|client, _| client.tenant.as_ref().is_none_or(is_lasting));
@@ -224,10 +260,14 @@ impl Tenants {
         for (name, tenant) in table {
             let new = || Rc::new(Account::new(self.host.runtime.clone()));
             let account = accounts.entry(name.clone()).or_insert_with(new);
-            if *account.tenant.borrow() != tenant {
+            let starts = starts.remove(&name).unwrap_or_default();
+            let rights = Rights::new(&name, &tenant).starting_at(starts);
+            if *account.tenant.borrow() != tenant
+                || account.rights.get().as_deref() != Some(&rights)
+            {
                 tracing::info!(tenant = name, record = ?tenant, "a tenant's record is in force");
                 self.ledger.forget(&name);
-                account.set(&name, tenant);
+                account.set(rights, tenant);
             }
         }
     }

@@ -70,6 +70,9 @@ impl Report<'_> {
     }
 
     fn facts(&self) -> Vec<(&'static str, String)> {
+        if self.0.redacted_health.is_some() {
+            return Vec::from_iter(self.0.limited_by.clone().map(|limit| ("Limited by", limit)));
+        }
         let mut facts = vec![("Load", self.load()), ("Limited by", self.limit())];
         facts.extend(self.debt().map(|debt| ("Debt", debt)));
         facts.extend(super::zones::describe(self.0).map(|zones| ("Zones", zones)));
@@ -108,10 +111,10 @@ impl Report<'_> {
     fn load(&self) -> String {
         let resolvers = self.up().filter_map(|node| node.report.resolver.as_ref());
         let storage = self.up().filter_map(|node| node.report.storage.as_ref());
+        let conflicts: u64 = resolvers.clone().map(|one| one.conflicts_per_second).sum();
         format!(
-            "{} commits/s, {} conflicts/s, {} reads/s, {}/s written with copies",
-            resolvers.clone().map(|one| one.transactions_per_second).sum::<u64>(),
-            resolvers.map(|one| one.conflicts_per_second).sum::<u64>(),
+            "{} commits/s, {conflicts} conflicts/s, {} reads/s, {}/s written with copies",
+            resolvers.map(|one| one.transactions_per_second).sum::<u64>().saturating_sub(conflicts),
             storage.clone().map(|one| one.reads_per_second).sum::<u64>(),
             ByteSize(storage.map(|one| one.written_bytes_per_second).sum()),
         )
@@ -179,7 +182,9 @@ impl Report<'_> {
         let zone = node.info.zone.as_ref().map_or(String::new(), |zone| format!(" in {zone}"));
         let machine = format!("{}{zone}", process.machine);
         let mut row = vec![process.address.to_string(), machine, self.state(node)];
-        if node.down_for.is_none() {
+        if node.down_for.is_none() && self.0.redacted_health.is_some() {
+            row.extend(["-"; 4].map(String::from).into_iter().chain([roles(node)]));
+        } else if node.down_for.is_none() {
             row.extend([
                 format!("{:.0}%", report.busy * 100.0),
                 report.storage.as_ref().map_or("-".into(), |one| ByteSize(one.bytes).to_string()),
@@ -219,6 +224,10 @@ impl Report<'_> {
 
     /// The nodes at `elsewhere` seem to be down, but run a history that is superseded or read out.
     pub fn next_steps_beside(&self, elsewhere: &[Address]) -> Vec<String> {
+        if let Some(is_healthy) = self.0.redacted_health {
+            let step = "Ask an operator: a tenant's certificate does not show what is wrong.";
+            return Vec::from_iter((!is_healthy).then(|| step.into()));
+        }
         let mut steps = Vec::from_iter(super::misdials::next_steps(self.0));
         steps.extend(self.steps_for_nodes(elsewhere));
         let unheard = self
