@@ -103,9 +103,7 @@ fn a_snapshot_that_could_not_be_saved_is_not_counted() {
 #[test]
 fn a_node_is_not_ready_until_it_has_copied_the_shards_that_it_started_without() {
     for is_damaged in [true, false] {
-        let mut scenario = Scenario::calm(3);
-        scenario.settings.copy_bytes_per_second = 100 << 10;
-        stage(scenario, async move |cluster, story| {
+        stage(Scenario::calm(3), async move |cluster, story| {
             for part in 0..30 {
                 write(&story.operator.database, |tx| tx.set(format!("k{part}"), [7; 90_000]))
                     .await
@@ -118,6 +116,7 @@ fn a_node_is_not_ready_until_it_has_copied_the_shards_that_it_started_without() 
                 true => node.drive.borrow().corrupt_engine(Fault::CorruptMetadata),
                 false => node.drive.borrow_mut().replace_stores(&Default::default()),
             }
+            cluster.network.limit_bandwidth(1_000_000);
             cluster.bring_up(node);
             cluster.sleep(SECOND).await;
             while node.handle().unwrap().observe().await.unwrap().unready.is_some() {
