@@ -305,3 +305,16 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [tenant-map-has-holes](tenant-map-has-holes.md) | While a tenant's rights changed, its list of shards could have a hole or an overlap, so an estimate left a part out | fixed |
 | [tenant-status-false](tenant-status-false.md) | `status` told a tenant `DEGRADED` on a healthy cluster | fixed |
 | [unsaved-snapshot-listed](unsaved-snapshot-listed.md) | A snapshot that no node could save was listed on three | partly fixed |
+| [check-compares-replica-with-itself](check-compares-replica-with-itself.md) | `check` passed a damaged replica | fixed |
+| [client-confirms-with-two-logs](client-confirms-with-two-logs.md) | A busy client with a stale record read stale data | fixed |
+| [empty-coordinator-hears-one-twice](empty-coordinator-hears-one-twice.md) | A coordinator with an empty disk voted after hearing only two others | fixed |
+| [forked-workers-lose-commits](forked-workers-lose-commits.md) | Workers that a Rust program had forked drew the same commit ids, so one was told that its commit had succeeded when only a sibling's had | fixed |
+| [log-aborts-on-other-teams-batch](log-aborts-on-other-teams-batch.md) | A log that was sent another team's batch aborted its process | fixed |
+| [one-log-acknowledges-twice](one-log-acknowledges-twice.md) | A commit was acknowledged with two copies, and lost | fixed |
+| [one-log-is-sealed-twice](one-log-is-sealed-twice.md) | One log's seal counted for two, so two generations committed | fixed |
+| [one-node-votes-twice](one-node-votes-twice.md) | One coordinator's vote counted for two, so both sides of a partition committed | fixed |
+| [other-node-confirms-revocation](other-node-confirms-revocation.md) | A revocation was confirmed while the tenant could still read | fixed |
+| [proxy-confirms-with-two-logs](proxy-confirms-with-two-logs.md) | A deposed proxy gave stale read versions | fixed |
+| [running-machine-declared-lost](running-machine-declared-lost.md) | The test of life called a running machine stopped | fixed |
+| [store-erased-on-one-witness](store-erased-on-one-witness.md) | A quarantined store with a row's last good copy was erased on one node's word | fixed |
+| [swapped-addresses-stop-recovery](swapped-addresses-stop-recovery.md) | Commits did not resume after nodes came back with each other's IP addresses | fixed |
