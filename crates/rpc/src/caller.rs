@@ -659,6 +659,8 @@ impl Connection {
     ) -> io::Result<RpcError> {
         let mut reader = FrameReader::new(socket, Lease::default());
         let refusal = |body: &[u8]| RpcError::Refused(codec::decode(body).unwrap_or_default());
+        // Only the addressee's frames are signs of life, and any other node sends just these two.
+        let is_addressees = |kind| !matches!(kind, Kind::Version | Kind::Misdial);
         let (mut last_answered, mut turn) = (0, Duration::ZERO);
         loop {
             let (before, _) = reader.unfinished();
@@ -678,8 +680,7 @@ impl Connection {
             }
             let mut sign_of_life = Some(|| peer.signs_of_life.fetch_add(1, Relaxed));
             while let Some((Header { kind, tag, id }, body)) = reader.next(FRAME_BYTES_MAX)? {
-                // Another node sends these two as well.
-                if !matches!(kind, Kind::Version | Kind::Misdial) {
+                if is_addressees(kind) {
                     sign_of_life.take().map(|count| count());
                 }
                 if id > last_answered || kind == Kind::Pong {
@@ -710,7 +711,9 @@ impl Connection {
                     _ => return Err(frame::invalid("a caller's frame from a callee")),
                 }
             }
-            sign_of_life.filter(|_| reader.unfinished().0 > 0).map(|count| count());
+            if reader.next_header()?.is_some_and(|begun| is_addressees(begun.kind)) {
+                sign_of_life.map(|count| count());
+            }
         }
     }
 
