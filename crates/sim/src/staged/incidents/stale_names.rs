@@ -86,17 +86,17 @@ fn a_minority_that_takes_one_node_for_all_the_others_commits_nothing() {
         let coordinators = view(story).cluster_state.coordinators.clone();
         let votes = |machine: &Rc<Machine>| coordinators.includes(address(machine));
         let double = logs(cluster, story).into_iter().find(votes).unwrap();
-        let (far, near): (Vec<_>, Vec<_>) =
-            cluster.machines().into_iter().partition(|it| votes(it) && it.id != double.id);
+        let others = cluster.machines().into_iter().filter(|it| it.id != double.id);
+        let (voters, spares): (Vec<_>, Vec<_>) = others.partition(votes);
         let desk = cluster.network.add_machine();
-        let island = Vec::from_iter(near.iter().map(|it| it.id).chain([desk]));
-        let names = Vec::from_iter(far.iter().map(|it| address(it)));
-        mislead(cluster, &island, &names, address(&double));
+        let island = [double.id, voters[0].id, spares[0].id, desk];
+        let names = Vec::from_iter(voters[1..].iter().map(|it| address(it)));
+        mislead(cluster, &island[1..], &names, address(&double));
         cut_off(cluster, &island);
 
         let database = cluster.connect(&cluster.director, desk, Trust::Client);
         let outcome = database.runtime().timeout(20 * SECOND, set(&database, "minority")).await;
-        assert!(!matches!(outcome, Ok(Ok(()))), "P1: one coordinator of five was a majority");
+        assert!(!matches!(outcome, Ok(Ok(()))), "P1: two coordinators of five were a majority");
     });
 }
 
