@@ -9,7 +9,7 @@ The operator's process dials each absent node, over connections that belong to n
 |---|---|---|
 | a node answers under that machine's name, in this founding | running | refuses |
 | a node of another founding, any other refusal in our protocol, or a port that takes connections | listening | refuses, unless `--assume-gone` names the machine |
-| most witnesses find the port closed, or another machine at the address, and none finds the above | stopped | goes on |
+| most witnesses get a reset from the port, or find another machine's node that has that very address, and none finds the above | stopped | goes on |
 | anything else | silent | refuses, unless `--assume-gone` names the machine |
 
 ## The problem

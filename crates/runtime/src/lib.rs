@@ -86,6 +86,13 @@ pub trait Environment: Send + Sync + 'static {
         let connecting = self.connect(address);
         Box::pin(async { connecting.await.is_ok() })
     }
+    /// Whether the port resets connections, as a kernel does where no process listens.
+    fn is_closed(&self, address: &Address) -> BoxFuture<'static, bool> {
+        let connecting = self.connect(address);
+        Box::pin(async {
+            connecting.await.is_err_and(|it| it.kind() == std::io::ErrorKind::ConnectionRefused)
+        })
+    }
     /// The packet counts of the open connections that were dialled to `address`. Zero where they
     /// cannot be known.
     fn packets_to(&self, _address: &Address) -> Packets {
@@ -194,6 +201,10 @@ impl Runtime {
 
     pub fn is_listening(&self, address: &Address) -> BoxFuture<'static, bool> {
         self.0.is_listening(address)
+    }
+
+    pub fn is_closed(&self, address: &Address) -> BoxFuture<'static, bool> {
+        self.0.is_closed(address)
     }
 
     pub fn packets_to(&self, address: &Address) -> Packets {

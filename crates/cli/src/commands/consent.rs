@@ -29,7 +29,10 @@ impl Loss {
         let cleared = test().await?;
         for (machine, verdict) in cleared.verdicts() {
             match verdict {
-                Liveness::Stopped => say!("The missing nodes of {machine} have stopped.")?,
+                Liveness::Stopped => say!(
+                    "The missing nodes of {machine} have stopped. Their ports reset connections: make \
+                     sure that no firewall does that in their place."
+                )?,
                 _ => say!("{machine} counts as gone on your word alone.")?,
             }
         }

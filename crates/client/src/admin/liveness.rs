@@ -3,12 +3,12 @@
 //! The operator's process dials each node in question, and has every other node dial it too, since a
 //! machine that is cut off from some may be in touch with others. One sign of life outweighs all else.
 //!
-//! Only a port that refuses connections shows that a node has stopped. Silence shows nothing: a machine
+//! Only a port that resets connections shows that a node has stopped. Silence shows nothing: a machine
 //! that is off, one behind a firewall, and a frozen process whose backlog is full all drop every packet.
+//! Nor does a firewall's word that the port is unreachable, or an answer from a node that has another address.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    io::ErrorKind,
     time::Duration,
 };
 
@@ -41,7 +41,7 @@ pub trait Plan {
 /// What is known of a machine, with the evidence in words. The livelier compares greater.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Liveness {
-    /// Its ports refuse connections, or other machines have taken its addresses.
+    /// Its ports reset connections, or other machines have taken its addresses.
     Stopped,
     Silent(String),
     /// Something takes connections for it: a node that is frozen or refuses us, or only a forwarder.
@@ -145,7 +145,7 @@ fn judge<'a>(
     }
     match listening {
         Some(sign) => Liveness::Listening(sign),
-        // A firewall in front of one witness may refuse in the node's place.
+        // A firewall in front of one witness may send resets in the node's place.
         None if closed > silent => Liveness::Stopped,
         None => Liveness::Silent(format!(
             "{address} is silent, is behind a firewall, or leads to another node"
@@ -171,22 +171,22 @@ async fn dial(
 ) -> Contact {
     let runtime = rpc.runtime();
     runtime.look_up(address).await;
-    let (identity, is_listening, connection) = futures::join!(
+    let (identity, is_listening, is_closed) = futures::join!(
         runtime.timeout(DIAL_TIMEOUT, rpc.seed(address).call(&Identify)),
         runtime.timeout(DIAL_TIMEOUT, runtime.is_listening(address)),
-        runtime.timeout(DIAL_TIMEOUT, runtime.connect(address)),
+        runtime.timeout(DIAL_TIMEOUT, runtime.is_closed(address)),
     );
     // A stale name leads to some other node, which knows nothing of this one.
     let is_bystander = |it: &Process| it.address != *address && !sought.contains(&it.machine);
-    match (identity, connection) {
-        (Ok(Ok(identity)), _) => match identity.founding.filter(|it| Some(*it) != founding) {
+    match identity {
+        Ok(Ok(identity)) => match identity.founding.filter(|it| Some(*it) != founding) {
             None if is_bystander(&identity.info.process) => Contact::Silent,
             None => Contact::Answers(identity.info.process.machine),
             Some(other) => Contact::Refuses(format!("it is of another founding, {other}")),
         },
-        (Ok(Err(RpcError::Refused(reason))), _) => Contact::Refuses(reason),
+        Ok(Err(RpcError::Refused(reason))) => Contact::Refuses(reason),
         _ if is_listening == Ok(true) => Contact::Open,
-        (_, Ok(Err(error))) if error.kind() == ErrorKind::ConnectionRefused => Contact::Closed,
+        _ if is_closed == Ok(true) => Contact::Closed,
         _ => Contact::Silent,
     }
 }

@@ -100,8 +100,9 @@ pub enum Contact {
     Refuses(String),
     /// The port takes connections, and nothing answers in time.
     Open,
-    /// The port refuses connections.
+    /// The port resets connections.
     Closed,
+    /// Nothing comes from the port itself. A firewall may answer, or a node that has another address.
     Silent,
 }
 

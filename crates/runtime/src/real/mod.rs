@@ -92,6 +92,18 @@ impl Real {
             work.as_mut().poll(cx)
         }))
     }
+
+    /// Runs `work` in the task that polls the result, so that it ends when that is dropped.
+    fn beside_tokio<T>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> BoxFuture<'static, T> {
+        let (tokio, mut work) = (self.tokio.clone(), Box::pin(work));
+        Box::pin(std::future::poll_fn(move |cx| {
+            let _inside = tokio.enter();
+            work.as_mut().poll(cx)
+        }))
+    }
 }
 
 impl Environment for Real {
@@ -159,12 +171,13 @@ impl Environment for Real {
     }
 
     fn is_listening(&self, address: &Address) -> BoxFuture<'static, bool> {
-        let (address, tokio) = (address.clone(), self.tokio.clone());
-        let mut knocking = Box::pin(async move { tcp::is_listening(&address).await });
-        Box::pin(std::future::poll_fn(move |cx| {
-            let _inside = tokio.enter();
-            knocking.as_mut().poll(cx)
-        }))
+        let address = address.clone();
+        self.beside_tokio(async move { tcp::is_listening(&address).await })
+    }
+
+    fn is_closed(&self, address: &Address) -> BoxFuture<'static, bool> {
+        let address = address.clone();
+        self.beside_tokio(async move { tcp::is_closed(&address).await })
     }
 
     fn packets_to(&self, address: &Address) -> Packets {

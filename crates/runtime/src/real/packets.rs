@@ -45,16 +45,20 @@ impl Dialled {
 }
 
 #[allow(unsafe_code, reason = "no safe wrapper offers TCP_INFO")]
-fn count(descriptor: RawFd) -> Packets {
+pub(super) fn tcp_info(descriptor: RawFd) -> libc::tcp_info {
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: the struct holds only integers, and the kernel writes at most `length` bytes of it.
     // What an old kernel or a failure leaves unwritten stays zero.
-    let info = unsafe {
+    unsafe {
         let mut info: libc::tcp_info = std::mem::zeroed();
         let place = (&raw mut info).cast();
         libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut length);
         info
-    };
+    }
+}
+
+fn count(descriptor: RawFd) -> Packets {
+    let info = tcp_info(descriptor);
     // A packet that the receiver reports as a duplicate was only late.
     Packets {
         sent: info.tcpi_data_segs_out,

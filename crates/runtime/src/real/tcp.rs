@@ -5,20 +5,25 @@
 use std::{
     io,
     net::SocketAddr,
-    os::fd::{AsRawFd, RawFd},
+    os::fd::{AsFd, AsRawFd, RawFd},
     time::Duration,
 };
 
-use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use futures::{
+    StreamExt,
+    future::{BoxFuture, join_all},
+    stream::FuturesUnordered,
+};
 use ledgerline_protocol::Address;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
+    net::{TcpSocket, TcpStream},
     time::timeout,
 };
 
 use super::{
     names::NAMES,
+    packets::tcp_info,
     stream::Stream,
     tls::{Tls, refused},
 };
@@ -44,6 +49,23 @@ pub(super) struct Connected {
 /// Waits only for the other machine's kernel, and not for its process.
 pub(super) async fn is_listening(address: &Address) -> bool {
     async { connect_to_any(NAMES.look_up(address).addresses().await?).await }.await.is_ok()
+}
+
+/// Whether each address at which a node of that name would listen answers a dial with a reset.
+pub(super) async fn is_closed(address: &Address) -> bool {
+    let Ok(mut addresses) = NAMES.look_up(address).addresses().await else { return false };
+    let is_ipv4 = addresses.iter().any(SocketAddr::is_ipv4);
+    addresses.retain(|it| it.is_ipv4() == is_ipv4);
+    join_all(addresses.into_iter().map(is_reset)).await.iter().all(|it| matches!(it, Ok(true)))
+}
+
+/// A firewall's "port unreachable" gives the same error as a kernel's reset, but is no TCP segment.
+async fn is_reset(address: SocketAddr) -> io::Result<bool> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let kept_open = socket.as_fd().try_clone_to_owned()?;
+    let outcome = socket.connect(address).await;
+    Ok(outcome.is_err_and(|error| error.kind() == io::ErrorKind::ConnectionRefused)
+        && tcp_info(kept_open.as_raw_fd()).tcpi_segs_in > 0)
 }
 
 pub(super) async fn dial(address: &Address, tls: Option<&Tls>) -> io::Result<Connected> {
@@ -100,7 +122,7 @@ pub(super) async fn exchange_openings(stream: &mut TcpStream, tls: Option<&Tls>)
 
 #[cfg(test)]
 mod tests {
-    use tokio::net::{TcpListener, TcpSocket};
+    use tokio::net::TcpListener;
 
     use super::*;
 
