@@ -1,5 +1,5 @@
 //! The coordinators' register: the shipped [`Acceptor`] and [`Votes`], under racing controllers,
-//! restarts, old and empty disks, a power cut, disks that move or are copied, and a change of coordinators.
+//! restarts, old and empty disks, a power cut, disks that move or are copied, a stale name, and a change of coordinators.
 //!
 //! Each controller serves one term: it takes over the register, and then tries to make one change.
 //! A question may be lost or late. An answer that arrives does so at once, because a late one looks
@@ -56,6 +56,8 @@ struct Register {
     two_lost: bool,
     /// How many disks, or copies of them, turn up at other addresses.
     moves: u8,
+    /// For the last controller and the last node, node 1 is at node 0's address too.
+    stale_name: bool,
     flaw: Option<Flaw>,
 }
 
@@ -79,6 +81,10 @@ enum Flaw {
     BlankUntilRestart,
     /// A disk at another address answers for any member that is silent.
     MovedDiskIsAnyMember,
+    /// A node answers a controller that has dialled another's address.
+    VotesAtAnyAddress,
+    /// Likewise for a coordinator that catches up.
+    WitnessAtAnyAddress,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -166,7 +172,7 @@ impl Model for Register {
             power_cut_left: self.power_cut,
             lost: Vec::new(),
             miniature: self.miniature,
-            symmetric: !self.replacement && !self.two_lost,
+            symmetric: !self.replacement && !self.two_lost && !self.stale_name,
         };
         if self.incumbent {
             let majority = 0..self.members / 2 + 1;
@@ -298,7 +304,8 @@ impl Register {
             }
             Action::Vote { term, node } => {
                 let (known, question) = state.terms[term].asked.last()?.clone();
-                let answer = self.consult(state, node, &known, &question)?;
+                let reached = self.dial_as_controller(term, node)?;
+                let answer = self.consult(state, reached, &known, &question)?;
                 let votes = state.terms[term].votes.as_mut()?;
                 let mut progress = votes.on_vote(member_place(&known, node)?, answer);
                 if self.flaw == Some(asked_once(&question)) {
@@ -318,7 +325,8 @@ impl Register {
             }
             Action::Confirm { term, round, node } => {
                 let known = state.terms[term].asked.last()?.0.clone();
-                let answer = self.consult(state, node, &known, &Question::Inspect)?;
+                let reached = self.dial_as_controller(term, node)?;
+                let answer = self.consult(state, reached, &known, &Question::Inspect)?;
                 let votes = state.terms[term].votes.as_mut()?;
                 let progress = votes.on_confirmation(round, member_place(&known, node)?, &answer);
                 self.advance(state, term, progress)?;
@@ -384,6 +392,16 @@ impl Register {
         Some(())
     }
 
+    fn dial_as_controller(&self, term: usize, addressee: usize) -> Option<usize> {
+        self.dial(term + 1 == self.terms, addressee, Flaw::VotesAtAnyAddress)
+    }
+
+    /// What the RPC layer does: returns the node that takes a question for `addressee`, if any does.
+    fn dial(&self, may_be_stale: bool, addressee: usize, flaw: Flaw) -> Option<usize> {
+        let reached = if self.stale_name && may_be_stale && addressee == 0 { 1 } else { addressee };
+        (reached == addressee || self.flaw == Some(flaw)).then_some(reached)
+    }
+
     /// What the coordinator does around its acceptor.
     fn consult(
         &self,
@@ -408,7 +426,8 @@ impl Register {
     fn catch_up(&self, state: &mut State, node: usize, from: usize) -> Option<()> {
         let behind = state.nodes[node].acceptor.as_ref().filter(|own| !own.caught_up)?;
         let known = behind.register.appointment.clone();
-        let mut answer = self.consult(state, from, &known, &Question::Inspect)?;
+        let reached = self.dial(node + 1 == self.members, from, Flaw::WitnessAtAnyAddress)?;
+        let mut answer = self.consult(state, reached, &known, &Question::Inspect)?;
         answer.caught_up |= self.flaw == Some(Flaw::CatchUpFromAnyone);
         state.nodes[node].heard.push((from, answer));
         let heard = &state.nodes[node].heard;

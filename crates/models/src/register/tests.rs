@@ -67,6 +67,14 @@ fn a_moved_disk_answers_only_for_its_own_member() {
 }
 
 #[test]
+fn a_node_at_two_addresses_may_answer_only_at_its_own() {
+    let stale_name = Register { stale_name: true, ..three() };
+    stale_name.assert_safe();
+    assert_needed(Flaw::VotesAtAnyAddress, stale_name);
+    assert_needed(Flaw::WitnessAtAnyAddress, stale_name);
+}
+
+#[test]
 fn the_coordinators_change() {
     replacement().assert_safe();
 }
