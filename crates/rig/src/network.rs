@@ -85,6 +85,25 @@ impl Network {
         run_line(&format!("tc -n m{machine} qdisc add dev eth0 root {queue}")).map(drop)
     }
 
+    /// From now on, what `host` dials at the first machine of each pair reaches the second, as by a stale
+    /// DNS record. It replaces the host's earlier pairs, but the connections that they have misled stay.
+    pub fn misdirect(&self, host: Host, pairs: &[(usize, usize)]) -> Result<()> {
+        // The first rule keeps connections tracked while there is no other.
+        let mut script = String::from(
+            "add table ip stale; add chain ip stale c { type nat hook output priority 0; }; \
+             flush chain ip stale c; add rule ip stale c ct state new counter;",
+        );
+        for (meant, reached) in pairs.iter().map(|it| (Network::ip(it.0), Network::ip(it.1))) {
+            script += &format!("add rule ip stale c ip daddr {meant} dnat to {reached};");
+        }
+        let mut words = match host {
+            Host::Clients => Vec::new(),
+            Host::Machine(machine) => Network::enter(machine).to_vec(),
+        };
+        words.extend(["nft".into(), script]);
+        run(Command::new(&words[0]).args(&words[1..])).map(drop)
+    }
+
     /// Replaces all earlier cuts, at one instant.
     pub fn cut(&self, cuts: &[Cut]) -> Result<()> {
         self.drop_packets(cuts, "")

@@ -14,7 +14,9 @@ use rustix::process::Signal;
 
 use super::cluster::{Cluster, DISK_RESERVE_BYTES};
 use super::rig::Rig;
-use super::{backup, bad_disks, foundings, losses, quiet, staged, teams, truth, unsteady, upgrade};
+use super::{
+    addresses, backup, bad_disks, foundings, losses, quiet, staged, teams, truth, unsteady, upgrade,
+};
 use crate::history::Promise;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -105,6 +107,10 @@ pub enum Fault {
     QuestionStatus,
     /// Expire part of the running backup, and kill or freeze one or two machines meanwhile
     ExpireBackup,
+    /// Two machines reach one of themselves at the others' addresses, and are then cut off
+    ReusedAddresses,
+    /// Two machines, or all, restart with each other's addresses, and DNS is late
+    SwappedAddresses,
 }
 
 impl Fault {
@@ -117,7 +123,7 @@ impl Fault {
         use Fault::*;
         match self {
             Partition | OneWayPartition | PartialPartition | ClientPartition | QuietDeposal
-            | LossyLinks | DialOutOnly | Readdress
+            | LossyLinks | DialOutOnly | Readdress | ReusedAddresses | SwappedAddresses
                 if cluster.network.is_none() =>
             {
                 Some("root, ip and nft")
@@ -192,6 +198,8 @@ impl Fault {
             Fault::StoreOutage => return backup::store_outage(rig),
             Fault::ExpireBackup => return backup::expire_running(rig, &victims),
             Fault::Readdress => return foundings::readdress(rig),
+            Fault::ReusedAddresses => return addresses::reuse(rig),
+            Fault::SwappedAddresses => return addresses::swap(rig),
             Fault::ForceRecover => return foundings::force_recover(rig),
             Fault::QuestionStatus => return truth::question(rig, victims[0]),
         }

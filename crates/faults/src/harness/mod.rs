@@ -2,6 +2,7 @@
 //!
 //! This is plain blocking code on the main thread. The recorder's clients run beside it, on tokio.
 
+mod addresses;
 mod backup;
 mod bad_disks;
 pub mod cable;
