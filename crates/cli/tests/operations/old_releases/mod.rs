@@ -176,3 +176,18 @@ async fn a_cluster_of_7f152596_that_was_killed_goes_on() {
 async fn a_cluster_of_7f152596_goes_on_after_a_forced_recovery_new_addresses_and_a_quarantine() {
     check_opens("7f152596-recovered").await;
 }
+
+#[tokio::test]
+async fn a_cluster_of_252a0406_that_was_stopped_goes_on() {
+    check_opens("252a0406-stopped").await;
+}
+
+#[tokio::test]
+async fn a_cluster_of_252a0406_that_was_killed_goes_on() {
+    check_opens("252a0406-killed").await;
+}
+
+#[tokio::test]
+async fn a_cluster_of_252a0406_goes_on_after_a_forced_recovery_new_addresses_and_a_quarantine() {
+    check_opens("252a0406-recovered").await;
+}
