@@ -318,3 +318,4 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [running-machine-declared-lost](running-machine-declared-lost.md) | The test of life called a running machine stopped | fixed |
 | [store-erased-on-one-witness](store-erased-on-one-witness.md) | A quarantined store with a row's last good copy was erased on one node's word | fixed |
 | [swapped-addresses-stop-recovery](swapped-addresses-stop-recovery.md) | Commits did not resume after nodes came back with each other's IP addresses | fixed |
+| [firewall-passes-for-stopped](firewall-passes-for-stopped.md) | A firewall's default `reject` no longer passes for a stopped node, but one that is set to forge resets still does | partly fixed |
