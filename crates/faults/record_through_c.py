@@ -24,7 +24,7 @@ KEYS, THREADS = 5000, 24
 PREFIX = b"faults/c%08x/" % random.getrandbits(32)
 RECEIPTS = PREFIX + b"r"
 # The errors after which docs/c-api.md does not promise that a commit wrote nothing.
-UNKNOWN = {1021, 1025, 1031, 1101, 2017}
+UNKNOWN = {1021, 1022, 1025, 1031, 1101, 2017}
 NOBODYS_KEY = 2**32 - 1
 
 cluster_file, seconds, path = sys.argv[1:]
