@@ -1,6 +1,6 @@
 # idempotency-ignored
 
-**As it stands:** fixed. With `AUTOMATIC_IDEMPOTENCY`, a commit that the cluster has forgotten fails with 1022, which `on_error` does not retry.
+**As it stands:** fixed. With `AUTOMATIC_IDEMPOTENCY`, a commit that the cluster has forgotten fails with 1022, which `on_error` does not retry. That is now [so without the option](retry-loop-applies-twice.md).
 
 **How it showed.** A Python program set the option, and 32 threads added to a counter through the standard retry loop. It was frozen for 75 s with commits in flight, and its proxy was killed.
 The counter then stood at 8,265, after 8,262 acknowledged additions and no error.

@@ -48,7 +48,6 @@ struct State {
     commit: Option<Waker>,
     /// Whether the commit succeeded, once it has ended.
     committed: Option<bool>,
-    commits_at_most_once: bool,
     /// Its key in [`ATTEMPTS`].
     listed: Option<usize>,
 }
@@ -138,10 +137,6 @@ impl Attempt {
         }
     }
 
-    pub fn commit_at_most_once(&self) {
-        self.0.lock().commits_at_most_once = true;
-    }
-
     /// The client has just woken the futures that wait for the commit. This lets them run first, so
     /// that whoever sees the commit end finds its versionstamp ready, and its watches failed if it has.
     pub async fn end_commit(&self, has_succeeded: bool) {
@@ -224,13 +219,6 @@ impl Membership {
             state.outliving += usize::from(self.tie == Tie::Outliving);
         }
         Ok(state.deadline.clone().filter(|_| !has_outlived))
-    }
-
-    /// The error as the program gets it. Watches and the versionstamp share the commit's, and any of
-    /// them may be the one that reaches a retry loop.
-    pub fn reported(&self, error: Code) -> Code {
-        let is_fatal = error == Code::COMMIT_UNKNOWN && self.attempt.0.lock().commits_at_most_once;
-        if is_fatal { Code::COMMIT_UNKNOWN_FATAL } else { error }
     }
 
     pub fn finish(self, error: Option<Code>) {

@@ -32,8 +32,8 @@ codes! {
     1007: c"Transaction is too old to perform reads or be committed",
     1009: c"Request for future version",
     1020: c"Transaction not committed due to conflict with another transaction",
-    1021 COMMIT_UNKNOWN: c"Transaction may or may not have committed",
-    1022 COMMIT_UNKNOWN_FATAL: c"Idempotency id for transaction may have expired, so the commit status of the transaction cannot be determined",
+    1021: c"Transaction may or may not have committed",
+    1022: c"Idempotency id for transaction may have expired, so the commit status of the transaction cannot be determined",
     1025 TRANSACTION_CANCELLED: c"Operation aborted because the transaction was cancelled",
     1031 TIMED_OUT: c"Operation aborted because the transaction timed out",
     1032 TOO_MANY_WATCHES: c"Too many watches currently set",
@@ -111,7 +111,7 @@ impl From<ledgerline_client::Error> for Code {
 // Both predicates include numbers that only FoundationDB raises, since layers raise them too.
 impl Code {
     pub fn is_maybe_committed(self) -> bool {
-        matches!(self.0, 1021 | 1039)
+        matches!(self.0, 1021 | 1022 | 1039)
     }
 
     pub fn is_retryable_not_committed(self) -> bool {
@@ -119,11 +119,23 @@ impl Code {
     }
 
     pub fn is_retryable(self) -> bool {
-        self.is_maybe_committed() || self.is_retryable_not_committed()
+        matches!(self.0, 1021 | 1039) || self.is_retryable_not_committed()
     }
 
     /// FoundationDB's `on_error` differs from its own predicate on two errors that we never raise.
     pub fn is_retried_by_on_error(self) -> bool {
         (self.is_retryable() && self.0 != 1039) || self.0 == 1079
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_forgotten_commit_may_have_committed_and_is_not_to_be_retried() {
+        let code = Code::from(ledgerline_client::Error::CommitForgotten);
+        assert!(code.is_maybe_committed());
+        assert!(!code.is_retryable() && !code.is_retried_by_on_error());
     }
 }

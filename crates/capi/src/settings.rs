@@ -21,7 +21,6 @@ pub struct Settings {
     /// Disabling and enabling nest.
     snapshot_read_your_writes_disabled: i32,
     pub skip_next_write_conflict: bool,
-    pub commits_at_most_once: bool,
     pub commit_survives_misuse: bool,
     pub report_conflicting_keys: bool,
     pub special_key_writes: bool,
@@ -54,7 +53,8 @@ impl Settings {
             SnapshotRywEnable => self.snapshot_read_your_writes_disabled -= 1,
             SnapshotRywDisable => self.snapshot_read_your_writes_disabled += 1,
             NextWriteNoWriteConflictRange => self.skip_next_write_conflict = true,
-            AutomaticIdempotency => self.commits_at_most_once = true,
+            // Every transaction commits at most once.
+            AutomaticIdempotency => {}
             UsedDuringCommitProtectionDisable => self.commit_survives_misuse = true,
             ReportConflictingKeys => self.report_conflicting_keys = true,
             SpecialKeySpaceEnableWrites => self.special_key_writes = true,

@@ -113,9 +113,6 @@ impl Session {
     pub fn commit(&mut self) -> Started {
         self.admit()?;
         self.progress = Progress::CommitCalled;
-        if self.settings.commits_at_most_once {
-            self.attempt.commit_at_most_once();
-        }
         self.attempt.conclude_reads();
         let (client, attempt) = (self.client.clone(), self.attempt.clone());
         let commit = async move {

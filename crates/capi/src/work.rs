@@ -97,7 +97,7 @@ impl Work {
         let waker = waker_ref(future);
         let cx = &mut Context::from_waker(&waker);
         if let Poll::Ready(outcome) = self.operation.poll(receipt, cx) {
-            return Poll::Ready(outcome.map_err(|error| self.membership.reported(error)));
+            return Poll::Ready(outcome);
         }
         while let Some(Deadline { runtime, at }) = self.membership.wait(future)? {
             self.timer.take_if(|timer| timer.0 != at);

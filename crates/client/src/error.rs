@@ -121,7 +121,8 @@ impl Error {
             Self::TooOld => 1007,
             Self::FutureVersion => 1009,
             Self::Conflict(_) | Self::Interrupted => 1020,
-            Self::CommitForgotten => 1021,
+            // Not 1021, after which every retry loop that is written for FoundationDB commits again.
+            Self::CommitForgotten => 1022,
             Self::Cancelled => 1025,
             Self::CommitTimedOut | Self::TimedOut => 1031,
             Self::WatchesDisabled => 1034,
@@ -150,7 +151,7 @@ impl Error {
     /// [`on_error`](crate::Transaction::on_error) retries.
     pub fn from_code(code: i32) -> Option<Self> {
         use Error::*;
-        [TooOld, FutureVersion, Conflict(None), CommitForgotten, Overloaded, Locked]
+        [TooOld, FutureVersion, Conflict(None), Overloaded, Locked]
             .into_iter()
             .find(|error| error.code() == code)
     }
@@ -168,6 +169,7 @@ impl BodyError for Error {
     }
 }
 
+/// An error that wraps the store's must give it as its `source`, which `#[error(transparent)]` does not.
 impl BodyError for anyhow::Error {
     fn store_error(&self) -> Option<&Error> {
         self.chain().find_map(|cause| cause.downcast_ref())

@@ -18,7 +18,7 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
-    #[error(transparent)]
+    #[error("{0}")]
     Client(#[from] ledgerline_client::Error),
     /// An error from a store other than the Rust client, with FoundationDB's code for it.
     #[error("{message} ({code})")]
@@ -32,9 +32,11 @@ pub enum Error {
     /// The query might have missed records. Retrying helps only once the index has been built.
     #[error("index {index} may be incomplete, since {why}: run `RecordStore::reindex`")]
     IndexNotBuilt { index: u16, why: String },
-    /// A restore has undone changes that the reader has seen, so its copy may have records that the
-    /// store lacks, and lack others. It must discard its copy and its cursor.
-    #[error("the store was restored to a time before this cursor: sync afresh, without a cursor")]
+    /// A restore, a failover or the like has undone changes that the reader has seen, so its copy may have
+    /// records that the store lacks, and lack others. It must discard its copy and its cursor.
+    #[error(
+        "the store's history no longer passes through this cursor: sync afresh, without a cursor"
+    )]
     SyncAfresh,
 }
 
@@ -109,8 +111,8 @@ pub trait Store {
 
     fn begin(&self) -> Self::Transaction;
 
-    /// Runs `body` and commits, again and again until that succeeds or cannot. After an unknown
-    /// outcome `body` runs again, so it may take effect twice.
+    /// Runs `body` and commits, again and again until that succeeds or cannot. It never commits
+    /// twice: an outcome that [cannot be learned](Error::may_have_committed) ends it with that error.
     fn transact<T>(
         &self,
         mut body: impl AsyncFnMut(&Self::Transaction) -> Result<T>,
@@ -132,7 +134,25 @@ pub trait Store {
             loop {
                 match body(&transaction).await {
                     Ok(result) => return Ok(result),
+                    Err(error) if error.may_have_committed() => return Err(error),
                     Err(error) => transaction.on_error(error).await?,
+                }
+            }
+        }
+    }
+
+    /// Like [`Self::retry`], for a `body` that may take effect twice. It also goes on after a commit
+    /// that has ended with an unknown outcome.
+    fn retry_at_least_once<T>(
+        &self,
+        mut body: impl AsyncFnMut(&Self::Transaction) -> Result<T>,
+    ) -> impl Future<Output = Result<T>> {
+        async move {
+            loop {
+                match self.retry(&mut body).await {
+                    Err(Error::Client(ledgerline_client::Error::CommitForgotten))
+                    | Err(Error::Foreign { code: 1021 | 1022, .. }) => {}
+                    outcome => return outcome,
                 }
             }
         }

@@ -96,13 +96,13 @@ impl Workload for Bulk {
 
     async fn load(&self, store: &impl Store, _: usize) -> Result<()> {
         let part = self.parts_begun.fetch_add(1, Relaxed) % self.parts;
-        let write = async |tx: &_| {
+        let write = store.retry_at_least_once(async |tx| {
             for row in (0..self.rows_in_a_part).map(|index| self.row(part, index)) {
-                Transaction::set(tx, self.space.pack(&row), self.value(row));
+                tx.set(self.space.pack(&row), self.value(row));
             }
-            Ok(())
-        };
-        store.transact(write).await
+            tx.commit().await.map(drop)
+        });
+        write.await
     }
 
     async fn transact(

@@ -213,7 +213,10 @@ impl Workload for Churn {
 
     async fn load(&self, store: &impl Store, part: usize) -> Result<()> {
         let count = self.backlog_of(part) as u64;
-        store.retry(async |tx| self.push(tx, &self.lanes[part], count).await).await.map(drop)
+        store
+            .retry_at_least_once(async |tx| self.push(tx, &self.lanes[part], count).await)
+            .await
+            .map(drop)
     }
 
     async fn transact(

@@ -233,7 +233,7 @@ impl Workload for Mix {
 
     async fn load(&self, store: &impl Store, part: usize) -> Result<()> {
         let keys: Vec<_> = self.span(part * KEYS_PER_PART, KEYS_PER_PART).collect();
-        store.retry(async |tx| self.write(tx, &keys).await).await
+        store.retry_at_least_once(async |tx| self.write(tx, &keys).await).await
     }
 
     async fn transact(

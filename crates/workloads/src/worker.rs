@@ -176,9 +176,9 @@ impl<W: Workload, S: Store> Worker<W, S> {
             if self.index == 0 {
                 transaction.clear_range(range_of(self.workload.space()));
             }
-            Ok(())
+            transaction.commit().await.map(drop)
         };
-        self.store.transact(erase).await
+        self.store.retry_at_least_once(erase).await
     }
 
     /// Runs this worker's share of `plan`. Fails only on a wrong answer.

@@ -90,7 +90,7 @@ pub struct Call<'a, S> {
 }
 
 impl<'a, S: Store> Call<'a, S> {
-    /// The standard retry loop. `attempt` commits by itself.
+    /// FoundationDB's retry loop. `attempt` commits by itself, and its model allows for unknown outcomes.
     pub async fn run<T>(
         &mut self,
         kind: usize,
@@ -101,7 +101,7 @@ impl<'a, S: Store> Call<'a, S> {
             self.attempts += 1;
             attempt(transaction).await
         };
-        self.store.retry(counted).await
+        self.store.retry_at_least_once(counted).await
     }
 
     pub fn runtime(&self) -> &'a Runtime {

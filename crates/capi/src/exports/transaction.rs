@@ -78,7 +78,7 @@ pub unsafe extern "C" fn fdb_transaction_set_option(
     status(|| unsafe { handle(tr)?.lock()?.set_option(option, bytes(value, value_length)?) })
 }
 
-/// Waits for reads in flight. Error 1021 means that the attempt has committed or never will.
+/// Waits for reads in flight. Error 1022 means that the attempt has committed or never will.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn fdb_transaction_commit(tr: *mut FDBTransaction) -> *mut FDBFuture {
     future(|| unsafe { handle(tr)?.lock()?.commit() })

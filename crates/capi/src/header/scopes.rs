@@ -121,7 +121,7 @@ fn describe(option: TransactionOption) -> &'static str {
         RetryLimit => "How many attempts may follow the first, or -1 for no limit.",
         MaxRetryDelay => "The longest wait between attempts, in milliseconds.",
         SizeLimit => "The most bytes that a commit may have.",
-        AutomaticIdempotency => "A forgotten commit fails with 1022, and is not retried.",
+        AutomaticIdempotency => "Always in force: no retry commits a transaction twice.",
         SnapshotRywEnable => "Snapshot reads see earlier writes.",
         SnapshotRywDisable => "Snapshot reads see no earlier writes.",
         UsedDuringCommitProtectionDisable => "A call during the commit fails alone.",

@@ -19,8 +19,7 @@ impl Transaction {
     /// time. Otherwise it returns the error. A wait for a turn at a hot range comes later, with the
     /// next attempt's first read.
     ///
-    /// Like FoundationDB, and unlike [`Database::run`](crate::Database::run), it retries after
-    /// [`Error::CommitForgotten`].
+    /// Unlike FoundationDB's, it never retries a commit whose outcome is unknown.
     pub fn on_error(&self, error: Error) -> Pending<()> {
         let claims = &mut self.shared.claims.lock();
         let state = &mut *self.state();
@@ -39,7 +38,7 @@ impl Transaction {
     }
 
     fn next_attempt(&self, state: &mut State, error: Error) -> Result<Duration> {
-        let may_help = error.kind() == ErrorKind::NotCommitted || error == Error::CommitForgotten;
+        let may_help = error.kind() == ErrorKind::NotCommitted;
         if !may_help || state.options.retry_limit.is_some_and(|max| state.retries.count >= max) {
             return Err(error);
         }

@@ -13,7 +13,7 @@ use futures::{
 };
 use ledgerline_layers::{
     Scan, Store, Transaction,
-    memory::{CommitFault::*, MemoryStore},
+    memory::{CommitFault::*, MemoryStore, MemoryTransaction},
     range_of,
     records::{RecordId, RecordStore},
     tuple::{Element, Subspace, pack},
@@ -41,7 +41,7 @@ async fn work<const RELEASE: u8>(store: &MemoryStore, job: Job) {
     let texts = &RecordStore::<Text<RELEASE>>::new(space());
     match job {
         Job::Change { records, destroys, reindexes } => {
-            let change = async |tx: &_| {
+            let change = async |tx: &MemoryTransaction| {
                 let calls = records.iter().map(async |&(id, text)| match text {
                     Some(text) => texts.save(tx, id, &Text(text.into())).await,
                     None => texts.delete(tx, id).await,
@@ -50,15 +50,18 @@ async fn work<const RELEASE: u8>(store: &MemoryStore, job: Job) {
                 let destroy = async { destroys.then(|| texts.destroy(tx)) };
                 // Some calls are refused, and what the others wrote is committed all the same.
                 _ = futures::join!(join_all(calls), reindex, destroy);
-                Ok(())
+                tx.commit().await.map(drop)
             };
-            store.transact(change).await.unwrap()
+            store.retry_at_least_once(change).await.unwrap()
         }
         Job::Reindex { rows, steps } => {
             let mut cursor = None;
             for _ in 0..steps {
-                let step = async |tx: &_| texts.reindex(tx, cursor.clone(), rows).await;
-                let Some(next) = store.transact(step).await.unwrap() else { break };
+                let step = async |tx: &MemoryTransaction| {
+                    let next = texts.reindex(tx, cursor.clone(), rows).await?;
+                    tx.commit().await.map(|_| next)
+                };
+                let Some(next) = store.retry_at_least_once(step).await.unwrap() else { break };
                 cursor = Some(next);
             }
         }

@@ -172,7 +172,7 @@ impl Workload for Quillbox {
             true => self.open(tx, folder).adopt().await,
             false => self.open(tx, folder).fill().await,
         };
-        let loaded = store.retry(load).await?;
+        let loaded = store.retry_at_least_once(load).await?;
         self.models[folder].lock().synced = Synced { through: loaded, read_version: loaded };
         Ok(())
     }
