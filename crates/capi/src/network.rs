@@ -5,12 +5,13 @@ use std::{
     ffi::{c_int, c_void},
     ops::RangeInclusive,
     sync::OnceLock,
+    time::Duration,
 };
 
 use parking_lot::Mutex;
 use tokio::{
     runtime::{Builder, Handle, Runtime},
-    sync::SetOnce,
+    sync::{SetOnce, watch},
 };
 
 use crate::{
@@ -21,6 +22,8 @@ use crate::{
 };
 
 pub const API_VERSIONS: RangeInclusive<c_int> = 510..=800;
+/// How long a network that has stopped waits for the cluster to delete its snapshots.
+const EXIT_WAIT_MAX: Duration = Duration::from_secs(3);
 
 static API_VERSION: OnceLock<c_int> = OnceLock::new();
 static NETWORK: OnceLock<Network> = OnceLock::new();
@@ -52,6 +55,8 @@ pub struct Network {
     pub tasks: Tasks,
     event_loop: OnceLock<Result<EventLoop>>,
     stopped: SetOnce<()>,
+    /// Has a receiver for each task that should finish before the network thread does.
+    unfinished: watch::Sender<()>,
     hooks: Mutex<Vec<Hook>>,
 }
 
@@ -91,6 +96,7 @@ impl Network {
             tasks: Tasks::default(),
             event_loop: OnceLock::new(),
             stopped: SetOnce::new(),
+            unfinished: watch::Sender::new(()),
             hooks: Mutex::default(),
         };
         NETWORK.set(network).map_err(|_| Code::NETWORK_ALREADY_SET_UP)
@@ -119,6 +125,9 @@ impl Network {
         event_loop.block_on(self.stopped.wait());
         Attempt::stop_all();
         self.tasks.stop();
+        event_loop.block_on(async {
+            _ = tokio::time::timeout(EXIT_WAIT_MAX, self.unfinished.closed()).await
+        });
         event_loop.shutdown_background();
         IS_NETWORK_THREAD.set(false);
         let hooks = std::mem::take(&mut *self.hooks.lock());
@@ -131,6 +140,22 @@ impl Network {
 
     pub fn stop(&self) {
         _ = self.stopped.set(());
+    }
+
+    pub async fn until_stopped(&self) {
+        self.stopped.wait().await;
+    }
+
+    /// Has the network thread wait a little for `task`, once it is stopped.
+    pub fn finish_before_exit<F: Future<Output = ()>>(
+        &self,
+        task: F,
+    ) -> impl Future<Output = ()> + use<F> {
+        let unfinished = self.unfinished.subscribe();
+        async move {
+            task.await;
+            drop(unfinished);
+        }
     }
 
     pub fn check_running(&self) -> Result<()> {

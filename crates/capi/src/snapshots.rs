@@ -1,7 +1,9 @@
 //! How an unchanged FoundationDB program reads a snapshot, besides by setting its version.
 
-use ledgerline_client::{Database, Error, KeyRange, LazySnapshot, Transaction};
+use ledgerline_client::{Database, Error, KeyRange, LazySnapshot, Snapshot, Transaction};
 use parking_lot::Mutex;
+
+use crate::network::Network;
 
 const VARIABLE: &str = "LEDGERLINE_SNAPSHOT";
 const LONG_TAG: &[u8] = b"ledgerline:long";
@@ -15,9 +17,16 @@ pub fn named_by_variable(database: &Database) -> Option<LazySnapshot> {
 
 pub fn apply_tag(database: &Database, tx: &Transaction, tag: &[u8]) {
     if tag == LONG_TAG {
-        let database = database.clone();
-        LazySnapshot::new(async move { database.take_snapshot(KeyRange::ALL).await }).apply_to(tx);
+        LazySnapshot::new(take_snapshot(database.clone())).apply_to(tx);
     }
+}
+
+/// A cluster has room for only a few, so the program must leave none behind when it ends.
+async fn take_snapshot(database: Database) -> Result<Snapshot, Error> {
+    let network = Network::get().or(Err(Error::Cancelled))?;
+    let (snapshot, lease) = database.lease_snapshot(KeyRange::ALL, network.until_stopped()).await?;
+    database.runtime().spawn(network.finish_before_exit(lease));
+    Ok(snapshot)
 }
 
 /// The number of a snapshot's error cannot say what is wrong. A run of the same error is explained once.

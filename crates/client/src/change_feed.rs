@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::{FutureExt, future::BoxFuture};
 use ledgerline_protocol::{
     GenerationId,
     limits::KEY_BYTES_MAX,
@@ -32,7 +33,7 @@ pub enum ChangeFeedError {
     BadRange,
     #[error(transparent)]
     Hold(#[from] HoldError),
-    #[error(transparent)]
+    #[error("{0}")]
     Cluster(#[from] Error),
 }
 
@@ -54,7 +55,17 @@ pub enum ChangeFeedError {
 /// # }
 /// ```
 pub struct ChangeFeed {
+    /// How far the caller has got, once a node has confirmed that.
+    position: Option<Position>,
+    /// `None` while `receiving` has it.
+    follower: Option<Follower>,
+    /// It outlives a call that is cancelled, so that its timers and requests do not begin anew.
+    receiving: Option<BoxFuture<'static, (Follower, Result<(), ChangeFeedError>)>>,
+}
+
+struct Follower {
     database: Database,
+    retries: Retries,
     range: KeyRange,
     /// How far the caller has got.
     position: Position,
@@ -81,7 +92,16 @@ impl Database {
     /// A bare [`Version`] will do only if it has just come from this database. Save a [`Position`].
     pub fn changes(&self, range: KeyRange, after: impl Into<Position>) -> ChangeFeed {
         let (database, position) = (self.clone(), after.into());
-        ChangeFeed { database, range, position, is_confirmed: false, source: None, ready: None }
+        let follower = Follower {
+            database,
+            retries: Retries::default(),
+            range,
+            position,
+            is_confirmed: false,
+            source: None,
+            ready: None,
+        };
+        ChangeFeed { position: None, follower: Some(follower), receiving: None }
     }
 
     /// The position at a read version or a commit's version that has just come from this database.
@@ -99,16 +119,22 @@ impl Database {
         name: &str,
         position: impl Into<Position>,
     ) -> Result<(), ChangeFeedError> {
-        let version = Some(position.into().version);
-        self.change_hold(HoldChanges { name: name.into(), version }).await
+        self.change_hold(hold_request(name, Some(position.into().version))).await
+    }
+
+    /// Like [`Self::hold_changes`], for a reader that has no saved position. If the name holds other
+    /// changes already, it leaves that hold alone, and fails with [`HoldError::Exists`] or [`HoldError::Broken`].
+    pub async fn create_hold(&self, name: &str, position: Position) -> Result<(), ChangeFeedError> {
+        let request = hold_request(name, Some(position.version));
+        self.change_hold(HoldChanges { spares_existing: true, ..request }).await
     }
 
     /// Removes a hold, if it exists.
     pub async fn release_changes(&self, name: &str) -> Result<(), ChangeFeedError> {
-        self.change_hold(HoldChanges { name: name.into(), version: None }).await
+        self.change_hold(hold_request(name, None)).await
     }
 
-    async fn change_hold(&self, request: HoldChanges) -> Result<(), ChangeFeedError> {
+    async fn change_hold(&self, mut request: HoldChanges) -> Result<(), ChangeFeedError> {
         if let bytes = request.name.len()
             && bytes > KEY_BYTES_MAX
         {
@@ -117,6 +143,7 @@ impl Database {
         let mut retries = Retries::default();
         loop {
             let node = self.feed_node(&KeyRange::single(request.name.as_bytes()), &retries).await?;
+            request.sent_at = Some(self.run(|tx| tx.read_version()).await?);
             if let Some(outcome) = retries.answer(self, self.rpc().call(&node, &request)).await {
                 return Ok(outcome??);
             }
@@ -148,32 +175,58 @@ impl Database {
     }
 }
 
+fn hold_request(name: &str, version: Option<Version>) -> HoldChanges {
+    HoldChanges { name: name.into(), version, sent_at: None, spares_existing: false }
+}
+
 impl ChangeFeed {
     /// The next changes. It returns a few times a second even if there are none, with a higher
     /// [`Changes::through`]. Safe to cancel.
     pub async fn next(&mut self) -> Result<Changes, ChangeFeedError> {
-        let mut retries = Retries::default();
-        loop {
-            if let Some((changes, position)) = self.ready.take() {
-                self.position = position;
-                return Ok(changes);
-            }
-            self.receive(&mut retries).await?;
-        }
+        let take = |follower: &mut Follower| {
+            let (changes, position) = follower.ready.take()?;
+            follower.position = position;
+            Some(changes)
+        };
+        self.receive_until(take).await
     }
 
     /// Where to go on from, after all that [`next`](Self::next) has returned. It waits, and can fail,
     /// only before the first of those. Safe to cancel.
     pub async fn position(&mut self) -> Result<Position, ChangeFeedError> {
-        let mut retries = Retries::default();
-        while !self.is_confirmed {
-            self.receive(&mut retries).await?;
+        match self.position {
+            Some(position) => Ok(position),
+            None => self.receive_until(|it| it.is_confirmed.then_some(it.position)).await,
         }
-        Ok(self.position)
     }
 
-    async fn open(&self, retries: &Retries) -> Result<Source, ChangeFeedError> {
-        let Self { database, range, position, .. } = self;
+    async fn receive_until<T>(
+        &mut self,
+        take: impl Fn(&mut Follower) -> Option<T>,
+    ) -> Result<T, ChangeFeedError> {
+        loop {
+            if let Some(receiving) = &mut self.receiving {
+                let (follower, outcome) = receiving.await;
+                (self.follower, self.receiving) = (Some(follower), None);
+                outcome?;
+            }
+            let mut follower = self.follower.take().expect("nothing is being received");
+            if let Some(taken) = take(&mut follower) {
+                (self.position, self.follower) = (Some(follower.position), Some(follower));
+                return Ok(taken);
+            }
+            let receive = async move {
+                let outcome = follower.receive().await;
+                (follower, outcome)
+            };
+            self.receiving = Some(receive.boxed());
+        }
+    }
+}
+
+impl Follower {
+    async fn open(&self) -> Result<Source, ChangeFeedError> {
+        let Self { database, retries, range, position, .. } = self;
         if range.is_empty() || !KeyRange::USER.covers(range) {
             return Err(ChangeFeedError::BadRange);
         }
@@ -190,13 +243,13 @@ impl ChangeFeed {
     }
 
     /// Takes in one reply, or gives up on one node.
-    async fn receive(&mut self, retries: &mut Retries) -> Result<(), ChangeFeedError> {
+    async fn receive(&mut self) -> Result<(), ChangeFeedError> {
         self.source.take_if(|it| it.site != self.database.rpc().cluster_identity().cluster());
         if self.source.is_none() {
-            self.source = Some(self.open(retries).await?);
+            self.source = Some(self.open().await?);
         }
         let (source, after) = (self.source.as_mut().expect("just opened"), self.position.version);
-        let Some(reply) = source.next(&self.database, after, retries).await else {
+        let Some(reply) = source.next(&self.database, after, &mut self.retries).await else {
             self.source = None;
             return Ok(());
         };
@@ -215,7 +268,7 @@ impl ChangeFeed {
             match changes.generation.filter(|_| source.is_checked) {
                 Some(generation) => {
                     let position = Position::new(changes.through, generation);
-                    self.ready = Some((changes, position));
+                    (self.ready, self.retries) = (Some((changes, position)), Retries::default());
                 }
                 None => self.source = None,
             }

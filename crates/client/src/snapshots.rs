@@ -2,7 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{FutureExt, channel::oneshot, future::ready};
+use futures::{
+    FutureExt,
+    channel::oneshot,
+    future::{BoxFuture, ready},
+};
 use ledgerline_protocol::{
     messages::snapshots::ManageSnapshots,
     snapshots::{self, ListedSnapshot, SnapshotId},
@@ -89,11 +93,24 @@ impl Database {
     }
 
     /// An unnamed snapshot of `range` as it is now, which lasts until its last handle and transaction are dropped.
+    /// It is then deleted in the background, so a program that is about to exit should [delete](Snapshot::delete) it.
     pub async fn take_snapshot(&self, range: KeyRange) -> Result<Snapshot> {
+        let (snapshot, lease) = self.lease_snapshot(range, std::future::pending()).await?;
+        self.runtime().spawn(lease);
+        Ok(snapshot)
+    }
+
+    /// Like [`Self::take_snapshot`], but the caller runs the background work. That renews the snapshot
+    /// until it is dropped or `end` comes, and then deletes it.
+    pub async fn lease_snapshot(
+        &self,
+        range: KeyRange,
+        end: impl Future<Output = ()> + Send + 'static,
+    ) -> Result<(Snapshot, BoxFuture<'static, ()>)> {
         let record = self.new_record(None, range, LEASE).await?;
         let (lease, dropped) = oneshot::channel();
-        self.runtime().spawn(self.clone().keep_lease(record.id, dropped));
-        Ok(self.open_snapshot(record, Some(lease)))
+        let work = self.clone().keep_lease(record.id, race(dropped.map(drop), end));
+        Ok((self.open_snapshot(record, Some(lease)), work.boxed()))
     }
 
     /// The snapshot that has this name now.
@@ -123,8 +140,8 @@ impl Database {
     ) -> Result<snapshots::Snapshot> {
         snapshots::check_range(&range).map_err(Error::Snapshot)?;
         let nonce = self.runtime().random();
-        let all =
-            self.manage_snapshots(ManageSnapshots::Create { nonce, name, range, keep }).await?;
+        let create = ManageSnapshots::Create { nonce, name, range, keep, sent_at: None };
+        let all = self.manage_snapshots(create).await?;
         let record = all.into_iter().map(|it| it.snapshot).find(|it| it.id.nonce == nonce);
         let gone = || Error::Snapshot("the new snapshot has been deleted at once".into());
         let record = record.ok_or_else(gone)?;
@@ -140,7 +157,7 @@ impl Database {
         Snapshot { database: self.clone(), opened: Arc::new(Opened { copies, _lease }) }
     }
 
-    async fn keep_lease(self, id: SnapshotId, dropped: oneshot::Receiver<()>) {
+    async fn keep_lease(self, id: SnapshotId, end: impl Future<Output = ()>) {
         let renewing = async {
             loop {
                 self.runtime().sleep(RENEW_EVERY).await;
@@ -151,7 +168,7 @@ impl Database {
                 }
             }
         };
-        race(dropped.map(drop), renewing).await;
+        race(end, renewing).await;
         _ = self.runtime().timeout(LEASE, self.delete_snapshot(id)).await;
     }
 

@@ -7,7 +7,7 @@ use futures::{future::poll_immediate, lock::Mutex};
 use ledgerline_client::{Database, Options};
 use ledgerline_protocol::{
     KeyRange, Mutation, MutationKind, Mutations, Version,
-    holds::{self, FEED_PREFIX},
+    holds::FEED_PREFIX,
     limits::{KEY_BYTES_MAX, TRANSACTION_BYTES_MAX, VERSIONS_PER_SECOND},
     messages::{
         Request,
@@ -19,7 +19,8 @@ use ledgerline_rpc::{CallerId, Feed, Incoming, Quota, Rpc, StreamClosed};
 use ledgerline_runtime::{Tasks, probe, race};
 
 use crate::{
-    cursor::{CommitReader, NoEntry, place_hold, watermark},
+    cursor::{CommitReader, NoEntry, change_hold, watermark},
+    fence::run_fenced,
     host::Host,
     pacing::feed_debts::FeedDebts,
     pause_if_large,
@@ -278,20 +279,14 @@ impl ChangeFeeds {
 
     async fn hold(
         &self,
-        HoldChanges { name, version }: HoldChanges,
+        HoldChanges { name, version, sent_at, spares_existing }: HoldChanges,
     ) -> ledgerline_client::Result<Result<(), HoldError>> {
         if !(1..=NAME_BYTES_MAX).contains(&name.len()) {
             return Ok(Err(HoldError::BadName(NAME_BYTES_MAX)));
         }
         let name = &format!("{FEED_PREFIX}{name}");
-        let change = self.database.run(|tx| async move {
-            match version {
-                Some(version) => return place_hold(&tx, name, version, &self.host.settings).await,
-                None => tx.clear(holds::key(name)),
-            }
-            Ok(Ok(()))
-        });
-        change.await
+        let change = |tx| change_hold(tx, name, version, spares_existing, &self.host.settings);
+        run_fenced(&self.database, sent_at, change).await
     }
 }
 

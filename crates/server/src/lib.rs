@@ -12,6 +12,7 @@ mod coordinator;
 mod crowding;
 mod cursor;
 mod distributor;
+mod fence;
 mod formats;
 #[doc(hidden)]
 pub mod fuzzing;

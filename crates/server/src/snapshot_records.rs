@@ -86,7 +86,7 @@ pub async fn change(
     let (all, present) = futures::try_join!(read(&tx), tx.read_version())?;
     let snapshot = match request.clone() {
         ManageSnapshots::List | ManageSnapshots::Find(_) => None,
-        ManageSnapshots::Create { nonce, name, range, keep } => {
+        ManageSnapshots::Create { nonce, name, range, keep, .. } => {
             let id = SnapshotId { version: Version(0), nonce };
             let new = Snapshot { id, name, range, keep, renewed: present, ended: None };
             Some(new).filter(|_| all.iter().all(|it| it.id.nonce != nonce))

@@ -13,7 +13,7 @@ use std::{
 };
 
 use cluster::{Cluster, library_folder, run};
-use ledgerline_protocol::status::Role;
+use ledgerline_protocol::{snapshots::UNNAMED_MAX, status::Role};
 
 const TESTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests");
 const INCLUDE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/include");
@@ -32,6 +32,14 @@ fn an_unchanged_program_reads_snapshots() {
     let cluster = Cluster::start();
     run(python_script(&cluster, TESTS, "test_snapshots.py")
         .arg(library_folder().join("ledgerline")));
+}
+
+#[test]
+fn a_program_that_ends_leaves_no_unnamed_snapshot_behind() {
+    let cluster = Cluster::start();
+    for _ in 0..=UNNAMED_MAX {
+        run(&mut python_script(&cluster, TESTS, "long_read.py"));
+    }
 }
 
 #[test]
@@ -80,7 +88,7 @@ fn the_standard_retry_loop_commits_exactly_once_through_crashes() {
 }
 
 #[test]
-fn with_automatic_idempotency_a_forgotten_commit_is_not_retried() {
+fn a_forgotten_commit_is_not_retried_under_any_option() {
     let mut cluster = Cluster::start();
     let mut outcomes = (0..10).map(|_| {
         let mut client = python_script(&cluster, TESTS, "idempotency.py");
@@ -97,7 +105,7 @@ fn with_automatic_idempotency_a_forgotten_commit_is_not_retried() {
     });
     // A commit that had not been sent yet is never in doubt.
     let outcome = outcomes.find(|it| !it.contains("1020") && !it.contains("1009")).unwrap();
-    assert_eq!(outcome, "[(1021, 0), (1022, 1022), (1022, 1022)]");
+    assert_eq!(outcome, "[(1022, 1022), (1022, 1022), (1022, 1022)]");
 }
 
 #[test]

@@ -78,10 +78,49 @@ async fn a_run_that_ends_at_a_version_moves_its_hold_there_and_refuses_a_later_s
         fixture.run(&["changes", "--hold", "job", "--after", after, "--until", &until]).await
     };
     run(&after).await.output();
-    let key = holds::key(&format!("{}job", holds::FEED_PREFIX));
-    let hold = eventually(database.run(|tx| tx.get(&key))).await.unwrap().unwrap();
-    assert_eq!(stored::decode(&hold), Ok(Hold { version: until, broken: None }));
+    assert_eq!(hold_of_job(database).await, Hold { version: until, broken: None });
     run(&until.plus(1 << 40).to_string()).await.fails_with(&["too far behind"]);
+}
+
+async fn hold_of_job(database: &Database) -> Hold {
+    let (system, key) = (
+        database.with_options(Options::system()),
+        holds::key(&format!("{}job", holds::FEED_PREFIX)),
+    );
+    stored::decode(&eventually(system.run(|tx| tx.get(&key))).await.unwrap().unwrap()).unwrap()
+}
+
+#[tokio::test]
+async fn a_hold_keeps_what_its_reader_has_not_got_while_it_hangs_and_when_it_is_restarted() {
+    let fixture = Fixture::start(|_| {}).await;
+    let database = fixture.cluster.database();
+    let mut feed = command(&["changes", "--hold", "job", "--cluster"]);
+    let mut feed = feed.arg(fixture.cluster.cluster_file()).stdout(Stdio::piped()).spawn().unwrap();
+    // It takes no byte of the next line from the pipe.
+    let mut lines = BufReader::with_capacity(1, feed.stdout.take().unwrap()).lines();
+    let first = eventually(lines.next_line()).await.unwrap().unwrap();
+    let saved = serde_json::from_str::<Value>(&first).unwrap()["through"].as_u64().unwrap();
+    increment(database).await;
+    sleep(Duration::from_secs(4)).await;
+    assert_eq!(hold_of_job(database).await.version.0, saved, "the hold has outrun its reader");
+
+    eventually(async {
+        while hold_of_job(database).await.version.0 == saved {
+            lines.next_line().await.unwrap().unwrap();
+        }
+    })
+    .await;
+    feed.kill().await.unwrap();
+    increment(database).await;
+    let present = eventually(database.run(|tx| tx.read_version())).await.unwrap();
+    let (until, foreign) = (present.to_string(), format!("{present}@0123456789abcdef"));
+    let again = ["changes", "--hold", "job", "--until", &until];
+    fixture.run(&again).await.fails_with(&["exists already", "--after"]);
+    fixture
+        .run(&[&again[..], &["--after", &foreign]].concat())
+        .await
+        .fails_with(&["too far behind"]);
+    assert!(hold_of_job(database).await.version < present, "a refused run has moved the hold");
 }
 
 #[tokio::test]

@@ -26,6 +26,7 @@ use parking_lot::Mutex;
 use super::requests::{RETRY, SILENCE, ask_any_node, manage};
 use crate::{
     Error, Result,
+    backoff::Backoff,
     cluster::{Cluster, ScanPart, Wanted},
 };
 
@@ -34,14 +35,25 @@ const UNREADABLE_MAX: Duration = Duration::from_secs(60);
 const AVOIDED_FOR: Duration = Duration::from_secs(20);
 /// Once one copy is found, the other nodes get this long to answer.
 const STRAGGLERS_WAIT: Duration = Duration::from_millis(20);
+/// How long other reads leave a search to the one that has begun it, and how often they look.
+const SEARCH_TURN: Duration = Duration::from_millis(250);
+const SEARCH_POLL: Backoff = Backoff::from_millis(1, 50);
 
 pub(crate) struct Copies {
     pub record: Snapshot,
     /// Connections of its own, so that no transaction's read waits behind a megabyte.
     rpc: Rpc,
     keepers: Mutex<BTreeMap<Address, Keeper>>,
-    /// When the last search began. It is held during one, which so serves all that wait.
-    searched: futures::lock::Mutex<Option<Instant>>,
+    searches: Mutex<Searches>,
+}
+
+/// One search serves all reads that wait. It is no lock, since its reader may stop polling it.
+#[derive(Default)]
+struct Searches {
+    /// No other begins before this.
+    busy_until: Instant,
+    /// When the latest that has ended began.
+    complete_from: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -70,8 +82,8 @@ fn first_part(held: &KeyRange, range: &KeyRange, reverse: bool) -> Option<KeyRan
 
 impl Copies {
     pub fn new(cluster: &Cluster, record: Snapshot) -> Self {
-        let (keepers, searched) = Default::default();
-        Self { record, rpc: cluster.rpc.separate(), keepers, searched }
+        let (keepers, searches) = Default::default();
+        Self { record, rpc: cluster.rpc.separate(), keepers, searches }
     }
 
     /// One request's worth of `range`, which must not be empty.
@@ -155,8 +167,7 @@ impl Copies {
         }
     }
 
-    /// Asks all nodes what they have, until one that has not been `tried` has the start of `range`. If none has, it
-    /// finds out whether the snapshot has ended.
+    /// Looks for a node that has not been `tried` and has the start of `range`, unless another read does that meanwhile.
     async fn search(
         &self,
         cluster: &Cluster,
@@ -166,13 +177,31 @@ impl Copies {
     ) -> Result<()> {
         let (runtime, is_found) =
             (cluster.runtime(), || self.choose(range, reverse, tried).is_some());
-        let wanted_at = runtime.now();
-        let mut searched = self.searched.lock().await;
-        if *searched > Some(wanted_at) || is_found() {
-            return Ok(());
+        let (wanted_at, mut poll) = (runtime.now(), SEARCH_POLL);
+        let take_turn = || {
+            let (searches, now) = (&mut *self.searches.lock(), runtime.now());
+            (searches.busy_until <= now)
+                .then(|| searches.busy_until = now + SEARCH_TURN)
+                .map(|()| now)
+        };
+        while self.searches.lock().complete_from <= Some(wanted_at) && !is_found() {
+            if let Some(began) = take_turn() {
+                let outcome = self.ask_nodes(cluster, is_found).await;
+                let searches = &mut *self.searches.lock();
+                searches.busy_until = began;
+                return outcome
+                    .map(|()| searches.complete_from = searches.complete_from.max(Some(began)));
+            }
+            poll.wait(runtime).await;
         }
-        let began = runtime.now();
-        let status = ask_any_node(cluster, &GetStatus { forwarded: false }).await?;
+        Ok(())
+    }
+
+    /// Asks all nodes what they have, until the wanted copy `is_found`. If none has it, it finds out whether the
+    /// snapshot has ended.
+    async fn ask_nodes(&self, cluster: &Cluster, is_found: impl Fn() -> bool) -> Result<()> {
+        let runtime = cluster.runtime();
+        let status = ask_any_node(cluster, |_| GetStatus { forwarded: false }).await?;
         let nodes =
             status.nodes.into_iter().map(|it| it.info.process.address).chain(status.unheard);
         let mut answers = FuturesUnordered::from_iter(nodes.map(|node| async move {
@@ -188,7 +217,6 @@ impl Copies {
                 None => return Err(Error::Snapshot(format!("{} no longer exists", self.record))),
             }
         }
-        *searched = Some(began);
         Ok(())
     }
 }

@@ -8,7 +8,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_rpc::RpcError;
 
-use crate::{Error, ErrorKind, Priority, Result, backoff::Backoff, cluster::Cluster};
+use crate::{Error, ErrorKind, Priority, Result, Version, backoff::Backoff, cluster::Cluster};
 
 /// How long a node may be silent before another is asked. It doubles each time, up to the second.
 pub(super) const SILENCE: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(16));
@@ -18,24 +18,35 @@ pub(crate) async fn manage(
     cluster: &Cluster,
     request: &ManageSnapshots,
 ) -> Result<Vec<ListedSnapshot>> {
-    ask_any_node(cluster, request).await?.map_err(Error::Snapshot)
+    let copy = |version| {
+        let mut copy = request.clone();
+        if let ManageSnapshots::Create { sent_at, .. } = &mut copy {
+            *sent_at = Some(version);
+        }
+        copy
+    };
+    ask_any_node(cluster, copy).await?.map_err(Error::Snapshot)
 }
 
-/// Waits out any outage, as a transaction does.
+/// Waits out any outage, as a transaction does. Each copy of the `request` is made from a new read version.
 pub(super) async fn ask_any_node<R: Call + Sync>(
     cluster: &Cluster,
-    request: &R,
+    request: impl Fn(Version) -> R,
 ) -> Result<R::Reply> {
     let (runtime, mut silence, mut backoff) = (cluster.runtime(), SILENCE.0, RETRY);
     loop {
-        match cluster.read_versions.ask_again(Priority::System).get().await {
+        let request = match cluster.read_versions.ask_again(Priority::System).get().await {
             Err(error) if error.kind() == ErrorKind::Fatal => return Err(error),
-            _ => {}
-        }
+            Err(_) => {
+                backoff.wait(runtime).await;
+                continue;
+            }
+            Ok(version) => request(version),
+        };
         let view = cluster.view.wait_for(Clone::clone).await;
         let nodes =
             Vec::from_iter(view.cluster_state.coordinators.addresses().chain(&view.map_holders));
-        let reply = cluster.rpc.call(nodes[runtime.random_below(nodes.len())], request);
+        let reply = cluster.rpc.call(nodes[runtime.random_below(nodes.len())], &request);
         match runtime.patiently(silence, reply).await {
             Ok(Ok(reply)) => return Ok(reply),
             Ok(Err(RpcError::Denied(reason))) => return Err(Error::Denied(reason)),

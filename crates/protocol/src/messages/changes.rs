@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{GenerationId, KeyRange, Mutations, Version};
+use crate::{GenerationId, KeyRange, Mutations, Version, codec::Since};
 
 /// Every commit above `after` that touches `range`, in order. A node that cannot go on just ends
 /// the stream, and the client asks another. Once it has found `after` in the logs, it sends an empty
@@ -42,6 +42,13 @@ pub struct TooFarBehind;
 pub struct HoldChanges {
     pub name: String,
     pub version: Option<Version>,
+    /// A read version from just before this copy of the request was sent. The copy does nothing if the
+    /// hold has been written since.
+    #[serde(with = "Since::<12>")]
+    pub sent_at: Option<Version>,
+    /// A hold that exists is left as it is, and reported as [`HoldError::Exists`] unless it is at `version`.
+    #[serde(with = "Since::<12>")]
+    pub spares_existing: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -52,4 +59,6 @@ pub enum HoldError {
     BadName(usize),
     #[error("the cluster has {0} holds already, which is the limit: release one")]
     TooMany(usize),
+    #[error("the hold exists already, and keeps the changes after version {0}")]
+    Exists(Version),
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::storage::Scan;
-use crate::{KeyRange, snapshots::SnapshotId};
+use crate::{KeyRange, Version, codec::Since, snapshots::SnapshotId};
 
 /// Each is answered with all records as they are afterwards, oldest first, and may be repeated. Changing a named
 /// snapshot takes an operator's certificate.
@@ -17,6 +17,10 @@ pub enum ManageSnapshots {
         name: Option<String>,
         range: KeyRange,
         keep: Duration,
+        /// A read version from just before this copy of the request was sent. The copy does nothing if any
+        /// record has changed since.
+        #[serde(with = "Since::<12>")]
+        sent_at: Option<Version>,
     },
     Renew(SnapshotId),
     Delete(SnapshotId),

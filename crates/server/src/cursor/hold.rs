@@ -49,6 +49,28 @@ pub async fn place_hold(
     Ok(Ok(()))
 }
 
+/// Carries out a client's [`HoldChanges`](ledgerline_protocol::messages::changes::HoldChanges).
+pub async fn change_hold(
+    tx: Transaction,
+    name: &str,
+    version: Option<Version>,
+    spares_existing: bool,
+    settings: &Settings,
+) -> Result<Result<(), HoldError>> {
+    // A release reads the hold too, which fences it.
+    let old = tx.get(holds::key(name)).await?.and_then(|old| stored::decode::<Hold>(&old).ok());
+    match (old, version) {
+        (Some(old), _) if spares_existing && Some(old.version) != version => {
+            Ok(Err(old.broken.map_or(HoldError::Exists(old.version), HoldError::Broken)))
+        }
+        (_, Some(version)) => place_hold(&tx, name, version, settings).await,
+        (_, None) => {
+            tx.clear(holds::key(name));
+            Ok(Ok(()))
+        }
+    }
+}
+
 /// Says whether there is room for one more hold. Removes a broken one if need be, since its owner
 /// may never come back.
 async fn make_room(tx: &Transaction) -> Result<bool> {

@@ -23,7 +23,7 @@ mod subscription;
 pub use self::{
     chunks::{Assembler, Chunks},
     commits::CommitReader,
-    hold::place_hold,
+    hold::{change_hold, place_hold},
     leaps::{LEAP_MIN, Leaps},
     position::Cursor,
     reader::{Hedges, NoEntry, Reader},

@@ -21,7 +21,7 @@ use super::reads::packed;
 use super::saved_snapshots::{SavedSnapshots, ranges_at};
 use super::shared::Shared;
 use super::tenant_rows;
-use crate::{host::Host, memory::Share, snapshot_records};
+use crate::{fence::run_fenced, host::Host, memory::Share, snapshot_records};
 
 /// Requests beyond so many are dropped, and their clients ask again.
 const REQUESTS_MAX: usize = 512;
@@ -121,9 +121,12 @@ impl SnapshotRequests {
         let timeout = Some(REQUEST_TIME_MAX);
         let database =
             self.database.with_options(Options { priority, timeout, ..Options::system() });
+        let change = |tx| snapshot_records::change(tx, &self.host, &request, trust);
         let changed = match request {
             ManageSnapshots::List | ManageSnapshots::Find(_) => Ok(Ok(())),
-            _ => database.run(|tx| snapshot_records::change(tx, &self.host, &request, trust)).await,
+            ManageSnapshots::Create { sent_at, .. } => run_fenced(&database, sent_at, change).await,
+            // These name one snapshot, and do nothing once it has ended.
+            ManageSnapshots::Renew(_) | ManageSnapshots::Delete(_) => database.run(change).await,
         };
         match changed {
             Ok(Ok(())) => {

@@ -1,13 +1,19 @@
 //! `ledgerline changes`: prints a change feed as JSON lines.
 
+mod output;
+
 use std::{
-    io::{self, BufWriter, Write},
+    io,
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
-use ledgerline_client::{ChangeFeedError, Changes, Mutation, MutationKind, Position, Version};
+use ledgerline_client::{
+    ChangeFeed, ChangeFeedError, Changes, Database, HoldError, KeyRange, Mutation, MutationKind,
+    Position, Version,
+};
+use output::FeedOutput;
 use serde_json::{Value, json};
 
 use super::{ClusterArgs, range::RangeArgs};
@@ -31,7 +37,7 @@ pub struct FollowChanges {
     /// End once all commits up to this version are printed
     #[arg(long, value_name = "VERSION")]
     until: Option<u64>,
-    /// Have the cluster keep what has not been printed, for up to an hour, under this name
+    /// Have the cluster keep what has not been read, for up to an hour, under this name. If the hold exists, --after is needed
     #[arg(long, value_name = "NAME")]
     hold: Option<String>,
     /// Only remove the hold
@@ -47,35 +53,57 @@ impl FollowChanges {
         }
     }
 
+    /// Opens the feed at a position that the cluster has accepted. Until then, a hold that exists is not moved.
+    async fn open(&self, database: &Database, range: KeyRange) -> Result<ChangeFeed> {
+        let present = database.run(|tx| tx.read_version()).await?;
+        let after = self.after.unwrap_or(present.into());
+        ensure!(after.version() <= present, ChangeFeedError::TooFarBehind(after.version()));
+        let mut broken = None;
+        if let Some(name) = &self.hold {
+            match database.create_hold(name, after).await {
+                Err(ChangeFeedError::Hold(old @ (HoldError::Exists(_) | HoldError::Broken(_))))
+                    if self.after.is_none() =>
+                {
+                    bail!(
+                        "{old}: pass the last position that its reader has saved to --after, or give up those changes with --release"
+                    )
+                }
+                Err(ChangeFeedError::Hold(HoldError::Exists(_))) => {}
+                Err(error @ ChangeFeedError::Hold(HoldError::Broken(_))) => broken = Some(error),
+                outcome => outcome?,
+            }
+        }
+        let mut feed = database.changes(range, after);
+        // A broken hold tells why the feed fails.
+        feed.position().await.map_err(|error| broken.unwrap_or(error))?;
+        Ok(feed)
+    }
+
     async fn follow(self) -> Result<()> {
         let range = self.range.range()?;
         let database = self.cluster.connect_to_data().await?;
         if let Some(name) = self.hold.as_ref().filter(|_| self.release) {
             return Ok(database.release_changes(name).await?);
         }
-        let present = database.run(|tx| tx.read_version()).await?;
-        let after = self.after.unwrap_or(present.into());
-        // The feed would say so too, but the hold comes first: a broken one tells why the feed fails.
-        ensure!(after.version() <= present, ChangeFeedError::TooFarBehind(after.version()));
-        if let Some(name) = &self.hold {
-            database.hold_changes(name, after).await?;
-        }
         let until = Version(self.until.unwrap_or(u64::MAX));
-        let (mut feed, mut out) = (database.changes(range, after), BufWriter::new(io::stdout()));
+        let mut feed = self.open(&database, range).await?;
         let mut position = feed.position().await?;
+        let mut out = FeedOutput::new(position);
         let (mut last_checkpoint, mut has_news) = (None::<Instant>, false);
         loop {
             let through = position.version();
             let is_due = through >= until
                 || last_checkpoint.is_none_or(|last| last.elapsed() >= CHECKPOINT_EVERY);
             if is_due || has_news {
-                writeln!(out, "{}", json!({"position": position.to_string(), "through": through}))?;
+                out.print(json!({"position": position.to_string(), "through": through}))?;
                 out.flush()?;
             }
             if is_due {
                 last_checkpoint = Some(Instant::now());
                 if let Some(name) = &self.hold {
-                    database.hold_changes(name, position).await?;
+                    let is_all_read = through >= until && out.drain().await?;
+                    let handled = if is_all_read { position } else { out.checkpoint(position)? };
+                    database.hold_changes(name, handled).await?;
                 }
             }
             if through >= until {
@@ -84,7 +112,7 @@ impl FollowChanges {
             let Changes { commits, through: reached, .. } = feed.next().await?;
             for commit in commits.iter().filter(|commit| commit.version <= until) {
                 for mutation in commit.mutations.iter() {
-                    writeln!(out, "{}", line(commit.version, mutation))?;
+                    out.print(line(commit.version, mutation))?;
                 }
             }
             has_news = !commits.is_empty();
