@@ -1,6 +1,6 @@
 # half-built-index-answers
 
-**As it stands:** fixed. A query fails with `IndexNotBuilt` unless its index is complete. For an index without a version, in a large store, a query before `reindex` reads only some records: the last section says why.
+**As it stands:** fixed. A query fails with `IndexNotBuilt` unless its index is complete. The sampling and the marks that are told of below have been [replaced](unversioned-index-misses-records.md).
 
 **How it showed.** By reading: after a release added an index, `entries` gave only the records that had been saved or reindexed since.
 

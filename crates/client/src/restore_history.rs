@@ -10,11 +10,12 @@ pub enum Continuity {
     Unbroken,
     /// A restore has put the range back to that version or a later one.
     Restored,
-    /// A restore has put the range back to before that version.
+    /// That version is not in the range's history: a restore, a failover or a forced recovery has undone it,
+    /// or the cluster has not reached it.
     Rewound,
     /// A restore of the range has begun and not ended, so the range holds a mixture of versions.
     Restoring,
-    /// A restore has left such a mixture for good, or an import is still writing one.
+    /// A restore, an import or a write-off has left such a mixture for good.
     Abandoned,
 }
 
@@ -46,9 +47,15 @@ pub(crate) struct Known {
     pub through: Option<Version>,
     /// With the versions of their commits, oldest first.
     pub notices: Vec<(Version, RestoreNotice)>,
+    /// For a tenant, the ranges whose notices it was shown.
+    pub readable: Option<Vec<KeyRange>>,
 }
 
 impl Known {
+    pub fn is_readable(&self, range: &KeyRange) -> bool {
+        self.readable.as_ref().is_none_or(|ranges| ranges.iter().any(|it| it.intersects(range)))
+    }
+
     pub fn continuity(&self, range: &KeyRange, since: Version, at: Version) -> Continuity {
         let notices = self.notices.iter().rev().filter(|(_, it)| it.range.intersects(range));
         // Walks back through the history that the range has now, which skips what was rewound.
@@ -91,7 +98,7 @@ mod tests {
             };
             (Version(committed), notice)
         });
-        let known = Known { through: Some(Version(60)), notices: notices.into() };
+        let known = Known { through: Some(Version(60)), notices: notices.into(), readable: None };
         let check = |range, since, at| known.continuity(range, Version(since), Version(at));
         assert_eq!(check(&ada, 15, 29), Unbroken);
         assert_eq!([0, 15].map(|since| check(&ada, since, 32)), [Restoring; 2]);
@@ -112,7 +119,7 @@ mod tests {
             ..RestoreNotice::abandoned(range.clone())
         };
         let notices = vec![(Version(5), of(0)), (Version(30), of(10)), (Version(50), of(40))];
-        let known = Known { through: Some(Version(60)), notices };
+        let known = Known { through: Some(Version(60)), notices, readable: None };
         let check = |since| known.continuity(&range, Version(since), Version(60));
         assert_eq!([3, 20, 45].map(check), [Restored, Restored, Rewound]);
     }

@@ -4,26 +4,35 @@
 //! among the system keys instead, as it begins and as it ends.
 //!
 //! Reading those in every transaction would make one shard hot. So a client trusts what it has read
-//! for [`LEASE_VERSIONS`], and a restore waits as long between its first notice and its first row.
+//! for [`Restores::LEASE_VERSIONS`], and a restore waits as long between its first notice and its first row.
 //! Until then the range is empty, so a client that has not heard yet finds nothing to act on.
 
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
-use ledgerline_protocol::{limits::VERSIONS_PER_SECOND, tenants::RESTORE_NOTICES};
+use ledgerline_protocol::{
+    ClusterState, codec, key_after,
+    limits::VERSIONS_PER_SECOND,
+    lineage::{Branch, BranchKind, BranchPoint},
+    site::LEAP_MIN,
+    tenants::RESTORE_NOTICES,
+};
 
 use crate::{
     Continuity, Database, Error, Key, KeyRange, Options, RestoreNotice, Restores, Result,
-    SystemKeys, Transaction, Value, Version, Versionstamp,
+    SystemKeys, Transaction, Value, Version, Versionstamp, restore_history::Known,
 };
 
 /// A notice's key is this prefix and its versionstamp. Notices are never changed or removed.
 const NOTICES: KeyRange = RESTORE_NOTICES;
 const FORMAT: u8 = 1;
-const LEASE_VERSIONS: u64 = VERSIONS_PER_SECOND / 2;
 const LEASE_POLL_EVERY: Duration = Duration::from_millis(50);
 
 impl RestoreNotice {
+    /// A tenant is shown only the notices of the ranges that it may read, and those can change. So if its scan ends
+    /// with this key, which follows all notices, it gets a row here that lists those ranges.
+    pub const READABLE_KEY: &[u8] = b"\xff/restored/\xff";
+
     /// Write one in the transaction that empties the range, and one in that which ends the restore.
     pub fn write(&self, transaction: &Transaction) {
         let mut key = NOTICES.begin.to_vec();
@@ -44,7 +53,7 @@ impl RestoreNotice {
     /// Waits until every client would find the notices that have been committed so far.
     pub async fn wait_until_heard(database: &Database) -> Result<()> {
         let present = || database.run(|tx| tx.read_version());
-        let heard_at = present().await?.plus(LEASE_VERSIONS);
+        let heard_at = present().await?.plus(Restores::LEASE_VERSIONS);
         while present().await? < heard_at {
             database.runtime().sleep(LEASE_POLL_EVERY).await;
         }
@@ -66,6 +75,9 @@ impl RestoreNotice {
 }
 
 impl Restores {
+    /// For how long a client trusts that there is no new notice.
+    pub const LEASE_VERSIONS: u64 = VERSIONS_PER_SECOND / 2;
+
     /// What restores have done to `range` between `since` and `at`. If its copy of the notices is too
     /// old, it calls `read` for the rows at `at` of a range of system keys.
     pub async fn continuity<E: From<Error>, F: Future<Output = Result<Vec<(Key, Value)>, E>>>(
@@ -73,42 +85,99 @@ impl Restores {
         range: &KeyRange,
         since: Version,
         at: Version,
-        read: impl FnOnce(KeyRange) -> F,
+        read: impl Fn(KeyRange) -> F,
     ) -> Result<Continuity, E> {
-        let through = {
-            let known = self.0.lock();
-            let is_fresh = |through: Version| match known.continuity(range, since, at) {
-                Continuity::Restoring if at > through => None,
-                continuity => (at < through.plus(LEASE_VERSIONS)).then_some(continuity),
+        let mut has_read = false;
+        loop {
+            let after = {
+                let known = self.0.lock();
+                let is_fresh = |through: Version| match known.continuity(range, since, at) {
+                    Continuity::Restoring if at > through => None,
+                    continuity => (at < through.plus(Self::LEASE_VERSIONS)).then_some(continuity),
+                };
+                match known.through.and_then(is_fresh) {
+                    Some(continuity) if known.is_readable(range) => return Ok(continuity),
+                    Some(_) if has_read => {
+                        return Err(
+                            Error::Denied(format!("this tenant may not read {range}")).into()
+                        );
+                    }
+                    _ => known.through,
+                }
             };
-            if let Some(continuity) = known.through.and_then(is_fresh) {
-                return Ok(continuity);
-            }
-            known.through
-        };
-        let first = Versionstamp { version: through.map_or(Version(0), |it| it.plus(1)), index: 0 };
-        let begin = [&NOTICES.begin[..], &first.to_bytes()].concat();
-        let rows = Box::pin(read(KeyRange::new(begin, NOTICES.end))).await?;
-        let news: Option<Vec<_>> = rows.into_iter().map(RestoreNotice::decode).collect();
-        let news = news.ok_or(Error::CorruptRestoreNotice)?;
+            let first =
+                Versionstamp { version: after.map_or(Version(0), |it| it.plus(1)), index: 0 };
+            let begin = [&NOTICES.begin[..], &first.to_bytes()].concat();
+            let rows = Box::pin(read(KeyRange::new(begin, key_after(RestoreNotice::READABLE_KEY))))
+                .await?;
+            self.learn(rows, after, at).ok_or(Error::CorruptRestoreNotice)?;
+            has_read = true;
+        }
+    }
+
+    /// Takes in the `rows` that were committed between `after` and `at`. `None` if one cannot be decoded.
+    fn learn(
+        &self,
+        mut rows: Vec<(Key, Value)>,
+        after: Option<Version>,
+        at: Version,
+    ) -> Option<()> {
+        let readable = rows.pop_if(|(key, _)| *key == RestoreNotice::READABLE_KEY);
+        let readable = readable.map(|(_, ranges)| codec::decode(&ranges)).transpose().ok()?;
+        let news: Vec<_> = rows.into_iter().map(RestoreNotice::decode).collect::<Option<_>>()?;
         let known = &mut *self.0.lock();
-        known.notices.extend(news.into_iter().filter(|it| Some(it.0) > known.through));
-        known.through = known.through.max(Some(at));
-        Ok(known.continuity(range, since, at))
+        if known.readable != readable {
+            *known = Known { readable, ..Known::default() };
+        }
+        if known.through >= after {
+            known.notices.extend(news.into_iter().filter(|it| Some(it.0) > known.through));
+            known.through = known.through.max(Some(at));
+        }
+        Some(())
+    }
+
+    /// Forgets the notices if they were read in a history that has been dropped.
+    fn forget_dropped(&self, cluster_state: &ClusterState) {
+        let known = &mut *self.0.lock();
+        if known.through.is_some_and(|through| has_dropped(cluster_state, through)) {
+            *known = Known::default();
+        }
     }
 }
 
+/// Whether a failover or a forced recovery has dropped `version`. Both leap over the versions that they drop.
+fn has_dropped(cluster_state: &ClusterState, version: Version) -> bool {
+    let skips = |branch: &Branch| {
+        branch.kind != BranchKind::Beside
+            && matches!(branch.point, BranchPoint::At(kept) if (1..LEAP_MIN).contains(&version.since(kept.version)))
+    };
+    cluster_state.site().is_some_and(|site| site.has_dropped(version))
+        || cluster_state.founding.branches.iter().any(skips)
+}
+
 impl Transaction {
-    /// Whether restores have left `range` alone between `since` and this transaction's read version.
+    /// Whether `range` has come from `since` to this transaction's read version by ordinary commits alone.
     /// It seldom takes a request, and never conflicts.
     pub async fn continuity(&self, range: &KeyRange, since: Version) -> Result<Continuity> {
-        let at = self.read_version().await?;
+        let (at, connection) = (self.read_version().await?, self.connection());
         let read = |notices| async move {
             let options = Options { system_keys: SystemKeys::Read, ..self.options() };
-            let reader = Transaction::new(self.connection().clone(), options);
+            let reader = Transaction::new(connection.clone(), options);
             reader.set_read_version(at);
-            Ok(reader.get_range(notices).await?.rows)
+            Result::<_>::Ok(reader.get_range(notices).await?.rows)
         };
-        self.connection().restores.continuity(range, since, at, read).await
+        let cluster_state = connection
+            .cluster
+            .view
+            .wait_for(|view| Some(view.as_ref()?.cluster_state.clone()))
+            .await;
+        connection.restores.forget_dropped(&cluster_state);
+        // Restored rows may have the stamps of any history, so then only the notices count.
+        Ok(match connection.restores.continuity(range, since, at, read).await? {
+            Continuity::Unbroken if since > at || has_dropped(&cluster_state, since) => {
+                Continuity::Rewound
+            }
+            continuity => continuity,
+        })
     }
 }

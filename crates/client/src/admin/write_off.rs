@@ -29,7 +29,7 @@ use super::{
     liveness::{Liveness, Plan, Verdicts},
     requests::{AdminError, POLL, status},
 };
-use crate::{Database, Error, Scan, Transaction};
+use crate::{Database, Error, RestoreNotice, Scan, Transaction};
 
 const SHARDS_PER_TRANSACTION: usize = 50;
 
@@ -136,7 +136,10 @@ impl WriteOff {
             let due = if index == 0 { &self.shards[..] } else { shards };
             let left = nodes.ask(rpc, &Vec::from_iter(due.iter().map(|it| &it.shard))).await;
             if left.iter().zip(due).any(|(left, planned)| !planned.still_fits(left))
-                || !database.run(|tx| hand_over(tx, shards)).await.map_err(rejected)?
+                || !database
+                    .run(|tx| hand_over(tx, shards, is_standby(&database)))
+                    .await
+                    .map_err(rejected)?
             {
                 return Err(overtaken(index * SHARDS_PER_TRANSACTION));
             }
@@ -163,7 +166,7 @@ impl Plan for WriteOff {
 }
 
 /// Changes nothing, and says so, if some shard has got other owners or bounds since the plan was made.
-async fn hand_over(tx: Transaction, shards: &[Handover]) -> crate::Result<bool> {
+async fn hand_over(tx: Transaction, shards: &[Handover], is_standby: bool) -> crate::Result<bool> {
     let now = join_all(shards.iter().map(|it| shard_at(&tx, &it.shard.range.begin))).await;
     let now = now.into_iter().collect::<crate::Result<Vec<_>>>()?;
     let is_same = |(now, Handover { shard: old, .. }): (&Shard, &Handover)| {
@@ -188,6 +191,10 @@ async fn hand_over(tx: Transaction, shards: &[Handover]) -> crate::Result<bool> 
         let mark = shard_map::written_off_key(&range.begin);
         if handover.is_given_up() {
             tx.set(mark, shard_map::encode_number(heir.node.0));
+            // Tells the layers. A standby's notices are its primary's.
+            if let Some(lost) = range.intersection(&KeyRange::USER).filter(|_| !is_standby) {
+                RestoreNotice::abandoned(lost).write(&tx);
+            }
         } else {
             tx.clear(mark);
         }
@@ -213,6 +220,13 @@ pub async fn shard_at(tx: &Transaction, key: &[u8]) -> crate::Result<Shard> {
     let scan = Scan::new(SHARDS.begin, key_after(&shard_map::shard_key(key))).reverse().limit(1);
     let row = tx.get_range(scan).await?.rows.pop();
     row.and_then(|(_, value)| Shard::decode(&value).ok()).ok_or(Error::CorruptShardMap)
+}
+
+fn is_standby(database: &Database) -> bool {
+    database
+        .view()
+        .get()
+        .is_some_and(|view| view.cluster_state.site().is_some_and(|site| !site.is_primary()))
 }
 
 fn could_inherit(status: &Status, node: &NodeStatus) -> bool {

@@ -9,18 +9,21 @@
 //! (CHANGES, stamp, id)       (revision, deleted); only each record's latest change is kept
 //! (COUNTERS, counter)        changed by atomic add, so writers of different records never conflict
 //! (COUNTERS, 3, index, version)  how many records were saved with that version of the index
-//! (COUNTERS, 4[, index])     marks, while `reindex` runs
 //! (RECOUNT)                  a mark, while `recount` runs
+//! (DESTROYED)                the stamp of the last `destroy`
 //! ```
 //!
 //! A deleted record leaves its first row behind, so that devices that sync later learn of it.
 
 mod audit;
 mod entries;
+mod history;
+mod index_checks;
 mod index_state;
 mod progress;
 mod recount;
 mod slot;
+mod sync;
 mod write;
 
 use std::marker::PhantomData;
@@ -28,15 +31,15 @@ use std::marker::PhantomData;
 use bytes::Bytes;
 use entries::Entries;
 pub use entries::IndexEntries;
-use futures::future::{try_join, try_join3};
-pub use index_state::IndexChecks;
+use futures::future::try_join3;
+pub use index_checks::IndexChecks;
 use ledgerline_client::Error as ClientError;
-use ledgerline_protocol::{KeyRange, Version, Versionstamp, key_after};
+use ledgerline_protocol::{KeyRange, Version, Versionstamp};
 pub use slot::Slot;
 use slot::{Head, Stored};
 
 use crate::{
-    Continuity, Error, Result, Row, Scan, Transaction, ensure, range_of,
+    Error, Result, Row, Scan, Transaction, ensure, range_of,
     tuple::{self, Subspace, TuplePack, TupleUnpack},
 };
 
@@ -48,6 +51,10 @@ const INDEXES: u16 = 2;
 const CHANGES: u16 = 3;
 const COUNTERS: u16 = 4;
 const RECOUNT: u16 = 5;
+const DESTROYED: u16 = 6;
+
+/// The template of a value that is only its commit's stamp.
+const BARE_STAMP: [u8; Versionstamp::BYTES + 4] = [0; _];
 
 pub type RecordId = u64;
 pub type IndexId = u16;
@@ -55,7 +62,8 @@ pub type IndexVersion = u16;
 
 pub trait Record: Sized {
     /// A version for each index, to be raised whenever [`Self::index`] lists other entries in it.
-    /// With one, a query knows from a counter whether the index is built. Without, it reads records.
+    /// With one, a query knows from a counter whether the index is built. Without, each client
+    /// reads every record once.
     const INDEX_VERSIONS: &[(IndexId, IndexVersion)] = &[];
 
     fn encode(&self) -> Vec<u8>;
@@ -76,6 +84,10 @@ impl Cursor {
     /// The place after everything that was committed up to `version`.
     pub fn through(version: Version) -> Self {
         Self { stamp: Versionstamp { version, index: u16::MAX }, id: RecordId::MAX }
+    }
+
+    fn is_of_a_change(self) -> bool {
+        self != Self::through(self.stamp.version) && self.stamp.version > Version(0)
     }
 }
 
@@ -150,76 +162,6 @@ impl<R: Record> RecordStore<R> {
         Stored::assemble(id, &first, &rest)
     }
 
-    /// The records that have changed since `cursor`, in the order of their latest commits. Fails with
-    /// [`Error::SyncAfresh`] if a restore has put the store back to before the cursor.
-    pub async fn changes(
-        &self,
-        transaction: &impl Transaction,
-        cursor: Option<Cursor>,
-        limit: usize,
-    ) -> Result<Vec<Change>> {
-        self.scan_changes(transaction, |scan| scan, cursor, limit).await
-    }
-
-    /// Like [`Self::changes`], for a device that also keeps the read version of its last sync. It
-    /// fails after any restore since then. A cursor alone cannot show that its page was cut short
-    /// before a later change of a record, which a restore has put back behind the cursor.
-    pub async fn changes_since(
-        &self,
-        transaction: &impl Transaction,
-        (cursor, synced_at): (Cursor, Version),
-        limit: usize,
-    ) -> Result<Vec<Change>> {
-        let log = range_of(&self.space.subspace(&CHANGES));
-        let changes = self.changes(transaction, Some(cursor), limit).await?;
-        // That has fetched any new notices of restores, so this takes no request.
-        match transaction.continuity(&log, synced_at).await? {
-            Continuity::Unbroken => Ok(changes),
-            _ => Err(Error::SyncAfresh),
-        }
-    }
-
-    async fn scan_changes(
-        &self,
-        transaction: &impl Transaction,
-        isolation: fn(Scan) -> Scan,
-        cursor: Option<Cursor>,
-        limit: usize,
-    ) -> Result<Vec<Change>> {
-        // With `bypass_unreadable`, this transaction's own changes would show from the end on.
-        let end = self.key(&(CHANGES, tuple::Versionstamp::complete([0xff; 10], 0)));
-        let log = KeyRange::new(self.key(&CHANGES), end);
-        let begin = cursor.map_or(log.begin.clone(), |cursor| key_after(&self.change_key(cursor)));
-        let range = KeyRange::new(begin.min(log.end.clone()), log.end.clone());
-        let since = cursor.map_or(Version(0), |cursor| cursor.stamp.version);
-        // Until the client has the read version, a change of this transaction might sort anywhere.
-        // Without such a change, the scan need not wait, and can be an early read.
-        if transaction.exclusively(|_, claims| !claims.is_empty()) {
-            transaction.read_version().await?;
-        }
-        let rows = transaction.scan(isolation(Scan::of(range).limit(limit)));
-        let (rows, continuity) = try_join(rows, transaction.continuity(&log, since)).await?;
-        let changes: Vec<_> =
-            rows.iter().map(|row| self.decode_change(row)).collect::<Result<_>>()?;
-        let refuse = |why: &str| Err(Error::Refused(why.into()));
-        match (continuity, changes.first()) {
-            (Continuity::Restoring, _) => {
-                refuse("the store is being restored: sync when that has ended")
-            }
-            (Continuity::Rewound | Continuity::Abandoned, _) if since > Version(0) => {
-                Err(Error::SyncAfresh)
-            }
-            (Continuity::Abandoned, Some(first))
-                if transaction.continuity(&log, first.at.stamp.version).await? == continuity =>
-            {
-                refuse(
-                    "the store is half written by a restore or an import: finish one, or destroy it",
-                )
-            }
-            _ => Ok(changes),
-        }
-    }
-
     /// A scan of a whole index, for [`Self::entries`].
     pub fn index(&self, index: IndexId) -> Scan {
         Scan::of(range_of(&self.space.subspace(&(INDEXES, index))))
@@ -247,7 +189,10 @@ impl<R: Record> RecordStore<R> {
             Ok((value, id))
         };
         let is_built = self.check_built(transaction, self.index_of(&scan.range)?);
-        try_join(transaction.scan(scan), is_built).await?.0.iter().map(entry).collect()
+        let (rows, (), past) =
+            try_join3(transaction.scan(scan), is_built, self.past(transaction)).await?;
+        self.check_whole(transaction, past).await?;
+        rows.iter().map(entry).collect()
     }
 
     /// Conflicts with every writer of the store, so read it in a transaction that writes nothing.
@@ -267,10 +212,14 @@ impl<R: Record> RecordStore<R> {
     }
 
     fn decode_change(&self, (key, value): &Row) -> Result<Change> {
+        let (revision, deleted) = tuple::unpack(value)?;
+        Ok(Change { at: self.decode_cursor(key)?, revision, deleted })
+    }
+
+    fn decode_cursor(&self, key: &[u8]) -> Result<Cursor> {
         let (_, stamp, id): (u16, tuple::Versionstamp, RecordId) = self.space.unpack(key)?;
         let [stamp @ .., _, _] = *stamp.as_bytes();
-        let (revision, deleted) = tuple::unpack(value)?;
-        Ok(Change { at: Cursor { stamp: Versionstamp::from_bytes(stamp), id }, revision, deleted })
+        Ok(Cursor { stamp: Versionstamp::from_bytes(stamp), id })
     }
 
     fn change_key(&self, at: Cursor) -> Vec<u8> {

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use futures::future::try_join_all;
 use ledgerline_protocol::KeyRange;
 
-use super::{COUNTERS, Cursor, RECOUNT, Record, RecordId, RecordStore, Usage};
+use super::{BARE_STAMP, COUNTERS, Cursor, RECOUNT, Record, RecordId, RecordStore, Usage};
 use crate::{Error, Result, Scan, Store, Transaction};
 
 const PAGE_RECORDS: usize = 100;
@@ -18,7 +18,7 @@ impl<R: Record> RecordStore<R> {
     pub async fn recount(&self, store: &impl Store) -> Result<()> {
         // Destroying or restoring the store removes this mark, and another recount replaces it.
         let mark = async |tx: &_| {
-            Transaction::set_versionstamped_value(tx, self.key(&RECOUNT), vec![0; 14]);
+            Transaction::set_versionstamped_value(tx, self.key(&RECOUNT), BARE_STAMP.into());
             Ok(())
         };
         store.transact(mark).await?;
@@ -46,7 +46,7 @@ impl<R: Record> RecordStore<R> {
         cursor: Option<Cursor>,
         counted: &mut BTreeMap<RecordId, Usage>,
     ) -> Result<Option<Cursor>> {
-        let changes = self.scan_changes(tx, Scan::snapshot, cursor, PAGE_RECORDS).await?;
+        let changes = self.scan_changes(tx, Scan::snapshot, (cursor, None), PAGE_RECORDS).await?;
         for slot in try_join_all(changes.iter().map(|it| self.load(tx, it.at.id))).await? {
             let [begin, end] = [slot.stored.parts(), usize::MAX].map(|n| self.part_key(slot.id, n));
             let beyond = KeyRange::new(begin, end);

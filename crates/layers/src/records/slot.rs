@@ -80,8 +80,8 @@ impl<R> Slot<R> {
         R: Record,
     {
         let malformed = || Error::Inconsistent(format!("record {id} cannot be decoded"));
-        let decode = |length| R::decode(stored.body.slice(..length)).ok_or_else(malformed);
-        Ok(Self { id, record: stored.length().map(decode).transpose()?, stored })
+        let decode = |bytes| R::decode(bytes).ok_or_else(malformed);
+        Ok(Self { id, record: stored.record().map(decode).transpose()?, stored })
     }
 }
 
@@ -110,6 +110,11 @@ impl Stored {
     /// The encoded record's size, if there is a record.
     pub fn length(&self) -> Option<usize> {
         self.head?.length
+    }
+
+    /// The encoded record, if there is one.
+    pub fn record(&self) -> Option<Bytes> {
+        Some(self.body.slice(..self.length()?))
     }
 
     pub fn parts(&self) -> usize {

@@ -16,7 +16,8 @@ use futures::future::try_join_all;
 use ledgerline_protocol::{KeyRange, key_after};
 
 use super::{
-    CHANGES, COUNTERS, INDEXES, RECORDS, Record, RecordId, RecordStore, Usage,
+    BARE_STAMP, CHANGES, COUNTERS, DESTROYED, INDEXES, RECORDS, Record, RecordId, RecordStore,
+    Slot, Usage,
     entries::{Entries, IndexVersions},
     slot::{Head, PART_BYTES, Stored},
 };
@@ -47,7 +48,22 @@ struct Replacement {
 
 impl Replacement {
     fn new(id: RecordId, old: Stored, new: Option<&impl Record>) -> Result<Self> {
-        let (record, entries) = (new.map(Record::encode), Entries::of(new));
+        Self::with_bytes(id, old, new, new.map(Record::encode))
+    }
+
+    /// Changes only the entries. Encoding the record again would lose whatever its decoder skips.
+    fn reindexed(slot: Slot<impl Record>) -> Result<Self> {
+        let bytes = slot.stored.record().map(Vec::from);
+        Self::with_bytes(slot.id, slot.stored, slot.record.as_ref(), bytes)
+    }
+
+    fn with_bytes(
+        id: RecordId,
+        old: Stored,
+        new: Option<&impl Record>,
+        record: Option<Vec<u8>>,
+    ) -> Result<Self> {
+        let entries = Entries::of(new);
         let length = record.as_ref().map(Vec::len);
         let (record, mut list) = (record.unwrap_or_default(), Vec::with_capacity(LIST_BYTES_FIRST));
         let versions = IndexVersions::of(new);
@@ -104,6 +120,7 @@ impl<R: Record> RecordStore<R> {
         self.replace(transaction, epoch, changes?).await
     }
 
+    /// Removes all of the store but one row, by which devices learn that they must sync afresh.
     pub fn destroy(&self, transaction: &impl Transaction) {
         transaction.exclusively(|transaction, claims| {
             let everything = range_of(&self.space);
@@ -111,6 +128,7 @@ impl<R: Record> RecordStore<R> {
             // From now on, what a save has read of the store no longer counts.
             claims.insert(self.space.bytes().into());
             transaction.clear_range(everything);
+            transaction.set_versionstamped_value(self.key(&DESTROYED), BARE_STAMP.into());
         });
     }
 
@@ -118,9 +136,9 @@ impl<R: Record> RecordStore<R> {
     /// `cursor`, and go on with the one that is returned, in a new transaction, until there is none.
     /// It refuses the cursor of another process, type of record or store.
     ///
-    /// Each step looks at `limit` rows. It clears the entries that belong to no record, and saves again
+    /// Each step looks at `limit` rows. It clears the entries that belong to no record, and renews those of
     /// each record that lists other entries than it calls for, has other versions, or has no list.
-    /// Until a pass ends, the store has marks by which queries refuse an index that it is building.
+    /// A record's own bytes stay as they are.
     pub async fn reindex(
         &self,
         transaction: &impl Transaction,
@@ -130,7 +148,7 @@ impl<R: Record> RecordStore<R> {
     where
         R: 'static,
     {
-        let (epoch, is_first) = (transaction.epoch(), cursor.is_none());
+        let epoch = transaction.epoch();
         // Backwards, so that a record gets its list only once no other entry of its own is left.
         let end = match cursor {
             Some(cursor) => self.decode_progress(&cursor)?,
@@ -149,10 +167,6 @@ impl<R: Record> RecordStore<R> {
             }
         }
         let slots = try_join_all(found.keys().map(|&id| self.load(transaction, id))).await?;
-        let outdated = slots.iter().map(|slot| self.outdated_indexes(transaction, slot, |_| true));
-        let outdated = try_join_all(Vec::from_iter(outdated)).await?.into_iter().flatten();
-        let mut marks = BTreeSet::from_iter(outdated.map(|index| self.outdated_mark(index)));
-        marks.extend(is_first.then(|| self.build_mark()));
 
         let (mut strays, mut changes) = (Vec::new(), Vec::new());
         for (slot, found) in slots.into_iter().zip(found.into_values()) {
@@ -162,7 +176,7 @@ impl<R: Record> RecordStore<R> {
             let has_versions =
                 slot.stored.index_versions() == IndexVersions::of(slot.record.as_ref());
             if reached.contains(&slot.id) && (listed != Some(due) || !has_versions) {
-                changes.push(Replacement::new(slot.id, slot.stored, slot.record.as_ref())?);
+                changes.push(Replacement::reindexed(slot)?);
             }
         }
         transaction.exclusively(|transaction, claims| {
@@ -175,10 +189,6 @@ impl<R: Record> RecordStore<R> {
             for (id, key) in strays {
                 transaction.add_read_conflict_key(&self.part_key(id, 0));
                 transaction.clear(key);
-            }
-            match rows.is_empty() {
-                true => transaction.clear_range(KeyRange::prefix(&self.build_mark())),
-                false => marks.into_iter().for_each(|mark| transaction.set(mark, Vec::new())),
             }
             self.write(transaction, claims, changes)
         })?;
@@ -273,8 +283,12 @@ impl<R: Record> RecordStore<R> {
         Ok(())
     }
 
+    /// Whether this attempt has destroyed the store, or one that encloses it.
     pub(super) fn is_destroyed(&self, claims: &Claims) -> bool {
-        claims.contains(self.space.bytes())
+        let prefix = self.space.bytes();
+        let covers =
+            |length| prefix.get(length) != Some(&0xff) && claims.contains(&prefix[..length]);
+        (0..=prefix.len()).any(covers)
     }
 
     fn check_unclaimed(&self, claims: &Claims, id: RecordId) -> Result<()> {

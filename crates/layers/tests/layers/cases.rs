@@ -4,12 +4,12 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::future::{join, try_join_all};
-use ledgerline_client::Error as ClientError;
+use ledgerline_client::{Error as ClientError, KeyRange};
 use ledgerline_layers::{
     Error, Scan, Store, Transaction,
     queue::Queue,
     range_of,
-    records::{IndexEntries, IndexId, IndexVersion, Record, RecordId, RecordStore, Usage},
+    records::{Cursor, IndexEntries, IndexId, IndexVersion, Record, RecordId, RecordStore, Usage},
     tuple::{Subspace, Versionstamp, pack},
 };
 
@@ -140,7 +140,7 @@ impl<S: Store, const RELEASE: u8> Texts<'_, S, RELEASE> {
     }
 
     /// How many records have `word`, in any case. `None` if that index is not built.
-    async fn count(&self, word: &str) -> Option<usize> {
+    pub async fn count(&self, word: &str) -> Option<usize> {
         let scan = self.1.index_equal(BY_LOWER_CASE_WORD, word);
         match self.1.entries::<String>(&self.0.begin(), scan).await {
             Err(Error::IndexNotBuilt { index: BY_LOWER_CASE_WORD, .. }) => None,
@@ -231,10 +231,33 @@ fn the_change_log_keeps_each_records_latest_change() {
 }
 
 #[test]
+fn no_cursor_outlives_the_records_that_its_device_has() {
+    run(async |store| {
+        let texts = Texts::with(&store, &["a", "b"]).await;
+        let changes = async |cursor| texts.1.changes(&begin(&store), cursor, 10).await;
+        let last = changes(None).await.unwrap()[1].at;
+        Texts::with(&store, &["c", "d", "e"]).await;
+        for cursor in [last, Cursor::through(last.stamp.version)] {
+            assert!(matches!(changes(Some(cursor)).await, Err(Error::SyncAfresh)), "destroyed");
+        }
+        let afresh = changes(None).await.unwrap();
+        assert_eq!(changes(Some(afresh[0].at)).await.unwrap(), afresh[1..]);
+
+        let tx = begin(&store);
+        tx.clear_range(range_of(&space()));
+        tx.commit().await.unwrap();
+        texts.save(0, "f").await;
+        assert!(matches!(changes(Some(afresh[2].at)).await, Err(Error::SyncAfresh)), "cleared");
+    });
+}
+
+#[test]
 fn the_audit_notices_any_row_that_is_missing_changed_or_extra() {
     run(async |store| {
         let texts = Texts::with(&store, &["a b", &" ".repeat(25_000), "c"]).await;
-        for (key, value) in begin(&store).scan(Scan::of(range_of(&space()))).await.unwrap() {
+        // No record calls for the stamp that `destroy` leaves.
+        let derived = Scan::of(KeyRange::new(space().pack(&0), space().pack(&6)));
+        for (key, value) in begin(&store).scan(derived).await.unwrap() {
             let longer = |bytes: &[u8]| [bytes, &[0x14]].concat();
             for damage in ["missing", "changed", "extra"] {
                 let (tx, repair) = (begin(&store), begin(&store));
@@ -506,6 +529,58 @@ fn reindexing_that_is_left_unfinished_stops_no_query_on_a_complete_index() {
         texts.save_many(0..200, &format!("Milk{}", " ".repeat(20_000))).await;
         texts.reindex_step(None, 10).await.unwrap();
         assert_eq!(texts.containing("Milk").await.len(), 200);
+    });
+}
+
+#[test]
+fn without_a_version_one_outdated_record_is_noticed_in_a_store_of_any_size() {
+    run(async |store| {
+        let (old, blank) = (Texts::with(&store, &[]).await, " ".repeat(20_000));
+        let new = old.next_release();
+        new.save_many(1..150, &blank).await;
+        old.save(0, "Milk").await;
+        new.save_many(150..170, "").await;
+        assert_eq!(new.count("milk").await, None, "in a large store");
+        new.save_many(1..150, "").await;
+        assert_eq!(new.count("milk").await, None, "in a store that has shrunk");
+        new.save(0, "Milk").await;
+        assert_eq!(new.count("milk").await, Some(1));
+    });
+}
+
+#[test]
+fn reindexing_keeps_what_a_release_does_not_know_of_a_record() {
+    struct FirstWord(String);
+    impl Record for FirstWord {
+        fn encode(&self) -> Vec<u8> {
+            self.0.clone().into()
+        }
+        fn decode(bytes: Bytes) -> Option<Self> {
+            Some(Self(str::from_utf8(&bytes).ok()?.split(' ').next()?.into()))
+        }
+        fn index(&self, entries: &mut IndexEntries<'_>) {
+            entries.add(BY_WORD, &self.0);
+        }
+    }
+    run(async |store| {
+        let texts = Texts::with(&store, &["Milk and more"]).await;
+        let older = RecordStore::<FirstWord>::new(space());
+        store.transact(async |tx| older.reindex(tx, None, 100).await).await.unwrap();
+        older.audit(&begin(&store)).await.unwrap();
+        assert_eq!(texts.load(0).await.unwrap(), "Milk and more");
+    });
+}
+
+#[test]
+fn a_save_that_overlaps_with_destroying_an_enclosing_store_writes_all_its_entries() {
+    run(async |store| {
+        let outer = Texts::with(&store, &[]).await;
+        let inner = Texts::<_>(&store, RecordStore::new(space().subspace(&"inner")));
+        inner.save(0, "kept old").await;
+        let (tx, new) = (begin(&store), Text("kept new".into()));
+        join(inner.1.save(&tx, 0, &new), async { outer.1.destroy(&tx) }).await.0.unwrap();
+        tx.commit().await.unwrap();
+        assert_eq!(inner.containing("kept").await, [0]);
     });
 }
 

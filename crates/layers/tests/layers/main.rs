@@ -7,9 +7,10 @@ use std::{sync::mpsc, thread, time::Duration};
 
 use bytes::Bytes;
 use futures::FutureExt;
+use ledgerline_client::{BodyError, Error as ClientError};
 use ledgerline_layers::{
     Error, Store, Transaction,
-    memory::MemoryStore,
+    memory::{CommitFault, MemoryStore},
     records::{IndexEntries, Record, RecordStore},
 };
 
@@ -86,4 +87,48 @@ fn a_retry_on_another_thread_does_not_split_a_layers_writes() {
         tx.commit().await.unwrap();
         assert_eq!(store.begin().get(b"second".into()).await.unwrap(), None);
     });
+}
+
+/// As when each attempt grows too old, and none commits the save that it begins with.
+#[test]
+fn a_comparison_that_is_cut_short_goes_on_in_the_next_attempt() {
+    run(async |store| {
+        let texts = cases::Texts::with(&store, &["Tea"]).await;
+        texts.save_many(1..600, "Milk").await;
+        for attempt in 0..20 {
+            let tx = store.begin();
+            texts.1.save(&tx, 0, &cases::Text("Eggs".into())).await.unwrap();
+            let mut query =
+                Box::pin(texts.1.entries::<String>(&tx, texts.1.index_equal(0, "Eggs")));
+            let (mut rows, mut outcome) = (0, None);
+            while rows < 300 && outcome.is_none() {
+                outcome = query.as_mut().now_or_never();
+                rows += store.take_read().rows;
+            }
+            if let Some(entries) = outcome {
+                assert!(attempt > 0, "the first attempt was not cut short");
+                return assert_eq!(entries.unwrap().len(), 1);
+            }
+        }
+        panic!("every attempt began anew");
+    });
+}
+
+#[test]
+fn the_retry_loop_does_not_repeat_a_commit_whose_outcome_is_unknown() {
+    run(async |store| {
+        store.inflict(CommitFault::UnknownAndCommitted);
+        let pay = store.transact(async |tx| {
+            tx.add(b"paid".into(), 1);
+            Ok(())
+        });
+        assert!(pay.await.is_err_and(|error| error.may_have_committed()));
+        assert_eq!(store.written().commits, 1);
+    });
+}
+
+#[test]
+fn the_retry_loop_finds_a_layers_error_inside_anyhow() {
+    let error = anyhow::Error::from(Error::Client(ClientError::TooOld)).context("saving a note");
+    assert_eq!(error.store_error(), Some(&ClientError::TooOld));
 }

@@ -2,7 +2,7 @@
 
 use ledgerline_client::{Database, Error, Options, RestoreNotice, Result, Transaction};
 use ledgerline_protocol::{
-    Key, KeyRange, Value, Version, key_after,
+    Key, KeyRange, Value, Version, codec, key_after,
     messages::storage::{ReadError, Rows, Scan},
     shard_map::{SHARDS, Shard, shard_key},
     tenants::{self, Rights},
@@ -50,7 +50,11 @@ async fn notices(tx: &Transaction, scan: &Scan, rights: &Rights) -> Result<Rows>
         let notice = RestoreNotice { range: rights.readable.narrow(&notice.range)?, ..notice };
         (committed <= scan.version).then(|| (key, notice.encode().into()))
     });
-    Ok(limited(narrowed.collect(), scan, false))
+    let is_asked = !scan.reverse && scan.range.end == key_after(RestoreNotice::READABLE_KEY);
+    let readable = (is_asked && !scan.range.is_empty()).then(|| {
+        (RestoreNotice::READABLE_KEY.into(), codec::encode(rights.readable.ranges()).into())
+    });
+    Ok(limited(narrowed.chain(readable).collect(), scan, false))
 }
 
 /// A map in which shards are cut to the readable ranges, and each gap between those is one shard.

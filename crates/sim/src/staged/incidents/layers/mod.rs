@@ -2,6 +2,8 @@
 
 #[path = "../../../../../layers/tests/layers/cases.rs"]
 mod cases;
+mod devices;
+mod histories;
 mod jumble;
 
 use std::{sync::mpsc, thread, time::Duration};

@@ -2,7 +2,7 @@
 
 mod ledger;
 mod mishaps;
-mod sites;
+pub(super) mod sites;
 
 use std::time::Duration;
 
