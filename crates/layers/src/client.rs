@@ -84,6 +84,14 @@ impl Transaction for client::Transaction {
         self.add_read_conflict_key(key);
     }
 
+    fn add_read_conflict_range(&self, range: KeyRange) {
+        self.add_read_conflict_range(range.begin, range.end);
+    }
+
+    fn add_write_conflict_key(&self, key: &[u8]) {
+        self.add_write_conflict_key(key);
+    }
+
     fn exclusively<T>(&self, change: impl FnOnce(&Self, &mut Claims) -> T) -> T {
         self.exclusively(change)
     }

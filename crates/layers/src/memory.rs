@@ -67,6 +67,7 @@ struct Attempt {
     read_version: Option<Version>,
     reads: Vec<KeyRange>,
     writes: Vec<Write>,
+    write_conflicts: Vec<Bytes>,
     serials_taken: u64,
 }
 
@@ -115,6 +116,12 @@ impl History {
     fn changed_since(&self, range: &KeyRange, since: Version) -> bool {
         let mut keys = self.values.range(range.begin.clone()..range.end.clone());
         keys.any(|(_, versions)| versions.last().is_some_and(|(version, _)| *version > since))
+    }
+
+    /// Writes the value that `key` has already.
+    fn touch(&mut self, key: &Bytes) {
+        let versions = self.values.entry(key.clone()).or_default();
+        versions.push((self.version, versions.last().and_then(|(_, value)| value.clone())));
     }
 
     fn apply(&mut self, write: &Write) {
@@ -291,8 +298,12 @@ impl Transaction for MemoryTransaction {
         attempt.serials_taken - 1
     }
 
-    fn add_read_conflict_key(&self, key: &[u8]) {
-        self.attempt.lock().reads.push(KeyRange::single(key));
+    fn add_read_conflict_range(&self, range: KeyRange) {
+        self.attempt.lock().reads.push(range);
+    }
+
+    fn add_write_conflict_key(&self, key: &[u8]) {
+        self.attempt.lock().write_conflicts.push(Bytes::copy_from_slice(key));
     }
 
     fn exclusively<T>(&self, change: impl FnOnce(&Self, &mut Claims) -> T) -> T {
@@ -307,7 +318,7 @@ impl Transaction for MemoryTransaction {
         self.claims.lock().on_commit();
         let read_version = self.read_version().await?;
         let attempt = self.attempt.lock();
-        if attempt.writes.is_empty() {
+        if attempt.writes.is_empty() && attempt.write_conflicts.is_empty() {
             return Ok(read_version);
         }
         attempt.writes.iter().try_for_each(|write| check_order(&extent(write)))?;
@@ -324,6 +335,7 @@ impl Transaction for MemoryTransaction {
         if !matches!(fault, Some(UnknownAndNotCommitted | AcknowledgedButLost)) {
             history.written.commits += 1;
             attempt.writes.iter().for_each(|write| history.apply(write));
+            attempt.write_conflicts.iter().for_each(|key| history.touch(key));
         }
         match fault {
             Some(UnknownAndCommitted | UnknownAndNotCommitted) => failure(1021, "unknown", false),

@@ -191,7 +191,12 @@ pub trait Transaction {
     /// 0, 1, 2 and so on, to tell apart the keys that will get this commit's versionstamp.
     fn next_serial(&self) -> u64;
     /// Conflicts with writers of `key`, as if it had been read.
-    fn add_read_conflict_key(&self, key: &[u8]);
+    fn add_read_conflict_key(&self, key: &[u8]) {
+        self.add_read_conflict_range(KeyRange::single(key));
+    }
+    fn add_read_conflict_range(&self, range: KeyRange);
+    /// Makes readers of `key` conflict, as if it had been written.
+    fn add_write_conflict_key(&self, key: &[u8]);
     /// Runs `change` while no other does, with this attempt's claims and with a handle whose writes
     /// conflict. Writes that follow from a read go in here: another call may have acted on the same.
     fn exclusively<T>(&self, change: impl FnOnce(&Self, &mut Claims) -> T) -> T;

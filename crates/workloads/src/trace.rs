@@ -239,6 +239,14 @@ impl<T: Transaction> Transaction for Traced<'_, T> {
         self.inner.add_read_conflict_key(key);
     }
 
+    fn add_read_conflict_range(&self, range: KeyRange) {
+        self.inner.add_read_conflict_range(range);
+    }
+
+    fn add_write_conflict_key(&self, key: &[u8]) {
+        self.inner.add_write_conflict_key(key);
+    }
+
     /// The transaction came from [`Store::begin`], so its writes conflict.
     fn exclusively<R>(&self, change: impl FnOnce(&Self, &mut Claims) -> R) -> R {
         self.inner.exclusively(|_, claims| change(self, claims))

@@ -76,7 +76,11 @@ pub(super) struct IndexVersions(pub SmallVec<[(IndexId, IndexVersion); 6]>);
 impl IndexVersions {
     /// Those of the present definitions.
     pub fn of<R: Record>(record: Option<&R>) -> Self {
-        let mut versions = SmallVec::from_slice(record.map_or(&[], |_| R::INDEX_VERSIONS));
+        record.map_or_else(Self::default, |_| Self::declared::<R>())
+    }
+
+    pub fn declared<R: Record>() -> Self {
+        let mut versions = SmallVec::from_slice(R::INDEX_VERSIONS);
         versions.sort_unstable();
         versions.dedup();
         Self(versions)

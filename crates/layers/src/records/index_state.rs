@@ -17,8 +17,8 @@ use ledgerline_protocol::{KeyRange, Version, key_after};
 
 use super::{
     CHANGES, COUNTERS, Change, Cursor, INDEXES, IndexId, IndexVersion, RECORDS, Record, RecordId,
-    RecordStore, Slot, Usage, decode_counter,
-    entries::{Entries, Entry},
+    RecordStore, Slot, Usage, WRITERS, decode_counter,
+    entries::{Entries, Entry, IndexVersions},
     index_checks::{Check, Subject},
 };
 use crate::{Continuity, Epoch, Error, Result, Scan, Transaction, range_of, tuple};
@@ -50,11 +50,30 @@ impl<R: Record> RecordStore<R> {
         index.ok_or_else(|| Error::Refused(format!("{range} is not within one index of the store")))
     }
 
-    /// Its reads conflict with nobody.
+    /// A save writes the key of all its release's `versions`. Keys of releases that differ only in later indexes
+    /// share a prefix.
+    pub(super) fn writers_key(&self, versions: &[(IndexId, IndexVersion)]) -> Vec<u8> {
+        let mut key = self.key(&WRITERS);
+        versions.iter().for_each(|version| _ = tuple::pack_into(version, &mut key));
+        key
+    }
+
+    /// A release that lacks this version of `index` writes nothing where a query reads. So the query conflicts with
+    /// the saves of every release that differs in this index or an earlier one.
+    fn conflict_with_other_releases(&self, tx: &impl Transaction, index: IndexId) {
+        let mut versions = IndexVersions::declared::<R>().0;
+        versions.retain(|version| version.0 <= index);
+        let [all, alike] = [&[], &versions[..]].map(|it| KeyRange::prefix(&self.writers_key(it)));
+        tx.add_read_conflict_range(KeyRange::new(all.begin, alike.begin));
+        tx.add_read_conflict_range(KeyRange::new(alike.end, all.end));
+    }
+
+    /// It conflicts with no writer of the same release.
     pub(super) async fn check_built(&self, tx: &impl Transaction, index: IndexId) -> Result<()> {
         let Some(&(_, version)) = R::INDEX_VERSIONS.iter().find(|it| it.0 == index) else {
             return Box::pin(self.compare(tx, index, None, self.counters(tx))).await;
         };
+        self.conflict_with_other_releases(tx, index);
         let counters = self.counters(tx).await?;
         let built = decode_counter(counters.rows.get(&self.version_counter((index, version))[..]))?;
         if built == counters.records {

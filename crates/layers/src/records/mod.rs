@@ -11,6 +11,7 @@
 //! (COUNTERS, 3, index, version)  how many records were saved with that version of the index
 //! (RECOUNT)                  a mark, while `recount` runs
 //! (DESTROYED)                the stamp of the last `destroy`
+//! (WRITERS, index, version, ..)  no row: only for conflicts between releases
 //! ```
 //!
 //! A deleted record leaves its first row behind, so that devices that sync later learn of it.
@@ -52,6 +53,7 @@ const CHANGES: u16 = 3;
 const COUNTERS: u16 = 4;
 const RECOUNT: u16 = 5;
 const DESTROYED: u16 = 6;
+const WRITERS: u16 = 7;
 
 /// The template of a value that is only its commit's stamp.
 const BARE_STAMP: [u8; Versionstamp::BYTES + 4] = [0; _];

@@ -251,6 +251,10 @@ impl<R: Record> RecordStore<R> {
         }
         // Before the writes, or the client would search those for each key.
         ids.iter().for_each(|&id| transaction.add_read_conflict_key(&self.part_key(id, 0)));
+        if changes.iter().any(|change| change.length.is_some()) {
+            transaction
+                .add_write_conflict_key(&self.writers_key(&IndexVersions::declared::<R>().0));
+        }
         let (is_destroyed, mut growth) = (self.is_destroyed(claims), Usage::default());
         let mut version_growth = BTreeMap::<_, i64>::new();
         for mut change in changes {

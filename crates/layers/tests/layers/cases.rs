@@ -625,6 +625,40 @@ fn a_query_sees_its_own_saves_and_conflicts_with_no_writer_of_other_values() {
     });
 }
 
+/// A query finds nothing, and its transaction acts on that, while an older release saves a record that matches.
+async fn query_beside_a_save<const OLD: u8, const NEW: u8>(store: &impl Store) {
+    let (texts, tx) = (Texts::with(store, &[]).await, begin(store));
+    let new = texts.release::<NEW>();
+    let query = async |tx| {
+        let found = new.1.entries::<String>(tx, new.1.index_equal(BY_LOWER_CASE_WORD, "milk"));
+        assert_eq!(found.await.unwrap(), []);
+        Transaction::set(tx, b"has no milk".into(), Vec::new());
+    };
+    query(&tx).await;
+    new.save(0, "Tea").await;
+    tx.commit().await.expect("its own release's saves of other values do not conflict");
+
+    let tx = begin(store);
+    query(&tx).await;
+    texts.release::<OLD>().save(1, "Milk").await;
+    assert!(tx.commit().await.is_err(), "a commit rests on a query that has missed a record");
+}
+
+#[test]
+fn a_query_conflicts_with_a_save_by_a_release_that_lacks_its_index() {
+    run(async |store| {
+        query_beside_a_save::<1, 4>(&store).await;
+        query_beside_a_save::<3, 4>(&store).await;
+    });
+}
+
+// Known issue: query-misses-concurrent-save
+#[test]
+#[should_panic(expected = "a commit rests on a query that has missed a record")]
+fn a_query_on_an_index_without_a_version_conflicts_with_a_release_that_lacks_it() {
+    run(async |store| query_beside_a_save::<1, 2>(&store).await);
+}
+
 #[test]
 fn recounting_mends_what_a_double_save_of_an_earlier_build_left() {
     run(async |store| {

@@ -21,6 +21,7 @@ pub const MUTATION_ADD: c_int = 2;
 pub const MUTATION_VERSIONSTAMPED_KEY: c_int = 14;
 pub const MUTATION_VERSIONSTAMPED_VALUE: c_int = 15;
 pub const CONFLICT_READ: c_int = 0;
+pub const CONFLICT_WRITE: c_int = 1;
 pub const STREAMING_WANT_ALL: c_int = -2;
 pub const OPTION_READ_SYSTEM_KEYS: c_int = 302;
 pub const OPTION_TIMEOUT: c_int = 500;

@@ -324,11 +324,17 @@ impl Transaction for ForeignTransaction {
         self.serials_taken.replace(self.serials_taken.get() + 1)
     }
 
-    fn add_read_conflict_key(&self, key: &[u8]) {
+    fn add_read_conflict_range(&self, KeyRange { begin, end }: KeyRange) {
+        let code =
+            call!(self.transaction_add_conflict_range(bytes begin, bytes end; api::CONFLICT_READ));
+        self.api.check(code).expect("a key that was read can be depended on");
+    }
+
+    fn add_write_conflict_key(&self, key: &[u8]) {
         let end = key_after(key);
         let code =
-            call!(self.transaction_add_conflict_range(bytes key, bytes end; api::CONFLICT_READ));
-        self.api.check(code).expect("a key that was read can be depended on");
+            call!(self.transaction_add_conflict_range(bytes key, bytes end; api::CONFLICT_WRITE));
+        self.api.check(code).expect("a layer's key can be written");
     }
 
     fn exclusively<T>(&self, change: impl FnOnce(&Self, &mut Claims) -> T) -> T {
