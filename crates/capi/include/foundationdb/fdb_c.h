@@ -128,7 +128,7 @@ typedef enum {
   FDB_DB_OPTION_TRANSACTION_MAX_RETRY_DELAY = 502, // The longest wait between attempts, in milliseconds.
   FDB_DB_OPTION_TRANSACTION_SIZE_LIMIT = 503, // The most bytes that a commit may have.
   FDB_DB_OPTION_TRANSACTION_INCLUDE_PORT_IN_ADDRESS = 505, // Addresses come with their ports, as always from API version 630.
-  FDB_DB_OPTION_TRANSACTION_AUTOMATIC_IDEMPOTENCY = 506, // A forgotten commit fails with 1022, and is not retried.
+  FDB_DB_OPTION_TRANSACTION_AUTOMATIC_IDEMPOTENCY = 506, // Always in force: no retry commits a transaction twice.
   FDB_DB_OPTION_TRANSACTION_BYPASS_UNREADABLE = 700, // Reads see versionstamped writes as they were given.
   FDB_DB_OPTION_TRANSACTION_USED_DURING_COMMIT_PROTECTION_DISABLE = 701, // A call during the commit fails alone.
   FDB_DB_OPTION_TRANSACTION_REPORT_CONFLICTING_KEYS = 702, // After a conflict, special keys name a range that caused it.
@@ -155,7 +155,7 @@ typedef enum {
   FDB_TR_OPTION_RETRY_LIMIT = 501, // How many attempts may follow the first, or -1 for no limit.
   FDB_TR_OPTION_MAX_RETRY_DELAY = 502, // The longest wait between attempts, in milliseconds.
   FDB_TR_OPTION_SIZE_LIMIT = 503, // The most bytes that a commit may have.
-  FDB_TR_OPTION_AUTOMATIC_IDEMPOTENCY = 505, // A forgotten commit fails with 1022, and is not retried.
+  FDB_TR_OPTION_AUTOMATIC_IDEMPOTENCY = 505, // Always in force: no retry commits a transaction twice.
   FDB_TR_OPTION_SNAPSHOT_RYW_ENABLE = 600, // Snapshot reads see earlier writes.
   FDB_TR_OPTION_SNAPSHOT_RYW_DISABLE = 601, // Snapshot reads see no earlier writes.
   FDB_TR_OPTION_LOCK_AWARE = 700, // Undoes read_lock_aware. A database is never locked.
@@ -404,7 +404,7 @@ fdb_error_t fdb_transaction_set_option(struct FDBTransaction *tr,
                                        const uint8_t *value,
                                        int value_length);
 
-// Waits for reads in flight. Error 1021 means that the attempt has committed or never will.
+// Waits for reads in flight. Error 1022 means that the attempt has committed or never will.
 struct FDBFuture *fdb_transaction_commit(struct FDBTransaction *tr);
 
 // Waits for the right moment to retry and starts a new attempt, or fails if there must be none.
