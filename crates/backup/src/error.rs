@@ -37,6 +37,11 @@ pub enum Error {
          one in an empty place"
     )]
     OtherCluster,
+    #[error(
+        "the store lacks the backup's newest manifest, which reached version {0}. If that is lost \
+         for good, stop the backup, and start one in an empty place"
+    )]
+    ManifestLost(Version),
     #[error("the backup is damaged: {}", list_damage(.0))]
     Damaged(Vec<Damage>),
     #[error("the backup cannot restore {wanted}: {}", list_windows(.windows))]
@@ -55,9 +60,9 @@ pub enum Error {
     #[error("the cluster has data in {0}, and nothing was written: pass --overwrite to replace it")]
     NotEmpty(KeyRange),
     #[error(
-        "another restore, of {range} as of version {version}, is unfinished, and nothing was \
-         written: wait for it, or give it up with `ledgerline restore --abandon`. If it was cut \
-         short, run its command again, or restore all of those keys with --overwrite"
+        "another restore or import, of {range} as of version {version}, is unfinished, and nothing \
+         was written: wait for it, or give it up with `ledgerline restore --abandon`. If it was cut \
+         short, run a restore's command again, or replace all of those keys with --overwrite"
     )]
     OtherRestore { range: KeyRange, version: Version },
     #[error("{0} restores are unfinished, which is the limit: try again when one has ended")]
@@ -66,7 +71,9 @@ pub enum Error {
     SeveralRestores,
     #[error("{0}")]
     CannotRestore(String),
-    #[error("the cluster no longer knows this restore: it was abandoned, or it ended long ago")]
+    #[error(
+        "the cluster no longer knows this restore or import: it was abandoned or replaced, or it ended long ago"
+    )]
     RestoreGone,
     #[error("another worker has advanced this part of the restore, or the restore has stopped")]
     PartChanged,

@@ -15,7 +15,10 @@ use ledgerline_protocol::{
     stored::{self, Stored},
 };
 
-use crate::{Catalog, Error, Place, Repository, Result, manifest::BackupId};
+use crate::{
+    Catalog, Error, Place, Repository, Result,
+    manifest::{BackupId, Manifest},
+};
 
 pub const JOB_KEY: &[u8] = b"\xff/backup/job";
 const PROGRESS_KEY: &[u8] = b"\xff/backup/progress";
@@ -69,6 +72,18 @@ impl Progress {
         !self.is_mending && self.restorable_to() >= Some(version)
     }
 
+    /// Fails unless `manifest`, which the store has given as its newest, has all that the cluster
+    /// knows to be stored. Read the progress before the manifest.
+    pub fn check_stored(&self, manifest: &Manifest) -> Result<()> {
+        // An expiry may have kept only a snapshot that this manifest's worker never saw.
+        let logged = manifest.logged_through.filter(|_| manifest.expired_below > Version(0));
+        let end = manifest.windows().pop().map(|window| *window.end()).or(logged);
+        match self.restorable_to() {
+            Some(known) if end < Some(known) => Err(Error::ManifestLost(known)),
+            _ => Ok(()),
+        }
+    }
+
     /// Stretches that cannot be restored, after the first that can.
     pub fn gaps(&self) -> usize {
         self.windows.len().saturating_sub(1) + usize::from(self.is_mending)
@@ -102,6 +117,14 @@ impl Status {
             futures::try_join!(read_key(tx, JOB_KEY), read_key(tx, PROGRESS_KEY))?;
         let (progress, version) = (progress.unwrap_or_default(), tx.read_version().await?);
         Ok(job.map(|job| Self { job, progress, version }))
+    }
+
+    /// Like [`Progress::check_stored`], if `catalog` is of this backup, in the job's own place.
+    pub fn check_catalog(&self, catalog: &Catalog, url: &str) -> Result<()> {
+        match catalog.id == self.job.id && url == self.job.place.url {
+            true => self.progress.check_stored(&catalog.manifest),
+            false => Ok(()),
+        }
     }
 
     /// Leaves out the versions that have expired in `catalog`, if that is this backup's.

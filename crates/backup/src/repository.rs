@@ -131,8 +131,13 @@ impl Repository {
 
     /// Writes a new backup's id to the store, which must be empty but for an id that was never used.
     pub(crate) async fn claim(&self, id: BackupId) -> Result<()> {
-        let mut others = self.list().try_filter(|(name, _)| ready(name != ID));
+        let (has_label, lists_label) = (self.store.get(ID).await?.is_some(), Cell::new(false));
+        let listed = self.list().inspect_ok(|(name, _)| lists_label.update(|it| it || name == ID));
+        let mut others = listed.try_filter(|(name, _)| ready(name != ID));
         match others.try_next().await? {
+            None if has_label != lists_label.get() => {
+                Err(Error::Store(format!("its listing and its reads disagree about `{ID}`")))
+            }
             Some(_) if self.id().await.is_ok() => Err(Error::OtherBackup),
             Some((name, _)) => Err(Error::PlaceNotEmpty(name)),
             None => {
@@ -216,13 +221,26 @@ impl Repository {
         .await
     }
 
+    /// Reads an object that must be there. It counts as missing only if the store has the backup's
+    /// label at the same time: a gateway or a mount point may deny every object for a while.
+    async fn get_listed(&self, name: &str) -> Result<Option<Bytes>> {
+        for _ in 0..2 {
+            if let Some(found) = self.store.get(name).await? {
+                return Ok(Some(found));
+            } else if self.store.get(ID).await?.is_none() {
+                return Err(Error::Store(format!("it has neither `{name}` nor `{ID}` for now")));
+            }
+        }
+        Ok(None)
+    }
+
     async fn read<T: Send + 'static>(
         &self,
         object: &Object,
         decode: impl FnOnce(&str, Bytes) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let Object { name, bytes, checksum, .. } = object.clone();
-        let found = self.store.get(&name).await?;
+        let found = self.get_listed(&name).await?;
         let check = move |this: &Self| {
             let fault = match found {
                 None => "is missing".into(),

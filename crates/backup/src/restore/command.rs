@@ -2,25 +2,24 @@
 
 use std::{future::pending, num::NonZeroU32, time::Duration};
 
-use ledgerline_client::{Database, Options, RestoreNotice, Scan, Transaction};
+use ledgerline_client::{Database, Options, RestoreNotice, Transaction};
 use ledgerline_protocol::{Key, KeyRange, Version};
 use ledgerline_runtime::{Signal, probe, race};
 
 use super::{
     driver::drive,
+    exclusions::{admit, check_unclaimed},
     ingest,
     lock::lift_unused_locks,
     memory::PART_MEMORY_BYTES_MAX,
     part::{RETRY_AFTER, run_part},
     plan::{Goal, Moment, Sizes},
-    state::{Phase, Restore, Status, settle},
+    state::{Phase, Restore, Status, UNREPORTED, key, settle},
+    target::publish_changes,
 };
-use crate::{Catalog, Error, Place, Result};
+use crate::{Catalog, Error, Place, Result, job::as_system};
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
-const UNFINISHED_MAX: usize = 32;
-/// The cluster remembers this many restores that have ended.
-const ENDED_KEPT: usize = 32;
 
 #[derive(Clone)]
 pub struct Request {
@@ -54,11 +53,16 @@ pub struct Restored {
     pub version: Version,
     /// The size of the files that were restored, before compression.
     pub bytes: u64,
+    /// The version's time since 1970, if the backup tells.
+    pub time: Option<Duration>,
     pub was_resumed: bool,
+    /// It had finished before this request, and no command had told of that.
+    pub had_finished: bool,
 }
 
 /// Has the cluster restore what is requested, and waits for that. If the same request is unfinished,
-/// it joins that one. Dropping the future does not stop the restore.
+/// it joins that one. Dropping the future does not stop the restore. If that then finishes, the same
+/// request only reports it, once: to restore again would erase what has been committed since.
 pub async fn restore(
     database: &Database,
     catalog: &Catalog,
@@ -71,51 +75,76 @@ pub async fn restore(
     let database = &database.with_options(Options::system());
     let resumed = settle(database, |tx| resume(tx, catalog, request)).await?;
     let id = match resumed {
-        Some(id) => id,
+        Some((id, _)) => id,
         None => submit(database, catalog, request, &mut on_progress).await?,
     };
     let outcome = wait_for(database, catalog, id, on_progress).await;
     lift_unused_locks(database).await?;
-    outcome.map(|it| Restored {
-        version: it.goal.version,
-        bytes: it.bytes,
-        was_resumed: resumed.is_some(),
-    })
+    let Restore { goal, bytes, .. } = outcome?;
+    let (version, had_finished) = (goal.version, matches!(resumed, Some((_, Phase::Finished))));
+    // A version's time is only for the reader, so nothing fails for want of it.
+    let time = catalog.clock(version).await.unwrap_or_default().time_at(version);
+    // A driver of protocol 11 leaves this to the command.
+    goal.tenants(catalog).await?.restore(database).await?;
+    let report = async |tx: Transaction| {
+        tx.clear(key(UNREPORTED, &[id]));
+        Ok(())
+    };
+    settle(database, report).await?;
+    Ok(Restored { version, bytes, time, was_resumed: resumed.is_some(), had_finished })
 }
 
-/// The id of the unfinished restore that is the requested one, which runs from now on.
-async fn resume(tx: Transaction, catalog: &Catalog, request: &Request) -> Result<Option<u64>> {
-    let all = Restore::read_all(&tx).await?;
-    let is_requested = |Restore { goal, moment, .. }: &Restore| {
+impl Request {
+    fn matches(&self, catalog: &Catalog, Restore { goal, moment, .. }: &Restore) -> bool {
         (goal.backup, &goal.range, &goal.into_prefix)
-            == (catalog.id, &request.range, &request.into_prefix)
-            && [*moment, Moment::Version(goal.version)].contains(&request.moment)
-    };
+            == (catalog.id, &self.range, &self.into_prefix)
+            && [*moment, Moment::Version(goal.version)].contains(&self.moment)
+    }
+
+    /// If the last restore that wrote these keys is the requested one, and has finished: its id, and
+    /// whether a command has told of that.
+    async fn finished(&self, tx: &Transaction, catalog: &Catalog) -> Result<Option<(u64, bool)>> {
+        let target = self.into_prefix.as_deref().map_or(self.range.clone(), KeyRange::prefix);
+        let mut all = Restore::read_all(tx).await?;
+        all.retain(|it| it.phase == Phase::Finished || it.is_unfinished());
+        match all.iter().rfind(|it| it.goal.target().intersects(&target)) {
+            Some(last) if last.phase == Phase::Finished && self.matches(catalog, last) => {
+                Ok(Some((last.id, tx.get(key(UNREPORTED, &[last.id])).await?.is_none())))
+            }
+            _ => Ok(None),
+        }
+    }
+}
+
+/// Whether [`restore`] would do once more what the last restore of these keys has done.
+pub async fn is_repeat(database: &Database, catalog: &Catalog, request: &Request) -> Result<bool> {
+    let read = async |tx| request.finished(&tx, catalog).await;
+    Ok(as_system(database).try_run(read).await?.is_some_and(|(_, is_reported)| is_reported))
+}
+
+/// The id and the phase of the requested restore, if it is unreported or unfinished. The latter runs
+/// from now on.
+async fn resume(
+    tx: Transaction,
+    catalog: &Catalog,
+    request: &Request,
+) -> Result<Option<(u64, Phase)>> {
+    if let Some((id, false)) = request.finished(&tx, catalog).await? {
+        return Ok(Some((id, Phase::Finished)));
+    }
+    let all = Restore::read_all(&tx).await?;
     // One that has failed may fail again, so it is replaced where that is allowed.
     let may_go_on = |it: &Restore| {
         it.is_running() || (it.is_unfinished() && it.id != 0 && !request.may_overwrite)
     };
-    let Some(found) = all.iter().rfind(|it| is_requested(it) && may_go_on(it)) else {
+    let Some(found) = all.iter().rfind(|it| request.matches(catalog, it) && may_go_on(it)) else {
         return Ok(None);
     };
     if !found.is_running() {
         check_unclaimed(&all, found)?;
     }
     Restore { place: request.place.clone(), failure: None, ..found.clone() }.write(&tx);
-    Ok(Some(found.id))
-}
-
-/// Fails if `restore` would end another that runs, or leave part of another's keys half written.
-fn check_unclaimed(all: &[Restore], restore: &Restore) -> Result<()> {
-    let target = restore.goal.target();
-    for other in all.iter().filter(|other| other.id != restore.id && other.is_unfinished()) {
-        let (range, version) = (other.goal.target(), other.goal.version);
-        let is_replaced = restore.may_overwrite && target.covers(&range) && !other.is_running();
-        if range.intersects(&target) && !is_replaced {
-            return Err(Error::OtherRestore { range, version });
-        }
-    }
-    Ok(())
+    Ok(Some((found.id, found.phase)))
 }
 
 async fn submit(
@@ -141,23 +170,8 @@ async fn submit(
     let restore =
         &Restore { moment, may_overwrite, workers, phase_began, ..Restore::new(id, place, goal) };
     let record = async |tx: Transaction| {
-        let (all, target) = (Restore::read_all(&tx).await?, restore.goal.target());
-        if all.iter().any(|found| found.id == restore.id) {
-            return Ok(());
-        }
-        check_unclaimed(&all, restore)?;
-        let (unfinished, ended): (Vec<_>, Vec<_>) = all.iter().partition(|it| it.is_unfinished());
-        if unfinished.len() >= UNFINISHED_MAX {
-            return Err(Error::TooManyRestores(UNFINISHED_MAX));
-        }
-        // Checked again under the lock, but verifying may take hours.
-        let first_row = || tx.snapshot().get_range(Scan::from(&target).limit(1));
-        if !may_overwrite && !first_row().await?.rows.is_empty() {
-            return Err(Error::NotEmpty(target));
-        }
-        ended.iter().rev().skip(ENDED_KEPT).for_each(|old| old.remove(&tx));
-        restore.write(&tx);
-        Ok(())
+        tx.set(key(UNREPORTED, &[id]), []);
+        admit(database, &tx, restore).await
     };
     settle(database, record).await?;
     on_progress(Progress::Chosen { version, time });
@@ -225,6 +239,7 @@ pub async fn abandon(database: &Database, range: &KeyRange) -> Result<Option<Res
         if restore.phase == Phase::Writing {
             ingest::clear_announced(&tx, restore.id).await?;
             RestoreNotice::abandoned(restore.goal.target()).write(&tx);
+            publish_changes(&tx, &restore);
         }
         restore.remove(&tx);
         Ok(Some(restore))

@@ -4,26 +4,36 @@
 use std::{sync::Arc, time::Duration};
 
 use ledgerline_client::{Database, Transaction};
-use ledgerline_protocol::{
-    KeyRange, View,
-    messages::{control::Configure, storage::Digest},
-};
+use ledgerline_protocol::{View, messages::control::Configure};
 
-use super::state::Restore;
+use super::{
+    exclusions::end_if_seeded,
+    state::{Restore, Trouble},
+};
 use crate::{Error, Result, job::as_system};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
-const REPLICA_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 /// Once this returns, no application commits to the range, or reads it at a later version.
+/// A refusal that may pass shows as the restore's trouble.
 pub async fn place(database: &Database, restore: &Restore) -> Result<()> {
+    let (id, is_import) = (restore.id, restore.is_import());
     loop {
         let present = database.run(|tx| tx.read_version()).await?;
-        let lock = Configure::Lock { id: restore.id, range: restore.goal.target(), present };
-        if configure(database, lock).await {
-            return Ok(());
+        let lock = Configure::Lock { id, range: restore.goal.target(), present, is_import };
+        let Some(answer) = configure(database, lock).await else { continue };
+        let Err(why) = answer else { return Ok(()) };
+        let is_paired =
+            |view: Arc<View>| view.cluster_state.site().is_some_and(|it| it.is_paired());
+        if database.view().get().is_some_and(is_paired) {
+            return Err(Error::CannotRestore(why));
         }
+        let complain = Restore::update(database, id, async |_, restore| {
+            restore.trouble.get_or_insert(Trouble { why: why.clone(), needs_command: false });
+            Ok(())
+        });
+        complain.await?.ok_or(Error::RestoreGone)?;
     }
 }
 
@@ -56,46 +66,29 @@ pub async fn lift_unused_locks(database: &Database) -> Result<()> {
     }
     // A restore is recorded before it is locked, so one that is missing from this later read is gone.
     let read = async |tx: Transaction| {
-        Ok::<_, Error>((Restore::read_all(&tx).await?, tx.read_version().await?))
+        let mut restores = Restore::read_all(&tx).await?;
+        restores.iter_mut().for_each(|restore| end_if_seeded(database, &tx, restore));
+        Ok::<_, Error>((restores, tx.read_version().await?))
     };
     let (restores, at) = as_system(database).try_run(read).await?;
     // A lock may have been lifted at a version that a forced recovery has since dropped.
     for lock in locks.iter().filter(|lock| lock.lifted_at.is_none_or(|lifted| lifted > at)) {
         if !restores.iter().any(|restore| restore.id == lock.id && restore.is_unfinished()) {
-            while !configure(database, Configure::Unlock { id: lock.id, at }).await {}
+            while configure(database, Configure::Unlock { id: lock.id, at }).await != Some(Ok(())) {
+            }
         }
     }
     Ok(())
 }
 
-/// Whether the controller has made the change. If not, it has paused for the next attempt.
-async fn configure(database: &Database, change: Configure) -> bool {
+/// The controller's answer, if it gave one. Unless that is yes, this has paused for the next attempt.
+async fn configure(database: &Database, change: Configure) -> Option<Result<(), String>> {
     let controller = database.view().wait_for(|view| view.as_ref()?.controller.clone()).await;
     let answer =
         database.runtime().timeout(ANSWER_TIMEOUT, database.rpc().call(&controller, &change));
-    let is_done = matches!(answer.await, Ok(Ok(Ok(()))));
-    if !is_done {
+    let answer = answer.await.ok().and_then(Result::ok);
+    if answer != Some(Ok(())) {
         database.runtime().sleep(RETRY_AFTER).await;
     }
-    is_done
-}
-
-/// Whether a locked range has no rows. It cannot be scanned, so its replicas are asked to count them.
-pub async fn is_empty(database: &Database, mut rest: KeyRange) -> Result<bool> {
-    let runtime = database.runtime();
-    while !rest.is_empty() {
-        let find = async |tx: Transaction| {
-            Ok((tx.first_locations(rest.clone(), 1).await?.remove(0), tx.read_version().await?))
-        };
-        let (shard, version) = database.run(find).await?;
-        let range = shard.range.intersection(&rest).expect("it is the range's first shard");
-        let replica = &shard.addresses[runtime.random_below(shard.addresses.len())];
-        let digest = database.rpc().call(replica, &Digest { version, range });
-        match runtime.timeout(REPLICA_TIMEOUT, digest).await {
-            Ok(Ok(Ok(digest))) if digest.rows > 0 => return Ok(false),
-            Ok(Ok(Ok(digest))) => rest.begin = digest.end,
-            _ => runtime.sleep(RETRY_AFTER).await,
-        }
-    }
-    Ok(true)
+    answer
 }

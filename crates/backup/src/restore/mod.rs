@@ -13,11 +13,15 @@
 //!
 //! Every transaction checks the state that it builds on. So drivers and workers may die, freeze or run
 //! twice, which costs only time.
+//!
+//! An [import] takes steps 3 and 5 by the same code ([target]). [`exclusions`] says what may run beside either.
 
 mod command;
 mod driver;
 mod earlier;
+mod exclusions;
 mod forecast;
+mod import;
 mod ingest;
 mod lanes;
 mod lock;
@@ -25,12 +29,15 @@ mod memory;
 mod part;
 mod plan;
 mod state;
+mod target;
 
 pub use self::{
-    command::{Progress, Request, Restored, abandon, restore},
+    command::{Progress, Request, Restored, abandon, is_repeat, restore},
     driver::drive,
     earlier::CheckpointLayout,
+    exclusions::oldest_needed,
     forecast::forecast,
+    import::{Import, ImportWriter},
     ingest::note_follower,
     lock::lift_unused_locks,
     memory::PART_MEMORY_BYTES_MAX,

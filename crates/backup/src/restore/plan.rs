@@ -4,12 +4,13 @@
 use std::{borrow::Cow, collections::BTreeMap, time::Duration};
 
 use futures::StreamExt;
-use ledgerline_protocol::{Key, KeyRange, Version, codec};
+use ledgerline_protocol::{Key, KeyRange, Version, codec, limits::TRANSACTION_BYTES_MAX};
 
 use crate::{
     Catalog, Result,
     manifest::{BackupId, Entry, LogFile, Object},
     parts::cut_evenly,
+    tenants::TenantTable,
 };
 
 /// A stage of range files needs no sorting, so it is this many times as large as one of the log.
@@ -38,6 +39,7 @@ pub struct Goal {
     /// If this is set, `range` is that of a prefix, and its keys get this one in its place.
     pub into_prefix: Option<Key>,
     pub version: Version,
+    /// Snapshots count from one. An import has zero.
     pub snapshot: u64,
     pub sizes: Sizes,
 }
@@ -59,6 +61,21 @@ impl Goal {
     /// The keys that are written.
     pub fn target(&self) -> KeyRange {
         self.into_prefix.as_deref().map_or(self.range.clone(), KeyRange::prefix)
+    }
+
+    /// The tenants that come with the keys: none, unless those are all.
+    pub(super) async fn tenants(&self, catalog: &Catalog) -> Result<TenantTable> {
+        match self.target() == KeyRange::USER {
+            true => catalog.tenants().await,
+            false => Ok(TenantTable::default()),
+        }
+    }
+
+    /// Transactions are cut by the backup's bytes. This many fit in one under the new prefix too,
+    /// even if each key is just the old prefix, and a byte for its length.
+    pub(super) fn transaction_bytes_max(&self) -> usize {
+        let old = self.range.begin.len() + 1;
+        TRANSACTION_BYTES_MAX / 2 * old / old.max(self.target().begin.len() + 1)
     }
 
     /// Where a key of the range, or the range's end, is written.

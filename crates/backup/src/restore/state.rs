@@ -8,13 +8,14 @@
 //! | `forecasts/`, the id and a key | a range of its [forecast](mod@super::forecast) |
 //! | `ingesting/`, the id, an index and a hash | the bounds of a range that the part may be [ingesting](super::ingest) |
 //! | `followed/` and the id | nothing: a change feed follows the restore |
+//! | `unreported/` and the id | nothing: no command has told of the restore's end |
 //! | `changes` | a counter of the changes to any [`Restore`], for the leader to watch |
 //! | `job`, `lanes/` | a restore that 7f152596 or an earlier release left unfinished |
 
 use std::{num::NonZeroU32, time::Duration};
 
 use futures::future::try_join_all;
-use ledgerline_client::{Database, ErrorKind, Pending, Transaction};
+use ledgerline_client::{Database, Error as Refusal, ErrorKind, Pending, Transaction};
 use ledgerline_protocol::{KeyRange, Version, stored};
 
 use super::{
@@ -32,6 +33,7 @@ const COUNTS: &[u8] = b"\xff/restore/counts/";
 pub(super) const FORECASTS: &[u8] = b"\xff/restore/forecasts/";
 pub(super) const INGESTING: &[u8] = b"\xff/restore/ingesting/";
 pub(super) const FOLLOWED: &[u8] = b"\xff/restore/followed/";
+pub(super) const UNREPORTED: &[u8] = b"\xff/restore/unreported/";
 const CHANGES_KEY: &[u8] = b"\xff/restore/changes";
 const EARLIER_KEY: &[u8] = b"\xff/restore/job";
 const EARLIER_LANES: &[u8] = b"\xff/restore/lanes/";
@@ -134,6 +136,16 @@ impl Restore {
         self.phase != Phase::Finished && self.failure.is_none()
     }
 
+    /// Whether it is the record of an [import](super::Import).
+    pub fn is_import(&self) -> bool {
+        self.goal.snapshot == 0
+    }
+
+    /// Whether the cluster must work on it. Only its command works on an import.
+    pub fn needs_driver(&self) -> bool {
+        self.is_running() && !self.is_import()
+    }
+
     /// Whether it still claims its keys.
     pub fn is_unfinished(&self) -> bool {
         self.is_running() || self.phase == Phase::Writing
@@ -179,7 +191,7 @@ impl Restore {
             tx.clear(EARLIER_KEY);
             clear_under(tx, EARLIER_LANES, &[]);
         }
-        [JOBS, PARTS, COUNTS, FORECASTS, INGESTING, FOLLOWED]
+        [JOBS, PARTS, COUNTS, FORECASTS, INGESTING, FOLLOWED, UNREPORTED]
             .iter()
             .for_each(|prefix| clear_under(tx, prefix, &[self.id]));
         tx.add(CHANGES_KEY, 1);
@@ -217,6 +229,12 @@ impl Restore {
             Error::NotRestorable { .. } | Error::CannotRestore(_) => {
                 Failure::Other(error.to_string())
             }
+            Error::Transaction(
+                Refusal::TransactionTooLarge { .. }
+                | Refusal::TooManyItems { .. }
+                | Refusal::KeyTooLarge { .. }
+                | Refusal::Rejected(_),
+            ) => Failure::Other(error.to_string()),
             error => return Err(error),
         };
         let stop = Self::update(database, self.id, async |_, found| {

@@ -69,7 +69,7 @@ pub struct Start {
     /// Begin a new snapshot at least this often
     #[arg(long, value_name = "TIME", default_value = "24h", value_parser = crate::units::duration)]
     snapshot_every: Duration,
-    /// How much a snapshot reads in a second [default: enough to end within half a day, and at least 32MB]
+    /// How much a snapshot reads in a second [default: enough to end in nine hours, and at least 32MB]
     #[arg(long, value_name = "SIZE", value_parser = crate::units::rate)]
     snapshot_rate: Option<ByteSize>,
     /// How many nodes copy [default: as many as the rates need]
@@ -195,14 +195,15 @@ async fn show_status(database: &Database, as_json: bool) -> Result<()> {
     Ok(())
 }
 
-/// Returns whether the store has answered, with this backup.
+/// Returns whether the store has answered, with all of this backup.
 async fn forget_expired(status: &mut Status, patience: Duration) -> bool {
     let load = async {
         anyhow::Ok(Catalog::load(open(RealStores::HASTY, &status.job.place).await?).await?)
     };
     let Ok(Ok(catalog)) = timeout(patience, load).await else { return false };
+    let is_whole = status.check_catalog(&catalog, &status.job.place.url).is_ok();
     status.apply_expiry(&catalog);
-    catalog.id() == status.job.id
+    is_whole && catalog.id() == status.job.id
 }
 
 async fn stop(database: &Database, at_once: bool) -> Result<()> {
@@ -287,8 +288,10 @@ impl Source {
         let status = job::status(&database).await?;
         let status = status.context("this cluster has no backup: name one with --from")?;
         let mut place = self.key.place(&status.job.place.url)?;
-        place.key_file = place.key_file.or(status.job.place.key_file);
-        Ok((load_catalog(&place).await?, Some(database)))
+        place.key_file = place.key_file.or(status.job.place.key_file.clone());
+        let catalog = load_catalog(&place).await?;
+        status.check_catalog(&catalog, &place.url)?;
+        Ok((catalog, Some(database)))
     }
 }
 
@@ -327,9 +330,9 @@ fn describe(status @ Status { job, progress, .. }: &Status, is_confirmed: bool) 
         Some(lag) => format!("It can restore {windows}, which was {:.1} s ago.", lag.as_secs_f64()),
         None => "It can restore nothing until its first snapshot is complete.".into(),
     });
-    let doubt = "That is UNCONFIRMED: the store cannot be read from here, and may have less.";
+    let doubt = "That is UNCONFIRMED: the store cannot be read from here, or has less.";
     lines.extend((!is_confirmed && !windows.is_empty()).then(|| doubt.into()));
-    let gap = "Then comes a GAP: the logs were trimmed before it had copied them.";
+    let gap = "Then comes a GAP: the logs do not have the next commits.";
     lines.extend(progress.is_mending.then(|| gap.into()));
     let snapshot = progress.snapshot_bytes.filter(|_| job.is_running);
     lines.extend(snapshot.map(|bytes| format!("A snapshot has got to {}.", ByteSize(bytes))));

@@ -7,8 +7,8 @@ use std::{
 
 use anyhow::{Context, Result};
 use clap::Args;
-use ledgerline_backup::job;
-use ledgerline_client::Options;
+use ledgerline_backup::{Catalog, job, restore};
+use ledgerline_client::{Database, Options};
 use ledgerline_protocol::Version;
 use ledgerline_server::Leaps;
 
@@ -55,16 +55,7 @@ impl Expire {
             let leaps = system.run(async |tx| Leaps::read(&tx).await).await?;
             before = before.min(count_back(&leaps, catalog.newest()?, keep));
         }
-        if let Some(database) = &database {
-            for goal in
-                super::restore::unfinished(database).await?.iter().map(|it| &it.restore.goal)
-            {
-                if goal.backup == catalog.id() && goal.version < before {
-                    say!("Version {} stays, for a restore that is unfinished.", goal.version)?;
-                    before = goal.version;
-                }
-            }
-        }
+        let before = spare_restores(database.as_ref(), &catalog, before).await?;
         let (kept, oldest) = (catalog.oldest_kept(before)?, *catalog.windows()[0].start());
         if oldest < kept {
             let clock = catalog.clock(Version(0)).await?;
@@ -76,6 +67,8 @@ impl Expire {
             }
         }
         // Not `before`: a snapshot that has been completed meanwhile would let more go than was shown.
+        // And a restore may have begun while the operator was asked.
+        let kept = spare_restores(database.as_ref(), &catalog, kept).await?;
         let deleted = catalog.expire_before(kept).await?;
         say!("Deleted {deleted} objects.")?;
         if let Some(database) = database {
@@ -84,6 +77,22 @@ impl Expire {
                 .context("the expiry is done, but the cluster cannot be told")?;
         }
         print_windows(&catalog).await
+    }
+}
+
+/// Lowers `before` as far as the cluster's unfinished restores need.
+async fn spare_restores(
+    database: Option<&Database>,
+    catalog: &Catalog,
+    before: Version,
+) -> Result<Version> {
+    let Some(database) = database else { return Ok(before) };
+    match restore::oldest_needed(database, catalog).await? {
+        Some(needed) if needed < catalog.oldest_kept(before)? => {
+            say!("Version {needed} stays, for a restore that is unfinished.")?;
+            Ok(needed)
+        }
+        _ => Ok(before),
     }
 }
 

@@ -2,33 +2,35 @@
 //!
 //! No transaction lasts long enough to read all of a cluster, so nobody may write to it meanwhile. The copy is
 //! then compared with the source row by row, which also notices most writers that did not stop.
+//!
+//! [`restore::Import`] keeps applications out of the keys meanwhile.
 
 use std::{
     cell::RefCell,
     path::{Path, PathBuf},
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_backup::compare::first_difference;
-use ledgerline_client::{Database, ErrorKind, Options, RestoreNotice, Scan as OwnScan};
+use ledgerline_backup::{
+    compare::has_rows,
+    restore::{self, ImportWriter},
+};
+use ledgerline_client::Database;
 use ledgerline_layers::{Row, Scan, Store, Transaction};
 use ledgerline_loadgen::{ForeignStore, ForeignTransaction, Library};
 use ledgerline_protocol::{ClusterFile, KeyRange, Version, key_after};
 
 use super::{
     ClusterArgs,
-    export::{contents::Contents, parallel},
+    export::{contents::Contents, parallel, unless_all},
     range::RangeArgs,
 };
-use crate::{
-    escape::Escaped,
-    terminal::{Progress, say},
-};
+use crate::terminal::{Progress, say};
 
 /// The keys are cut into about this many parts, unless those would be very small.
 const PARTS: u64 = 2048;
@@ -76,30 +78,32 @@ impl Import {
         let range = exported.intersection(&self.range.range()?);
         let range = range.with_context(|| format!("the export has only the keys {exported}"))?;
         let target = self.cluster.connect_as_operator().await?;
-        super::restore::check_untouched(&target, &range).await?;
+        let version = contents.snapshot.version;
+        let import = self.import(&range, version, Some(contents.time(&self.from)?));
+        import.check(&target).await?;
         let damaged = "the export is damaged, and nothing was written";
         let found = parallel::for_each(&parts, "Checked", |job, part| job.read(part, |_| Ok(())));
         ensure!(found.context(damaged)? == totals, "{damaged}: its rows fail their checksum");
 
-        let version = contents.snapshot.version;
-        self.make_room(&target, &range, version).await?;
         let loaded = AtomicUsize::new(0);
-        parallel::for_each(&parts, "Loaded", |job, part| {
-            job.read(part, |rows| {
-                let [first, end] =
-                    [&range.begin, &range.end].map(|it| rows.partition_point(|row| row.0 < it));
-                loaded.fetch_add(end - first, Relaxed);
-                job.tokio.block_on(write(&target, &rows[first..end]))
-            })
-        })?;
-        announce(
-            &target,
-            &RestoreNotice { range, version, is_finished: true, is_foreign: true },
-            false,
-        )
-        .await?;
+        let load = async |writer: &ImportWriter| {
+            let found = parallel::for_each(&parts, "Loaded", |job, part| {
+                job.read(part, |rows| {
+                    let [first, end] =
+                        [&range.begin, &range.end].map(|it| rows.partition_point(|row| row.0 < it));
+                    loaded.fetch_add(end - first, Relaxed);
+                    job.tokio.block_on(write(writer, &rows[first..end]))
+                })
+            });
+            ensure!(found? == totals, "the export has changed since it was checked");
+            Ok(())
+        };
+        import.run(&target, load).await?;
         let (rows, seconds) = (loaded.into_inner(), began.elapsed().as_secs_f64());
-        Ok(say!("Imported {rows} rows as of version {version}, in {seconds:.1} s.")?)
+        Ok(say!(
+            "Imported {rows} rows{} as of version {version}, in {seconds:.1} s.",
+            unless_all(&range)
+        )?)
     }
 
     async fn copy_cluster(&self, client_lib: &Path) -> Result<()> {
@@ -113,24 +117,24 @@ impl Import {
             own.is_none_or(|it: ClusterFile| it.id != target_file.id),
             "that is the same cluster"
         );
-        let target = self.cluster.connect_available().await?;
-        super::restore::check_untouched(&target, &range).await?;
+        let target = self.cluster.connect_as_operator().await?;
+        self.import(&range, Version(0), None).check(&target).await?;
         let library = Library::load_copies(client_lib, 1)?.remove(0);
         let source = library.open(&self.from)?;
         let parts = parts(&source, &range).await.context("cannot read the source")?;
         let source_version = async || read(&source, async |tx| tx.read_version().await).await;
         let stamps = source_version().await?;
-        self.make_room(&target, &range, stamps).await?;
-
-        let copy = async |_: &KeyRange, rows: &[Row]| write(&target, rows).await;
-        let (rows, bytes) = for_each_page(&source, &parts, "Copied", copy).await?;
-        let compare = async |range: &KeyRange, rows: &[Row]| compare(&target, range, rows).await;
-        for_each_page(&source, &parts, "Verified", compare).await?;
-
-        let version = source_version().await?;
-        target.advance_version_past(version).await?;
-        let notice = &RestoreNotice { range, version: stamps, is_finished: true, is_foreign: true };
-        announce(&target, notice, false).await?;
+        let load = async |writer: &ImportWriter| {
+            let copy = async |_: &KeyRange, rows: &[Row]| write(writer, rows).await;
+            let (rows, bytes) = for_each_page(&source, &parts, "Copied", copy).await?;
+            let compare =
+                async |range: &KeyRange, rows: &[Row]| compare(&target, range, rows).await;
+            for_each_page(&source, &parts, "Verified", compare).await?;
+            let version = source_version().await?;
+            target.advance_version_past(version).await?;
+            anyhow::Ok((rows, bytes, version))
+        };
+        let (rows, bytes, version) = self.import(&range, stamps, None).run(&target, load).await?;
         Ok(say!(
             "Imported and verified {rows} rows, {}, in {:.1} s. Versions are now above {version}.",
             ByteSize(bytes),
@@ -138,30 +142,15 @@ impl Import {
         )?)
     }
 
-    /// Also tells syncing devices that the range is half written, at a version above its rows' stamps.
-    async fn make_room(&self, target: &Database, range: &KeyRange, stamps: Version) -> Result<()> {
-        let first = target.run(|tx| tx.get_range(OwnScan::from(range).limit(1))).await?;
-        ensure!(
-            first.rows.is_empty() || self.overwrite,
-            "the cluster has data in {range}, and nothing was written: pass --overwrite to replace it"
-        );
-        target.advance_version_past(stamps).await?;
-        announce(target, &RestoreNotice::abandoned(range.clone()), !first.rows.is_empty()).await
+    fn import(
+        &self,
+        range: &KeyRange,
+        version: Version,
+        time: Option<Duration>,
+    ) -> restore::Import {
+        let (from, range) = (self.from.display().to_string(), range.clone());
+        restore::Import { from, range, version, time, may_overwrite: self.overwrite }
     }
-}
-
-/// Returns once every client would find the notice.
-async fn announce(target: &Database, notice: &RestoreNotice, clears_range: bool) -> Result<()> {
-    let system = target.with_options(Options::system());
-    let write = system.run(async |tx| {
-        if clears_range {
-            tx.clear_range(&notice.range.begin, &notice.range.end);
-        }
-        notice.write(&tx);
-        Ok(())
-    });
-    write.await?;
-    Ok(RestoreNotice::wait_until_heard(target).await?)
 }
 
 async fn read<T>(
@@ -231,32 +220,21 @@ fn size((key, value): &Row) -> usize {
     key.len() + value.len()
 }
 
-async fn write(target: &Database, mut rows: &[Row]) -> Result<()> {
+async fn write(writer: &ImportWriter, mut rows: &[Row]) -> Result<()> {
     while !rows.is_empty() {
         let sums = rows.iter().scan(0, |sum, row| Some(std::mem::replace(sum, *sum + size(row))));
         let (some, rest) = rows.split_at(sums.take_while(|sum| *sum < 2 * PAGE_BYTES).count());
-        let commit = target.run(async |tx| {
-            let blind = tx.without_write_conflicts();
-            some.iter().for_each(|(key, value)| blind.set(key, value));
-            tx.add_write_conflict_range(&some[0].0, key_after(&some[some.len() - 1].0));
-            Ok(())
-        });
-        match commit.await {
-            Err(error) if error.kind() == ErrorKind::Unknown => continue,
-            outcome => outcome?,
-        }
+        writer.write(some).await?;
         rows = rest;
     }
     Ok(())
 }
 
 async fn compare(target: &Database, range: &KeyRange, expected: &[Row]) -> Result<()> {
-    let Some(key) = first_difference(target, range.clone(), expected.to_vec()).await? else {
-        return Ok(());
-    };
-    bail!(
-        "the copy differs from the source at the key {}: stop all writers of both clusters, and \
-         import again with --overwrite",
-        Escaped(&key)
-    )
+    ensure!(
+        has_rows(target, range.clone(), expected).await?,
+        "the copy differs from the source in {range}: stop all writers of the source, and import \
+         again with --overwrite"
+    );
+    Ok(())
 }

@@ -1,19 +1,19 @@
 //! `ledgerline restore`: has a cluster load a backup, shows how far it has got, or gives that up.
 
 use std::{
+    io::{self, IsTerminal},
     num::NonZeroU32,
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use ledgerline_backup::{
-    Error,
+    Error, job,
     restore::{self, Moment, Phase, Request, Sizes, Status, Trouble},
-    tenants::TenantTable,
 };
-use ledgerline_client::Database;
+use ledgerline_client::{Database, Options};
 use ledgerline_protocol::{Key, KeyRange, Version};
 use serde_json::{Value, json};
 
@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     escape::Escaped,
-    terminal::{Progress, say},
+    terminal::{Consent, Progress, note, say},
     units,
 };
 
@@ -58,9 +58,11 @@ pub struct Restore {
     /// The most nodes that work on it [default: all]
     #[arg(long, value_name = "COUNT")]
     workers: Option<NonZeroU32>,
-    /// Restore nothing, but give up the unfinished restore of those keys. They stay half written
+    /// Restore nothing, but give up the unfinished restore or import of those keys. They stay half written
     #[arg(long, conflicts_with_all = ["from", "key_file", "version", "time", "overwrite", "into_prefix", "workers"])]
     abandon: bool,
+    #[command(flatten)]
+    consent: Consent,
 }
 
 #[derive(Subcommand)]
@@ -109,22 +111,31 @@ impl Restore {
             workers: self.workers,
             sizes: Sizes::default(),
         };
-        let catalog = backup::load_catalog(&request.place).await?;
         let database = self.cluster.connect_as_operator().await?;
-        let site = self.cluster.connect()?.status().await?.configuration.site;
-        anyhow::ensure!(
-            site.is_none_or(|site| !site.is_paired()),
-            "a cluster that has a standby, or is one, cannot be restored into: first \
-             `ledgerline standby detach`, or restore elsewhere and `import`"
-        );
-        let tenants = match request.range == KeyRange::USER && self.into_prefix.is_none() {
-            true => catalog.tenants().await?,
-            false => TenantTable::default(),
+        let own_backup = job::status(&database).await?;
+        let catalog = backup::load_catalog(&request.place).await?;
+        if let Some(status) = own_backup.filter(|_| request.moment == Moment::Newest) {
+            let advice = "the newest version cannot be restored: choose another with --version";
+            status.check_catalog(&catalog, from).context(advice)?;
+        }
+        let has_tenants = async || {
+            let system = database.with_options(Options::system());
+            system.run(async |tx| Ok(!tx.tenants().await?.is_empty())).await
         };
+        let may_get_tenants = request.range == KeyRange::USER && !has_tenants().await?;
         let keys = match &self.into_prefix {
             Some(prefix) => format!("{} into {}", self.range, KeyRange::prefix(prefix)),
             None => self.range.to_string(),
         };
+        if self.overwrite && restore::is_repeat(&database, &catalog, &request).await? {
+            note(format_args!(
+                "This restore has finished before. Doing it again erases what has been committed to \
+                 {keys} since."
+            ));
+            if io::stdin().is_terminal() {
+                self.consent.ask("restore")?;
+            }
+        }
 
         let (mut line, began) = (Progress::default(), Instant::now());
         let on_progress = |progress| match progress {
@@ -141,26 +152,26 @@ impl Restore {
         };
         let outcome = restore::restore(&database, &catalog, &request, on_progress).await;
         drop(line);
-        // A version's time is only for the reader, so nothing fails for want of it.
-        let moment = async |version| {
-            backup::moment(
-                version,
-                catalog.clock(version).await.unwrap_or_default().time_at(version),
-            )
-        };
         let restored = match outcome {
             Err(Error::EndsEarlier(end)) => {
-                bail!("the backup ends earlier, at {}", moment(end).await)
+                let time = catalog.clock(end).await.unwrap_or_default().time_at(end);
+                bail!("the backup ends earlier, at {}", backup::moment(end, time))
             }
             outcome => outcome?,
         };
-        if tenants.restore(&database).await? {
+        let moment = backup::moment(restored.version, restored.time);
+        if restored.had_finished {
+            return Ok(say!(
+                "The restore of {keys} as of {moment} has finished without its command. Nothing was \
+                 restored now, and later commits are kept: to restore anew, run this once more."
+            )?);
+        }
+        if may_get_tenants && has_tenants().await.unwrap_or(false) {
             say!("Restored the backup's newest table of tenants: see `ledgerline tenant list`.")?;
         }
         Ok(say!(
-            "{} {keys} as of {}, from {} of files, in {:.1} s.",
+            "{} {keys} as of {moment}, from {} of files, in {:.1} s.",
             if restored.was_resumed { "Resumed, and restored" } else { "Restored" },
-            moment(restored.version).await,
             ByteSize(restored.bytes),
             began.elapsed().as_secs_f64(),
         )?)
@@ -194,6 +205,7 @@ fn status_json(status @ Status { restore, done, .. }: &Status) -> Value {
     let target = restore.goal.target();
     json!({
         "url": restore.place.url,
+        "import": restore.is_import(),
         "begin": Escaped(&target.begin).unquoted(),
         "end": Escaped(&target.end).unquoted(),
         "version": restore.goal.version,
@@ -210,7 +222,8 @@ fn status_json(status @ Status { restore, done, .. }: &Status) -> Value {
 fn describe(status: &Status) -> String {
     let goal = &status.restore.goal;
     format!(
-        "A restore of {} as of version {} {}.",
+        "{} of {} as of version {} {}.",
+        if status.restore.is_import() { "An import" } else { "A restore" },
         goal.target(),
         goal.version,
         describe_state(status)
@@ -218,15 +231,21 @@ fn describe(status: &Status) -> String {
 }
 
 fn describe_state(status @ Status { restore, done, elapsed }: &Status) -> String {
+    let advice = format!(
+        "its command again{}, or give it up with `ledgerline restore --abandon`",
+        if restore.is_import() { " with --overwrite" } else { "" }
+    );
     let verb = match (restore.error(), restore.phase) {
         (Some(error), Phase::Writing) => {
             return format!(
-                "was CUT SHORT, and those keys are half written: {error}. Run its command again, or \
-                 give it up with `ledgerline restore --abandon`"
+                "was CUT SHORT, and those keys are half written: {error}. Run {advice}"
             );
         }
         (Some(error), _) => return format!("failed before it wrote anything: {error}"),
         (None, Phase::Finished) => return "is finished".into(),
+        (None, _) if restore.is_import() => {
+            return format!("is unfinished, and locks those keys. If it has died, run {advice}");
+        }
         (None, Phase::Planning | Phase::Verifying) => "verified",
         (None, Phase::Writing) => "locked the keys, and written",
     };
@@ -248,18 +267,7 @@ fn describe_state(status @ Status { restore, done, elapsed }: &Status) -> String
     }
 }
 
-/// Fails if writing to `range` could spoil an unfinished restore.
-pub async fn check_untouched(database: &Database, range: &KeyRange) -> Result<()> {
-    let mut goals = unfinished(database).await?.into_iter().map(|it| it.restore.goal);
-    match goals.find(|goal| goal.target().intersects(range)) {
-        Some(goal) => {
-            Err(Error::OtherRestore { range: goal.target(), version: goal.version }.into())
-        }
-        None => Ok(()),
-    }
-}
-
-pub async fn unfinished(database: &Database) -> Result<Vec<Status>> {
+async fn unfinished(database: &Database) -> Result<Vec<Status>> {
     Ok(restore::statuses(database)
         .await?
         .into_iter()

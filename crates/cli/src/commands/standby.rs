@@ -135,12 +135,6 @@ impl Attach {
         let (runtime, site) = open(&self.cluster)?;
         let primary = SiteAdmin::new(&runtime, remote(&self.primary)?);
         let plan = site.plan_attachment(&primary).await?;
-        let backup = ledgerline_backup::job::status(&self.cluster.connect()?.database).await?;
-        ensure!(
-            backup.is_none_or(|status| !status.job.is_running),
-            "this cluster's backup would record its rows half seeded: `ledgerline backup stop` it, \
-             and start another once the standby is ready"
-        );
         if plan.replaces_data() {
             say!(
                 "All rows of this site will be replaced by the primary's. Commits that only this \

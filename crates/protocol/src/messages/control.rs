@@ -121,6 +121,9 @@ pub enum Configure {
         id: u64,
         range: crate::KeyRange,
         present: crate::Version,
+        /// All of an import's rows go through the logs, so a standby gets them.
+        #[serde(with = "crate::codec::Since::<12>")]
+        is_import: bool,
     },
     /// Lifts it for the versions from `at` on.
     Unlock {

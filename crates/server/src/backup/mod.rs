@@ -30,7 +30,7 @@ use ledgerline_backup::{
     manifest::BackupId,
 };
 use ledgerline_client::{Database, Options};
-use ledgerline_protocol::status::BackupReport;
+use ledgerline_protocol::{Version, status::BackupReport};
 use ledgerline_runtime::{Instant, ObjectStores, probe, race};
 
 use crate::{host::Host, memory::Share, settings::WATCH_POLL};
@@ -70,6 +70,11 @@ impl Backup {
     /// The size at which a file is cut.
     fn file_bytes(&self) -> usize {
         (self.host.settings.memory(Share::Backup) / worker::FILES_IN_MEMORY).min(FILE_BYTES_MAX)
+    }
+
+    /// Until a standby is seeded, its logs have rows that nobody committed, and lack earlier commits.
+    fn is_seeded_at(&self, version: Version) -> bool {
+        self.host.site().is_none_or(|site| site.is_exact_at(version))
     }
 
     async fn open(&self, place: &Place, id: BackupId) -> Result<Repository> {

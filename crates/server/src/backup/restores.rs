@@ -38,7 +38,7 @@ impl Backup {
             match race(look, lead).await {
                 Ok((restores, changed)) => {
                     news = Some(changed);
-                    let is_new = |it: &Restore| it.is_running() && led.borrow_mut().insert(it.id);
+                    let is_new = |it: &Restore| it.needs_driver() && led.borrow_mut().insert(it.id);
                     leading.extend(restores.into_iter().filter(is_new).map(async |restore| {
                         self.lead(&restore, workers).await;
                         led.borrow_mut().remove(&restore.id);

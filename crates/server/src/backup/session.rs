@@ -67,13 +67,20 @@ pub async fn run(backup: &Backup, job: &Job) -> Error {
         let random = backup.host.runtime.random();
         progress.epoch = announced.next_epoch(progress.epoch, present, random);
         announced.write(tx);
+        // A backup that is resumed has no hold, and the store may be down from the start.
+        if tx.get(holds::key(holds::BACKUP)).await?.is_none() {
+            let settings = &backup.host.settings;
+            let kept_from = present.minus(settings.log_retention_versions);
+            let needed = kept_from.max(progress.restorable_to().unwrap_or_default());
+            _ = place_hold(tx, holds::BACKUP, needed, settings).await?;
+        }
         Ok(())
     });
     let (status, _) = match take_over.await {
         Ok(taken) => taken,
         Err(error) => return error,
     };
-    let Err(error) = work(backup, job, &status.progress).await;
+    let Err(error) = work(backup, job, &status).await;
     let complain = transact(backup, job, Some(status.progress.epoch), async |_, progress| {
         progress.trouble = Some(format!("{}: {error}", backup.host.address()));
         Ok(())
@@ -82,8 +89,8 @@ pub async fn run(backup: &Backup, job: &Job) -> Error {
     error
 }
 
-async fn work(backup: &Backup, job: &Job, progress: &Progress) -> Result<Infallible> {
-    let (repository, epoch) = (backup.open(&job.place, job.id).await?, progress.epoch);
+async fn work(backup: &Backup, job: &Job, status: &Status) -> Result<Infallible> {
+    let (repository, epoch) = (backup.open(&job.place, job.id).await?, status.progress.epoch);
     let (found, manifest) = match repository.manifest().await? {
         Some((found, manifest)) => {
             (Some(found), adopt(backup, &repository, found, manifest).await?)
@@ -93,6 +100,7 @@ async fn work(backup: &Backup, job: &Job, progress: &Progress) -> Result<Infalli
     if found >= Some(epoch) {
         return Err(Error::Deposed);
     }
+    check_nothing_is_lost(backup, status, &manifest)?;
     let session = Session {
         backup,
         job,
@@ -108,6 +116,17 @@ async fn work(backup: &Backup, job: &Job, progress: &Progress) -> Result<Infalli
         found,
     };
     race(session.keep_checkpointing(), session.keep_copying()).await
+}
+
+/// A session's manifest hides all earlier ones. So it goes on from none that is older than the cluster
+/// knows, unless the logs still have all that it lacks.
+fn check_nothing_is_lost(backup: &Backup, status: &Status, manifest: &Manifest) -> Result<()> {
+    let kept_from = status.version.minus(backup.host.settings.log_retention_versions / 2);
+    let is_recent = manifest.windows().pop().is_some_and(|window| *window.end() >= kept_from);
+    match is_recent && !manifest.is_mending() {
+        true => Ok(()),
+        false => status.progress.check_stored(manifest),
+    }
 }
 
 /// What to go on from, given the store's newest manifest and its `epoch`.
@@ -227,6 +246,7 @@ impl Session<'_> {
         if self.manifest.borrow().logged_through.is_some() {
             return Ok(());
         }
+        self.ticks.wait_until(|_| self.backup.is_seeded_at(Version(u64::MAX))).await;
         let hold = transact(self.backup, self.job, Some(self.epoch), async |tx, _| {
             self.hold(tx, tx.read_version().await?).await
         });

@@ -150,7 +150,7 @@ impl Work<'_> {
         }
     }
 
-    /// Returns `Ok` only when the next commits are trimmed.
+    /// Returns `Ok` only when the next commits are trimmed, or a seeding has taken their place.
     async fn copy_log(
         &self,
         writer: &Writer,
@@ -190,6 +190,7 @@ impl Work<'_> {
         let (mut file, bytes_max) = (DataFile::default(), self.backup.file_bytes());
         loop {
             let commit = self.retry_read(async || reader.next().await).await?;
+            self.backup.is_seeded_at(after).then_some(())?;
             assert!(commit.version > after, "a commit would be in two log files");
             file.push(commit.version, &commit.mutations);
             if file.bytes() >= bytes_max || ends_round(after, commit.version, round_versions) {

@@ -32,12 +32,21 @@ impl Controller {
             }
             _ => Vec::new(),
         };
+        // A lock is not mirrored, so the other site would serve its keys half written.
+        let escapes_locks = matches!(
+            change,
+            SiteChange::Pair { .. }
+                | SiteChange::Follow { replacing: None, .. }
+                | SiteChange::HandOver { .. }
+        );
         match change.is_due(before.configuration.site.as_deref()) {
             Ok(true) if remotes.iter().any(|remote| remote.seeds.is_empty()) => {
                 return Ok(Err("the other cluster needs an address".into()));
             }
-            Ok(true) if !remotes.is_empty() && before.configuration.locks.held().count() > 0 => {
-                return Ok(Err("a restore is under way: wait for it".into()));
+            Ok(true) if escapes_locks && before.configuration.locks.held().count() > 0 => {
+                return Ok(Err(
+                    "a restore or an import is unfinished: see `ledgerline restore status`".into(),
+                ));
             }
             Ok(true) => {}
             verdict => return Ok(verdict.map(drop).map_err(Into::into)),

@@ -168,12 +168,13 @@ pub fn configured(
         Configure::Resolvers(resolvers) => new.resolvers = count(resolvers)?,
         Configure::LogTeams(teams) => new.log_teams = count(teams)?,
         Configure::Include(machines) => new.excluded.retain(|machine| !machines.contains(machine)),
-        // A lock is not mirrored, so the other site would show its keys half restored.
-        Configure::Lock { .. } if old.site.as_ref().is_some_and(|it| it.is_paired()) => {
+        Configure::Lock { is_import, .. }
+            if old.site.iter().any(|it| it.is_paired() && !(is_import && it.is_primary())) =>
+        {
             return Err("a cluster that has a standby, or is one, cannot be restored into".into());
         }
         Configure::Site(_) => unreachable!("it changes only with a recovery"),
-        Configure::Lock { id, range, present } => new.locks.add(id, range, present)?,
+        Configure::Lock { id, range, present, .. } => new.locks.add(id, range, present)?,
         Configure::Unlock { id, at } => new.locks.lift(id, at),
         Configure::Finalize(_) => unreachable!("the cluster version is not configuration"),
         Configure::Exclude(machines) => {

@@ -4,6 +4,7 @@ use std::{
     fs::File,
     io::ErrorKind,
     path::{Path, PathBuf},
+    time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -27,6 +28,8 @@ pub struct Contents {
     pub format: Format,
     #[serde(flatten)]
     pub snapshot: SnapshotId,
+    /// When the snapshot was taken, in seconds since 1970. Earlier releases did not say.
+    pub unix_seconds: Option<u64>,
     /// The name of the snapshot, and whether the export made that for itself.
     pub name: Option<String>,
     pub owns_snapshot: bool,
@@ -95,6 +98,12 @@ impl Contents {
 
     pub fn write(&self, export: &Path) -> Result<()> {
         files::write(&Self::path_for(export), serde_json::to_string_pretty(self)?)
+    }
+
+    /// About when the cluster was at the snapshot's version, since 1970.
+    pub fn time(&self, export: &Path) -> Result<Duration> {
+        let written = Self::path_for(export).metadata()?.modified()?.duration_since(UNIX_EPOCH);
+        Ok(self.unix_seconds.map_or(written.unwrap_or_default(), Duration::from_secs))
     }
 
     pub fn range(&self) -> Result<KeyRange> {

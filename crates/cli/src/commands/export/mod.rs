@@ -116,7 +116,8 @@ impl Export {
             (totals.rows, ByteSize(totals.bytes), contents.snapshot.version);
         let seconds = began.elapsed().as_secs_f64();
         Ok(say!(
-            "Exported {rows} rows, {bytes}, as of version {version} to {to}, in {seconds:.1} s."
+            "Exported {rows} rows{}, {bytes}, as of version {version} to {to}, in {seconds:.1} s.",
+            unless_all(&contents.range()?)
         )?)
     }
 
@@ -146,10 +147,14 @@ impl Export {
         let mut bounds = database.run(|tx| tx.split_points(range.clone(), part_bytes)).await?;
         bounds.sort();
         bounds.dedup();
+        let age = database.run(|tx| tx.read_version()).await?.time_since(snapshot.version());
+        // A leap of the versions would make the snapshot seem older than it can be.
+        let age = age.min(snapshot.record().keep);
         let contents = Contents {
             layout: LAYOUT,
             format,
             snapshot: snapshot.record().id,
+            unix_seconds: Some(database.runtime().unix_time().saturating_sub(age).as_secs()),
             name: snapshot.record().name.clone(),
             owns_snapshot: self.snapshot.is_none(),
             bounds: bounds.iter().map(|key| Escaped(key).unquoted()).collect(),
@@ -182,6 +187,11 @@ impl Export {
         note(format_args!("Going on with the export as of version {}.", snapshot.version()));
         Ok((contents, snapshot))
     }
+}
+
+/// Words that name `range` in a result, unless it has all keys.
+pub fn unless_all(range: &KeyRange) -> String {
+    if *range == KeyRange::USER { String::new() } else { format!(" of the keys {range}") }
 }
 
 /// Without a prefix or bounds, an export has all that its snapshot has.

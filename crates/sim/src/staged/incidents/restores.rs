@@ -37,11 +37,11 @@ pub(super) struct Site {
     pub database: Database,
 }
 
-fn keys() -> KeyRange {
+pub(super) fn keys() -> KeyRange {
     KeyRange::prefix(b"k")
 }
 
-fn request(moment: Moment, may_overwrite: bool) -> Request {
+pub(super) fn request(moment: Moment, may_overwrite: bool) -> Request {
     let sizes = Sizes { transaction_bytes: 200, log_stage_bytes: 1000 };
     Request { range: keys(), may_overwrite, ..backup::request(moment, sizes) }
 }
@@ -51,7 +51,7 @@ impl Site {
         Self { cluster: cluster.clone(), database: story.operator.database.clone() }
     }
 
-    async fn with_stopped_backup(cluster: &Rc<Cluster>, story: &Story) -> Self {
+    pub async fn with_stopped_backup(cluster: &Rc<Cluster>, story: &Story) -> Self {
         let site = Self::new(cluster, story);
         site.back_up_some_work().await;
         job::stop(&site.database).await.unwrap();
@@ -59,7 +59,7 @@ impl Site {
     }
 
     /// The time of day.
-    fn now(&self) -> Duration {
+    pub fn now(&self) -> Duration {
         self.database.runtime().unix_time()
     }
 
@@ -121,17 +121,17 @@ impl Site {
     }
 
     /// Once the request is accepted, the store serves all restores again.
-    async fn carry_out(&self, request: &Request) -> Result<Restored, Error> {
+    pub async fn carry_out(&self, request: &Request) -> Result<Restored, Error> {
         let release = |_| self.cluster.bucket.limit_file_reads(None);
         restore(&self.database, &self.catalog().await, request, release).await
     }
 
-    async fn stall_restore(&self, moment: Moment, files: usize) {
+    pub async fn stall_restore(&self, moment: Moment, files: usize) {
         self.stall(&request(moment, true), files).await;
     }
 
     /// Begins a restore, kills its command, and lets it load only so many files.
-    async fn stall(&self, request: &Request, files: usize) {
+    pub async fn stall(&self, request: &Request, files: usize) {
         let (catalog, is_writing) = (self.catalog().await, Signal::new(false));
         let on_progress = |progress| {
             is_writing.set(
@@ -154,7 +154,7 @@ impl Site {
         statuses(&self.database).await.unwrap().iter().any(|it| it.restore.is_running())
     }
 
-    async fn until_restores_end(&self) {
+    pub async fn until_restores_end(&self) {
         self.cluster.bucket.limit_file_reads(None);
         while self.is_restoring().await {
             self.cluster.sleep(SECOND / 10).await;
@@ -167,7 +167,7 @@ impl Site {
     }
 }
 
-fn scenario() -> Scenario {
+pub(super) fn scenario() -> Scenario {
     let mut scenario = Scenario::calm(5);
     scenario.settings.window_versions = 1_000_000;
     scenario

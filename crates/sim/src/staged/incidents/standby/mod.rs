@@ -1,5 +1,6 @@
 //! A primary and its standby: seeding, switchovers, failovers and the witness.
 
+mod backups;
 mod ledger;
 mod mishaps;
 pub(super) mod sites;

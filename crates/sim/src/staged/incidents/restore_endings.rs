@@ -1,0 +1,91 @@
+//! What becomes of a restore whose command has gone, and of one that others get in the way of.
+
+use std::collections::BTreeMap;
+
+use ledgerline_backup::restore::{Moment, Request, Sizes, abandon, oldest_needed};
+use ledgerline_client::Options;
+use ledgerline_protocol::{
+    KeyRange, METADATA_VERSION_KEY,
+    tenants::{STAMP_KEY, Tenant},
+};
+
+use super::{
+    SECOND,
+    restores::{Site, request, scenario},
+    stage,
+};
+use crate::scenario::Scenario;
+
+pub(super) fn tenant() -> Tenant {
+    Tenant { write: vec!["ada/".into()], ..Tenant::default() }
+}
+
+#[test]
+fn the_same_request_reports_a_restore_that_finished_unseen_and_erases_nothing() {
+    stage(scenario(), async |cluster, story| {
+        let site = Site::with_stopped_backup(cluster, story).await;
+        let restored = site.rows().await;
+        site.stall_restore(Moment::Newest, 1).await;
+        site.until_restores_end().await;
+        site.write(|tx| tx.set("k-later", "")).await;
+        let later = site.rows().await;
+        for (had_finished, rows) in [(true, later), (false, restored)] {
+            let outcome = site.restore(Moment::Newest, true).await.unwrap();
+            assert!(site.rows().await == rows && outcome.had_finished == had_finished);
+        }
+    });
+}
+
+#[test]
+fn an_abandoned_restore_changes_the_metadata_version() {
+    stage(scenario(), async |cluster, story| {
+        let site = Site::with_stopped_backup(cluster, story).await;
+        let version = async || site.database.run(|tx| tx.get(METADATA_VERSION_KEY)).await.unwrap();
+        let before = version().await;
+        site.stall_restore(Moment::Newest, 1).await;
+        abandon(&site.database, &KeyRange::USER).await.unwrap();
+        assert_ne!(version().await, before);
+    });
+}
+
+#[test]
+fn a_restore_of_all_keys_brings_the_tenants_without_its_command() {
+    stage(scenario(), async |cluster, story| {
+        let system = story.operator.database.with_options(Options::system());
+        let desk = Site { cluster: cluster.clone(), database: system.clone() };
+        desk.write(|tx| tx.write_tenant("ada", Some(&tenant()))).await;
+        let site = Site::with_stopped_backup(cluster, story).await;
+        desk.write(|tx| tx.write_tenant("ada", None)).await;
+        desk.write(|tx| tx.clear(STAMP_KEY)).await;
+        site.stall(&Request { range: KeyRange::USER, ..request(Moment::Newest, true) }, 1).await;
+        site.until_restores_end().await;
+        let tenants = system.run(async |tx| tx.tenants().await).await.unwrap();
+        assert_eq!(tenants, BTreeMap::from([("ada".into(), tenant())]));
+    });
+}
+
+#[test]
+fn an_expiry_must_keep_a_restores_snapshot_and_not_only_its_version() {
+    stage(scenario(), async |cluster, story| {
+        let site = Site::with_stopped_backup(cluster, story).await;
+        site.stall_restore(Moment::Newest, 1).await;
+        let catalog = site.catalog().await;
+        let needed = oldest_needed(&site.database, &catalog).await.unwrap();
+        assert_eq!(needed, Some(*catalog.windows()[0].start()));
+    });
+}
+
+#[test]
+fn small_rows_are_restored_under_a_long_prefix() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let site = Site::new(cluster, story);
+        site.start_backup(3600 * SECOND).await;
+        site.write(|tx| (0..1200).for_each(|row| tx.set(format!("k{row}"), ""))).await;
+        site.backed_up().await;
+        let prefix = "x".repeat(9000);
+        let (into_prefix, sizes) = (Some(prefix.clone().into()), Sizes::default());
+        let request = Request { into_prefix, sizes, ..request(Moment::Newest, false) };
+        site.carry_out(&request).await.unwrap();
+        assert!(site.database.run(|tx| tx.get(format!("{prefix}1199"))).await.unwrap().is_some());
+    });
+}

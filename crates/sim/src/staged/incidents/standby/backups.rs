@@ -1,0 +1,97 @@
+//! Backups, restores and imports at a site that has a standby, or becomes one.
+
+use std::future::pending;
+
+use futures::future::join;
+use ledgerline_backup::{
+    Error,
+    restore::{ImportWriter, Moment, restore},
+};
+use ledgerline_protocol::{Trust, Version};
+use ledgerline_runtime::{Signal, race};
+
+use super::{assert_same_rows, scenario, sites::Sites};
+use crate::staged::incidents::{
+    SECOND,
+    imports::{import, row},
+    margins::stage_at_length,
+    restores::{Site, request},
+    stage,
+};
+
+#[test]
+fn a_restore_ends_if_a_standby_is_attached_while_it_verifies() {
+    stage(scenario(), async |cluster, story| {
+        let (site, sites) = (Site::new(cluster, story), Sites::start(cluster, false).await);
+        site.start_backup(3600 * SECOND).await;
+        let (catalog, request) = (site.catalog().await, request(Moment::Newest, true));
+        cluster.bucket.limit_file_reads(Some(0));
+        let attach = async {
+            cluster.sleep(SECOND).await;
+            sites.attach(1).await;
+            cluster.bucket.limit_file_reads(None);
+        };
+        let (outcome, ()) = join(restore(&site.database, &catalog, &request, drop), attach).await;
+        assert!(matches!(outcome, Err(Error::CannotRestore(why)) if why.contains("standby")));
+    });
+}
+
+#[test]
+fn an_import_reaches_the_standby_and_a_site_that_fails_in_one_can_rejoin() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        sites.attach(1).await;
+        let [primary, standby] = [0, 1].map(|site| sites.local(site, Trust::Operator));
+        let refusal = import(Version(1), true).run(&standby, async |_| Ok(())).await;
+        assert!(matches!(refusal, Err(Error::CannotRestore(_))), "{refusal:?}");
+        let load = async |writer: &ImportWriter| {
+            sites.until_ready(1).await;
+            let refusal = sites.admin(1).switch_over().await.unwrap_err().to_string();
+            assert!(refusal.contains("import is unfinished"), "{refusal}");
+            writer.write(&row("k1")).await
+        };
+        import(Version(1), true).run(&primary, load).await.unwrap();
+        assert_same_rows(&sites).await;
+
+        let is_locked = Signal::new(false);
+        let stall = async |_: &ImportWriter| {
+            is_locked.set(true);
+            pending::<Result<(), Error>>().await
+        };
+        let stalled = async { import(Version(1), true).run(&primary, stall).await.unwrap() };
+        race(stalled, is_locked.wait_until(|it| *it)).await;
+        fail_over_and_rejoin(&sites).await;
+        assert_same_rows(&sites).await;
+    });
+}
+
+/// Returns a version that only the new primary has given out.
+async fn fail_over_and_rejoin(sites: &Sites) -> Version {
+    sites.cut_power(0);
+    let admin = sites.admin(1);
+    sites.persist(async || admin.fail_over(false).await).await;
+    let version = sites.application(1).run(|tx| tx.read_version()).await.unwrap();
+    sites.restore_power(0);
+    sites.attach(0).await;
+    version
+}
+
+#[test]
+fn a_backup_offers_no_version_from_the_seeding_of_its_site() {
+    let mut scenario = scenario();
+    scenario.settings.hold_limit = 3600 * SECOND;
+    stage_at_length(scenario, async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        let site = Site { cluster: cluster.clone(), database: sites.local(0, Trust::Operator) };
+        sites.attach(1).await;
+        site.start_backup(3600 * SECOND).await;
+        let before = site.backed_up().await;
+        let missed = fail_over_and_rejoin(&sites).await;
+        let seeding = sites.record(0).await.exact_from.unwrap().minus(1);
+        let after = site.backed_up().await;
+        let windows = site.catalog().await.windows();
+        let offers = |version| windows.iter().any(|window| window.contains(&version));
+        assert_eq!([before, missed, seeding].map(offers), [true, false, false]);
+        assert!(*windows[windows.len() - 1].end() >= after);
+    });
+}
