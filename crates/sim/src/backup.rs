@@ -94,8 +94,7 @@ impl BackupDrill {
             }
             match rng.below(6) {
                 0..3 => {
-                    use BucketTrouble::*;
-                    cluster.bucket.set_trouble(Some(rng.pick(&[Refusing, Hanging, Flaky])));
+                    cluster.bucket.set_trouble(Some(rng.pick(&BucketTrouble::ALL)));
                     cluster.sleep(rng.millis(500.0, 10_000.0)).await;
                     cluster.bucket.set_trouble(None);
                 }
@@ -199,10 +198,9 @@ impl BackupDrill {
         }
         let injector = FaultInjector::new(&cluster, &story.operator, &story.start_clients());
         let store_outages = async {
-            use BucketTrouble::*;
             for _ in 0..rng.below(4) {
                 cluster.sleep(rng.millis(100.0, 3000.0)).await;
-                cluster.bucket.set_trouble(Some(rng.pick(&[Refusing, Hanging, Flaky])));
+                cluster.bucket.set_trouble(Some(rng.pick(&BucketTrouble::ALL)));
                 cluster.sleep(rng.millis(100.0, 5000.0)).await;
                 cluster.bucket.set_trouble(None);
             }

@@ -21,6 +21,15 @@ pub enum BucketTrouble {
     Hanging,
     /// Some requests fail, and take effect all the same, perhaps much later.
     Flaky,
+    /// Some listings are empty, and some writes fail.
+    Forgetful,
+    /// Every read finds nothing, and all else fails, as behind a gateway that has no route.
+    Unrouted,
+}
+
+impl BucketTrouble {
+    pub const ALL: [Self; 5] =
+        [Self::Refusing, Self::Hanging, Self::Flaky, Self::Forgetful, Self::Unrouted];
 }
 
 /// Every URL names the same one. Clones are the same bucket.
@@ -81,6 +90,10 @@ impl Bucket {
         self.objects.update(change)
     }
 
+    fn forgets(&self) -> bool {
+        self.trouble.get() == Some(BucketTrouble::Forgetful) && self.rng.chance(0.5)
+    }
+
     fn request<T: Send + 'static>(
         &self,
         effect: impl FnOnce(&mut BTreeMap<String, Bytes>) -> T + Send + 'static,
@@ -92,7 +105,7 @@ impl Bucket {
             this.trouble.wait_until(|trouble| *trouble != Some(BucketTrouble::Hanging)).await;
             match this.trouble.get() {
                 _ if this.opened_mount.is_some_and(|it| it != this.mounts.get()) => {}
-                Some(BucketTrouble::Refusing) => {}
+                Some(BucketTrouble::Refusing | BucketTrouble::Unrouted) => {}
                 Some(BucketTrouble::Flaky) if this.rng.chance(0.2) => {
                     drop(reply);
                     this.director.sleep(Duration::from_secs(5).mul_f64(this.rng.fraction())).await;
@@ -140,6 +153,7 @@ impl ObjectStore for Bucket {
                 Some(last) if now - last < Duration::from_secs(1) => {
                     Err(io::Error::other("slow down"))
                 }
+                _ if this.forgets() => Err(io::Error::other("internal error")),
                 _ => Ok(objects.insert(name, bytes)),
             }
         });
@@ -148,6 +162,9 @@ impl ObjectStore for Bucket {
 
     fn get(&self, name: &str) -> BoxFuture<'static, io::Result<Option<Bytes>>> {
         let (this, name) = (self.clone(), name.to_owned());
+        if self.trouble.get() == Some(BucketTrouble::Unrouted) {
+            return self.director.sleep(self.rng.millis(0.5, 20.0)).map(|()| Ok(None)).boxed();
+        }
         let is_file = name.starts_with("ranges/") || name.starts_with("logs/");
         if !is_file || self.file_reads_left.get().is_none() {
             return self.request(move |objects| objects.get(&name).cloned());
@@ -161,8 +178,9 @@ impl ObjectStore for Bucket {
 
     fn list(&self, folder: &str) -> BoxStream<'static, io::Result<(String, u64)>> {
         let prefix = if folder.is_empty() { String::new() } else { format!("{folder}/") };
+        let forgets = self.forgets();
         let listing = self.request(move |objects| {
-            let inside = objects.iter().filter(|(name, _)| name.starts_with(&prefix));
+            let inside = objects.iter().filter(|(name, _)| name.starts_with(&prefix) && !forgets);
             Vec::from_iter(inside.map(|(name, bytes)| Ok((name.clone(), bytes.len() as u64))))
         });
         listing.map_ok(stream::iter).try_flatten_stream().boxed()

@@ -217,6 +217,7 @@ fn a_restore_goes_on_without_its_command_and_nobody_uses_its_keys_meanwhile() {
             let late = database.begin();
             late.set_read_version(meanwhile);
             assert!(late.get("k100").await.is_err(), "read a version that was half restored");
+            assert!(site.restore(Moment::Newest, true).await.unwrap().had_finished);
         }
     });
 }
