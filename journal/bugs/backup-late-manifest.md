@@ -1,6 +1,21 @@
 # backup-late-manifest
 
-**As it stands:** fixed. The manifest is written by `ObjectStore::replace`, which makes one attempt. If that fails, the worker takes a new epoch, as the design always said.
+**As it stands:** fixed. A gateway that repeated an old write of the manifest after `backup stop` took commits from before the stop out of the backup, and `verify` passed.
+
+**Found by** an independent test against an S3 server on loopback.
+
+**Cause.** All manifests of an epoch have one name.
+
+**Fix.** `stop` asks the leader to take a new epoch once it has stored the present, and waits for that epoch's first manifest (`job::secure`). Whichever write is repeated then, the highest epoch has the present. `verify` also compares the store with the cluster's record.
+If the cluster dies instead of stopping its backup, a repeated write can still take the backup's end back by as long as it was delayed. What is listed then is exact.
+
+**Test.** `a_secured_version_outlasts_any_write_of_a_manifest_that_is_repeated_late`.
+
+**Cost.** `stop` takes a few more requests.
+
+## Earlier
+
+**As it stood:** fixed. The manifest is written by `ObjectStore::replace`, which makes one attempt. If that fails, the worker takes a new epoch, as the design always said.
 
 **How it showed.** A store answered one write of the manifest with 504, and carried it out after `backup stop`. The restore then lacked a commit from before the `stop`.
 

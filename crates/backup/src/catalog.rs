@@ -43,7 +43,7 @@ pub struct Catalog {
 
 impl Catalog {
     pub async fn tenants(&self) -> Result<crate::tenants::TenantTable> {
-        self.repository.tenants().await
+        self.repository.tenants(self.manifest.tenants.clone()).await
     }
 
     pub async fn load(repository: Repository) -> Result<Self> {
@@ -212,7 +212,7 @@ impl Catalog {
         })
     }
 
-    /// Reads every page and file, and names all that are damaged. `on_progress` is told the bytes so
+    /// Reads every page and file and the tenants, and names all that are damaged. `on_progress` is told the bytes so
     /// far, once for each file.
     pub async fn verify(&self, runtime: &Runtime, mut on_progress: impl FnMut(u64)) -> Result<()> {
         let checks = self.files().map(|file| {
@@ -227,7 +227,7 @@ impl Catalog {
             done += bytes;
             on_progress(done);
         });
-        unless_damaged(checks).await
+        unless_damaged(checks.chain(stream::once(self.tenants()).map_ok(drop))).await
     }
 
     /// Names every file that the store does not list with its size. It reads none of them.

@@ -1,4 +1,4 @@
-//! How an operator and the cluster's backup worker talk: through two system keys.
+//! How an operator and the cluster's backup worker talk: through system keys.
 //!
 //! The operator writes the [`Job`], and the worker its [`Progress`]. Each of the worker's
 //! transactions reads both, and goes on only if the job and the epoch are still its own.
@@ -11,7 +11,7 @@ use std::{
 
 use ledgerline_client::{Database, Options, Transaction};
 use ledgerline_protocol::{
-    Version, holds,
+    MutationKind, Version, holds,
     stored::{self, Stored},
 };
 
@@ -22,6 +22,8 @@ use crate::{
 
 pub const JOB_KEY: &[u8] = b"\xff/backup/job";
 const PROGRESS_KEY: &[u8] = b"\xff/backup/progress";
+/// A version, in eight big-endian bytes: see [`secure`].
+const SECURING_KEY: &[u8] = b"\xff/backup/securing";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Job {
@@ -108,15 +110,19 @@ pub struct Status {
     pub progress: Progress,
     /// The version at which the job and its progress were read.
     pub version: Version,
+    /// A version that the worker has yet to [`secure`].
+    pub securing: Option<Version>,
 }
 
 impl Status {
     /// `None` if no backup was ever started.
     pub async fn read(tx: &Transaction) -> Result<Option<Self>> {
+        let securing = tx.get(SECURING_KEY);
         let (job, progress) =
             futures::try_join!(read_key(tx, JOB_KEY), read_key(tx, PROGRESS_KEY))?;
         let (progress, version) = (progress.unwrap_or_default(), tx.read_version().await?);
-        Ok(job.map(|job| Self { job, progress, version }))
+        let securing = securing.await?.and_then(|it| Some(u64::from_be_bytes(*it.first_chunk()?)));
+        Ok(job.map(|job| Self { job, progress, version, securing: securing.map(Version) }))
     }
 
     /// Like [`Progress::check_stored`], if `catalog` is of this backup, in the job's own place.
@@ -199,6 +205,24 @@ pub async fn start(
     as_system(database).try_run(begin).await
 }
 
+/// Asks the worker to take a new epoch once it has stored the present, and returns that version. A
+/// gateway may repeat any old write of an epoch's manifest, but all of the new epoch's have the present.
+pub async fn secure(database: &Database) -> Result<Version> {
+    let ask = async |tx: Transaction| {
+        let present = tx.read_version().await?;
+        if database.view().get().is_some_and(|view| view.cluster_state.cluster_version >= 12) {
+            tx.set(SECURING_KEY, present.0.to_be_bytes());
+        }
+        Ok(present)
+    };
+    as_system(database).try_run(ask).await
+}
+
+/// The worker's answer to [`secure`], unless another version has been asked for since.
+pub fn on_secured(tx: &Transaction, version: Version) {
+    tx.atomic(MutationKind::CompareAndClear, SECURING_KEY, version.0.to_be_bytes());
+}
+
 /// Stops the backup where it is, and releases its hold on the logs. Returns its last status.
 pub async fn stop(database: &Database) -> Result<Option<Status>> {
     let stop = async |tx: Transaction| {
@@ -206,6 +230,7 @@ pub async fn stop(database: &Database) -> Result<Option<Status>> {
         status.job.is_running = false;
         write_key(&tx, JOB_KEY, &status.job);
         tx.clear(holds::key(holds::BACKUP));
+        tx.clear(SECURING_KEY);
         Ok(Some(status))
     };
     as_system(database).try_run(stop).await

@@ -22,6 +22,7 @@ pub mod data_file;
 mod error;
 pub mod job;
 mod layout;
+mod locked;
 pub mod manifest;
 pub mod page_size;
 pub mod parts;

@@ -43,6 +43,18 @@ pub struct Manifest {
     pub pages: Vec<PageLink>,
     /// The entries that are newer than those in `pages`.
     pub entries: Vec<Entry>,
+    /// The name of the newest table of tenants. Before protocol 12, no manifest listed one.
+    pub tenants: Option<String>,
+    pub locked: Vec<LockedStretch>,
+}
+
+/// The versions at which a restore or an import had `range` half written.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LockedStretch {
+    pub range: KeyRange,
+    pub from: Version,
+    /// The first version that applications could read again, once that is known.
+    pub until: Option<Version>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -247,6 +259,7 @@ impl Manifest {
         let floor = self.expired_below.max(version);
         self.expired_below = floor;
         self.snapshots.retain(|snapshot| snapshot.first >= floor);
+        self.locked.retain(|stretch| stretch.until.is_none_or(|until| until > floor));
         self.pages.retain(|page| page.file.version >= floor);
     }
 }

@@ -5,7 +5,7 @@
 //! | `backup` | The backup's [`Label`], so that two are never mixed |
 //! | `manifests/EPOCH` | The [`Manifest`] of the worker with that epoch. The highest one counts |
 //! | `ranges/`, `logs/`, `pages/` `VERSION-EPOCH-SERIAL` | Written once, and listed in the manifest |
-//! | `tenants/VERSION-EPOCH-SERIAL` | The [`TenantTable`] as of that version. The highest one counts |
+//! | `tenants/VERSION-EPOCH-SERIAL` | The [`TenantTable`] as of that version. The highest one counts, and the manifest names it |
 //! | `expired/VERSION` | What matters only below the highest of these may be deleted. It has the manifest that the expiry went by, or nothing |
 //! | `unconfirmed/EPOCH-VERSION-SERIAL` | Empty. The next worker may never see the snapshots from that version on, so no expiry relies on them |
 //! | `confirmed/EPOCH-0-SERIAL` | Empty. Cancels the earlier marks in `unconfirmed/`, for a worker that may not delete them |
@@ -174,13 +174,13 @@ impl Repository {
         Ok(self.highest(MANIFESTS).await?.map(|(epoch, _)| epoch))
     }
 
-    /// The newest table of tenants.
-    pub(crate) async fn tenants(&self) -> Result<TenantTable> {
-        let Some((_, name)) = self.highest(TENANTS).await? else {
+    /// The newest table of tenants, which is no older than the one that a manifest has `listed`.
+    pub(crate) async fn tenants(&self, listed: Option<String>) -> Result<TenantTable> {
+        let Some(name) = self.highest(TENANTS).await?.map(|(_, name)| name).max(listed) else {
             return Ok(TenantTable::default());
         };
         let bytes =
-            self.store.get(&name).await?.ok_or_else(|| Error::damaged(&name, "is missing"))?;
+            self.get_listed(&name).await?.ok_or_else(|| Error::damaged(&name, "is missing"))?;
         decode(&name, &self.decrypt(&name, bytes)?)
     }
 
@@ -354,8 +354,8 @@ impl Writer {
         Ok((self.put(LOGS, through, file, data_file::compress).await?, sample))
     }
 
-    pub async fn put_tenants(&self, version: Version, table: &TenantTable) -> Result<()> {
-        self.put(TENANTS, version, encode(table), |table| table).await.map(drop)
+    pub async fn put_tenants(&self, version: Version, table: &TenantTable) -> Result<Object> {
+        self.put(TENANTS, version, encode(table), |table| table).await
     }
 
     pub async fn put_page(&self, entries: Vec<Entry>) -> Result<PageLink> {

@@ -6,6 +6,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use configparser::ini::Ini;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Setting};
 
+use crate::files;
+
 /// A profile with one of these gets its credentials in a way that the S3 client lacks.
 const UNSUPPORTED: [&str; 5] =
     ["role_arn", "sso_session", "sso_start_url", "credential_process", "login_session"];
@@ -35,7 +37,10 @@ pub fn with_profile(
         wanted.extend(["aws_access_key_id", "aws_secret_access_key", "aws_session_token"]);
     }
     for (key, value) in profile.iter().filter(|(key, _)| wanted.contains(&key.as_str())) {
-        bucket = bucket.with_config(key.parse()?, value);
+        // A comment within a line begins only after a space.
+        let comment = [" #", " ;"].iter().filter_map(|start| value.find(start)).min();
+        bucket =
+            bucket.with_config(key.parse()?, value[..comment.unwrap_or(value.len())].trim_end());
     }
     Ok(bucket)
 }
@@ -60,8 +65,10 @@ fn read_profile(variable: impl Fn(&str) -> Option<String>) -> Result<BTreeMap<St
             }
             text => text.with_context(|| path.display().to_string())?,
         };
-        // The parser's error may quote a secret.
-        let sections = Ini::new_cs().read(text);
+        // A secret may have any character, and the parser's error may quote one.
+        let mut parser = Ini::new_cs();
+        parser.set_inline_comment_symbols(Some(&[]));
+        let sections = parser.read(files::without_mark(&text).into());
         let mut sections = sections.map_err(|_| anyhow!("{} is malformed", path.display()))?;
         let Some(settings) = sections.remove(section) else { continue };
         profile.extend(settings.into_iter().filter_map(|(key, value)| Some((key, value?))));
@@ -93,7 +100,7 @@ mod tests {
         fs::create_dir(home.path().join(".aws")).unwrap();
         let config =
             "[default]\nregion = r0\n[profile work]\nregion = r1\n[profile sso]\nsso_session = s";
-        let keys = "[default]\naws_access_key_id = k0\n[work]\naws_access_key_id=k1\naws_session_token=t==";
+        let keys = "[default]\naws_access_key_id = k0\n[work]\naws_access_key_id=k1\n# a comment\naws_session_token=t#;==";
         fs::write(home.path().join(".aws/config"), config).unwrap();
         fs::write(home.path().join(".aws/credentials"), keys).unwrap();
         let found = |given: AmazonS3Builder, profile: &str| {
@@ -108,9 +115,9 @@ mod tests {
         };
         let nothing = AmazonS3Builder::new;
         assert_eq!(found(nothing(), ""), "r0 k0 ");
-        assert_eq!(found(nothing(), "work"), "r1 k1 t==");
+        assert_eq!(found(nothing(), "work"), "r1 k1 t#;==");
         assert_eq!(found(nothing().with_access_key_id("own"), "work"), "r1 own ");
-        assert_eq!(found(nothing().with_region("own"), "work"), "own k1 t==");
+        assert_eq!(found(nothing().with_region("own"), "work"), "own k1 t#;==");
         assert!(found(nothing(), "sso").contains("`sso_session`, which is not supported"));
         assert!(found(nothing(), "typo").contains("no AWS profile `typo`"));
     }

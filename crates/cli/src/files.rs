@@ -36,6 +36,11 @@ pub fn require_tls(cluster_file: &Path) -> Option<String> {
     })
 }
 
+/// Some editors begin a file with a byte-order mark.
+pub fn without_mark(text: &str) -> &str {
+    text.trim_start_matches('\u{feff}')
+}
+
 /// Writes a file that only its owner can read.
 pub fn write(path: &Path, text: impl AsRef<str>) -> Result<()> {
     let write = || -> io::Result<()> {

@@ -17,14 +17,15 @@ use std::{
 
 use bytes::Bytes;
 use futures::{
-    FutureExt, SinkExt, StreamExt, channel::mpsc, executor::block_on, future::BoxFuture,
-    stream::BoxStream,
+    FutureExt, SinkExt, StreamExt, TryFutureExt, channel::mpsc, executor::block_on,
+    future::BoxFuture, stream::BoxStream,
 };
 use ledgerline_backup::repository::{FOLDERS, ID, MANIFESTS};
 use ledgerline_runtime::ObjectStore;
+use tokio::runtime::Handle;
 
 use crate::{
-    object_stores::{IO, NAMES_AHEAD_MAX, listing},
+    object_stores::{NAMES_AHEAD_MAX, io_threads, listing},
     privacy,
 };
 
@@ -34,6 +35,9 @@ const LOST_AND_FOUND: &str = "lost+found";
 pub struct FolderStore {
     path: Arc<Path>,
     identity: (u64, u64),
+    /// The backup's id, as it was stored when the folder was opened.
+    label: Option<Bytes>,
+    io: Handle,
 }
 
 impl FolderStore {
@@ -45,7 +49,8 @@ impl FolderStore {
         if path.join(ID).is_file() {
             privacy::close_folder(&path, &FOLDERS);
         }
-        Ok(Self { path: path.into(), identity: identity(&folder) })
+        let label = fs::read(path.join(ID)).ok().map(Bytes::from);
+        Ok(Self { path: path.into(), identity: identity(&folder), label, io: io_threads()? })
     }
 
     /// Runs `request` with a path that leads to the folder, whatever is mounted or renamed meanwhile.
@@ -55,7 +60,7 @@ impl FolderStore {
         request: impl FnOnce(&Path, &str) -> io::Result<T> + Send + 'static,
     ) -> BoxFuture<'static, io::Result<T>> {
         let (path, expected, name) = (self.path.clone(), self.identity, name.to_owned());
-        let task = IO.spawn_blocking(move || {
+        let task = self.io.spawn_blocking(move || {
             let check = |found: Metadata| match identity(&found) == expected {
                 true => Ok(()),
                 false => Err(io::Error::other("its folder has been unmounted or replaced")),
@@ -82,7 +87,16 @@ impl ObjectStore for FolderStore {
     }
 
     fn get(&self, name: &str) -> BoxFuture<'static, io::Result<Option<Bytes>>> {
-        self.run(name, |root, name| found(fs::read(root.join(name)).map(Bytes::from)))
+        let read = |root: &Path, name: &str| found(fs::read(root.join(name)).map(Bytes::from));
+        let (first, name) = (self.run(name, read), name.to_owned());
+        let (path, label, io) = (self.path.to_path_buf(), self.label.clone(), self.io.clone());
+        // A writer must begin anew in a folder that has been mounted again, which may be an older copy.
+        // A reader checks each file, and so may go on in any that has the same backup.
+        let again = async move |error| match io.spawn_blocking(|| Self::open(path)).await? {
+            Ok(store) if label.is_some() && store.label == label => store.run(&name, read).await,
+            _ => Err(error),
+        };
+        first.or_else(again).boxed()
     }
 
     fn list(&self, folder: &str) -> BoxStream<'static, io::Result<(String, u64)>> {
@@ -110,7 +124,7 @@ impl ObjectStore for FolderStore {
     }
 
     fn compute(&self, work: Box<dyn FnOnce() + Send>) {
-        IO.spawn_blocking(work);
+        self.io.spawn_blocking(work);
     }
 
     fn delete(&self, name: &str) -> BoxFuture<'static, io::Result<()>> {
@@ -186,6 +200,18 @@ mod tests {
         fs::rename(path, &away).unwrap();
         fs::create_dir(path).unwrap();
         away
+    }
+
+    #[tokio::test]
+    async fn only_reads_go_on_in_a_backup_that_has_been_mounted_anew() {
+        let (_root, path, _) = store();
+        fs::write(path.join(ID), "id").unwrap();
+        let store = FolderStore::open(path.clone()).unwrap();
+        unmount(&path);
+        assert!(store.get(ID).await.is_err());
+        fs::write(path.join(ID), "id").unwrap();
+        assert_eq!(store.get(ID).await.unwrap().unwrap(), "id");
+        assert!(store.put("logs/1", Bytes::new()).await.is_err());
     }
 
     #[tokio::test]

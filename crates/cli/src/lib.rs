@@ -14,5 +14,6 @@ pub mod local;
 mod object_stores;
 mod privacy;
 pub mod resources;
+mod s3_transport;
 mod terminal;
 pub mod units;

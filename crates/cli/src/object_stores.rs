@@ -6,7 +6,7 @@ use std::{
     fs::File,
     io::{self, Read},
     path::PathBuf,
-    sync::{Arc, LazyLock},
+    sync::Arc,
     time::Duration,
 };
 
@@ -22,10 +22,11 @@ use object_store::{
     path::Path,
     prefix::PrefixStore,
 };
-use tokio::runtime::{Builder, Runtime};
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Handle, Runtime};
 use url::Url;
 
-use crate::{aws, folder_store::FolderStore};
+use crate::{aws, folder_store::FolderStore, s3_transport::Connector};
 
 /// A restore has dozens of files on their way at once, so only silence is given up on soon.
 const TIMEOUTS: [(ClientConfigKey, &str); 2] =
@@ -37,13 +38,17 @@ pub const NAMES_AHEAD_MAX: usize = 1024;
 const ERROR_CHARS_MAX: usize = 400;
 const KEY_FILE_BYTES_MAX: u64 = 4096;
 
-/// A thread for the object store's I/O. Signing and encrypting megabytes must not hold up a node's
-/// event loop.
-pub static IO: LazyLock<Runtime> = LazyLock::new(|| {
+/// The threads for the object store's I/O, which the first call starts. Signing and encrypting megabytes
+/// must not hold up a node's event loop.
+pub fn io_threads() -> io::Result<Handle> {
+    static RUNTIME: Mutex<Option<Runtime>> = Mutex::new(None);
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(THREADS).thread_name("object-store").enable_all();
-    builder.build().expect("the process can start threads")
-});
+    Ok(match &mut *RUNTIME.lock() {
+        Some(runtime) => runtime.handle().clone(),
+        none => none.insert(builder.build()?).handle().clone(),
+    })
+}
 
 /// Opens `file:///folder`, and `s3://bucket/prefix` with an optional `endpoint` and `region` in its
 /// query. The process's environment gives the credentials, and whatever the URL leaves out.
@@ -63,13 +68,14 @@ impl RealStores {
 impl ObjectStores for RealStores {
     fn open(&self, url: &str) -> BoxFuture<'static, io::Result<Arc<dyn ObjectStore>>> {
         let (location, stores) = (Location::parse(url), *self);
-        let opened = IO.spawn_blocking(move || location?.with_profile()?.open(stores));
-        async { opened.await?.map_err(|error| io::Error::other(format!("{error:#}"))) }.boxed()
+        let open = move || location?.with_profile()?.open(stores);
+        let opened = io_threads().map(|io| io.spawn_blocking(open));
+        async { opened?.await?.map_err(|error| io::Error::other(format!("{error:#}"))) }.boxed()
     }
 
     fn read_key(&self, path: &str) -> BoxFuture<'static, io::Result<Bytes>> {
         let path = PathBuf::from(path);
-        let read = IO.spawn_blocking(move || {
+        let read = move || {
             let found = path.metadata()?;
             if !found.is_file() || found.len() > KEY_FILE_BYTES_MAX {
                 return Err(io::Error::other(format!(
@@ -78,8 +84,8 @@ impl ObjectStores for RealStores {
             }
             let mut key = Vec::new();
             File::open(path)?.take(KEY_FILE_BYTES_MAX).read_to_end(&mut key).map(|_| key.into())
-        });
-        async { read.await? }.boxed()
+        };
+        async { io_threads()?.spawn_blocking(read).await? }.boxed()
     }
 }
 
@@ -160,10 +166,14 @@ impl Location {
         let client = |max_retries| {
             let (backoff, retry_timeout) = (BackoffConfig::default(), stores.retry_timeout);
             let retry = RetryConfig { backoff, max_retries, retry_timeout };
-            let bucket = bucket.clone().with_retry(retry).build()?;
+            let bucket = bucket.clone().with_retry(retry).with_http_connector(Connector).build()?;
             anyhow::Ok(Arc::new(PrefixStore::new(bucket, prefix.clone())))
         };
-        Ok(Arc::new(Store { retrying: client(stores.retries_max)?, once: client(0)? }))
+        Ok(Arc::new(Store {
+            retrying: client(stores.retries_max)?,
+            once: client(0)?,
+            io: io_threads()?,
+        }))
     }
 }
 
@@ -181,7 +191,7 @@ fn with_region(bucket: AmazonS3Builder) -> Result<AmazonS3Builder> {
     }
     let name = bucket.get_config_value(&AmazonS3ConfigKey::Bucket).expect("the URL names it");
     let ask = |server: &str| {
-        IO.block_on(aws::region_of(&format!("{}/{name}", server.trim_end_matches('/'))))
+        io_threads()?.block_on(aws::region_of(&format!("{}/{name}", server.trim_end_matches('/'))))
     };
     let unknown = "cannot find the bucket's region: add ?region=NAME to the URL";
     Ok(match endpoint(&bucket) {
@@ -214,6 +224,7 @@ struct Store {
     retrying: Client,
     /// Sends each request just once.
     once: Client,
+    io: Handle,
 }
 
 impl Store {
@@ -223,7 +234,7 @@ impl Store {
         name: &str,
         operation: impl FnOnce(Client, Path) -> F,
     ) -> BoxFuture<'static, io::Result<T>> {
-        let task = IO.spawn(operation(client.clone(), name.into()));
+        let task = self.io.spawn(operation(client.clone(), name.into()));
         async { task.await?.map_err(|error| io::Error::other(without_secrets(&error))) }.boxed()
     }
 
@@ -271,7 +282,7 @@ impl ObjectStore for Store {
     }
 
     fn compute(&self, work: Box<dyn FnOnce() + Send>) {
-        IO.spawn_blocking(work);
+        self.io.spawn_blocking(work);
     }
 
     fn delete(&self, name: &str) -> BoxFuture<'static, io::Result<()>> {
@@ -346,8 +357,10 @@ mod tests {
                 let mut content = vec![0; length.map_or(0, |length| length.parse().unwrap())];
                 socket.read_exact(&mut content).await.unwrap();
                 let (status, body) = answer(number, &head);
-                let fields =
-                    format!("etag: 0\r\nconnection: close\r\ncontent-length: {}", body.len());
+                let fields = format!(
+                    "location: /elsewhere\r\netag: 0\r\nconnection: close\r\ncontent-length: {}",
+                    body.len()
+                );
                 let response = format!("HTTP/1.1 {status} \r\n{fields}\r\n{REGION}\r\n\r\n{body}");
                 socket.write_all(response.as_bytes()).await.unwrap();
             }
@@ -362,6 +375,23 @@ mod tests {
         assert!(writer.put_manifest(&Manifest::default()).await.is_err());
         let writer = Writer::new(Repository::new(bucket(times_out_once).await), 1);
         writer.put_page(Vec::new()).await.expect("what is written once is tried again");
+    }
+
+    #[tokio::test]
+    async fn an_answer_that_is_not_the_stores_own_is_a_failure() {
+        let store = bucket(|_, _| (200, "<Error><Code>InternalError</Code></Error>".into())).await;
+        assert!(store.list("a").try_collect::<Vec<_>>().await.is_err(), "an empty listing");
+        let store = bucket(|_, _| (404, "404 page not found".into())).await;
+        assert!(store.get("a").await.is_err() && store.delete("a").await.is_err());
+        let store = bucket(|_, _| (404, "<Error><Code>NoSuchKey</Code></Error>".into())).await;
+        assert_eq!(store.get("a").await.unwrap(), None);
+    }
+
+    #[tokio::test]
+    async fn a_write_that_is_redirected_to_a_page_is_a_failure() {
+        let store =
+            bucket(|_, head| (if head.starts_with("GET") { 200 } else { 303 }, String::new()));
+        assert!(store.await.put("a", "content".into()).await.is_err());
     }
 
     #[tokio::test]
@@ -397,7 +427,7 @@ mod tests {
         });
         let url = format!("s3://bucket/notes?endpoint={}", server.await);
         let open = move || Location::parse_over(credentials(), &url)?.open(RealStores::HASTY);
-        let store = IO.spawn_blocking(open).await.unwrap().unwrap();
+        let store = io_threads().unwrap().spawn_blocking(open).await.unwrap().unwrap();
         store.put("a", "content".into()).await.unwrap();
         store.delete("a").await.unwrap();
     }

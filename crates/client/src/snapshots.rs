@@ -74,6 +74,11 @@ impl Snapshot {
         tx
     }
 
+    /// Keeps it for its whole time again, from now. For a named one, it takes an operator's certificate.
+    pub async fn renew(&self) -> Result<()> {
+        self.database.manage_snapshots(ManageSnapshots::Renew(self.record().id)).await.map(drop)
+    }
+
     /// Frees its disk space now. Reads that are under way may fail.
     pub async fn delete(self) -> Result<()> {
         self.database.delete_snapshot(self.record().id).await

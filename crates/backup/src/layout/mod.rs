@@ -16,7 +16,8 @@ use crate::{
     Place,
     job::{Job, Progress, Schedule},
     manifest::{
-        BackupId, ClockReading, Entry, Label, LogFile, Manifest, Object, Page, PageLink, Snapshot,
+        BackupId, ClockReading, Entry, Label, LockedStretch, LogFile, Manifest, Object, Page,
+        PageLink, Snapshot,
     },
 };
 
@@ -69,31 +70,66 @@ pub struct ManifestLayout<P = PageLinkLayout, E = EntriesLayout> {
     entries: E,
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct WholeManifestLayout {
+    /// All that format version 2 had.
+    files: ManifestLayout,
+    tenants: Option<String>,
+    /// For each stretch: its first key, its end key, its first version and the one after its last.
+    locked: Vec<(Bytes, Bytes, u64, Option<u64>)>,
+}
+
 impl Stored for Manifest {
     const NAME: &'static str = "backup-manifest";
-    const VERSION: u8 = 2;
-    type Layout = ManifestLayout;
+    const VERSION: u8 = 3;
+    type Layout = WholeManifestLayout;
 
-    fn to_layout(&self) -> ManifestLayout {
-        ManifestLayout {
-            logged_through: self.logged_through.map(|version| version.0),
-            logged_bytes: self.logged_bytes,
-            snapshots: self.snapshots.iter().map(Into::into).collect(),
-            unfinished: self.unfinished.as_ref().map(|(it, key)| (it.into(), key.clone())),
-            snapshots_begun: self.snapshots_begun,
-            expired_below: self.expired_below.0,
-            clock: self.clock.map(|(newest, kept)| (newest.into(), kept.into())),
-            pages: self.pages.iter().map(Into::into).collect(),
-            entries: EntriesLayout::of(&self.entries),
-        }
+    fn to_layout(&self) -> WholeManifestLayout {
+        let locked = self.locked.iter().cloned().map(|LockedStretch { range, from, until }| {
+            (range.begin, range.end, from.0, until.map(|version| version.0))
+        });
+        let (files, tenants) = (self.into(), self.tenants.clone());
+        WholeManifestLayout { files, tenants, locked: locked.collect() }
     }
 
-    fn from_layout(layout: ManifestLayout) -> Option<Self> {
-        layout.load()
+    fn from_layout(
+        WholeManifestLayout { files, tenants, locked }: WholeManifestLayout,
+    ) -> Option<Self> {
+        let locked = locked.into_iter().map(|(begin, end, from, until)| LockedStretch {
+            range: KeyRange { begin, end },
+            from: Version(from),
+            until: until.map(Version),
+        });
+        Some(Self { tenants, locked: locked.collect(), ..files.load()? })
+    }
+
+    fn encode_earlier(&self) -> Option<Vec<u8>> {
+        let fits = self.tenants.is_none() && self.locked.is_empty();
+        fits.then(|| codec::encode(&(2u8, ManifestLayout::from(self))))
     }
 
     fn decode_earlier(version: u8, layout: &[u8]) -> Option<Result<Self, FormatError>> {
+        if version == 2 {
+            let manifest = codec::decode(layout).ok().and_then(<ManifestLayout>::load);
+            return Some(manifest.ok_or(FormatError::Malformed { name: Self::NAME, version }));
+        }
         decode_first(version, layout, ManifestLayout::<FirstObjectLayout, FirstEntriesLayout>::load)
+    }
+}
+
+impl From<&Manifest> for ManifestLayout {
+    fn from(manifest: &Manifest) -> Self {
+        Self {
+            logged_through: manifest.logged_through.map(|version| version.0),
+            logged_bytes: manifest.logged_bytes,
+            snapshots: manifest.snapshots.iter().map(Into::into).collect(),
+            unfinished: manifest.unfinished.as_ref().map(|(it, key)| (it.into(), key.clone())),
+            snapshots_begun: manifest.snapshots_begun,
+            expired_below: manifest.expired_below.0,
+            clock: manifest.clock.map(|(newest, kept)| (newest.into(), kept.into())),
+            pages: manifest.pages.iter().map(Into::into).collect(),
+            entries: EntriesLayout::of(&manifest.entries),
+        }
     }
 }
 
@@ -109,6 +145,7 @@ impl<P: Into<PageLink>, E: Into<Page>> ManifestLayout<P, E> {
             clock: self.clock.map(|(newest, kept)| (newest.into(), kept.into())),
             pages: self.pages.into_iter().map(Into::into).collect(),
             entries: self.entries.into().0,
+            ..Manifest::default()
         })
         .filter(Manifest::is_consistent)
     }

@@ -45,10 +45,10 @@ pub struct SortedLog {
 }
 
 impl SortedLog {
-    /// What `files` have up to the goal's version, less what the range files in `bases` already have.
+    /// What `files` have that must be replayed onto the range files in `bases`.
     /// Each file comes with the keys that it is for.
-    pub fn new(files: &[(KeyRange, Vec<Committed>)], bases: &[Base], goal: &Goal) -> Self {
-        let (commits, mut points, mut clears) = wanted(files, bases, goal);
+    pub fn new(files: &[(KeyRange, Vec<Committed>)], bases: &[Base]) -> Self {
+        let (commits, mut points, mut clears) = wanted(files, bases);
         points.sort_unstable_by_key(|place| (at(&commits, place).key, *place));
         clears.sort_unstable_by_key(|(_, clear)| clear.key);
         keep_survivors(&commits, &mut points, &clears);
@@ -85,10 +85,8 @@ fn at<'a>(commits: &'a [Mutations], &(commit, offset): &Place) -> Mutation<'a> {
 fn wanted<'a>(
     files: &'a [(KeyRange, Vec<Committed>)],
     bases: &'a [Base],
-    goal: &'a Goal,
 ) -> (Vec<Mutations>, Vec<Place>, Vec<Placed<'a>>) {
     let commits = files.iter().flat_map(|(part, commits)| commits.iter().map(move |it| (part, it)));
-    let commits = commits.filter(|(_, commit)| commit.version <= goal.version);
     let mutations = (0..).zip(commits.clone()).flat_map(|(number, (part, it))| {
         it.mutations
             .placed()
@@ -96,7 +94,7 @@ fn wanted<'a>(
     });
     let (mut points, mut clears) = (Vec::new(), Vec::new());
     for (place, part, version, mutation) in mutations {
-        let lacks = |base: &Base| base.file.version < version;
+        let lacks = |base: &Base| base.file.version < version && version <= base.through;
         let bases = &bases[bases.partition_point(|base| *base.range.end <= *mutation.key)..];
         if mutation.kind == MutationKind::ClearRange {
             let Some(clear) = cut(mutation, &part.begin, &part.end) else { continue };
@@ -227,14 +225,14 @@ mod tests {
                 let range = KeyRange::new(vec![3 * third], vec![3 * third + 3]);
                 let (name, version) = (String::new(), Version(version));
                 let file = Object { name, version, bytes: 0, checksum: 0, content_bytes: 0 };
-                Some(Base { range: range.intersection(&goal.range)?, file })
+                Some(Base { range: range.intersection(&goal.range)?, file, through: goal.version })
             }));
 
             let mut rows: Rows =
                 bases.iter().flat_map(|base| snapshot(base.file.version.0, &base.range)).collect();
             for stage in commits.chunks(17) {
                 let parts = [(0, cut), (cut, 9)].map(|(begin, end)| (KeyRange::new(vec![begin], vec![end]), stage.to_vec()));
-                let log = SortedLog::new(&parts, &bases, &goal);
+                let log = SortedLog::new(&parts, &bases);
                 for lane in Vec::from_iter(log.lanes(&goal)).iter().rev() {
                     lane.transactions.iter().for_each(|mutations| apply(&mut rows, mutations));
                 }

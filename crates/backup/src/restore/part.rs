@@ -273,10 +273,7 @@ impl Loader {
         let reads = Vec::from_iter(reads);
         let commits: Vec<_> = stream::iter(reads).buffered(LOG_FILES_AT_ONCE).try_collect().await?;
         let this = self.clone();
-        Ok(self
-            .repository
-            .compute(move |_| SortedLog::new(&commits, &this.plan.bases, &this.plan.goal))
-            .await)
+        Ok(self.repository.compute(move |_| SortedLog::new(&commits, &this.plan.bases)).await)
     }
 
     async fn replay(self: &Arc<Self>, part: &Part, log: &SortedLog) -> Result<()> {

@@ -7,7 +7,7 @@ use futures::StreamExt;
 use ledgerline_protocol::{Key, KeyRange, Version, codec, limits::TRANSACTION_BYTES_MAX};
 
 use crate::{
-    Catalog, Result,
+    Catalog, Error, Result,
     manifest::{BackupId, Entry, LogFile, Object},
     parts::cut_evenly,
     tenants::TenantTable,
@@ -92,6 +92,8 @@ impl Goal {
 pub struct Base {
     pub range: KeyRange,
     pub file: Object,
+    /// The log is replayed onto it up to this version.
+    pub through: Version,
 }
 
 /// One stage must be complete before the next begins.
@@ -137,7 +139,15 @@ async fn find_files(
                     if std::mem::replace(&mut covered_to, range.end.clone()) != range.begin {
                         return Err(not_restorable());
                     }
-                    on_base(Base { range, file });
+                    for (range, through) in catalog.manifest.pieces_at(&range, goal.version) {
+                        // Only at a standby can a snapshot read keys that are being imported.
+                        if file.version > through {
+                            return Err(Error::CannotRestore(format!(
+                                "{range} was half imported at that version: choose {through}, or one after the import"
+                            )));
+                        }
+                        on_base(Base { range, file: file.clone(), through });
+                    }
                 }
                 Entry::Log(log) if log.after >= goal.version => has_logs = true,
                 Entry::Log(log)
@@ -165,7 +175,7 @@ pub struct Parts {
 /// tiny or huge: a log file is read by every part that it reaches into.
 pub async fn cut_into_parts(catalog: &Catalog, goal: &Goal, workers: usize) -> Result<Parts> {
     let (mut runs, mut run_length, mut bases) = (Vec::<(Key, u64)>::new(), 1, 0usize);
-    let on_base = |Base { range, file }| {
+    let on_base = |Base { range, file, .. }| {
         if bases == RUNS_MAX * run_length {
             runs = runs.chunks(2).map(|pair| (pair[0].0.clone(), pair[0].1 + pair[1].1)).collect();
             run_length *= 2;

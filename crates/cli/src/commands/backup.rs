@@ -26,6 +26,11 @@ use crate::{
     terminal::{Progress, say},
 };
 
+const DEFAULT_SCHEDULE: Schedule = Schedule {
+    snapshot_interval: crate::units::DAY,
+    snapshot_bytes_per_second: None,
+    workers: None,
+};
 const POLL_EVERY: Duration = Duration::from_millis(100);
 /// How long `start` and `stop` wait for a backup that gets no further.
 const WORKER_TIMEOUT: Duration = Duration::from_secs(20);
@@ -66,15 +71,18 @@ pub struct Start {
     /// file:///folder, which all nodes must share, or s3://bucket/prefix[?endpoint=URL&region=NAME]
     #[arg(long, value_name = "URL", value_parser = parse_url)]
     to: String,
-    /// Begin a new snapshot at least this often
-    #[arg(long, value_name = "TIME", default_value = "24h", value_parser = crate::units::duration)]
-    snapshot_every: Duration,
+    /// Begin a new snapshot at least this often [default: 24h]
+    #[arg(long, value_name = "TIME", value_parser = crate::units::duration)]
+    snapshot_every: Option<Duration>,
     /// How much a snapshot reads in a second [default: enough to end in nine hours, and at least 32MB]
     #[arg(long, value_name = "SIZE", value_parser = crate::units::rate)]
     snapshot_rate: Option<ByteSize>,
     /// How many nodes copy [default: as many as the rates need]
     #[arg(long, value_name = "COUNT")]
     workers: Option<NonZeroU32>,
+    /// Use the defaults for the options that are left out. Otherwise a backup keeps those that it has
+    #[arg(long)]
+    defaults: bool,
     #[command(flatten)]
     key: KeyArgs,
 }
@@ -142,17 +150,22 @@ impl Backup {
 impl Start {
     async fn run(self) -> Result<()> {
         let rate = self.snapshot_rate.map(|rate| rate.as_u64().try_into()).transpose();
-        let schedule = Schedule {
-            snapshot_interval: self.snapshot_every,
-            snapshot_bytes_per_second: rate.context("--snapshot-rate cannot be 0")?,
-            workers: self.workers,
-        };
+        let rate = rate.context("--snapshot-rate cannot be 0")?;
         let place = self.key.place(&self.to)?;
         let database = self.cluster.connect_as_operator().await?;
         if let Location::Folder(folder) = Location::parse(&self.to)? {
             std::fs::create_dir_all(&folder).with_context(|| folder.display().to_string())?;
         }
-        job::start(&database, &open(RealStores::HASTY, &place).await?, &place, schedule).await?;
+        let repository = open(RealStores::HASTY, &place).await?;
+        let (id, last) = (repository.id().await.ok(), job::status(&database).await?);
+        let kept = last.map(|it| it.job).filter(|job| Some(job.id) == id && !self.defaults);
+        let old = kept.map_or(DEFAULT_SCHEDULE, |job| job.schedule);
+        let schedule = Schedule {
+            snapshot_interval: self.snapshot_every.unwrap_or(old.snapshot_interval),
+            snapshot_bytes_per_second: rate.or(old.snapshot_bytes_per_second),
+            workers: self.workers.or(old.workers),
+        };
+        job::start(&database, &repository, &place, schedule).await?;
         // Not earlier, since starting puts in the windows of a copy.
         let before = job::status(&database).await?.map(|status| status.progress.windows);
 
@@ -208,10 +221,11 @@ async fn forget_expired(status: &mut Status, patience: Duration) -> bool {
 
 async fn stop(database: &Database, at_once: bool) -> Result<()> {
     let status = job::status(database).await?.filter(|status| status.job.is_running);
-    let Status { job, version: present, .. } = status.context("no backup is running")?;
-    let is_current = |status: &Status| status.progress.has_reached(present);
+    let Status { job, .. } = status.context("no backup is running")?;
     let is_gone = |status: &Status| status.job.id != job.id || !status.job.is_running;
     if !at_once {
+        let present = job::secure(database).await?;
+        let is_current = |it: &Status| it.progress.has_reached(present) && it.securing.is_none();
         let mut line = Progress::default();
         let has_ended = |status: &Status| {
             if let Some(bytes) = status.progress.snapshot_bytes.filter(|bytes| *bytes > 0) {

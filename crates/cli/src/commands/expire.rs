@@ -88,7 +88,7 @@ async fn spare_restores(
 ) -> Result<Version> {
     let Some(database) = database else { return Ok(before) };
     match restore::oldest_needed(database, catalog).await? {
-        Some(needed) if needed < catalog.oldest_kept(before)? => {
+        Some(needed) if needed < before => {
             say!("Version {needed} stays, for a restore that is unfinished.")?;
             Ok(needed)
         }

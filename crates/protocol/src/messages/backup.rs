@@ -77,3 +77,7 @@ pub struct Object {
     /// Its size before compression and encryption.
     pub content_bytes: u64,
 }
+
+/// To any node, for its time of day since 1970. From protocol version 12 on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadClock;

@@ -155,6 +155,7 @@ requests! {
     21 Operator Call   tenants::ConfirmTenants => ();
     22 Node     Call   tenants::ReportUsage => std::collections::BTreeMap<String, tenants::Balance>;
 
+    24 Node     Call   backup::ReadClock => std::time::Duration;
     25 Client   Stream changes::FollowChanges => Result<changes::Changes, changes::TooFarBehind>;
     26 Client   Call   changes::HoldChanges => Result<(), changes::HoldError>;
     27 Node     Stream backup::RunTask => backup::TaskReport;

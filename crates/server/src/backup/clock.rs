@@ -20,7 +20,7 @@ use ledgerline_backup::{
 use ledgerline_protocol::{Version, stored};
 use ledgerline_runtime::Instant;
 
-use super::Backup;
+use super::{Backup, time_of_day::TimeOfDay};
 use crate::cursor::{LEAP_MIN, Leaps};
 
 /// A [`Page`] with only readings of the clock.
@@ -31,6 +31,9 @@ const READINGS_PER_WINDOW: u64 = 20;
 const READINGS_MAX: usize = 1000;
 /// Versions may outrun the monotonic clock by this much without a leap.
 const DRIFT_MAX: Duration = Duration::from_millis(100);
+/// A guess assumes that its commit reached the sequencer at once. If a read version takes longer than
+/// this, every commit may be late by as much, and two guesses would agree on a wrong time.
+const ROUND_TRIP_MAX: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Readings {
@@ -43,6 +46,7 @@ pub struct Readings {
     counted: Cell<Option<(Version, Instant)>>,
     /// The version of the newest reading in a stored manifest.
     stored: Cell<Version>,
+    time_of_day: TimeOfDay,
 }
 
 impl Readings {
@@ -52,16 +56,24 @@ impl Readings {
         loop {
             // A node that is cut off from the controller may have been replaced without knowing.
             host.controller.wait_until(Option::is_some).await;
+            let began = host.runtime.now();
+            if backup.is_upgraded() {
+                self.time_of_day.vote(host).await;
+            }
+            let pause = interval.saturating_sub(host.runtime.now() - began);
             if let Err(error) = self.read(backup).await {
                 tracing::debug!(%error, "the backup could not read the clock");
             }
-            host.runtime.sleep(interval).await;
+            host.runtime.sleep(pause).await;
         }
     }
 
     async fn read(&self, backup: &Backup) -> Result<()> {
         let (runtime, last) = (&backup.host.runtime, self.waiting.borrow().last().copied());
         let commit = backup.database.try_run(async |tx| {
+            let asked = runtime.now();
+            tx.read_version().await?;
+            let is_near = runtime.now() - asked <= ROUND_TRIP_MAX;
             let page = tx.get(READINGS_KEY).await?.map(|page| stored::decode(&page)).transpose()?;
             let entries = page.map_or(Vec::new(), |Page(entries)| entries);
             let mut waiting = Vec::from_iter(entries.iter().filter_map(Entry::reading));
@@ -69,11 +81,11 @@ impl Readings {
             waiting.retain(|reading| reading.version > self.stored.get());
             let page = Page(waiting.iter().copied().map(Entry::Clock).collect());
             tx.set(READINGS_KEY, stored::encode(&page));
-            Ok::<_, Error>((waiting, runtime.unix_time(), runtime.now(), tx))
+            Ok::<_, Error>((waiting, self.time_of_day.now(runtime), runtime.now(), is_near, tx))
         });
-        let (mut waiting, sent, sent_at, tx) = commit.await?;
+        let (mut waiting, sent, sent_at, is_near, tx) = commit.await?;
         let version = tx.committed().expect("it wrote something").version;
-        let answered = runtime.unix_time();
+        let answered = self.time_of_day.now(runtime);
         let (follows_leap, guess) =
             (self.may_have_leapt(backup, version).await?, self.guess.take());
         let reading = ClockReading::of_commit(version, sent, answered, guess.or(last));
@@ -81,7 +93,7 @@ impl Readings {
             append(&mut waiting, ClockReading { follows_leap, ..guess });
         }
         if reading.is_guess(answered) {
-            self.guess.set(Some(reading));
+            self.guess.set(is_near.then_some(reading));
         } else {
             append(&mut waiting, ClockReading { follows_leap, ..reading });
             self.counted.set(Some((version, sent_at)));

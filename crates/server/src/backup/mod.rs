@@ -14,11 +14,13 @@
 //! that is broken and commits are lost, the manifest notes a *gap*, and a new snapshot is taken.
 
 mod clock;
+mod locked;
 mod log;
 pub mod ownership;
 mod restores;
 mod session;
 mod snapshot;
+mod time_of_day;
 mod worker;
 mod workers;
 
@@ -70,6 +72,11 @@ impl Backup {
     /// The size at which a file is cut.
     fn file_bytes(&self) -> usize {
         (self.host.settings.memory(Share::Backup) / worker::FILES_IN_MEMORY).min(FILE_BYTES_MAX)
+    }
+
+    /// Whether no node can be rolled back to protocol 11 any more.
+    fn is_upgraded(&self) -> bool {
+        self.host.cluster_state().is_some_and(|it| it.cluster_version >= 12)
     }
 
     /// Until a standby is seeded, its logs have rows that nobody committed, and lack earlier commits.
@@ -149,7 +156,8 @@ impl Backup {
         loop {
             // A node that is cut off from the controller may have been replaced without knowing.
             self.host.controller.wait_until(Option::is_some).await;
-            let error = session::run(self, job).await.to_string();
+            let Err(error) = session::run(self, job).await else { continue };
+            let error = error.to_string();
             probe("backup: had to begin another session");
             if error != last_error {
                 tracing::warn!(error, "the backup is interrupted");

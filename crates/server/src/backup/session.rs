@@ -12,7 +12,7 @@ use std::{
 
 use ledgerline_backup::{
     Error, Repository, Result, Writer,
-    job::{Job, Progress, Status},
+    job::{self, Job, Progress, Status},
     manifest::Manifest,
     tenants::TenantTable,
 };
@@ -26,6 +26,7 @@ use ledgerline_runtime::{Signal, probe, race};
 
 use super::{
     Backup,
+    locked::LockNews,
     ownership::{Announcements, Origin},
     workers::{Placement, Running, Workers},
 };
@@ -58,10 +59,12 @@ pub struct Session<'a> {
     last_usable: Cell<Option<u64>>,
     /// The stamp of the table of tenants that this session has stored.
     tenants_stamp: RefCell<Option<Value>>,
+    /// The manifest has the locks of restores up to this version.
+    locks_noted: Cell<Version>,
 }
 
-/// Works until something goes wrong, and tells the cluster what did.
-pub async fn run(backup: &Backup, job: &Job) -> Error {
+/// Works until a new epoch is asked for, or something goes wrong. It tells the cluster what did.
+pub async fn run(backup: &Backup, job: &Job) -> Result<()> {
     let take_over = transact(backup, job, None, async |tx, progress| {
         let (mut announced, present) = (Announcements::read(tx).await?, tx.read_version().await?);
         let random = backup.host.runtime.random();
@@ -76,20 +79,17 @@ pub async fn run(backup: &Backup, job: &Job) -> Error {
         }
         Ok(())
     });
-    let (status, _) = match take_over.await {
-        Ok(taken) => taken,
-        Err(error) => return error,
-    };
-    let Err(error) = work(backup, job, &status).await;
+    let (status, _) = take_over.await?;
+    let Err(error) = work(backup, job, &status).await else { return Ok(()) };
     let complain = transact(backup, job, Some(status.progress.epoch), async |_, progress| {
         progress.trouble = Some(format!("{}: {error}", backup.host.address()));
         Ok(())
     });
     _ = complain.await;
-    error
+    Err(error)
 }
 
-async fn work(backup: &Backup, job: &Job, status: &Status) -> Result<Infallible> {
+async fn work(backup: &Backup, job: &Job, status: &Status) -> Result<()> {
     let (repository, epoch) = (backup.open(&job.place, job.id).await?, status.progress.epoch);
     let (found, manifest) = match repository.manifest().await? {
         Some((found, manifest)) => {
@@ -106,6 +106,7 @@ async fn work(backup: &Backup, job: &Job, status: &Status) -> Result<Infallible>
         job,
         writer: Writer::new(repository.clone(), epoch),
         last_usable: Cell::new(manifest.usable_snapshots().last().map(|it| it.number)),
+        locks_noted: Cell::new(found.map_or(status.version, |_| manifest.highest_version())),
         manifest: RefCell::new(manifest),
         workers: Workers::new(backup.host.clone()),
         ticks: Signal::default(),
@@ -115,7 +116,7 @@ async fn work(backup: &Backup, job: &Job, status: &Status) -> Result<Infallible>
         epoch,
         found,
     };
-    race(session.keep_checkpointing(), session.keep_copying()).await
+    race(session.keep_checkpointing(), async { match session.keep_copying().await? {} }).await
 }
 
 /// A session's manifest hides all earlier ones. So it goes on from none that is older than the cluster
@@ -262,9 +263,10 @@ impl Session<'_> {
         Ok(())
     }
 
-    async fn keep_checkpointing(&self) -> Result<Infallible> {
+    /// Returns `Ok` once it has stored a version that the next epoch must [secure](job::secure).
+    async fn keep_checkpointing(&self) -> Result<()> {
         let entries_max = (self.backup.file_bytes() >> 10).clamp(1, PAGE_ENTRIES_MAX);
-        let (mut stored, mut stored_at) = (None, 0);
+        let (mut stored, mut stored_at, mut first_report) = (None, 0, None);
         loop {
             let tick = self.ticks.get();
             if tick.is_multiple_of(TICKS_PER_EXPIRY_CHECK) {
@@ -280,8 +282,9 @@ impl Session<'_> {
                 let last_usable = manifest.usable_snapshots().last().map(|it| it.number);
                 Some((manifest.logged_bytes, last_usable, manifest.is_mending()))
             };
+            let mut reported = None;
             if contents != stored || tick >= stored_at + IDLE_TICKS {
-                self.checkpoint().await?;
+                reported = Some(self.checkpoint().await?);
                 (stored, stored_at) = (contents, tick);
             }
             // Older manifests do no harm, and the nodes may lack the right to delete.
@@ -290,10 +293,26 @@ impl Session<'_> {
             {
                 tracing::debug!(%error, "the backup's older manifests stay until it is expired");
             }
+            if let Some(Status { progress, securing, .. }) = reported {
+                let first = first_report.get_or_insert_with(|| progress.clone());
+                match securing.filter(|version| progress.has_reached(*version)) {
+                    Some(version) if first.has_reached(version) => self.on_secured(version).await?,
+                    Some(_) => return Ok(()),
+                    None => {}
+                }
+            }
             self.ticks.set(tick + 1);
             // Counted from the end of the write, since some stores take only one a second for each name.
             self.backup.host.runtime.sleep(self.backup.tick()).await;
         }
+    }
+
+    async fn on_secured(&self, version: Version) -> Result<()> {
+        let answer = transact(self.backup, self.job, Some(self.epoch), async |tx, _| {
+            job::on_secured(tx, version);
+            Ok(())
+        });
+        answer.await.map(drop)
     }
 
     /// Commits that a manifest with all that is known so far may be stored. Returns the stamp of the table of
@@ -312,21 +331,36 @@ impl Session<'_> {
         Ok(stamp.take())
     }
 
-    async fn store_tenants(&self, stamp: Option<Value>) -> Result<()> {
+    async fn store_tenants(&self, stamp: Option<Value>, manifest: &mut Manifest) -> Result<()> {
         if self.tenants_stamp.replace(stamp.clone()) != stamp {
             let read = async |tx: Transaction| Ok((tx.read_version().await?, tx.tenants().await?));
             let (version, table) = self.backup.database.run(read).await?;
-            self.writer.put_tenants(version, &TenantTable(table)).await?;
+            let object = self.writer.put_tenants(version, &TenantTable(table)).await?;
+            self.manifest.borrow_mut().tenants = Some(object.name);
+        }
+        manifest.tenants =
+            self.manifest.borrow().tenants.clone().filter(|_| self.backup.is_upgraded());
+        Ok(())
+    }
+
+    async fn note_locks(&self, manifest: &mut Manifest) -> Result<()> {
+        let through = manifest.highest_version();
+        let since = self.locks_noted.replace(through.max(self.locks_noted.get()));
+        if self.backup.is_upgraded() {
+            let news = LockNews::read(self.backup, since, through).await?;
+            news.add_to(manifest);
+            news.add_to(&mut self.manifest.borrow_mut());
         }
         Ok(())
     }
 
-    async fn checkpoint(&self) -> Result<()> {
+    async fn checkpoint(&self) -> Result<Status> {
         self.backup.readings.add_to(&mut self.manifest.borrow_mut());
-        let manifest = self.manifest.borrow().clone();
+        let mut manifest = self.manifest.borrow().clone();
         let tenants_stamp = self.announce().await?;
         self.repository.check_id(self.job.id).await?;
-        self.store_tenants(tenants_stamp).await?;
+        self.store_tenants(tenants_stamp, &mut manifest).await?;
+        self.note_locks(&mut manifest).await?;
         let new = Vec::from_iter(
             manifest.usable_snapshots().filter(|it| Some(it.number) > self.last_usable.get()),
         );
@@ -353,12 +387,12 @@ impl Session<'_> {
                 None => Ok(()),
             }
         });
-        report.await?;
+        let (status, _) = report.await?;
         // Any later worker now reads this manifest, or one that goes on from it.
         if !new.is_empty() || self.ticks.get() == 0 {
             self.writer.confirm().await?;
         }
         new.last().inspect(|snapshot| self.last_usable.set(Some(snapshot.number)));
-        Ok(())
+        Ok(status)
     }
 }

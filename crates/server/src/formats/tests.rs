@@ -470,6 +470,9 @@ fn backup_objects() {
     (manifest.pages, manifest.expired_below) = (vec![page.clone()], Version(3));
     check(&[Label { id: BackupId(6), key_check: Some("tag".into()) }], &[]);
     check(&[Page(manifest.entries.clone()), Page(vec![Entry::Page(page)])], &[]);
+    let (range, from, until) = (KeyRange::new("c", "d"), Version(12), Some(Version(13)));
+    manifest.locked.push(backup::manifest::LockedStretch { range, from, until });
+    manifest.tenants = Some("t".into());
     check(&[manifest], &[]);
 }
 

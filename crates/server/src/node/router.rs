@@ -7,7 +7,7 @@ use ledgerline_protocol::{
     View,
     messages::{
         Request,
-        backup::RunTask,
+        backup::{ReadClock, RunTask},
         changes::{FollowChanges, HoldChanges},
         control::{
             Complain, Configure, DeclareLost, ExchangeStandings, FindController, FollowView,
@@ -77,6 +77,9 @@ impl Node {
                 Some(())
             }
             ConfirmTenants::TAG | ReportUsage::TAG => self.tenants.handle(incoming),
+            ReadClock::TAG => {
+                incoming.call().map(|(ReadClock, reply)| reply.send(&self.host.runtime.unix_time()))
+            }
             RunTask::TAG => incoming.stream().map(|(request, feed)| {
                 self.tasks.spawn(self.backup.clone().on_run_task(request, feed))
             }),

@@ -37,6 +37,9 @@ pub struct Contents {
     pub bounds: Vec<String>,
     /// `None` until the export has finished.
     pub totals: Option<Totals>,
+    /// Until then, what each finished part had when it was written, by its index.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub written: Vec<(usize, Totals)>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +68,7 @@ impl Totals {
 
 /// One file of an export.
 pub struct Part {
+    pub index: usize,
     pub path: PathBuf,
     pub format: Format,
     pub range: KeyRange,
@@ -82,13 +86,13 @@ impl Contents {
     pub fn read(export: &Path) -> Result<Option<Self>> {
         let path = Self::path_for(export);
         let read = || {
-            let contents: Self = match std::fs::read(&path) {
+            let contents: Self = match std::fs::read_to_string(&path) {
                 Err(error)
                     if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) =>
                 {
                     return Ok(None);
                 }
-                text => serde_json::from_slice(&text?)?,
+                text => serde_json::from_str(files::without_mark(&text?))?,
             };
             ensure!(contents.layout == LAYOUT, "a later release has written it");
             contents.keys().map(|_| Some(contents))
@@ -118,6 +122,7 @@ impl Contents {
                 None => export.join(format!("part-{index:06}.{}", self.format.extension())),
             };
             Part {
+                index,
                 path,
                 format: self.format,
                 range: KeyRange::new(pair[0].clone(), pair[1].clone()),
@@ -138,6 +143,11 @@ impl Contents {
 }
 
 impl Part {
+    /// What its file has now.
+    pub fn totals(&self) -> Result<Totals> {
+        self.rows()?.try_fold(Totals::default(), |sum, row| Ok(sum.plus(Totals::of(&[row?]))))
+    }
+
     /// Fails at a row that is out of place, or that no cluster would take.
     pub fn rows(&self) -> Result<impl Iterator<Item = Result<Row>>> {
         let mut last = None;

@@ -2,10 +2,12 @@
 
 use std::{
     borrow::Cow,
+    cell::Cell,
     fs::File,
     io::{self, BufRead, BufReader, BufWriter, Read, Write},
+    panic::{self, AssertUnwindSafe},
     path::Path,
-    sync::Arc,
+    sync::{Arc, Once},
 };
 
 use anyhow::{Context, Result};
@@ -26,7 +28,10 @@ use parquet::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::escape::{Escaped, unescaped};
+use crate::{
+    escape::{Escaped, unescaped},
+    files,
+};
 
 const SCHEMA: &str = "message rows { required binary key; required binary value; }";
 const ROW_GROUP_BYTES: usize = 8 << 20;
@@ -107,14 +112,15 @@ impl Format {
 
     pub fn read(self, file: File) -> Result<Box<dyn Iterator<Item = Result<Row>>>> {
         if self == Self::Parquet {
-            let rows =
-                SerializedFileReader::new(file)?.into_iter().with_batch_size(64).map(|row| {
-                    let row = row?;
-                    let cell = |column| anyhow::Ok(row.get_bytes(column)?.data().to_vec().into());
-                    anyhow::ensure!(row.len() == 2, "it has other columns than `key` and `value`");
-                    Ok((cell(0)?, cell(1)?))
-                });
-            return Ok(Box::new(rows));
+            let reader = without_panic(|| Ok(SerializedFileReader::new(file)?))?;
+            let mut rows = reader.into_iter().with_batch_size(64).map(|row| {
+                let row = row?;
+                let cell = |column| anyhow::Ok(row.get_bytes(column)?.data().to_vec().into());
+                anyhow::ensure!(row.len() == 2, "it has other columns than `key` and `value`");
+                Ok((cell(0)?, cell(1)?))
+            });
+            let next = move || without_panic(|| rows.next().transpose()).transpose();
+            return Ok(Box::new(std::iter::from_fn(next)));
         }
         let (mut file, mut text) = (BufReader::with_capacity(BUFFER_BYTES, file), String::new());
         let mut next = move || {
@@ -122,13 +128,12 @@ impl Format {
             if file.by_ref().take(LINE_BYTES_MAX).read_line(&mut text)? == 0 {
                 return anyhow::Ok(None);
             }
-            let Line { key, value } = serde_json::from_str(&text)?;
-            Ok(Some((unescaped(&key)?.into(), unescaped(&value)?.into())))
+            let line = Some(files::without_mark(&text).trim()).filter(|line| !line.is_empty());
+            Ok(Some(line.map(parse_line).transpose()?))
         };
-        Ok(Box::new(
-            (1u64..)
-                .map_while(move |line| next().with_context(|| format!("line {line}")).transpose()),
-        ))
+        let lines = (1u64..)
+            .map_while(move |line| next().with_context(|| format!("line {line}")).transpose());
+        Ok(Box::new(lines.filter_map(Result::transpose)))
     }
 
     /// Writes the rows of all `parts` to one file, without decoding them.
@@ -161,6 +166,29 @@ impl Format {
         }
         Ok(writer.close().map(drop)?)
     }
+}
+
+fn parse_line(line: &str) -> Result<Row> {
+    let Line { key, value } = serde_json::from_str(line)?;
+    Ok((unescaped(&key)?.into(), unescaped(&value)?.into()))
+}
+
+/// The Parquet library panics at some damage. This makes that an error, and prints nothing.
+fn without_panic<T>(read: impl FnOnce() -> Result<T>) -> Result<T> {
+    thread_local!(static IS_READING: Cell<bool> = const { Cell::new(false) });
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let report = panic::take_hook();
+        panic::set_hook(Box::new(move |panic| {
+            if !IS_READING.get() {
+                report(panic);
+            }
+        }));
+    });
+    IS_READING.set(true);
+    let outcome = panic::catch_unwind(AssertUnwindSafe(read));
+    IS_READING.set(false);
+    outcome.ok().context("it is not valid Parquet")?
 }
 
 fn parquet_writer(file: &File) -> Result<SerializedFileWriter<&File>> {

@@ -8,6 +8,7 @@ mod formats;
 pub mod parallel;
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     path::{Path, PathBuf},
     time::{Duration, Instant},
@@ -16,11 +17,13 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
+use futures::FutureExt;
 use ledgerline_client::{Database, Options, Scan, Snapshot};
 use ledgerline_protocol::{KeyRange, Trust, key_after};
+use parking_lot::Mutex;
 
 use self::{
-    contents::{Contents, LAYOUT, Part},
+    contents::{Contents, LAYOUT, Part, Totals},
     formats::Format,
     parallel::{Job, PAGE_BYTES},
 };
@@ -33,6 +36,7 @@ use crate::{
 /// The keys are cut into about this many parts, unless those would be very small.
 const PARTS: u64 = 256;
 const PART_BYTES_MIN: u64 = 8 << 20;
+const RENEW_EVERY_MAX: Duration = Duration::from_mins(1);
 
 #[derive(Args)]
 #[command(after_help = "\
@@ -49,7 +53,7 @@ pub struct Export {
     /// Export this snapshot [default: a new one, which is deleted afterwards]
     #[arg(long, value_name = "NAME")]
     snapshot: Option<String>,
-    /// How long the new snapshot is kept if the export does not finish
+    /// How long the new snapshot is kept after the export has been interrupted
     #[arg(long, default_value = "24h", value_name = "TIME", value_parser = crate::units::duration)]
     #[arg(conflicts_with = "snapshot")]
     keep: Duration,
@@ -93,11 +97,12 @@ impl Export {
         };
 
         let parts = contents.parts(folder)?;
-        let totals =
-            parallel::for_each(&parts, "Exported", |job, part| match part.path.exists() {
-                true => job.read(part, |_| Ok(())),
-                false => write_part(job, part, &snapshot),
-            })?;
+        let _renewal = contents.owns_snapshot.then(|| {
+            let (task, handle) = keep_renewed(snapshot.clone()).remote_handle();
+            tokio::spawn(task);
+            handle
+        });
+        let totals = write_parts(&parts, &snapshot, &mut contents, folder)?;
         contents.totals = Some(totals);
         if of_file.is_some() {
             write_whole(&self.to, |file| {
@@ -159,6 +164,7 @@ impl Export {
             owns_snapshot: self.snapshot.is_none(),
             bounds: bounds.iter().map(|key| Escaped(key).unquoted()).collect(),
             totals: None,
+            written: Vec::new(),
         };
         contents.write(folder).map(|()| (contents, snapshot))
     }
@@ -183,7 +189,10 @@ impl Export {
             snapshot.record().id == contents.snapshot,
             "`{name}` is now the name of another snapshot"
         );
-        ensure!(range_of(&snapshot, wanted)? == range, "it is of the keys {range}");
+        // The export's own snapshot has only the keys that its first command wanted.
+        let wanted =
+            if contents.owns_snapshot { wanted.clone() } else { range_of(&snapshot, wanted)? };
+        ensure!(wanted == range, "it is of the keys {range}");
         note(format_args!("Going on with the export as of version {}.", snapshot.version()));
         Ok((contents, snapshot))
     }
@@ -202,13 +211,47 @@ fn range_of(snapshot: &Snapshot, wanted: &KeyRange) -> Result<KeyRange> {
     range.with_context(|| format!("{record} has only the keys {}", record.range))
 }
 
-fn write_part(job: &Job, part: &Part, snapshot: &Snapshot) -> Result<()> {
+async fn keep_renewed(snapshot: Snapshot) {
+    loop {
+        // If the snapshot ends for want of this, its reads say so.
+        _ = snapshot.renew().await;
+        tokio::time::sleep((snapshot.record().keep / 4).min(RENEW_EVERY_MAX)).await;
+    }
+}
+
+/// Writes each part whose file does not have just what `contents` says was written to it.
+fn write_parts(
+    parts: &[Part],
+    snapshot: &Snapshot,
+    contents: &mut Contents,
+    folder: &Path,
+) -> Result<Totals> {
+    let earlier = BTreeMap::from_iter(contents.written.iter().copied());
+    let contents = Mutex::new(contents);
+    let totals = parallel::for_each(parts, "Exported", |job, part| {
+        if let Some(totals) = earlier.get(&part.index).filter(|it| part.totals().ok() == Some(**it))
+        {
+            return job.count(*totals);
+        }
+        let totals = write_part(job, part, snapshot)?;
+        let mut contents = contents.lock();
+        contents.written.push((part.index, totals));
+        contents.write(folder)
+    });
+    contents.into_inner().written.clear();
+    totals
+}
+
+fn write_part(job: &Job, part: &Part, snapshot: &Snapshot) -> Result<Totals> {
+    let mut totals = Totals::default();
     let (tx, mut rest, mut page) = (snapshot.begin(), part.range.clone(), Vec::new().into_iter());
     let mut next = || {
         if page.len() == 0 && !rest.is_empty() {
             let found =
                 job.tokio.block_on(tx.get_range(Scan::from(&rest).bytes_target(PAGE_BYTES)))?;
-            job.count(&found.rows)?;
+            let more = Totals::of(&found.rows);
+            totals = totals.plus(more);
+            job.count(more)?;
             let last = found.rows.last().filter(|_| found.more);
             rest.begin = last.map_or(rest.end.clone(), |(key, _)| key_after(key));
             page = found.rows.into_iter();
@@ -217,7 +260,8 @@ fn write_part(job: &Job, part: &Part, snapshot: &Snapshot) -> Result<()> {
     };
     write_whole(&part.path, |file| {
         part.format.write(file, std::iter::from_fn(|| next().transpose()))
-    })
+    })?;
+    Ok(totals)
 }
 
 /// The file appears whole and durable, or not at all.

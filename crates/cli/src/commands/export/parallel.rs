@@ -31,8 +31,8 @@ pub struct Job<'a> {
 
 impl Job<'_> {
     /// Fails if another part has, so that the command ends soon.
-    pub fn count(&self, rows: &[Row]) -> Result<()> {
-        let (more, (line, totals, done)) = (Totals::of(rows), &mut *self.progress.lock());
+    pub fn count(&self, more: Totals) -> Result<()> {
+        let (line, totals, done) = &mut *self.progress.lock();
         *totals = totals.plus(more);
         let (Self { verb, parts, .. }, rows, bytes) = (self, totals.rows, ByteSize(totals.bytes));
         line.show(format!("{verb} {rows} rows, {bytes}: {done} of {parts} parts"));
@@ -47,7 +47,7 @@ impl Job<'_> {
             && !page.is_empty()
         {
             visit(&page)?;
-            self.count(&page)?;
+            self.count(Totals::of(&page))?;
         }
         Ok(())
     }

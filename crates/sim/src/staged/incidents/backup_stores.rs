@@ -8,6 +8,7 @@ use ledgerline_backup::{
 
 use super::{
     SECOND,
+    restore_endings::tenant,
     restores::{Site, scenario},
     stage,
 };
@@ -69,5 +70,40 @@ fn a_resumed_backup_holds_the_logs_although_its_store_is_down_from_the_start() {
         cluster.bucket.set_trouble(None);
         site.backed_up().await;
         assert_eq!(site.catalog().await.windows().len(), 1, "it has a gap");
+    });
+}
+
+#[test]
+fn a_secured_version_outlasts_any_write_of_a_manifest_that_is_repeated_late() {
+    stage(scenario(), async |cluster, story| {
+        let site = Site::new(cluster, story);
+        site.start_backup(3600 * SECOND).await;
+        let earlier = cluster.bucket.tamper(|objects| objects.clone());
+        let present = job::secure(&site.database).await.unwrap();
+        while job::status(&site.database).await.unwrap().unwrap().securing.is_some() {
+            cluster.sleep(SECOND / 10).await;
+        }
+        job::stop(&site.database).await.unwrap();
+        cluster.sleep(SECOND).await;
+        cluster.bucket.tamper(|objects| objects.extend(earlier));
+        assert!(site.catalog().await.newest().unwrap() >= present);
+    });
+}
+
+#[test]
+fn a_lost_table_of_tenants_is_damage_and_no_older_one_takes_its_place() {
+    stage(scenario(), async |cluster, story| {
+        let site = Site::new(cluster, story);
+        site.database.set_tenant("ada", &tenant()).await.unwrap();
+        site.start_backup(3600 * SECOND).await;
+        site.database.revoke_tenant("ada").await.unwrap();
+        site.backed_up().await;
+        let (name, _) = cluster.bucket.tamper(|objects| objects.pop_last()).unwrap();
+        assert!(name.starts_with("tenants/"), "{name}");
+        let catalog = site.catalog().await;
+        let verified = catalog.verify(site.database.runtime(), drop).await;
+        for outcome in [verified, catalog.tenants().await.map(drop)] {
+            assert!(matches!(outcome, Err(Error::Damaged(all)) if all[0].name == name));
+        }
     });
 }

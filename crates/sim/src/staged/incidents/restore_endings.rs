@@ -6,7 +6,7 @@ use ledgerline_backup::restore::{Moment, Request, Sizes, abandon, oldest_needed}
 use ledgerline_client::Options;
 use ledgerline_protocol::{
     KeyRange, METADATA_VERSION_KEY,
-    tenants::{STAMP_KEY, Tenant},
+    tenants::{STAMP_KEY, Tenant, withdrawn_key},
 };
 
 use super::{
@@ -53,9 +53,10 @@ fn a_restore_of_all_keys_brings_the_tenants_without_its_command() {
     stage(scenario(), async |cluster, story| {
         let system = story.operator.database.with_options(Options::system());
         let desk = Site { cluster: cluster.clone(), database: system.clone() };
-        desk.write(|tx| tx.write_tenant("ada", Some(&tenant()))).await;
+        desk.database.set_tenant("ada", &tenant()).await.unwrap();
         let site = Site::with_stopped_backup(cluster, story).await;
-        desk.write(|tx| tx.write_tenant("ada", None)).await;
+        desk.database.revoke_tenant("ada").await.unwrap();
+        desk.write(|tx| tx.clear(withdrawn_key("ada"))).await;
         desk.write(|tx| tx.clear(STAMP_KEY)).await;
         site.stall(&Request { range: KeyRange::USER, ..request(Moment::Newest, true) }, 1).await;
         site.until_restores_end().await;

@@ -1,0 +1,36 @@
+//! The options of the backup's commands, and the limits of their processes.
+
+use ledgerline_backup::job;
+use tempfile::TempDir;
+use tokio::process::Command;
+
+use crate::{Fixture, LEDGERLINE, finish};
+
+#[tokio::test]
+async fn a_backup_keeps_the_options_that_a_later_start_leaves_out() {
+    let (fixture, dir) = (Fixture::start(|_| {}).await, TempDir::new().unwrap());
+    let url = format!("file://{}", dir.path().display());
+    let start = async |options: &[&str]| {
+        fixture.run(&[&["backup", "start", "--to", &url], options].concat()).await.output();
+        let schedule = job::status(fixture.cluster.database()).await.unwrap().unwrap().job.schedule;
+        (schedule.snapshot_interval.as_secs() / 3600, schedule.workers.map(u32::from))
+    };
+    assert_eq!(start(&["--snapshot-every", "2h"]).await, (2, None));
+    assert_eq!(start(&["--workers", "3"]).await, (2, Some(3)));
+    assert_eq!(start(&["--defaults"]).await, (24, None));
+}
+
+#[tokio::test]
+async fn a_process_that_is_out_of_descriptors_cannot_open_a_store_and_does_not_panic() {
+    let (dir, mut refusals) = (TempDir::new().unwrap(), 0);
+    for limit in 6..24 {
+        let mut verify = Command::new("sh");
+        verify.args(["-c", &format!("ulimit -n {limit}; exec \"$@\""), "-", LEDGERLINE]);
+        verify.args(["backup", "verify", "--from", &format!("file://{}", dir.path().display())]);
+        let said = finish(verify).await.stderr;
+        assert!(!said.contains("object_stores.rs"), "{said}");
+        refusals +=
+            usize::from(said.contains("cannot open") && said.contains("Too many open files"));
+    }
+    assert!(refusals > 0, "no limit was low enough");
+}
