@@ -319,3 +319,31 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [store-erased-on-one-witness](store-erased-on-one-witness.md) | A quarantined store with a row's last good copy was erased on one node's word | fixed |
 | [swapped-addresses-stop-recovery](swapped-addresses-stop-recovery.md) | Commits did not resume after nodes came back with each other's IP addresses | fixed |
 | [firewall-passes-for-stopped](firewall-passes-for-stopped.md) | A firewall's default `reject` no longer passes for a stopped node, but one that is set to forge resets still does | partly fixed |
+| [backup-has-half-restored-keys](backup-has-half-restored-keys.md) | A backup that ran during a restore offered the versions in between, and restoring one gave rows that no application could have read | fixed |
+| [backup-restores-half-seeded](backup-restores-half-seeded.md) | A backup that was resumed at a site which had been seeded listed versions from the seeding, with half a transaction | fixed |
+| [backup-start-resets-options](backup-start-resets-options.md) | Changing one option of a backup put the others back to their defaults | fixed |
+| [bad-listing-erases-backup](bad-listing-erases-backup.md) | One empty listing of `manifests/` made the leader begin afresh and delete the only manifest, while `status` and `verify` saw nothing wrong | fixed |
+| [damaged-parquet-panics](damaged-parquet-panics.md) | One flipped bit made an import panic, before it wrote anything | fixed |
+| [detach-sets-off-old-restore](detach-sets-off-old-restore.md) | A restore whose cluster got a standby while it verified waited unseen, and erased live data at a later `detach` | fixed |
+| [expire-breaks-running-restore](expire-breaks-running-restore.md) | An expiry deleted the snapshot of an unfinished restore, whose keys stayed cleared and locked | fixed |
+| [export-outlives-its-snapshot](export-outlives-its-snapshot.md) | An export that ran for longer than `--keep` lost its snapshot | fixed |
+| [export-resumes-other-range](export-resumes-other-range.md) | An export of all keys went on with an interrupted one of a prefix, and succeeded with that prefix | fixed |
+| [export-trusts-cut-part](export-trusts-cut-part.md) | A resumed export certified a part that had lost rows meanwhile | fixed |
+| [gateway-404-cuts-restore](gateway-404-cuts-restore.md) | A gateway that answered 404 for three seconds cut a restore short, with its keys locked | fixed |
+| [import-keeps-metadata-version](import-keeps-metadata-version.md) | Clients kept a stale schema after an import, and after `restore --abandon` | fixed |
+| [import-overwrites-acknowledged-write](import-overwrites-acknowledged-write.md) | An import had none of a restore's guards | fixed |
+| [interrupted-restore-omits-tenants](interrupted-restore-omits-tenants.md) | A restore of all keys whose command had died ended without the tenants | fixed |
+| [into-prefix-never-ends](into-prefix-never-ends.md) | A restore of small rows under a long prefix retried an oversized transaction for ever | fixed |
+| [profile-secret-cut-short](profile-secret-cut-short.md) | A secret key in an AWS profile ended at `#` or `;` | fixed |
+| [redirect-passes-for-write](redirect-passes-for-write.md) | A write that a gateway answered with 303 counted as stored | fixed |
+| [rerun-restores-twice](rerun-restores-twice.md) | If a restore had finished without its command, running the command again, as the guide says, restored anew and erased later commits | fixed |
+| [restore-aborts-node-without-descriptors](restore-aborts-node-without-descriptors.md) | A node that was out of file descriptors aborted when it first opened a backup's store | fixed |
+| [restore-time-wrong-clock](restore-time-wrong-clock.md) | One slow clock of five made `restore --time` restore a moment after the mistake that it was to undo | fixed |
+| [resumed-backup-ends-empty](resumed-backup-ends-empty.md) | A backup that was resumed after a restore of all keys ended just after that restore's clear, so its newest version had no rows | fixed |
+| [resumed-backup-has-no-hold](resumed-backup-has-no-hold.md) | A backup that was resumed while its store was down got a gap after 30 seconds | fixed |
+| [saved-export-called-damaged](saved-export-called-damaged.md) | An export with a byte-order mark or a blank line was called damaged | fixed |
+| [slow-leader-restores-late](slow-leader-restores-late.md) | With all clocks right, a restore by time had a commit from 0.2 s later, if the leader's requests were slow and the sequencer had hung once | fixed |
+| [slow-upload-never-ends](slow-upload-never-ends.md) | On a link of under 140 kB/s, no snapshot ever completed | fixed |
+| [snapshot-rate-help-differs](snapshot-rate-help-differs.md) | `backup start --help` said that a snapshot is paced for half a day | fixed |
+| [standby-with-backup-cannot-reattach](standby-with-backup-cannot-reattach.md) | `attach` wanted the backup stopped, which a standby that gets no batches cannot commit | fixed |
+| [verify-skips-tenants](verify-skips-tenants.md) | `verify` passed a backup whose table of tenants was damaged | fixed |
