@@ -63,15 +63,10 @@ It read the change for two primaries, wrong answers and lost data. All three fau
 | If only the operator was cut off from the primary, the standby raised the limit all through the failover's wait. Both sites then served, despite the witness | It bounds versions, and has no time | The wait runs from the standby's last progress, and the witness is asked after it |
 | If all the primary's disks went back, the standby followed on from its own later version, and was no prefix | Its sites never forget | The standby's position must be the very version of a batch |
 
-Left open, and known from reading alone:
-
-- The last check passes if the new history has a batch at the same microsecond. Shipping each batch's generation would make it exact.
-- A link that heals between the end of that wait and the failover raises the limit once more. The old primary then hears of the failover over the same link. To close the gap, `FailOver` must name the last version that it may keep.
-- A frozen primary's versions stand still, so it wakes below its limit. Feeds and watches ignore the limit.
-- A forced failover back to an old primary revives commits that clients were told were dropped, and may have retried.
+It named four more, from reading. Those, and what an independent test found later, led to [another fence](site-fence.md).
 
 Nothing was found in switchovers, seeding, chunked commits, early reads, read versions that clients confirm, or rights. Of the new requests, clients may send only `FollowProgress`, which shows a tenant the whole stream's bytes but no key.
 
 ## Not checked
 
-The fault harness and `scripts/check-promises` know nothing of sites, and the simulator's random seeds draw none: the stories in `staged/incidents/standby` have their own faults. The rules have flawed variants in the model, but no mutants.
+The fault harness and `scripts/check-promises` know nothing of sites, and the simulator's random seeds draw none: the stories in `staged/incidents/standby` have their own faults. The rules have flawed variants in the model, and mutants.

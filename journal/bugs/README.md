@@ -347,3 +347,48 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [snapshot-rate-help-differs](snapshot-rate-help-differs.md) | `backup start --help` said that a snapshot is paced for half a day | fixed |
 | [standby-with-backup-cannot-reattach](standby-with-backup-cannot-reattach.md) | `attach` wanted the backup stopped, which a standby that gets no batches cannot commit | fixed |
 | [verify-skips-tenants](verify-skips-tenants.md) | `verify` passed a backup whose table of tenants was damaged | fixed |
+| [anyhow-body-is-not-retried](anyhow-body-is-not-retried.md) | A retryable error from a layer ended `try_run` if the body returned `anyhow::Error` | fixed |
+| [cancelled-feed-stays-at-cut-off-node](cancelled-feed-stays-at-cut-off-node.md) | A reader that cancelled `next` within a second never left a silent node | fixed |
+| [changes-hold-outruns-reader](changes-hold-outruns-reader.md) | The hold of `changes --hold` went on while its reader hung behind a pipe | fixed |
+| [cursor-survives-disk-rollback](cursor-survives-disk-rollback.md) | After all disks are put back, or in a clone, a device can go on from a cursor of the other history | open |
+| [cursor-survives-failover](cursor-survives-failover.md) | A device went on from a cursor that a failover had dropped, and a query missed a record | fixed |
+| [detached-site-deposed-later](detached-site-deposed-later.md) | A detached standby had become a cluster of its own | fixed |
+| [dropped-commit-resolved-as-committed](dropped-commit-resolved-as-committed.md) | A site that had rejoined and become the primary again found a dropped commit in its old logs, and acknowledged it | fixed |
+| [early-client-hangs-after-attach](early-client-hangs-after-attach.md) | A client of the new cluster took the primary's generation for an old one, and got no more answers | fixed |
+| [failover-drops-while-primary-answers](failover-drops-while-primary-answers.md) | A failover had a running primary hand over, and then dropped its last commits | fixed |
+| [failover-misses-leapt-versions](failover-misses-leapt-versions.md) | A primary had leapt beyond the versions that a failover named as dropped, so a lost commit was reported to be at both sites | fixed |
+| [feed-bare-version-other-history](feed-bare-version-other-history.md) | A feed that goes on from a bare version can join two histories | open |
+| [forced-failover-serves-nobody](forced-failover-serves-nobody.md) | After `failover --force` past a lost witness, the new primary served nobody, and `status` called it healthy | fixed |
+| [full-standby-never-recovers](full-standby-never-recovers.md) | A standby whose disks were at their reserve moved no shard to new nodes, and took no clear | fixed |
+| [half-imported-store-answers](half-imported-store-answers.md) | After a killed import, syncs and queries left out records that the store had | partly fixed |
+| [late-create-revives-snapshots](late-create-revives-snapshots.md) | A node that woke from a pause made snapshots again that had been read and deleted | fixed |
+| [late-release-removes-new-hold](late-release-removes-new-hold.md) | A node that woke from a pause carried out an old release, and so removed a newer hold | fixed |
+| [long-tag-outlives-program](long-tag-outlives-program.md) | A program that used the tag `ledgerline:long` left its snapshot behind for a minute | fixed |
+| [neglected-read-blocks-snapshot](neglected-read-blocks-snapshot.md) | One read of a snapshot that was polled once and kept made all others hang | fixed |
+| [old-primary-outranks-successor](old-primary-outranks-successor.md) | A replaced primary came back with a higher epoch, stopped its successor and took its clients | fixed |
+| [paired-feed-misses-rollback](paired-feed-misses-rollback.md) | In a cluster that had ever had a standby, a feed went on from a position of a lost history | fixed |
+| [query-misses-concurrent-save](query-misses-concurrent-save.md) | A transaction committed on a query's empty result, although an older release had meanwhile saved a matching record | partly fixed |
+| [readdress-escapes-witness](readdress-escapes-witness.md) | After `readdress` of the primary, the witness allowed a failover, and both sites served for good | fixed |
+| [refused-failover-stops-primary](refused-failover-stops-primary.md) | A failover that the witness refused had already made the primary hand over, so no site served | fixed |
+| [reindex-drops-newer-fields](reindex-drops-newer-fields.md) | `reindex` rewrote records without the fields that its release's decoder skips | fixed |
+| [remote-commit-not-at-standby](remote-commit-not-at-standby.md) | After the primary's disks had gone back, the standby's higher version passed for progress, and a commit was said to be at both sites | fixed |
+| [restarted-feed-drops-held-changes](restarted-feed-drops-held-changes.md) | Running `changes --hold NAME` again without `--after` skipped all that the hold had kept | fixed |
+| [retry-loop-applies-twice](retry-loop-applies-twice.md) | A client that was cut off for 50 s with a commit in flight made one payment twice | fixed |
+| [revocation-misses-standby](revocation-misses-standby.md) | A revocation was confirmed although the standby did not have it | fixed |
+| [seeded-standby-wrong-tenants](seeded-standby-wrong-tenants.md) | A standby that was seeded while a tenant changed went on enforcing a table that it did not have | fixed |
+| [small-store-query-misses](small-store-query-misses.md) | A query missed a record in a store of 21 notes | fixed |
+| [standby-commit-misses-conflict](standby-commit-misses-conflict.md) | A standby took a commit that had only conflict ranges, although a key that it read had changed | fixed |
+| [standby-failback-applies-twice](standby-failback-applies-twice.md) | A forced return to an old primary revived a dropped commit, which its client then made again | fixed |
+| [standby-feeds-ignore-witness](standby-feeds-ignore-witness.md) | A feed at a replaced primary ran 13 s beyond the last version kept | fixed |
+| [standby-frozen-primary-answers](standby-frozen-primary-answers.md) | A primary that was frozen through a failover answered on waking, despite a witness | fixed |
+| [standby-misses-disk-rollback](standby-misses-disk-rollback.md) | After all the primary's disks had gone back, a standby could follow on, and mix two histories | fixed |
+| [standby-two-primaries-on-heal](standby-two-primaries-on-heal.md) | A link that healed during a failover let both sites serve, despite a witness | fixed |
+| [switchover-forgets-commit](switchover-forgets-commit.md) | A commit in doubt from before a standby was seeded had an unknown outcome after a switchover, seconds later | fixed |
+| [switchover-leaves-no-hold](switchover-leaves-no-hold.md) | An old primary that went down right after a switchover had to be seeded again after 80 s | fixed |
+| [switchover-trusts-stale-lag](switchover-trusts-stale-lag.md) | A switchover just after the link had failed stopped the primary, and no site served | fixed |
+| [sync-cursor-misses-restore](sync-cursor-misses-restore.md) | The guide's example missed a record if a restore came between two pages of a sync | partly fixed |
+| [system-priority-passes-witness](system-priority-passes-witness.md) | Without TLS, a replaced primary gave stale reads to any client with the system priority, without end | fixed |
+| [tenant-misses-restore-notice](tenant-misses-restore-notice.md) | A running tenant never heard of an import into keys that it was granted afterwards | fixed |
+| [transaction-spans-attach](transaction-spans-attach.md) | A transaction read at an empty cluster, which was then attached, and committed at the primary | fixed |
+| [unversioned-index-misses-records](unversioned-index-misses-records.md) | A query on an index without a version could succeed and miss records | fixed |
+| [write-off-erases-standbys-copy](write-off-erases-standbys-copy.md) | A write-off at the primary was shipped as a clear, and erased the last copy of those rows | fixed |

@@ -1,7 +1,8 @@
 use std::{sync::Arc, time::Duration};
 
 use ledgerline_protocol::{
-    Address, ClusterFile, Version, View, Zone, messages::sequencer::AdvanceVersion,
+    Address, ClusterFile, Version, View, Zone, messages::control::Configure,
+    messages::sequencer::AdvanceVersion, site::SiteChange,
 };
 use ledgerline_rpc::{Rpc, RpcError};
 use ledgerline_runtime::{Runtime, Signal};
@@ -102,13 +103,10 @@ impl Database {
             return Err(Error::Rejected(format!("version {version} is too high")));
         }
         while self.run(|tx| tx.read_version()).await? <= version {
-            let generation =
-                self.view().wait_for(|view| view.as_ref()?.cluster_state.generation.clone());
-            let generation = generation.await;
-            let request = AdvanceVersion { generation: generation.id(), to: version.plus(1) };
+            let view = self.view().wait_for(Clone::clone).await;
             let pause = self.runtime().sleep(ADVANCE_RETRY_AFTER);
-            let reply = self.rpc().call(&generation.sequencer.address, &request);
-            if let Ok(Err(RpcError::Refused(why))) =
+            let reply = self.ask_to_leap(&view, version);
+            if let Ok(Some(RpcError::Refused(why))) =
                 self.runtime().timeout(ADVANCE_TIMEOUT, reply).await
             {
                 return Err(Error::Refused(why));
@@ -116,6 +114,22 @@ impl Database {
             pause.await;
         }
         Ok(())
+    }
+
+    /// Returns the request's failure, if any.
+    async fn ask_to_leap(&self, view: &View, past: Version) -> Option<RpcError> {
+        // The site that a failover has replaced may have used any of those versions.
+        if let Some(site) = view.cluster_state.site().filter(|it| it.began_by_failover())
+            && let to = site.landing_beyond(past)
+            && view.cluster_state.cluster_version >= 12
+            && to < AdvanceVersion::MAX
+        {
+            let request = Configure::Site(SiteChange::Leap { attachment: site.attachment, to });
+            return self.rpc().call(view.controller.as_ref()?, &request).await.err();
+        }
+        let generation = view.cluster_state.generation.as_ref()?;
+        let request = AdvanceVersion { generation: generation.id(), to: past.plus(1) };
+        self.rpc().call(&generation.sequencer.address, &request).await.err()
     }
 
     /// Waits until the standby too has all commits up to `version`, after which no failover to it drops them.
@@ -132,9 +146,7 @@ impl Database {
 
     /// Whether a failover has dropped `version`, so that what was read or committed there may be gone.
     pub async fn was_dropped(&self, version: Version) -> Result<bool> {
-        // A proxy answers only a client that knows its site's record.
-        self.run(|tx| tx.read_version()).await?;
-        Ok(self.cluster().other_site.primary().await.is_some_and(|it| it.has_dropped(version)))
+        self.run(|_| self.cluster().other_site.was_dropped(version)).await
     }
 
     /// A transaction to commit and retry by hand. Most callers want [`Self::run`].

@@ -2,7 +2,7 @@
 
 use std::{fmt, str::FromStr};
 
-use ledgerline_protocol::{GenerationId, Version};
+use ledgerline_protocol::{GenerationId, Version, site::LocalMark};
 
 /// A version, and the history that it is of. Save it as text, and `parse` it to go on.
 ///
@@ -14,6 +14,8 @@ pub struct Position {
     pub(crate) version: Version,
     /// The random part of the id of the generation that reached the version.
     history: Option<u64>,
+    /// Set if that history is shared between sites.
+    local: Option<LocalMark>,
 }
 
 impl Position {
@@ -22,17 +24,18 @@ impl Position {
     }
 
     pub(crate) fn new(version: Version, generation: GenerationId) -> Self {
-        Self { version, history: Some(generation.attempt) }
+        Self { version, history: Some(generation.attempt), local: LocalMark::of(generation) }
     }
 
     pub(crate) fn may_be_of(self, generation: GenerationId) -> bool {
         self.history.is_none_or(|history| history == generation.attempt)
+            && !self.local.zip(LocalMark::of(generation)).is_some_and(|(a, b)| a.contradicts(b))
     }
 }
 
 impl From<Version> for Position {
     fn from(version: Version) -> Self {
-        Self { version, history: None }
+        Self { version, history: None, local: None }
     }
 }
 
@@ -40,7 +43,8 @@ impl From<Version> for Position {
 impl fmt::Display for Position {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}", self.version.0)?;
-        self.history.map_or(Ok(()), |history| write!(f, "@{history:016x}"))
+        self.history.map_or(Ok(()), |history| write!(f, "@{history:016x}"))?;
+        self.local.map_or(Ok(()), |LocalMark(mark)| write!(f, "{mark:016x}"))
     }
 }
 
@@ -53,10 +57,17 @@ impl FromStr for Position {
 
     fn from_str(text: &str) -> Result<Self, BadPosition> {
         let (version, history) = text.split_once('@').map_or((text, None), |(v, h)| (v, Some(h)));
-        let history = history.map(|it| u64::from_str_radix(it, 16).ok().filter(|_| it.len() == 16));
+        let (history, local) = match history.and_then(|it| it.split_at_checked(16)) {
+            Some((history, local)) if !local.is_empty() => (Some(history), Some(local)),
+            _ => (history, None),
+        };
+        let number = |it: &str| {
+            u64::from_str_radix(it, 16).ok().filter(|_| it.len() == 16).ok_or(BadPosition)
+        };
         Ok(Self {
             version: Version(version.parse().map_err(|_| BadPosition)?),
-            history: history.map(|it| it.ok_or(BadPosition)).transpose()?,
+            history: history.map(number).transpose()?,
+            local: local.map(number).transpose()?.map(LocalMark),
         })
     }
 }

@@ -22,6 +22,10 @@ const PREFIX: &str = "a standby that follows has a prefix of the primary's histo
 const NAMED: &str = "the last primary has every commit whose version it does not call dropped";
 const SOLE: &str = "without a failover, there is never a second primary";
 const BOUNDED: &str = "no primary goes further than the lag allowed beyond what a failover keeps";
+const RIGHTFUL: &str = "no client leaves the commits of the latest failover's site behind";
+const LOSSLESS: &str =
+    "while both sites answer the operator, there is one primary, and nothing is dropped";
+const FENCED: &str = "of two primaries, at most one can be confirmed";
 const ATTACHMENT: u64 = 7;
 const LAG_MAX: u64 = 1;
 
@@ -38,6 +42,14 @@ enum Flaw {
     IgnoresWitness,
     /// The primary says that its standby is close again before that has all that was allowed alone.
     RejoinsEarly,
+    /// The higher epoch is taken for the later one.
+    RanksByEpoch,
+    /// A failover stops waiting for a site that has handed over.
+    GivesUpWaiting,
+    /// A site takes the role back while the other can still take over.
+    SkipsCallOff,
+    /// A primary serves on its own word, as far as its limit.
+    ConfirmsItself,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -64,6 +76,10 @@ struct State {
     acknowledged: BTreeSet<(Version, usize, u64)>,
     /// For each failover, the epoch that it ended and the last version that it kept.
     failovers: BTreeSet<(u64, Version)>,
+    /// The site of the last failover, and the first version that it used.
+    last_failover: Option<(usize, Version)>,
+    /// Whether some failover was begun without an answer from the other site.
+    was_site_silent: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -72,6 +88,8 @@ enum Action {
     Fetch(usize),
     Switchover(usize),
     Failover(usize),
+    /// The next step of a failover that the other site answers.
+    AnsweredFailover(usize),
     Hear(usize),
     Deliver(usize, usize),
     Acknowledge(usize),
@@ -79,8 +97,8 @@ enum Action {
     Judge(Testimony),
 }
 
-fn apply(change: &SiteChange, site: Option<&Site>, end: Version) -> Option<Site> {
-    change.apply(site, Turning { end, ordinal: 0, founding: FoundingId(0) })
+fn apply(change: &SiteChange, at: usize, site: Option<&Site>, end: Version) -> Option<Site> {
+    change.apply(site, Turning { end, ordinal: 0, founding: FoundingId(1000 * at as u64) })
 }
 
 impl State {
@@ -98,14 +116,52 @@ impl State {
 }
 
 impl Sites {
+    fn fail_over(&self, state: &mut State, at: usize) -> Option<()> {
+        let Site { attachment, epoch, role, .. } = state.clusters[at].site;
+        if self.has_witness && self.flaw != Some(Flaw::IgnoresWitness) {
+            (role != SiteRole::Stopped).then_some(())?;
+            state.witness = Claim::FailOver { epoch: epoch + 1 }.judge(state.witness).ok()?;
+        }
+        state.send(at, SiteChange::FailOver { attachment, epoch, drops_witness: false })
+    }
+
+    /// Beside a primary, it would be a switchover.
+    fn fail_over_answered(&self, state: &mut State, at: usize) -> Option<()> {
+        let (own, theirs) = (&state.clusters[at].site, &state.clusters[1 - at].site);
+        if theirs.role == SiteRole::HandedOver && self.flaw == Some(Flaw::GivesUpWaiting) {
+            return self.fail_over(state, at);
+        }
+        (own.role == SiteRole::HandedOver).then_some(())?;
+        let call_off = SiteChange::CallOff { attachment: ATTACHMENT, epoch: own.epoch - 1 };
+        match call_off.is_due(Some(theirs)).ok()? && self.flaw != Some(Flaw::SkipsCallOff) {
+            true => state.send(1 - at, call_off),
+            false => self.fail_over(state, at),
+        }
+    }
+
+    fn yields(&self, own: &Site, theirs: &Site) -> bool {
+        let outranks = theirs.is_primary() && theirs.epoch > own.epoch;
+        own.yields_to(theirs) || outranks && self.flaw == Some(Flaw::RanksByEpoch)
+    }
+
+    fn is_confirmed(&self, state: &State, at: usize) -> bool {
+        let Cluster { site, said, .. } = &state.clusters[at];
+        site.is_primary()
+            && (said.is_some_and(|(said, is_granted)| said.is_alone && is_granted)
+                || state.witness.confirms(site.epoch)
+                || state.clusters[1 - at].site.confirms(ATTACHMENT, site.epoch)
+                || self.flaw == Some(Flaw::ConfirmsItself))
+    }
+
     fn deliver(&self, state: &mut State, at: usize, change: &SiteChange) -> Option<()> {
         let own = &mut state.clusters[at];
-        let mut site = apply(change, Some(&own.site), own.end)?;
+        let mut site = apply(change, at, Some(&own.site), own.end)?;
         if let SiteChange::FailOver { epoch, .. } = *change {
             state.failovers.insert((epoch, own.end));
             if self.flaw == Some(Flaw::LeapsAlike) {
                 site.began = own.end.plus(100);
             }
+            state.last_failover = Some((at, site.began));
         }
         own.end = own.end.max(site.began);
         (own.limit, own.said, own.site) = (site.began.plus(LAG_MAX), None, site);
@@ -123,16 +179,26 @@ impl Model for Sites {
         let remote = |id| Remote { id: ClusterId(id), seeds: Vec::new() };
         let (attachment, end, replacing) = (ATTACHMENT, Version(1), None);
         let pair = SiteChange::Pair { replacing, attachment, standby: remote(1), witness: None };
-        let primary = apply(&pair, None, end).unwrap();
+        let primary = apply(&pair, 0, None, end).unwrap();
         let follow =
             SiteChange::Follow { replacing, primary: remote(0), of: primary.clone().into() };
-        let standby = apply(&follow, None, end);
-        let standby = apply(&SiteChange::Seeded { attachment }, standby.as_ref(), end).unwrap();
+        let standby = apply(&follow, 1, None, end);
+        let standby = apply(&SiteChange::Seeded { attachment }, 1, standby.as_ref(), end).unwrap();
         let limit = end.plus(LAG_MAX);
         let cluster = |site| Cluster { site, history: Vec::new(), end, limit, said: None };
         let (requests, claims, statements, witness, acknowledged, failovers) = Default::default();
         let clusters = [primary, standby].map(cluster);
-        vec![State { clusters, requests, claims, statements, witness, acknowledged, failovers }]
+        vec![State {
+            clusters,
+            requests,
+            claims,
+            statements,
+            witness,
+            acknowledged,
+            failovers,
+            last_failover: None,
+            was_site_silent: false,
+        }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -152,7 +218,11 @@ impl Model for Sites {
                 actions.push(Action::Fetch(at));
             }
             if !site.is_primary() && commands < commands_max {
-                actions.extend([Action::Switchover(at), Action::Failover(at)]);
+                actions.extend([
+                    Action::Switchover(at),
+                    Action::Failover(at),
+                    Action::AnsweredFailover(at),
+                ]);
             }
             if site.is_primary() && state.acknowledged.len() < commits_max {
                 actions.push(Action::Commit(at));
@@ -202,13 +272,10 @@ impl Model for Sites {
                 state.send(1 - at, SiteChange::HandOver { attachment, epoch })?;
             }
             Action::Failover(at) => {
-                let Site { epoch, role, .. } = old.clusters[at].site;
-                if self.has_witness && self.flaw != Some(Flaw::IgnoresWitness) {
-                    (role != SiteRole::Stopped).then_some(())?;
-                    state.witness = Claim::FailOver { epoch: epoch + 1 }.judge(old.witness).ok()?;
-                }
-                state.send(at, SiteChange::FailOver { attachment, epoch })?;
+                state.was_site_silent = true;
+                self.fail_over(&mut state, at)?;
             }
+            Action::AnsweredFailover(at) => self.fail_over_answered(&mut state, at)?,
             Action::Hear(at) => {
                 let (from, theirs) = (ClusterId(1 - at as u64), old.clusters[1 - at].site.clone());
                 let news = SiteChange::Heard { from, theirs: theirs.into() };
@@ -282,6 +349,25 @@ impl Model for Sites {
                 };
                 !model.has_witness || state.failovers.iter().all(is_bounded)
             }),
+            Property::always(RIGHTFUL, |model: &Self, state: &State| {
+                state.last_failover.is_none_or(|(at, first)| {
+                    let (own, other) = (&state.clusters[at], &state.clusters[1 - at]);
+                    let mut since = own.history.iter().filter(|it| it.0 > first);
+                    !model.yields(&own.site, &other.site)
+                        || since.all(|it| other.history.contains(it))
+                })
+            }),
+            Property::always(LOSSLESS, |_, state: &State| {
+                let primaries = || state.clusters.iter().filter(|it| it.site.is_primary());
+                let has_all = |it: &Cluster| it.history.len() == state.acknowledged.len();
+                state.was_site_silent || primaries().count() < 2 && primaries().all(has_all)
+            }),
+            Property::always(FENCED, |model: &Self, state: &State| {
+                !model.has_witness || !(0..2).all(|at| model.is_confirmed(state, at))
+            }),
+            Property::sometimes("a switchover is called off", |_, state: &State| {
+                !state.was_site_silent && state.last_failover.is_some()
+            }),
             Property::sometimes("the primary goes there and back", |_, state: &State| {
                 state.failovers.is_empty() && state.acknowledged.iter().any(|it| it.2 == 2)
             }),
@@ -321,4 +407,24 @@ fn a_failover_needs_the_witness() {
 #[test]
 fn a_primary_stays_alone_until_its_standby_has_caught_up() {
     Sites { has_witness: true, flaw: Some(Flaw::RejoinsEarly) }.assert_breaks(BOUNDED);
+}
+
+#[test]
+fn a_higher_epoch_does_not_show_the_later_failover() {
+    Sites { has_witness: false, flaw: Some(Flaw::RanksByEpoch) }.assert_breaks(RIGHTFUL);
+}
+
+#[test]
+fn a_failover_must_wait_for_a_site_that_has_handed_over() {
+    Sites { has_witness: false, flaw: Some(Flaw::GivesUpWaiting) }.assert_breaks(LOSSLESS);
+}
+
+#[test]
+fn a_switchover_must_be_called_off_before_it_is_undone() {
+    Sites { has_witness: false, flaw: Some(Flaw::SkipsCallOff) }.assert_breaks(LOSSLESS);
+}
+
+#[test]
+fn a_limit_alone_leaves_two_primaries() {
+    Sites { has_witness: true, flaw: Some(Flaw::ConfirmsItself) }.assert_breaks(FENCED);
 }

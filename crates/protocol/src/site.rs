@@ -9,14 +9,18 @@
 //!   that epoch uses, and those between are *dropped*. The old primary stops once it hears of the later epoch.
 //!   Only a [`Witness`] stops one that hears nothing.
 //!
+//! A higher epoch alone proves nothing, since sites that are apart count their own. A site is replaced only by one
+//! that knows of all its failovers. Two that have each failed over unknown to the other are *rivals*. Nothing tells
+//! which came later, so both stop and keep their data until an operator chooses.
+//!
 //! These rules are plain functions, which `ledgerline-models` takes through every history.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Address, ClusterFile, ClusterId, Founding, FoundingId, GenerationId, KeyRange, Mutation,
-    MutationKind, SYSTEM_BEGIN, Version, lineage::BranchKind, messages::sequencer::AdvanceVersion,
-    tenants::RESTORE_NOTICES,
+    MutationKind, SYSTEM_BEGIN, Version, codec::Since, lineage::BranchKind,
+    messages::sequencer::AdvanceVersion, tenants::RESTORE_NOTICES,
 };
 
 const FEED_HOLDS: KeyRange = KeyRange::of_static(b"\xff/holds/feed/", b"\xff/holds/feed0");
@@ -30,6 +34,9 @@ pub static MIRRORED: [KeyRange; 5] = [
 ];
 /// At a standby that is being seeded: its attachment in 8 bytes, and then the first key that it lacks.
 pub const SEEDING_KEY: &[u8] = b"\xff/standby/seeding";
+/// At a standby: its attachment and epoch, and the primary's generation that committed its last batch, as four
+/// big-endian numbers of 8 bytes.
+pub const SOURCE_KEY: &[u8] = b"\xff/standby/source";
 /// The least leap that a change feed takes for the mark of another history. Nearly nine years of versions.
 pub const LEAP_MIN: u64 = 1 << 48;
 
@@ -49,7 +56,8 @@ pub struct Site {
     pub peer: Option<Remote>,
     /// The version from which this site has the mirrored keys exactly. `None` while it is being seeded.
     pub exact_from: Option<Version>,
-    /// For each failover, the last version that it kept and the first that it used.
+    /// For each failover, the last version that it kept and the first that it used. The latter names the failover.
+    /// One that this site has only heard of, and that dropped none of its history, has that version twice.
     pub dropped: Vec<(Version, Version)>,
     pub witness: Option<Witness>,
 }
@@ -61,6 +69,24 @@ pub struct SharedHistory {
     pub after: Version,
     /// Set in a cluster that may be a clone, and so has gone its own way from here.
     pub through: Option<Version>,
+}
+
+/// Half names a site, and half its own generation at some version. A site whose disks go back keeps the shared
+/// history's name, but reaches that version in another generation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LocalMark(pub u64);
+
+impl LocalMark {
+    /// No real ordinal has this bit.
+    const FLAG: u64 = 1 << 63;
+
+    pub fn of(generation: GenerationId) -> Option<Self> {
+        (generation.ordinal >= Self::FLAG).then_some(Self(generation.ordinal))
+    }
+
+    pub fn contradicts(self, other: Self) -> bool {
+        self.0 >> 32 == other.0 >> 32 && self != other
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -95,6 +121,12 @@ pub struct Witness {
     pub lag_versions_max: u64,
 }
 
+impl Witness {
+    /// What a primary waits for, while nobody confirms it.
+    pub const AWAITED: &str = "its standby or its witness, to confirm that it is still the primary. If \
+        both are gone, and the standby has not failed over, use `ledgerline standby detach --force`";
+}
+
 /// Each is safe to repeat, and does nothing if it arrives late.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum SiteChange {
@@ -126,6 +158,9 @@ pub enum SiteChange {
     FailOver {
         attachment: u64,
         epoch: u64,
+        /// The witness would not confirm the new primary, which could then serve nobody.
+        #[serde(with = "Since::<12>")]
+        drops_witness: bool,
     },
     /// The record of the cluster `from`.
     Heard {
@@ -137,6 +172,17 @@ pub enum SiteChange {
     },
     /// New addresses for the peer or the witness.
     Readdress(Remote),
+    /// Keeps a standby from taking over, so that the site which has handed over can take the role back. Since
+    /// protocol 12, as is the next.
+    CallOff {
+        attachment: u64,
+        epoch: u64,
+    },
+    /// Has a primary leap `to` a version, and drop those between, which the site that it replaced may have used.
+    Leap {
+        attachment: u64,
+        to: Version,
+    },
 }
 
 /// Where a recovery has ended the last generation, and what it is about to begin.
@@ -169,25 +215,79 @@ impl Site {
         self.dropped.iter().any(|&(kept, resumed)| kept < version && version < resumed)
     }
 
-    /// What stands for [`generation_at`](crate::ClusterState::generation_at) in a feed's position.
-    pub fn history_at(&self, version: Version) -> Option<GenerationId> {
+    /// What stands in a feed's position for `own`, which is this cluster's
+    /// [`generation_at`](crate::ClusterState::generation_at) the version. In the shared history, its random part names
+    /// that, and its ordinal is a [`LocalMark`].
+    pub fn history_at(&self, version: Version, own: GenerationId) -> GenerationId {
         let SharedHistory { id, after, through } = self.history;
-        (after < version && through.is_none_or(|through| version <= through))
-            .then_some(GenerationId { ordinal: 0, attempt: id })
+        if version <= after || through.is_some_and(|through| version > through) {
+            return own;
+        }
+        let ordinal = LocalMark::FLAG | self.founding.0 << 32 | u64::from(own.attempt as u32);
+        GenerationId { ordinal, attempt: id }
+    }
+
+    /// Like [`Self::dropped`], without the failovers that dropped nothing here.
+    pub fn dropped_stretches(&self) -> impl Iterator<Item = (Version, Version)> {
+        self.dropped.iter().copied().filter(|(kept, resumed)| kept < resumed)
+    }
+
+    /// Whether this is the primary by a failover, and no standby has been attached since.
+    pub fn began_by_failover(&self) -> bool {
+        self.is_primary() && self.knows_failover(self.began)
+    }
+
+    /// Whether applications are served only on the word of the standby or the witness.
+    pub fn needs_confirmation(&self) -> bool {
+        self.is_primary() && self.witness.is_some()
+    }
+
+    /// Whether this record shows that its site has not replaced the primary of `epoch`.
+    pub fn confirms(&self, attachment: u64, epoch: u64) -> bool {
+        self.is_standby() && self.attachment == attachment && self.epoch <= epoch
+    }
+
+    fn knows_failover(&self, resumed: Version) -> bool {
+        self.dropped.iter().any(|it| it.1 == resumed)
+    }
+
+    fn knows_failovers_of(&self, other: &Self) -> bool {
+        other.dropped.iter().all(|it| self.knows_failover(it.1))
     }
 
     /// Whether a client of this site should go to the one that has the record `theirs`.
     pub fn yields_to(&self, theirs: &Self) -> bool {
         theirs.history.id == self.history.id
             && theirs.is_primary()
+            && theirs.knows_failovers_of(self)
             && (theirs.epoch, true) > (self.epoch, self.is_primary())
+    }
+
+    /// Whether an operator may have this site's rows replaced by those of the one that has the record `theirs`.
+    pub fn may_follow(&self, theirs: &Self) -> bool {
+        match self.is_primary() {
+            true => self.yields_to(theirs),
+            false => theirs.is_primary() && theirs.epoch >= self.epoch,
+        }
+    }
+
+    fn is_rival_of(&self, theirs: &Self) -> bool {
+        theirs.attachment == self.attachment
+            && theirs.peer.is_some()
+            && !theirs.knows_failovers_of(self)
+            && !self.knows_failovers_of(theirs)
     }
 
     fn must_heed(&self, from: ClusterId, theirs: &Self) -> bool {
         let is_peer = self.peer.as_ref().is_some_and(|peer| peer.id == from);
         let is_news = match self.role {
-            SiteRole::Primary => theirs.epoch > self.epoch,
             SiteRole::Stopped => theirs.is_primary() && theirs.epoch > self.epoch,
+            _ if self.is_rival_of(theirs) => theirs.role != SiteRole::Stopped,
+            SiteRole::Primary => {
+                let was_rival =
+                    theirs.attachment == self.attachment && !self.knows_failovers_of(theirs);
+                theirs.knows_failovers_of(self) && (theirs.epoch > self.epoch || was_rival)
+            }
             SiteRole::Standby | SiteRole::HandedOver => {
                 self.yields_to(theirs)
                     && (theirs.epoch, &theirs.dropped) != (self.epoch, &self.dropped)
@@ -196,17 +296,38 @@ impl Site {
         is_peer && theirs.history.id == self.history.id && is_news
     }
 
+    /// The record after news of `theirs`, at a site whose versions have reached `end`.
+    fn having_heard(mut self, theirs: Self, end: Version) -> Self {
+        let has_diverged = self.is_exact_at(end) && theirs.has_dropped(end);
+        if self.is_standby() && self.yields_to(&theirs) && !has_diverged {
+            let Self { epoch, dropped, .. } = theirs;
+            return Self { epoch, role: SiteRole::Standby, dropped, ..self };
+        }
+        for &(_, resumed) in &theirs.dropped {
+            if !self.knows_failover(resumed) {
+                self.dropped.push((resumed, resumed));
+            }
+        }
+        Self { epoch: self.epoch.max(theirs.epoch), ..self.stopped(end) }
+    }
+
     /// The first version after a failover from `end`. It depends on the epoch, since both sites may fail over from
     /// the same version if a switchover was left half done.
     fn leap_from(&self, end: Version) -> Version {
         let own = self.history.after.plus((self.epoch + 1).saturating_mul(2 * LEAP_MIN));
-        own.max(end.plus(LEAP_MIN << (self.epoch % 2))).plus(self.attachment % (LEAP_MIN / 2))
+        let used = self.dropped.iter().map(|it| it.1).fold(end, Version::max);
+        self.landing_beyond(own.max(used.plus(LEAP_MIN << (self.epoch % 2))))
+    }
+
+    /// Where this site's leap past `version` ends. The other site's would end elsewhere.
+    pub fn landing_beyond(&self, version: Version) -> Version {
+        version.plus(1 + (self.attachment ^ self.founding.0) % (LEAP_MIN / 2))
     }
 
     /// The record after `readdress`, `force-recover` or `history`, if one has happened since it was written.
     ///
     /// A standby may have lost batches, so it stops. Any cluster that may be a clone forgets the other site, or its
-    /// clients would follow that one.
+    /// clients would follow that one. It keeps the witness, since it may as well be the primary that has moved.
     pub fn refounded(&self, founding: &Founding, turning: Turning) -> Option<Self> {
         if founding.id == self.founding {
             return None;
@@ -217,7 +338,7 @@ impl Site {
         }
         let mut since = founding.branches.iter().skip_while(|it| it.parent != self.founding);
         if since.any(|branch| branch.kind != BranchKind::Replacing) {
-            (site.peer, site.witness) = (None, None);
+            site.peer = None;
             site.history.through.get_or_insert(turning.end);
         }
         Some(site.beginning(turning))
@@ -242,6 +363,7 @@ impl SiteChange {
     pub fn is_due(&self, site: Option<&Site>) -> Result<bool, &'static str> {
         use SiteChange::*;
         const OVERTAKEN: &str = "the sites have changed meanwhile: see `ledgerline standby status`";
+        const NO_ROOM: &str = "the versions have no room for another leap";
         let Some(site) = site else {
             return match self {
                 Pair { replacing: None, .. } | Follow { replacing: None, .. } => Ok(true),
@@ -257,7 +379,7 @@ impl SiteChange {
             }
             Follow { ref of, .. } if of.attachment == site.attachment => Ok(false),
             Follow { replacing, ref of, .. } => {
-                due_if(site.yields_to(of) && replacing == Some(site.attachment))
+                due_if(site.may_follow(of) && replacing == Some(site.attachment))
             }
             Seeded { attachment } if attachment == site.attachment && site.is_standby() => {
                 Ok(site.exact_from.is_none())
@@ -268,7 +390,7 @@ impl SiteChange {
             HandOver { attachment, epoch } => {
                 due_if(is_at(attachment, epoch) && site.is_primary() && site.peer.is_some())
             }
-            TakeOver { attachment, epoch, .. } | FailOver { attachment, epoch }
+            TakeOver { attachment, epoch, .. } | FailOver { attachment, epoch, .. }
                 if is_at(attachment, epoch + 1) && site.is_primary() =>
             {
                 Ok(false)
@@ -279,17 +401,25 @@ impl SiteChange {
             TakeOver { attachment, epoch, .. } => {
                 due_if(is_at(attachment, epoch) && site.is_standby())
             }
-            FailOver { .. } if site.leap_from(site.began) >= AdvanceVersion::MAX => {
-                Err("the versions have no room for another leap")
-            }
-            FailOver { attachment, epoch } => {
+            FailOver { .. } if site.leap_from(site.began) >= AdvanceVersion::MAX => Err(NO_ROOM),
+            FailOver { attachment, epoch, .. } => {
                 due_if(is_at(attachment, epoch) && !site.is_primary())
             }
             Heard { from, ref theirs } => Ok(site.must_heed(from, theirs)),
             Detach { attachment } if attachment == site.attachment && site.is_primary() => {
-                Ok(site.peer.is_some())
+                Ok(site.peer.is_some() || site.witness.is_some())
             }
-            Seeded { .. } | Detach { .. } => Err(OVERTAKEN),
+            CallOff { attachment, epoch } if is_at(attachment, epoch + 2) => {
+                due_if(site.role == SiteRole::Standby).map(|_| false)
+            }
+            CallOff { attachment, epoch } => due_if(is_at(attachment, epoch) && site.is_standby()),
+            Leap { to, .. } if to >= AdvanceVersion::MAX => Err(NO_ROOM),
+            Leap { attachment, to }
+                if attachment == site.attachment && site.began_by_failover() =>
+            {
+                Ok(site.began < to)
+            }
+            Seeded { .. } | Detach { .. } | Leap { .. } => Err(OVERTAKEN),
             Readdress(ref new) => {
                 let mut known = site.peer.iter().chain(site.witness.iter().map(|it| &it.cluster));
                 let old = known.find(|it| it.id == new.id);
@@ -329,19 +459,22 @@ impl SiteChange {
             HandOver { epoch, .. } => Site { epoch: epoch + 1, role: SiteRole::HandedOver, ..old? },
             TakeOver { at, .. } if at != end => return None,
             TakeOver { epoch, .. } => Site { epoch: epoch + 1, role: SiteRole::Primary, ..old? },
-            FailOver { epoch, .. } => {
+            FailOver { epoch, drops_witness, .. } => {
                 let mut old = old?;
+                old.witness.take_if(|_| drops_witness);
                 turning.end = old.leap_from(end);
                 old.dropped.push((old.last_kept(end), turning.end));
                 Site { epoch: epoch + 1, role: SiteRole::Primary, ..old }
             }
-            Heard { theirs, .. } => match old? {
-                old if old.is_standby() && !(old.is_exact_at(end) && theirs.has_dropped(end)) => {
-                    let Site { epoch, dropped, .. } = *theirs;
-                    Site { epoch, role: SiteRole::Standby, dropped, ..old }
-                }
-                old => Site { epoch: theirs.epoch, ..old.stopped(end) },
-            },
+            CallOff { epoch, .. } => Site { epoch: epoch + 2, role: SiteRole::Standby, ..old? },
+            Leap { to, .. } if to <= end => return None,
+            Leap { to, .. } => {
+                let mut site = old?;
+                turning.end = to;
+                site.dropped.push((end, to));
+                site
+            }
+            Heard { theirs, .. } => old?.having_heard(*theirs, end),
             Detach { .. } => Site { peer: None, witness: None, ..old? },
             Readdress(new) => {
                 let mut site = old?;
@@ -351,8 +484,10 @@ impl SiteChange {
                 site
             }
         };
-        let begins =
-            matches!(self, Pair { .. } | HandOver { .. } | TakeOver { .. } | FailOver { .. });
+        let begins = matches!(
+            self,
+            Pair { .. } | HandOver { .. } | TakeOver { .. } | FailOver { .. } | Leap { .. }
+        );
         let began = if begins { turning.end } else { new.began.min(end) };
         Some(Site { began, ..new }.beginning(turning))
     }
@@ -393,6 +528,11 @@ pub enum Claim {
 }
 
 impl Testimony {
+    /// Whether the witness has let nobody replace the primary of `epoch`.
+    pub fn confirms(self, epoch: u64) -> bool {
+        self.epoch <= epoch
+    }
+
     /// The primary is giving up its standby, and is alone for good.
     pub fn last(epoch: u64) -> Self {
         Self { epoch, version: Version(u64::MAX), is_alone: true }
@@ -400,6 +540,10 @@ impl Testimony {
 }
 
 impl Claim {
+    /// Changes nothing, and so only asks what the witness knows.
+    pub const INQUIRY: Self =
+        Self::Primary(Testimony { epoch: 0, version: Version(0), is_alone: false });
+
     /// The witness's next record if it consents, or else its present one.
     pub fn judge(self, known: Testimony) -> Result<Testimony, Testimony> {
         match self {

@@ -189,6 +189,7 @@ impl ChangeFeeds {
             let Committed { version, mutations } =
                 race(next, self.give_up_if_lost(feed, sent)).await?;
             self.check_seeded(sent)?;
+            self.host.until_within_limit(version).await;
             let is_empty = mutations.is_empty();
             commits.extend(
                 (!is_empty).then(|| Committed { version, mutations: cut(mutations, &range) }),
@@ -226,14 +227,20 @@ impl ChangeFeeds {
 
     /// The node has read the logs as far as `through`, and so knows that version's generation.
     fn stretch(&self, commits: Vec<Committed>, through: Version) -> Changes {
-        let shared = self.host.site().and_then(|site| site.history_at(through));
-        let generation = shared.or_else(|| self.host.cluster_state()?.generation_at(through));
+        let own = self.host.cluster_state().and_then(|it| it.generation_at(through));
+        let generation =
+            own.map(|own| self.host.site().map_or(own, |it| it.history_at(through, own)));
         Changes { commits, through, generation }
     }
 
     /// Until a standby is seeded, its logs have rows that nobody committed, and lack earlier commits.
+    /// Nor do they lead on from a version that a failover has dropped.
     fn check_seeded(&self, after: Version) -> Result<(), TooFarBehind> {
-        self.host.site().is_none_or(|it| it.is_exact_at(after)).then_some(()).ok_or(TooFarBehind)
+        self.host
+            .site()
+            .is_none_or(|it| it.is_exact_at(after) && !it.has_dropped(after))
+            .then_some(())
+            .ok_or(TooFarBehind)
     }
 
     /// Runs while a feed that has been sent everything `through` some version waits for the logs.

@@ -25,6 +25,7 @@ use crate::{
     links::Prober,
     loans::Loans,
     lost::Lost,
+    site_fence::Fence,
     watchdog_state::WatchdogState,
 };
 
@@ -69,8 +70,7 @@ pub struct Host {
     pub storage_lag: Signal<Duration>,
     /// That of the last standby's sequencer on this node.
     pub progress: Signal<Option<Progress>>,
-    /// See [`Self::limit`]: an attachment and an epoch, and the highest that the node has heard of for those.
-    pub raised_limit: Cell<((u64, u64), Version)>,
+    pub fence: Fence,
 }
 
 impl Host {
@@ -99,18 +99,17 @@ impl Host {
         self.view.read(|view| view.as_ref()?.cluster_state.configuration.site.clone())
     }
 
-    /// The last version that applications may be given: see `standby/fence.rs`.
-    pub fn limit(&self, site: &Site) -> Version {
-        let Some(witness) = site.witness.as_ref().filter(|_| site.is_primary()) else {
-            return Version(u64::MAX);
-        };
-        let (of, raised) = self.raised_limit.get();
-        let first = site.began.plus(witness.lag_versions_max);
-        if of == (site.attachment, site.epoch) { first.max(raised) } else { first }
+    /// Whether the node's site is known not to have been [replaced](crate::site_fence) as the primary.
+    pub async fn confirm_site(&self) -> bool {
+        let Some(site) = self.site() else { return true };
+        self.fence.confirm(&self.runtime, &site).await
     }
 
-    pub fn raise_limit(&self, site: &Site, to: Version) {
-        self.raised_limit.set(((site.attachment, site.epoch), self.limit(site).max(to)));
+    /// Waits until applications may hear of `version`.
+    pub async fn until_within_limit(&self, version: Version) {
+        while self.site().and_then(|it| self.fence.limit(&it)).is_some_and(|it| it < version) {
+            self.confirm_site().await;
+        }
     }
 
     /// Waits until `look` finds something in the node's cluster state.

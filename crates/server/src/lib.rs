@@ -36,6 +36,7 @@ mod redundancy;
 pub mod resolver;
 mod sequencer;
 mod settings;
+mod site_fence;
 mod snapshot_records;
 mod standby;
 pub mod storage;

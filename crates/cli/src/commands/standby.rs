@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use clap::{Args, Subcommand};
-use ledgerline_client::admin::SiteAdmin;
+use ledgerline_client::admin::{AdminError, SiteAdmin};
 use ledgerline_protocol::site::{Remote, Site, Witness};
 use ledgerline_runtime::{Runtime, real};
 
@@ -18,6 +18,8 @@ use crate::{
 };
 
 const LAG_MAX_DEFAULT: Duration = Duration::from_secs(2);
+/// How long `status --wait` bears with a site that does not answer.
+const RESTART_MAX: Duration = Duration::from_secs(20);
 const POLL: Duration = Duration::from_millis(200);
 
 #[derive(Subcommand)]
@@ -46,7 +48,7 @@ pub enum Standby {
         cluster: ClusterArgs,
         #[command(flatten)]
         consent: Consent,
-        /// Go on without the witness's consent, or at a site that has stopped
+        /// Go on without the witness's consent, at a site that has stopped, or beside a primary that it cannot follow
         #[arg(long)]
         force: bool,
     },
@@ -149,21 +151,36 @@ impl Attach {
 }
 
 async fn show_status(site: &SiteAdmin, json: bool, wait: bool) -> Result<()> {
-    let (mut status, mut progress) = (site.status().await?, Progress::default());
+    let ask = async || {
+        let began = tokio::time::Instant::now();
+        loop {
+            match site.status().await {
+                Err(error)
+                    if wait
+                        && !matches!(error, AdminError::Rejected(_))
+                        && began.elapsed() < RESTART_MAX =>
+                {
+                    tokio::time::sleep(POLL).await
+                }
+                answer => return answer,
+            }
+        }
+    };
+    let (mut status, mut progress) = (ask().await?, Progress::default());
     while wait && !status.is_ready() {
         if status.site.peer.is_none() || !status.site.is_primary() && !status.site.is_standby() {
             bail!(standby::describe(&status));
         }
         progress.show(format!("Waiting. {}", standby::describe(&status)));
         tokio::time::sleep(POLL).await;
-        status = site.status().await?;
+        status = ask().await?;
     }
     drop(progress);
     if json {
         return Ok(say!("{:#}", standby::json(&status))?);
     }
     say!("{}", standby::describe(&status))?;
-    for (kept, resumed) in &status.site.dropped {
+    for (kept, resumed) in status.site.dropped_stretches() {
         say!("A failover has dropped the versions between {kept} and {resumed}.")?;
     }
     Ok(())
@@ -174,7 +191,10 @@ async fn fail_over(site: &SiteAdmin, consent: Consent, is_forced: bool) -> Resul
     if status.site.is_primary() {
         return Ok(say!("This site is the primary already.")?);
     }
-    say!("{} What it lacks will be dropped.", standby::describe(&status))?;
+    say!(
+        "{} Unless the other site answers, what this one lacks will be dropped.",
+        standby::describe(&status)
+    )?;
     if status.site.witness.is_none() || is_forced {
         say!(
             "You vouch that the other site has stopped, or that no client can reach it. Otherwise \
@@ -182,7 +202,11 @@ async fn fail_over(site: &SiteAdmin, consent: Consent, is_forced: bool) -> Resul
         )?;
     }
     consent.ask("failover")?;
-    announce(&*site.fail_over(is_forced).await?)
+    let promoted = site.fail_over(is_forced).await?;
+    if status.site.witness.is_some() && promoted.witness.is_none() {
+        say!("This site has no witness now. Name one when you attach the other site again.")?;
+    }
+    announce(&promoted)
 }
 
 fn announce(site: &Site) -> Result<()> {

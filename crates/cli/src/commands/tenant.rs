@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
+use ledgerline_client::admin::SiteAdmin;
 use ledgerline_protocol::{
     Key, Version,
     tenants::{LEASE, Rights, SHARE_MAX, Tenant, check_name},
@@ -103,11 +104,9 @@ impl TenantCommand {
             Self::List { cluster, json } => list(&connect(&cluster).await?, json).await,
             Self::Confirm { cluster } => {
                 let cluster = connect(&cluster).await?;
-                confirm_end_of_old_rights(
-                    &cluster,
-                    cluster.database.run(|tx| tx.read_version()).await?,
-                )
-                .await?;
+                let present = cluster.database.run(|tx| tx.read_version()).await?;
+                let is_everywhere = confirm_end_of_old_rights(&cluster, present).await?;
+                ensure!(is_everywhere, "only the nodes of this site enforce the present rights");
                 Ok(say!("Every node enforces the present rights.")?)
             }
         }
@@ -134,7 +133,7 @@ impl Set {
             false => cluster.database.set_tenant(&name, &tenant).await?,
         };
         match had_rights {
-            true => confirm_end_of_old_rights(&cluster, version).await?,
+            true => _ = confirm_end_of_old_rights(&cluster, version).await?,
             false => confirm(&cluster, version).await?,
         }
         Ok(say!("{}", describe(&name, &tenant))?)
@@ -146,8 +145,25 @@ async fn connect(args: &ClusterArgs) -> Result<Cluster> {
 }
 
 /// A node that the cluster has forgotten is not asked, and may serve by the old rights until its lease ends.
-async fn confirm_end_of_old_rights(cluster: &Cluster, version: Version) -> Result<()> {
-    tokio::join!(confirm(cluster, version), tokio::time::sleep(LEASE)).0
+///
+/// False if the other site is a primary that has been replaced, and so gets no change.
+async fn confirm_end_of_old_rights(cluster: &Cluster, version: Version) -> Result<bool> {
+    tokio::join!(confirm(cluster, version), tokio::time::sleep(LEASE)).0?;
+    let site = cluster.status().await?.configuration.site;
+    let Some(site) = site.filter(|it| it.is_primary() && it.peer.is_some()) else {
+        return Ok(true);
+    };
+    let admin = SiteAdmin::new(cluster.database.runtime(), (&cluster.file).into());
+    if admin.peer_confirms_tenants(&site, version).await {
+        return Ok(true);
+    }
+    ensure!(
+        site.began_by_failover(),
+        "the rights are in force at this site, but the standby did not confirm them. Until it has \
+         them, the old ones hold there, also after a failover: check with `ledgerline tenant confirm`"
+    );
+    note("The site that was replaced keeps the old rights, until it is attached again.");
+    Ok(false)
 }
 
 async fn confirm(cluster: &Cluster, version: Version) -> Result<()> {

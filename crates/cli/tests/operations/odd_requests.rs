@@ -66,6 +66,7 @@ async fn send_one_of_each(peer: &Peer, now: Version) {
     let _watch = peer.stream(&Watch { version: version(now), key: key(), value: Some(key()) });
     peer.call(&GetReadVersion {
         confirming: None,
+        is_upkeep: false,
         ordinal,
         priority,
         transactions: number() as u32,

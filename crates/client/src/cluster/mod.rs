@@ -46,6 +46,7 @@ use ledgerline_protocol::{Address, ClusterFile, View, messages::proxy::Priority}
 use ledgerline_rpc::Rpc;
 use ledgerline_runtime::{Runtime, Signal, probe, race};
 pub use locations::Location;
+pub(crate) use other_site::Failover;
 use parking_lot::Mutex;
 pub(crate) use read_versions::ReadVersion;
 pub(crate) use request::ScanPart;
@@ -84,13 +85,13 @@ impl Cluster {
     ) -> Self {
         let pipeline = Pipeline::new(rpc.clone());
         let commits = Commits::new(pipeline.clone());
-        let read_versions = Arc::new(ReadVersions::new(pipeline.clone()));
+        let read_versions = Arc::new(ReadVersions::new(pipeline.clone(), seeds.is_empty()));
         let locations = Arc::new(Locations::new(rpc.clone()));
         let storage = Storage::new(pipeline.clone(), read_versions.clone(), locations.clone());
         let shard_map = ShardMap::new(read_versions.clone(), locations.clone(), storage.clone());
         let watches = Watches::new(storage.clone());
         Self {
-            other_site: OtherSite::new(rpc.runtime().clone(), view.clone(), stays),
+            other_site: OtherSite::new(read_versions.clone(), view.clone(), stays),
             rpc,
             view,
             seeds: seeds.into(),
@@ -167,6 +168,9 @@ impl Cluster {
             let follow = views.run().then(|()| std::future::pending());
             let (site, view) = race(follow, self.other_site.watch()).await;
             probe("client: followed the primary to the other site");
+            if self.pipeline.predates_sites() {
+                self.other_site.on_leaving_first_history();
+            }
             let (identity, theirs) = (self.rpc.cluster_identity(), &view.cluster_state);
             identity.move_to_site(site.id, &theirs.founding);
             identity.raise_cluster_version(theirs.cluster_version);

@@ -12,18 +12,25 @@ use std::{
 
 use ledgerline_protocol::{
     Version, Versionstamp, View,
-    messages::standby::Progress,
+    messages::{proxy::Priority, standby::Progress},
     site::{Remote, Site},
 };
 use ledgerline_runtime::{Runtime, Signal, race};
 
+use super::read_versions::ReadVersions;
 use crate::{Error, Result, error::Rejection, sites::Distant};
 
 /// The standby's progress is followed until nobody has waited for it for this long.
 const LINGER: Duration = Duration::from_secs(10);
+/// A version that the standby does not reach in this time may be one that the primary has not reached either.
+const DOUBT_AFTER: Duration = Duration::from_secs(1);
+
+/// The last version that a failover kept, and the first that it used.
+pub(crate) type Failover = (Version, Version);
 
 pub(crate) struct OtherSite {
     runtime: Runtime,
+    read_versions: Arc<ReadVersions>,
     view: Signal<Option<Arc<View>>>,
     /// The client keeps to its cluster file's site, whatever that one's role.
     stays: bool,
@@ -31,12 +38,57 @@ pub(crate) struct OtherSite {
     pub commits_wait: AtomicBool,
     progress: Signal<Option<Progress>>,
     is_awaited: Signal<bool>,
+    has_left_first_history: AtomicBool,
 }
 
 impl OtherSite {
-    pub fn new(runtime: Runtime, view: Signal<Option<Arc<View>>>, stays: bool) -> Self {
-        let (commits_wait, progress, is_awaited) = Default::default();
-        Self { runtime, view, stays, commits_wait, progress, is_awaited }
+    pub(super) fn new(
+        read_versions: Arc<ReadVersions>,
+        view: Signal<Option<Arc<View>>>,
+        stays: bool,
+    ) -> Self {
+        let (commits_wait, progress, is_awaited, has_left_first_history) = Default::default();
+        let runtime = read_versions.runtime().clone();
+        Self {
+            runtime,
+            read_versions,
+            view,
+            stays,
+            commits_wait,
+            progress,
+            is_awaited,
+            has_left_first_history,
+        }
+    }
+
+    /// The client has used a cluster that was then attached as a standby. Its versions mean nothing at the primary.
+    pub(super) fn on_leaving_first_history(&self) {
+        self.has_left_first_history.store(true, Relaxed);
+    }
+
+    pub fn has_left_first_history(&self) -> bool {
+        self.has_left_first_history.load(Relaxed)
+    }
+
+    /// The failovers that may have dropped an attempt with this read version.
+    pub fn failovers_after(&self, version: Version) -> Vec<Failover> {
+        self.view.read(|view| {
+            let all = site_in(view).into_iter().flat_map(Site::dropped_stretches);
+            all.filter(|&(_, resumed)| resumed > version).collect()
+        })
+    }
+
+    /// A forced return to a replaced primary undoes the `failovers` that replaced it, and brings back what they dropped.
+    /// An attempt that may be among that must not be made again.
+    pub fn check_still_dropped(&self, failovers: &[Failover]) -> Result<()> {
+        let stands =
+            |it| self.view.read(|view| site_in(view).is_some_and(|site| site.dropped.contains(it)));
+        let why = "a forced failover has gone back to a site that may have an earlier attempt";
+        failovers
+            .iter()
+            .all(stands)
+            .then_some(())
+            .ok_or_else(|| Error::CommitUnresolved(why.into()))
     }
 
     /// Whether transactions may go to the generation of `view`.
@@ -149,18 +201,37 @@ impl OtherSite {
                 if !self.is_awaited.get() {
                     self.is_awaited.set(true);
                 }
-                (progress.as_ref()?.version_for(&site)? >= version).then_some(true)
+                let progress = progress.as_ref().filter(|it| it.version_for(&site).is_some())?;
+                let reached = progress.shared_with(&self.view.get()?.cluster_state)?;
+                (reached >= version).then_some(Some(!site.has_dropped(version)))
             });
+            let dropped = async {
+                self.runtime.sleep(DOUBT_AFTER).await;
+                match self.was_dropped(version).await {
+                    Ok(true) => Some(false),
+                    _ => std::future::pending().await,
+                }
+            };
             let changed = async {
                 let is_same =
                     |it: &Arc<View>| it.cluster_state.configuration.site == Some(site.clone());
                 self.view.wait_until(|view| !view.iter().any(is_same)).await;
-                false
+                None
             };
-            if race(changed, reached).await {
-                return Ok(!site.has_dropped(version));
+            if let Some(is_kept) = race(changed, race(reached, dropped)).await {
+                return Ok(is_kept);
             }
         }
+    }
+
+    /// A replaced primary may have leapt beyond its successor, which lists such versions only once it passes them.
+    pub async fn was_dropped(&self, version: Version) -> Result<bool> {
+        // A proxy answers only a client that knows its site's record.
+        let present = self.read_versions.ask(Priority::System).get().await?;
+        let is_beyond =
+            |site: &Site| version > present && site.dropped_stretches().next().is_some();
+        let site = self.primary().await;
+        Ok(site.is_some_and(|it| it.has_dropped(version) || it.is_primary() && is_beyond(&it)))
     }
 }
 

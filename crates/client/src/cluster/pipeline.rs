@@ -35,7 +35,7 @@ const RETRY_ALL_MAX: Duration = Duration::from_secs(2);
 const SPILL_OVER_FROM: u32 = 64;
 const FINAL_WAIT: Duration = Duration::from_secs(2);
 
-/// The epoch of a site, and the ordinal of a generation there.
+/// One more than the epoch of a site, or zero before it has one, and the ordinal of a generation there.
 type Term = (u64, u64);
 
 /// Clones share their state.
@@ -158,7 +158,7 @@ impl Pipeline {
     pub fn adopt(&self, view: &View) {
         let Some(generation) = &view.cluster_state.generation else { return };
         let site = view.cluster_state.configuration.site.as_ref();
-        let term = (site.map_or(0, |site| site.epoch), generation.id().ordinal);
+        let term = (site.map_or(0, |site| site.epoch + 1), generation.id().ordinal);
         let source = (generation.proxies.clone(), generation.resolvers.clone());
         let is_known = |known: &Arc<Proxies>| {
             known.term > term || known.term == term && known.routes.source == source
@@ -179,6 +179,11 @@ impl Pipeline {
                 .collect(),
         };
         self.state.update(|state| state.proxies = Some(Proxies::new(term, routes.into())));
+    }
+
+    /// Whether the routes are those of a cluster that was no site yet.
+    pub fn predates_sites(&self) -> bool {
+        self.state.read(|state| state.proxies.as_ref().is_some_and(|it| it.term.0 == 0))
     }
 
     fn servers_at<'a>(&self, addresses: impl Iterator<Item = &'a Address>) -> Vec<Arc<Server>> {

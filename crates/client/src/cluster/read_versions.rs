@@ -113,6 +113,8 @@ impl ReadVersion {
 
 pub(crate) struct ReadVersions {
     pipeline: Pipeline,
+    /// The client is a node's own.
+    is_upkeep: bool,
     /// For each priority.
     waiting: [Signal<Waiting>; 3],
     /// Where the reads of a round go once it has its version.
@@ -123,12 +125,13 @@ pub(crate) struct ReadVersions {
 }
 
 impl ReadVersions {
-    pub(super) fn new(pipeline: Pipeline) -> Self {
+    pub(super) fn new(pipeline: Pipeline, is_upkeep: bool) -> Self {
         let priorities = [Priority::Batch, Priority::Normal, Priority::System];
         let waiting = priorities.map(|priority| Signal::new(Waiting::new(priority)));
         let early_reads = EarlyReads::new().into();
         Self {
             pipeline,
+            is_upkeep,
             waiting,
             read_queue: ReadQueue::default(),
             early_reads,
@@ -243,6 +246,7 @@ impl ReadVersions {
                 transactions,
                 probes: probes.clone(),
                 confirming,
+                is_upkeep: self.is_upkeep,
             };
             self.pipeline
                 .ask_proxies(HEDGE, priority == Priority::System, request)

@@ -33,6 +33,8 @@ pub(super) struct Attempt {
     /// Set if reads may go to a snapshot.
     pub source: Option<Arc<Source>>,
     pub is_retry: bool,
+    /// Whether the read version was asked for before the client left its first cluster's history.
+    is_of_first_history: bool,
     /// The turn for which the read version must wait.
     pub turn_wait: Option<TurnWait>,
     reads: ConflictRangesBuilder,
@@ -86,7 +88,18 @@ impl Attempt {
             None if self.is_retry => cluster.read_versions.ask_again(options.priority),
             None => cluster.read_versions.ask(options.priority),
         };
+        if self.read_version.is_none() {
+            self.is_of_first_history = !cluster.other_site.has_left_first_history();
+        }
         self.read_version.get_or_insert_with(ask).share()
+    }
+
+    /// Fails if the read version may be of another history than the one that the client is in now.
+    pub fn check_history(&self, cluster: &Cluster) -> Result<()> {
+        match self.is_of_first_history && cluster.other_site.has_left_first_history() {
+            true => Err(Error::TooOld),
+            false => Ok(()),
+        }
     }
 
     /// The writes so far, as far as they matter to a read within `reach`.

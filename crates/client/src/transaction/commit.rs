@@ -165,7 +165,7 @@ impl Sealed {
                         watched = Some((read_version, values.await?));
                     }
                     // An attempt that was abandoned meanwhile must not land behind its successor's back.
-                    context.with_attempt(|_| {})?;
+                    context.with_attempt(|it| it.check_history(context.cluster()))??;
                     if mutations.is_empty() && writes.is_empty() {
                         return Ok(Ok(None));
                     }
@@ -185,13 +185,19 @@ impl Sealed {
                     };
                     let other_site = &context.cluster().other_site;
                     let waits = other_site.do_commits_wait();
+                    other_site.check_still_dropped(&context.shared.state.lock().failovers)?;
                     if waits {
                         Box::pin(other_site.primary_with_standby()).await?;
                     }
-                    Ok(match context.cluster().commits.commit(build).await {
-                        Ok(stamp) if waits => Box::pin(other_site.settle(stamp)).await.map(Some),
-                        outcome => outcome.map(Some),
-                    })
+                    let outcome = match context.cluster().commits.commit(build).await {
+                        Ok(stamp) if waits => Box::pin(other_site.settle(stamp)).await,
+                        outcome => outcome,
+                    };
+                    if outcome.is_err() {
+                        let failovers = other_site.failovers_after(read_version);
+                        context.shared.state.lock().failovers.extend(failovers);
+                    }
+                    Ok(outcome.map(Some))
                 }),
             )
             .await;

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Error, KeyRange, Options, Result,
-    cluster::{Cluster, ReadVersion, ScanPart, Wanted},
+    cluster::{Cluster, Failover, ReadVersion, ScanPart, Wanted},
     connection::Connection,
     snapshot::Source,
 };
@@ -37,6 +37,8 @@ pub(super) struct State {
     /// Tells the futures of earlier attempts that they are too late.
     pub attempt_number: u64,
     pub attempt: Attempt,
+    /// The failovers that may have dropped earlier attempts.
+    pub failovers: Vec<Failover>,
 }
 
 /// What an operation keeps from the moment of its call.
@@ -65,7 +67,14 @@ impl Shared {
 impl State {
     pub fn new(runtime: &Runtime, options: Options, attempt_number: u64) -> Self {
         let begun = runtime.now();
-        Self { options, begun, retries: Retries::NONE, attempt_number, attempt: Attempt::default() }
+        Self {
+            options,
+            begun,
+            retries: Retries::NONE,
+            attempt_number,
+            attempt: Attempt::default(),
+            failovers: Vec::new(),
+        }
     }
 }
 
@@ -138,12 +147,15 @@ impl CallContext {
     }
 
     pub fn end_read<T>(&self, result: Result<T>, note: impl FnOnce(&mut Attempt, &T)) -> Result<T> {
-        self.with_attempt(|attempt| match (&attempt.phase, &result) {
-            (Phase::Sealed { .. }, _) | (_, Err(Error::Unreadable)) => {}
-            (Phase::Open, Ok(found)) => note(attempt, found),
-            (Phase::Open, Err(error)) => attempt.spoil(error.clone()),
-        })?;
-        result
+        self.with_attempt(|attempt| {
+            let result = attempt.check_history(self.cluster()).and(result);
+            match (&attempt.phase, &result) {
+                (Phase::Sealed { .. }, _) | (_, Err(Error::Unreadable)) => {}
+                (Phase::Open, Ok(found)) => note(attempt, found),
+                (Phase::Open, Err(error)) => attempt.spoil(error.clone()),
+            }
+            result
+        })?
     }
 
     /// Estimates for each shard's part of `range`, in order.

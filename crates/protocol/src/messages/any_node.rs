@@ -6,7 +6,7 @@ use super::{
         ExchangeStandings, FindController, FollowView, GetFounding, GetStatus, Identify, Learn,
         Survey,
     },
-    standby::{Acknowledge, AskWitness, FollowProgress, Ship},
+    standby::{Acknowledge, AskWitness, ConfirmPrimary, FollowProgress, ResolveAtStandby, Ship},
 };
 
 /// A request that any node may carry out, and whose reply either speaks for the whole cluster or names
@@ -25,5 +25,7 @@ impl ForAnyNode for Survey {}
 
 impl ForAnyNode for Acknowledge {}
 impl ForAnyNode for AskWitness {}
+impl ForAnyNode for ConfirmPrimary {}
 impl ForAnyNode for FollowProgress {}
+impl ForAnyNode for ResolveAtStandby {}
 impl ForAnyNode for Ship {}

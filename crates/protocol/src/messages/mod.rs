@@ -159,6 +159,8 @@ requests! {
     25 Client   Stream changes::FollowChanges => Result<changes::Changes, changes::TooFarBehind>;
     26 Client   Call   changes::HoldChanges => Result<(), changes::HoldError>;
     27 Node     Stream backup::RunTask => backup::TaskReport;
+    28 Node     Call   standby::ConfirmPrimary => ();
+    29 Node     Call   standby::ResolveAtStandby => Vec<proxy::Resolution>;
 
     30 Client   Call   proxy::GetReadVersion => Result<proxy::Granted, proxy::Refusal>;
     31 Client   Call   proxy::Commit => proxy::CommitOutcome;

@@ -4,7 +4,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CommitId, GenerationId, Key, KeyRange, Mutations, Version, site::Claim};
+use crate::{
+    ClusterState, CommitId, GenerationId, Key, KeyRange, Mutations, Version,
+    codec::Since,
+    site::{Claim, Site},
+};
 
 /// A subscriber of the logs whose last range is this gets one more mutation at the end of each entry, which sets
 /// its first key to the batch's encoded [`commits`](super::log::Batch::commits).
@@ -29,12 +33,21 @@ pub enum Shipment {
     Batches {
         batches: Vec<Mirrored>,
         seeded_to: Key,
+        /// The [`Mirrored::source`] of the batch before these.
+        #[serde(with = "Since::<12>")]
+        follows: Option<GenerationId>,
     },
     /// The primary has handed over at this version, and all up to there has been shipped.
     HandedOver(Version),
     /// The primary's logs no longer have the next batch, or `after` is not of its history.
     Gone,
     Refused(String),
+}
+
+impl Shipment {
+    /// Why a standby does not follow a primary whose disks have gone back.
+    pub const DIVERGED: &str = "the standby has commits that the primary has lost. Keep them with \
+        `ledgerline standby failover --force`, or drop them with `ledgerline standby attach`";
 }
 
 /// One of the primary's batches, cut to the mirrored keys.
@@ -44,6 +57,10 @@ pub struct Mirrored {
     pub commits: Vec<(CommitId, u16)>,
     /// During seeding, some rows as of `version` may follow the batch's own.
     pub mutations: Mutations,
+    /// The primary's generation that committed it. A primary whose disks have gone back uses versions again, but
+    /// never a generation's id.
+    #[serde(with = "Since::<12>")]
+    pub source: Option<GenerationId>,
 }
 
 /// From a standby to its primary, which answers with its watermark.
@@ -75,21 +92,49 @@ pub struct Progress {
     pub received_bytes: u64,
     /// Why it is not following, if it is not. It names no key.
     pub trouble: Option<String>,
+    /// The [`Mirrored::source`] of the batch at `version`, if that is of this epoch.
+    #[serde(with = "Since::<12>")]
+    pub source: Option<GenerationId>,
 }
 
 impl Progress {
     /// How far the standby of the primary that has the record `site` has got, if this is from that one.
-    pub fn version_for(&self, site: &crate::site::Site) -> Option<Version> {
+    pub fn version_for(&self, site: &Site) -> Option<Version> {
         self.version.filter(|_| (self.attachment, self.epoch) == (site.attachment, site.epoch))
+    }
+
+    /// Likewise, but only if the standby's commits are those of this `primary`.
+    pub fn shared_with(&self, primary: &ClusterState) -> Option<Version> {
+        let is_shared =
+            |it: &Version| self.source.is_none() || primary.generation_at(*it) == self.source;
+        self.version_for(primary.site()?).filter(is_shared)
     }
 }
 
-/// From a proxy to the sequencer's node, at a primary with a witness: the last version that clients may be given,
-/// as it rises.
+/// To the sequencer's node, at a primary with a witness. The one reply shows that the site had not been replaced when
+/// this was sent, and has the last version that an application's commit may get.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FollowLimit {
     pub attachment: u64,
     pub epoch: u64,
+    /// No earlier generation's sequencer may answer.
+    #[serde(with = "Since::<12>")]
+    pub ordinal: u64,
+}
+
+/// From a primary to its standby, which answers only if its present record [confirms](Site::confirms) that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConfirmPrimary {
+    pub attachment: u64,
+    pub epoch: u64,
+}
+
+/// From a primary to its standby: as [`ResolveCommits`](super::proxy::ResolveCommits), for attempts from before the
+/// primary itself was seeded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ResolveAtStandby {
+    pub attachment: u64,
+    pub attempts: Vec<(CommitId, Version)>,
 }
 
 /// To a witness, which answers as [`Claim::judge`] does, once that is committed.

@@ -86,6 +86,22 @@ impl Controller {
     }
 
     pub(super) async fn watch_peer(self: &Rc<Self>) -> Infallible {
+        race(self.follow_peers(), self.test_fence()).await
+    }
+
+    /// For the status.
+    async fn test_fence(&self) -> Infallible {
+        loop {
+            let needs = |it: &Rc<ledgerline_protocol::View>| {
+                it.cluster_state.site().is_some_and(Site::needs_confirmation)
+            };
+            self.view.wait_until(needs).await;
+            self.is_fenced.set(!self.host.confirm_site().await);
+            self.host.runtime.sleep(TELL_INTERVAL).await;
+        }
+    }
+
+    async fn follow_peers(&self) -> Infallible {
         let peer_in =
             |view: &Rc<ledgerline_protocol::View>| view.cluster_state.site()?.peer.clone();
         loop {

@@ -55,6 +55,8 @@ pub struct Controller {
     pub(super) site_change: RefCell<Option<SiteChange>>,
     /// The newest record of the other site's that has been heard.
     pub(super) peer_site: Signal<Option<Arc<Site>>>,
+    /// Whether the last try to [confirm](crate::site_fence) the site has failed.
+    pub(super) is_fenced: Cell<bool>,
     /// Declared lost, and silent ever since: a new machine may take the name of a lost one.
     pub(super) lost: RefCell<BTreeSet<Machine>>,
     pub(super) assessment: RefCell<Assessment>,
@@ -140,6 +142,7 @@ impl Controller {
             complaint: Cell::default(),
             changes: RefCell::default(),
             site_change: RefCell::default(),
+            is_fenced: Cell::default(),
             peer_site: Signal::default(),
             lost: directives.lost.clone().into(),
             assessment: RefCell::new(Assessment {

@@ -116,6 +116,9 @@ impl Controller {
         if sequencer != Some(Health::Up) || is_late && !throttle.admission.is_saving_room {
             return Some("the commit pipeline, which is not committing".into());
         }
+        if self.is_fenced.get() && cluster_state.site().is_some_and(|it| it.needs_confirmation()) {
+            return Some(ledgerline_protocol::site::Witness::AWAITED.into());
+        }
         let reason = throttle.reason.as_ref().filter(|_| throttle.admission.space == Space::Spent);
         reason.map(|reason| format!("room, since {reason}"))
     }

@@ -223,7 +223,7 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
         storage_lag,
         loans: Rc::default(),
         progress: Signal::default(),
-        raised_limit: Cell::default(),
+        fence: Default::default(),
     }
 }
 

@@ -7,7 +7,7 @@ use ledgerline_protocol::{Generation, GenerationId, Process};
 use ledgerline_runtime::{Scope, Signal, Tasks, yield_now};
 
 use super::load;
-use crate::{host::Host, proxy::Proxy, resolver::Resolver, sequencer::Sequencer, standby::fence};
+use crate::{host::Host, proxy::Proxy, resolver::Resolver, sequencer::Sequencer};
 
 /// How long a request waits for this node to hear of the generation that it names.
 const NEWS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -84,18 +84,6 @@ impl Pipelines {
         // Other roles get more cores from more nodes, without the cost of handing bytes over.
         if (is_sequencer || place.is_some()) && sequencer.is_none() && proxy.is_none() {
             scope.spawn(load::relieve_when_busy(host.runtime.clone()));
-        }
-        if let Some(site) = host.site().filter(|it| it.is_primary()) {
-            if is_sequencer && sequencer.is_none() {
-                scope.spawn(fence::keep(host.clone(), site, generation.logs.clone()));
-            } else if site.witness.is_some() && !is_sequencer && place.is_some() && proxy.is_none()
-            {
-                scope.spawn(fence::follow(
-                    host.clone(),
-                    site,
-                    generation.sequencer.address.clone(),
-                ));
-            }
         }
         let start_sequencer = || Sequencer::start(host.clone(), tasks(), generation, revision);
         let start_proxy =

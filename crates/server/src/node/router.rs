@@ -69,7 +69,7 @@ impl Node {
                     pipeline.resolver.as_ref().map_or((), |r| r.on_await_turn(ask, feed))
                 })
             }),
-            44..49 => self.sites.handle(incoming),
+            28 | 29 | 44..49 => self.sites.handle(incoming),
             40..50 => self.route_to_sequencer(incoming),
             30..40 => self.route_to_proxy(incoming),
             FollowChanges::TAG | HoldChanges::TAG => {

@@ -6,7 +6,7 @@
 
 use std::{convert::Infallible, rc::Rc, time::Duration};
 
-use futures::TryFutureExt;
+use futures::{TryFutureExt, future::OptionFuture};
 use ledgerline_protocol::{
     Versionstamp,
     limits::COPIES,
@@ -71,9 +71,6 @@ impl Proxy {
         for (transaction, index) in transactions.into_iter().zip(first_index..=u16::MAX) {
             let outcome = match aborts.next_if(|(aborted, _)| *aborted == index) {
                 Some((_, abort)) => CommitOutcome::NotCommitted(abort),
-                None if self.is_fenced_at(batch_id.version) && transaction.is_primarys_alone() => {
-                    CommitOutcome::Unknown
-                }
                 None => {
                     self.host.metrics.committed_bytes.add(transaction.mutation_bytes());
                     CommitOutcome::Committed(Versionstamp { version: batch_id.version, index })
@@ -102,6 +99,9 @@ impl Proxy {
             _ => None,
         };
         let is_chunked = chunked_commit.is_some();
+        let is_fenced =
+            self.limit().is_some() && transactions.iter().any(Transaction::needs_primary);
+        let confirmation = is_fenced.then(|| self.confirm_site()).flatten();
         let payload = Payload {
             transactions: transactions.iter().map(Transaction::writes).collect(),
             chunked_commit,
@@ -168,7 +168,9 @@ impl Proxy {
                     return Err(unordered);
                 }
             }
-            let reply = this.order(Order { routing, shares, ..order }, &checks);
+            // Watches show all that is committed, so it is not enough to withhold the answer.
+            let deadline = deadline.into_iter().chain(this.limit().filter(|_| is_fenced)).min();
+            let reply = this.order(Order { routing, shares, deadline, ..order }, &checks);
             let reply = race(reply, async { match this.watch_sequencer().await {} });
             let failure = |error| this.fail(&this.sequencer, format!("{error}, as sequencer"));
             let reply = this.unless_failed(reply.map_err(failure)).await;
@@ -182,7 +184,11 @@ impl Proxy {
                     if waited >= RECALL_INTERVAL {
                         this.on_recaller_committed(bytes, this.host.runtime.now() - began - waited);
                     }
-                    Ok(ordered)
+                    drop((room, transfer));
+                    match OptionFuture::from(confirmation).await {
+                        Some(false) => Err(Unordered::Unknown),
+                        _ => Ok(ordered),
+                    }
                 }
                 Ok(Err(Dropped::PastDeadline)) => Err(Unordered::Never),
                 Ok(Err(Dropped::Unstaged(log))) => {

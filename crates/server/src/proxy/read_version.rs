@@ -44,7 +44,7 @@ pub(super) struct Reader {
     /// The client is asking this generation's logs itself.
     is_confirming: bool,
     is_invited: bool,
-    is_of_system: bool,
+    is_upkeep: bool,
 }
 
 #[derive(Default)]
@@ -70,7 +70,7 @@ impl Proxy {
         request: GetReadVersion,
         reply: Responder<GetReadVersion>,
     ) -> Reader {
-        let GetReadVersion { probes, confirming, priority, .. } = request;
+        let GetReadVersion { probes, confirming, priority, is_upkeep, .. } = request;
         let waiting =
             [&self.readers, &self.confirming_readers].map(|it| it.read(|it| it.waiting.len()));
         let waiting = self.admission_queues.readers() + waiting.iter().sum::<usize>();
@@ -92,13 +92,27 @@ impl Proxy {
         }
         let is_confirming =
             confirming == Some(self.id()) && reply.caller_names_addressees() && !is_sample;
-        let is_of_system =
-            priority == Priority::System && reply.trust() != ledgerline_protocol::Trust::Client;
-        Reader { reply, probes, arrival, is_confirming, is_invited, is_of_system }
+        // Before protocol 12, a node does not say so.
+        let is_unsaid = || self.host.cluster_state().is_some_and(|it| it.cluster_version < 12);
+        let is_upkeep = priority == Priority::System
+            && reply.trust() != ledgerline_protocol::Trust::Client
+            && (is_upkeep || is_unsaid());
+        Reader { reply, probes, arrival, is_confirming, is_invited, is_upkeep }
     }
 
+    /// The site is confirmed first, so that the version is fresh when the client gets it.
     pub(super) fn admit_reader(&self, reader: Reader) {
-        self.line(!reader.is_confirming).update(|readers| readers.waiting.push(reader));
+        let line = self.line(!reader.is_confirming);
+        let Some(confirmation) = (!reader.is_upkeep).then(|| self.confirm_site()).flatten() else {
+            return line.update(|readers| readers.waiting.push(reader));
+        };
+        let (line, failed) = (line.clone(), self.failed.clone());
+        self.tasks.spawn(async move {
+            match confirmation.await && !failed.get() {
+                true => line.update(|readers| readers.waiting.push(reader)),
+                false => reader.reply.send(&Err(Refusal::Unavailable)),
+            }
+        });
     }
 
     /// The readers whose versions this proxy confirms, or the others.
@@ -162,10 +176,6 @@ impl Proxy {
             }
             let load_percent = this.host.directives.read(|directives| directives.load_percent);
             for (reader, proof) in round.into_iter().zip(proofs) {
-                if !reader.is_of_system && version.as_ref().is_ok_and(|it| this.is_fenced_at(*it)) {
-                    reader.reply.send(&Err(Refusal::Unavailable));
-                    continue;
-                }
                 metrics.early_reads_proven.add(proof.unwritten.count_ones() as usize);
                 let granted = |version| Granted {
                     version,

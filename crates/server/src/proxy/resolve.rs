@@ -11,7 +11,11 @@ use std::{
     rc::{Rc, Weak},
 };
 
-use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use futures::{
+    StreamExt,
+    future::{OptionFuture, try_join_all},
+    stream::FuturesUnordered,
+};
 use ledgerline_protocol::{
     BatchNumber, ClusterState, CommitId, LogTeam, Trust, Version, Versionstamp,
     messages::{
@@ -106,6 +110,9 @@ impl Proxy {
     }
 
     async fn resolve(&self, attempts: &[(CommitId, Version)]) -> Result<Vec<Resolution>, Refusal> {
+        if OptionFuture::from(self.confirm_site()).await == Some(false) {
+            return Err(Refusal::Unavailable);
+        }
         let mut ids: Vec<_> = attempts.iter().map(|&(id, _)| id).collect();
         ids.sort_unstable();
         ids.dedup();
@@ -113,9 +120,6 @@ impl Proxy {
         let fence = self.fence_line.run(ids.len().max(FENCE_ATTEMPTS_MIN), self.fence(&ids));
         let fence = fence.await?;
         let watermark = self.watermark.get();
-        if self.is_fenced_at(watermark.version) {
-            return Err(Refusal::Unavailable);
-        }
         let cluster_state = self.host.cluster_state().ok_or(Refusal::Unavailable)?;
 
         let after = attempts.iter().map(|&(_, read)| read).min().unwrap_or(fence.version);
@@ -123,15 +127,26 @@ impl Proxy {
         let searched_above = searches.iter().map(|search| search.searched_above).max();
         let searched_above =
             searched_above.unwrap_or_default().max(forgotten_through(&cluster_state));
-        let searched_above = searched_above.max(self.commit_ids_known_from());
+        let known_from = self.commit_ids_known_from();
+        let is_earlier = |it: &(_, Version)| searched_above <= known_from && it.1 < known_from;
+        let earlier = Vec::from_iter(attempts.iter().copied().filter(is_earlier));
+        let theirs = Box::pin(self.resolve_at_standby(earlier.clone())).await;
+        let theirs = BTreeMap::from_iter(earlier.into_iter().zip(theirs.unwrap_or_default()));
+        let searched_above = searched_above.max(known_from);
         let found: BTreeMap<_, _> = searches.into_iter().flat_map(|search| search.found).collect();
         let resolution = |(id, read_version): &(CommitId, Version)| {
             if let Some(&stamp) = found.get(id) {
+                // A site that has rejoined still has its old logs.
+                if self.site.as_ref().is_some_and(|site| site.has_dropped(stamp.version)) {
+                    return Resolution::NotCommitted;
+                }
                 probe("proxy: resolved an attempt as committed");
                 Resolution::Committed(stamp)
             } else if (searched_above..fence.version).contains(read_version) {
                 probe("proxy: resolved an attempt as not committed");
                 Resolution::NotCommitted
+            } else if let Some(&resolution) = theirs.get(&(*id, *read_version)) {
+                resolution
             } else {
                 probe("proxy: an attempt was too old to resolve");
                 Resolution::Forgotten

@@ -192,8 +192,8 @@ impl Transaction {
         self.sent_bytes = 0;
     }
 
-    pub fn is_primarys_alone(&self) -> bool {
-        self.mutations.iter().any(ledgerline_protocol::site::is_primarys_alone)
+    pub fn needs_primary(&self) -> bool {
+        super::site::needs_primary(&self.mutations, [&self.reads, &self.writes])
     }
 
     pub fn only_clears(&self) -> bool {

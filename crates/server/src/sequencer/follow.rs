@@ -5,23 +5,29 @@
 //! standby's own transactions, such as its distributor's, follow in the same batch. They touch no mirrored key, and
 //! use up no version. So while the primary is out of reach, nothing commits here.
 
-use std::{cell::Cell, convert::Infallible, rc::Rc, sync::Arc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    convert::Infallible,
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::future::join;
 use ledgerline_client::{Database, Options, Transaction, sites::Distant};
 use ledgerline_protocol::{
-    BatchId, KEYSPACE_END, Key, Mutations, Version, holds,
+    BatchId, GenerationId, KEYSPACE_END, Key, Mutation, MutationKind, Mutations, Version, holds,
     limits::COPIES,
     messages::{
-        control::{Configure, Space},
+        control::{Configure, GetStatus, Space},
         log::{Payload, PayloadId, Stage},
         sequencer::Dropped,
         standby::{Acknowledge, Mirrored, Progress, Ship, Shipment},
     },
-    site::{SEEDING_KEY, Site, SiteChange},
+    site::{SEEDING_KEY, SOURCE_KEY, Site, SiteChange},
 };
 use ledgerline_rpc::{Peer, RpcError, Seed};
-use ledgerline_runtime::{probe, race};
+use ledgerline_runtime::{Instant, probe, race};
 
 use super::{InFlight, Sequencer};
 
@@ -43,6 +49,9 @@ const MEASURES_PER_HOLD: u64 = 5;
 /// Beyond this backlog of its own storage, the standby pauses: for the backlog's length after every so many bytes.
 const BACKLOG_MAX: Duration = Duration::from_millis(100);
 const BYTES_PER_PAUSE: f64 = 8e6;
+const SILENT: &str = "the primary sends nothing";
+/// Stands for a source that has not been read yet. No primary has this generation.
+const UNREAD_SOURCE: GenerationId = GenerationId { ordinal: 0, attempt: 0 };
 
 struct Follower {
     sequencer: Rc<Sequencer>,
@@ -53,6 +62,8 @@ struct Follower {
     last: Cell<BatchId>,
     /// A version of the primary's that this site has, or is about to.
     follows_from: Cell<Option<Version>>,
+    /// The [`Mirrored::source`] from each of these versions on.
+    sources: RefCell<Vec<(Version, Option<GenerationId>)>>,
 }
 
 impl Sequencer {
@@ -66,6 +77,7 @@ impl Sequencer {
             lag: None,
             received_bytes: 0,
             trouble: None,
+            source: Some(UNREAD_SOURCE),
         }));
         let database = Database::attach(host.rpc.clone(), host.view.clone());
         let this = Follower {
@@ -73,6 +85,7 @@ impl Sequencer {
             database: database.with_options(Options::system()),
             last: self.logs.opening.into(),
             follows_from: Cell::default(),
+            sources: vec![(Version(0), Some(UNREAD_SOURCE))].into(),
             sequencer: self.clone(),
             site,
         };
@@ -85,9 +98,10 @@ impl Sequencer {
 impl Follower {
     async fn follow(&self) -> Infallible {
         let (runtime, site) = (&self.sequencer.host.runtime, &self.site);
-        let mut seeded_to = self.recall_seeding().await;
+        let (mut seeded_to, ()) = join(self.recall_seeding(), self.recall_source()).await;
         let first = runtime.random_below(self.primary.seeds().len());
         let (mut nodes, mut failures) = (self.primary.seeds().iter().cycle().skip(first), 0u32);
+        let mut silent = 0;
         loop {
             let (attachment, epoch, after) = (site.attachment, site.epoch, self.last.get().version);
             self.follows_from.set(seeded_to.as_ref().map(|_| after));
@@ -98,7 +112,11 @@ impl Follower {
             let trouble = self.receive(&node, &ask, silence, &mut seeded_to).await;
             failures = if self.last.get().version > after { 0 } else { 100.min(failures + 1) };
             if failures > 1 {
-                self.set_trouble(Some(trouble));
+                // Some of the primary's nodes may be down, and the others' reason says more.
+                silent = if trouble == SILENT { silent + 1 } else { 0 };
+                if silent == 0 || silent >= self.primary.seeds().len() || failures == 2 {
+                    self.set_trouble(Some(trouble));
+                }
                 runtime.sleep(RETRY_AFTER_MAX.min(RETRY_AFTER * failures)).await;
             }
         }
@@ -109,12 +127,46 @@ impl Follower {
         if self.site.exact_from.is_some() {
             return Some(Key::from_static(KEYSPACE_END));
         }
+        self.recall(SEEDING_KEY, &self.site.attachment.to_be_bytes()).await
+    }
+
+    async fn recall_source(&self) {
+        let stored = self.recall(SOURCE_KEY, &self.source_prefix()).await.unwrap_or_default();
+        let source = <[_; 2]>::try_from(stored.as_chunks().0).ok().map(|numbers| {
+            let [ordinal, attempt] = numbers.map(u64::from_be_bytes);
+            GenerationId { ordinal, attempt }
+        });
+        self.sources.replace(vec![(Version(0), source)]);
+        self.update(|progress| progress.source = source);
+    }
+
+    /// What follows `prefix` in the value of `key`.
+    async fn recall(&self, key: &[u8], prefix: &[u8]) -> Option<Key> {
         loop {
-            if let Ok(value) = self.database.run(|tx| tx.get(SEEDING_KEY)).await {
-                let attachment = self.site.attachment.to_be_bytes();
-                return value?.strip_prefix(&attachment).map(Key::copy_from_slice);
+            if let Ok(value) = self.database.run(|tx| tx.get(key)).await {
+                return value?.strip_prefix(prefix).map(Key::copy_from_slice);
             }
             self.sequencer.host.runtime.sleep(RETRY_AFTER_MAX).await;
+        }
+    }
+
+    fn source_prefix(&self) -> Vec<u8> {
+        [self.site.attachment, self.site.epoch].map(u64::to_be_bytes).concat()
+    }
+
+    fn source_at(&self, version: Version) -> Option<GenerationId> {
+        self.sources.borrow().iter().rfind(|(from, _)| *from <= version)?.1
+    }
+
+    /// Has the first batch from each of the primary's generations record that.
+    fn note_source(&self, batch: &mut Mirrored) {
+        if self.source_at(batch.version) != batch.source {
+            self.sources.borrow_mut().push((batch.version, batch.source));
+            let mut value = self.source_prefix();
+            let id = batch.source.iter().flat_map(|it| [it.ordinal, it.attempt]);
+            value.extend(id.flat_map(u64::to_be_bytes));
+            let note = Mutation::new(MutationKind::Set, SOURCE_KEY, &value);
+            batch.mutations = batch.mutations.iter().chain([note]).collect();
         }
     }
 
@@ -139,7 +191,12 @@ impl Follower {
                 next = runtime.patiently(silence, stream.next()).await;
             }
             match next.unwrap_or(Err(RpcError::Lost)) {
-                Ok(Shipment::Batches { batches, seeded_to: reached }) => {
+                Ok(Shipment::Batches { batches, seeded_to: reached, follows }) => {
+                    let own =
+                        self.source_at(self.last.get().version).filter(|_| seeded_to.is_some());
+                    if own.zip(follows).is_some_and(|(own, theirs)| own != theirs) {
+                        return Shipment::DIVERGED.into();
+                    }
                     *seeded_to = Some(reached);
                     self.mirror(batches).await;
                 }
@@ -158,26 +215,55 @@ impl Follower {
                 }
                 Ok(Shipment::Refused(why)) => return why,
                 Err(RpcError::Refused(why)) => return format!("{} refuses: {why}", node.address()),
-                Err(_) => return "the primary sends nothing".into(),
+                Err(_) => return SILENT.into(),
             }
         }
+    }
+
+    /// With disks at their reserve, the standby takes only what can free them: batches that add nothing, and those
+    /// that its own commits and the moves of its shards need.
+    async fn await_room(&self, batches: &[Mirrored]) {
+        let Sequencer { host, pending, .. } = &*self.sequencer;
+        let is_clear =
+            |it: Mutation| matches!(it.kind, MutationKind::Clear | MutationKind::ClearRange);
+        loop {
+            let space = host.directives.read(|directives| directives.admission.space);
+            if space == Space::Enough {
+                return self.set_trouble(None);
+            }
+            self.set_trouble(Some(
+                "the standby is short of disk: give it more, or add nodes".into(),
+            ));
+            if space == Space::Low
+                && (batches.iter().all(|batch| batch.mutations.iter().all(is_clear))
+                    || pending.read(|it| it.has_ready())
+                    || self.are_shards_moving().await == Some(true))
+            {
+                return;
+            }
+            host.runtime.sleep(5 * RETRY_AFTER).await;
+        }
+    }
+
+    async fn are_shards_moving(&self) -> Option<bool> {
+        let host = &self.sequencer.host;
+        let status = host.rpc.call(&host.controller.get()?, &GetStatus { forwarded: true });
+        let status = host.runtime.timeout(SILENCE, status).await.ok()?.ok()?;
+        Some(status.distribution?.shards_moving > 0)
     }
 
     /// Begins one round, once there is room for it.
     async fn mirror(&self, batches: Vec<Mirrored>) {
         let (sequencer, host) = (&self.sequencer, &self.sequencer.host);
-        if host.directives.read(|it| it.admission.space != Space::Enough) {
-            self.set_trouble(Some("the standby is short of disk".into()));
-            host.directives.wait_until(|it| it.admission.space == Space::Enough).await;
-        }
-        self.set_trouble(None);
+        self.await_room(&batches).await;
         let bytes: usize = batches.iter().map(|it| it.mutations.packed().len()).sum();
         let is_large = bytes > FULL_PAYLOADS_OF_A_LARGE_ROUND * host.settings.batch_bytes;
         let rounds_max = if is_large { 1 } else { ROUNDS_IN_FLIGHT_MAX };
         sequencer.in_flight.wait_until(|rounds| rounds.len() < rounds_max).await;
         let (before, window_versions) = (self.last.get().version, host.settings.window_versions);
         sequencer.resolvers.borrow_mut().update_routing(before, window_versions);
-        let batches = Vec::from_iter(batches.into_iter().map(|batch| {
+        let batches = Vec::from_iter(batches.into_iter().map(|mut batch| {
+            self.note_source(&mut batch);
             let batch_id =
                 BatchId { number: self.last.get().number.next(), version: batch.version };
             assert!(batch_id.version > self.last.replace(batch_id).version, "a version came twice");
@@ -240,7 +326,10 @@ impl Follower {
     async fn publish(&self) -> Infallible {
         loop {
             let watermark = self.sequencer.watermark();
-            self.update(|it| it.version = self.site.exact_from.map(|_| watermark.version));
+            self.update(|progress| {
+                progress.version = self.site.exact_from.map(|_| watermark.version);
+                progress.source = self.source_at(watermark.version);
+            });
             self.sequencer.watermark.wait_until(|it| *it > watermark).await;
         }
     }
@@ -250,17 +339,28 @@ impl Follower {
         let (runtime, &Site { attachment, epoch, .. }) =
             (&self.sequencer.host.runtime, &*self.site);
         let (mut measured, mut count) = (None, 0);
+        let publish = |measured: Option<(Duration, Instant)>| {
+            self.update(|it| it.lag = measured.map(|(lag, at)| lag + (runtime.now() - at)));
+        };
         loop {
             let (before, pause) =
                 (self.sequencer.watermark().version, runtime.sleep(MEASURE_INTERVAL));
             if self.follows_from.get().is_some_and(|from| from <= before) {
                 let hold = (count % MEASURES_PER_HOLD == 0).then_some(before);
-                let present = self.primary.call(&Acknowledge { attachment, epoch, hold }).await;
+                // A call over a broken link takes long to fail.
+                let age = async {
+                    loop {
+                        runtime.sleep(MEASURE_INTERVAL).await;
+                        publish(measured);
+                    }
+                };
+                let ask = Acknowledge { attachment, epoch, hold };
+                let present = race(self.primary.call(&ask), age).await.filter(|it| *it >= before);
                 // The primary has answered about halfway through the call.
                 let meanwhile = before.plus(self.sequencer.watermark().version.since(before) / 2);
                 let now = runtime.now();
                 measured = present.map(|it| (it.time_since(meanwhile), now)).or(measured);
-                self.update(|it| it.lag = measured.map(|(lag, at)| lag + (now - at)));
+                publish(measured);
                 count += u64::from(present.is_some());
             }
             pause.await;

@@ -2,12 +2,13 @@
 //! standby's progress, and answers as a witness.
 //!
 //! The standby's own side is `sequencer/follow.rs`. `controller/site.rs` changes roles, `proxy/site.rs` enforces
-//! them, and [`fence`] keeps a primary within its witness's limit.
+//! them, and [`primary`] stops one that has been replaced.
 
-pub mod fence;
+mod confirmation;
+mod primary;
 mod ship;
 
-use std::{future::pending, rc::Rc, time::Duration};
+use std::{cell::RefCell, future::pending, rc::Rc, time::Duration};
 
 use futures::{FutureExt, lock::Mutex};
 use ledgerline_client::{Database, Options, Transaction};
@@ -15,18 +16,25 @@ use ledgerline_protocol::{
     Version, holds,
     messages::{
         Request,
-        standby::{Acknowledge, AskWitness, FollowLimit, FollowProgress, Progress, Ship},
+        proxy::{Resolution, ResolveCommits},
+        standby::{
+            Acknowledge, AskWitness, ConfirmPrimary, FollowLimit, FollowProgress, Progress,
+            ResolveAtStandby, Ship,
+        },
     },
-    site::Testimony,
+    site::{Site, Testimony},
 };
 use ledgerline_rpc::{Feed, Incoming, Responder, Rpc};
 use ledgerline_runtime::{Signal, Tasks, race};
 
+use self::primary::Primary;
 use crate::{
     cursor::{place_hold, watermark},
     host::Host,
 };
 
+/// The other site asks again and again, so its requests must not pile up during an outage.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// The least time between two reports of progress on one stream. It grows with their number, which bounds their cost.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(3);
 const REST_FOR_EACH_STREAM: Duration = Duration::from_micros(100);
@@ -42,19 +50,24 @@ pub struct SiteService {
     /// The progress that the sequencer has last reported, while `relaying` is locked.
     relayed: Signal<Option<Progress>>,
     relaying: Mutex<()>,
+    /// Set while this node has a primary's sequencer.
+    primary: RefCell<Option<Rc<Primary>>>,
 }
 
 impl SiteService {
     pub fn new(host: Rc<Host>, tasks: Tasks, database: &Database) -> Rc<Self> {
         let (rpc, database) = (host.rpc.separate(), database.with_options(Options::system()));
-        Rc::new(Self {
+        let this = Rc::new(Self {
             host,
             tasks,
             rpc,
             database,
             relayed: Signal::default(),
             relaying: Mutex::default(),
-        })
+            primary: RefCell::default(),
+        });
+        this.tasks.spawn(this.clone().follow_generations());
+        this
     }
 
     pub fn handle(self: &Rc<Self>, incoming: Incoming) -> Option<()> {
@@ -73,10 +86,19 @@ impl SiteService {
             FollowProgress::TAG => incoming.stream().map(|(ask, feed): (FollowProgress, _)| {
                 tasks.spawn(async move { _ = feed.while_open(this.report(ask, &feed)).await })
             }),
-            FollowLimit::TAG => incoming.stream().map(|(ask, feed): (FollowLimit, _)| {
-                let host = self.host.clone();
-                tasks
-                    .spawn(async move { _ = feed.while_open(fence::tell(&host, ask, &feed)).await })
+            FollowLimit::TAG => {
+                incoming.stream().map(|(ask, feed)| tasks.spawn(this.confirm_as_primary(ask, feed)))
+            }
+            ConfirmPrimary::TAG => {
+                incoming.call().map(|(ask, reply)| tasks.spawn(this.confirm_as_standby(ask, reply)))
+            }
+            ResolveAtStandby::TAG => incoming.call().map(|(ask, reply): (ResolveAtStandby, _)| {
+                tasks.spawn(async move {
+                    let resolved = this.host.runtime.timeout(ANSWER_TIMEOUT, this.resolve(ask));
+                    if let Ok(Some(resolutions)) = resolved.await {
+                        reply.send(&resolutions);
+                    }
+                })
             }),
             AskWitness::TAG => {
                 incoming.call().map(|(ask, reply)| tasks.spawn(this.testify(ask, reply)))
@@ -94,8 +116,7 @@ impl SiteService {
             }
             Some(())
         };
-        // The standby asks again and again, so these must not pile up during an outage.
-        _ = self.host.runtime.timeout(Duration::from_secs(2), work).await;
+        _ = self.host.runtime.timeout(ANSWER_TIMEOUT, work).await;
     }
 
     fn is_primary_of(&self, attachment: u64, epoch: u64) -> bool {
@@ -116,6 +137,34 @@ impl SiteService {
             Ok(())
         };
         self.database.run(place).await.ok()
+    }
+
+    /// A site that has just handed over may go down before it has placed its own hold.
+    async fn hold_from_the_start(&self, site: &Site) {
+        let place = async |tx: Transaction| {
+            let is_held = tx.get(holds::key(holds::STANDBY)).await?.is_some();
+            if !is_held && self.is_primary_of(site.attachment, site.epoch) {
+                _ = place_hold(&tx, holds::STANDBY, site.began, &self.host.settings).await?;
+            }
+            Ok(())
+        };
+        if site.peer.is_some() && !site.began_by_failover() {
+            _ = self.database.run(place).await;
+        }
+    }
+
+    async fn resolve(&self, ask: ResolveAtStandby) -> Option<Vec<Resolution>> {
+        let cluster_state = self.host.cluster_state()?;
+        let site =
+            cluster_state.site().filter(|it| it.is_standby() && it.attachment == ask.attachment)?;
+        let proxy = &cluster_state.generation.as_ref()?.proxies.first()?.address;
+        let request = ResolveCommits { ordinal: cluster_state.ordinal(), attempts: ask.attempts };
+        let resolutions = self.rpc.call(proxy, &request).await.ok()?.ok()?;
+        let if_known = |(resolution, &(_, read_version))| match site.is_exact_at(read_version) {
+            true => resolution,
+            false => Resolution::Forgotten,
+        };
+        Some(resolutions.into_iter().zip(&request.attempts).map(if_known).collect())
     }
 
     async fn report(
@@ -163,7 +212,9 @@ impl SiteService {
             tx.configure(|options| options.timeout = Some(Duration::from_secs(5)));
             let known = tx.get(key).await?.map_or(Some(Testimony::default()), |it| decode(&it));
             let verdict = known.map(|known| ask.claim.judge(known));
-            if let Some(Ok(Testimony { epoch, version, is_alone })) = verdict {
+            if let Some(Ok(new @ Testimony { epoch, version, is_alone })) = verdict
+                && Some(new) != known
+            {
                 let (epoch, version) = (epoch.to_be_bytes(), version.0.to_be_bytes());
                 tx.set(key, [&epoch[..], &version, &[is_alone.into()]].concat());
             }

@@ -9,12 +9,13 @@ use std::{future::pending, time::Duration};
 use futures::future::join;
 use ledgerline_client::Scan;
 use ledgerline_protocol::{
-    KEYSPACE_END, Key, KeyRange, Mutation, MutationKind, Mutations, MutationsBuilder, Version,
-    codec, key_after,
+    GenerationId, KEYSPACE_END, Key, KeyRange, Mutation, MutationKind, Mutations, MutationsBuilder,
+    Version, codec, key_after,
     messages::{
         changes::Committed,
         standby::{COMMIT_IDS, Mirrored, Ship, Shipment},
     },
+    shard_map::WrittenOff,
     site::{MIRRORED, SEEDING_KEY, Site, SiteRole},
 };
 use ledgerline_rpc::Feed;
@@ -29,6 +30,9 @@ const BATCHES_MAX: usize = 32;
 const WINDOW_BYTES: usize = 32 << 20;
 /// The stream waits no longer for a page of rows, and goes on without it.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(1);
+const WRITTEN_OFF: &str = "the primary has written off rows that the standby still has. Keep them with \
+    `ledgerline standby failover --force`, which drops all later commits, or drop them with \
+    `ledgerline standby attach`";
 
 impl SiteService {
     /// Ends with the stream's last message, if it has one.
@@ -49,15 +53,12 @@ impl SiteService {
             Some(_) => ask.after,
             None => self.begin_seeding(&ask).await?,
         };
-        let ranges = MIRRORED.iter().chain([&COMMIT_IDS]).collect();
+        let others = [WrittenOff::KEYS, COMMIT_IDS];
+        let ranges = MIRRORED.iter().chain(&others).collect();
         let mut reader = match CommitReader::of_all(host, self.rpc.clone(), reached, ranges).await {
             // The standby has a batch that this site has not, so this one's disks have gone back.
             Ok(reader) if ask.seeded_to.is_some() && reader.origin != reached => {
-                return Some(Shipment::Refused(
-                    "the standby has commits that the primary has lost. Keep them with `ledgerline \
-                     standby failover --force`, or drop them with `ledgerline standby attach`"
-                        .into(),
-                ));
+                return Some(Shipment::Refused(Shipment::DIVERGED.into()));
             }
             Ok(reader) => reader,
             Err(why) => return (why == NoEntry::Trimmed).then_some(Shipment::Gone),
@@ -65,6 +66,8 @@ impl SiteService {
         let (mut is_first, mut seeded_to) =
             (ask.seeded_to.is_none(), ask.seeded_to.clone().unwrap_or_default());
         let (mut batches, mut bytes, mut next_page_at) = (Vec::new(), 0, Version(0));
+        let source_of = |version| host.cluster_state()?.generation_at(version);
+        let mut follows = source_of(reached);
         loop {
             let concluded = async {
                 if !batches.is_empty() {
@@ -81,7 +84,15 @@ impl SiteService {
             if conclusion(host.site().as_deref(), &ask, reached).is_some() {
                 return None;
             }
-            let mut batch = mirrored(committed);
+            if *seeded_to == *KEYSPACE_END && writes_off_mirrored_keys(&committed) {
+                probe("standby: was not sent a write-off");
+                // The standby asks again after the batches before it, and is then refused.
+                return Some(match batches.is_empty() {
+                    true => Shipment::Refused(WRITTEN_OFF.into()),
+                    false => Shipment::Batches { batches, seeded_to, follows },
+                });
+            }
+            let mut batch = mirrored(source_of(committed.version), committed);
             reached = batch.version;
             if std::mem::take(&mut is_first) {
                 batch.mutations = with_page(&batch.mutations, &ask, &Page::default());
@@ -107,7 +118,9 @@ impl SiteService {
             {
                 let (batches, seeded_to) = (std::mem::take(&mut batches), seeded_to.clone());
                 let (turn, bytes) = (feed.turn().await.ok()?, std::mem::take(&mut bytes));
-                feed.send_in(turn, Shipment::Batches { batches, seeded_to }, bytes).await.ok()?;
+                let shipment = Shipment::Batches { batches, seeded_to, follows };
+                follows = source_of(reached);
+                feed.send_in(turn, shipment, bytes).await.ok()?;
             }
         }
     }
@@ -182,24 +195,32 @@ fn conclusion(site: Option<&Site>, ask: &Ship, reached: Version) -> Option<Shipm
     }
 }
 
-fn mirrored(Committed { version, mutations }: Committed) -> Mirrored {
+/// The standby may have the last copy of those.
+fn writes_off_mirrored_keys(committed: &Committed) -> bool {
+    let mut records =
+        committed.mutations.iter().filter_map(|it| WrittenOff::decode(it.key, it.operand));
+    records.any(|record| MIRRORED.iter().any(|range| range.intersects(&record.range)))
+}
+
+fn mirrored(source: Option<GenerationId>, Committed { version, mutations }: Committed) -> Mirrored {
     let is_clear = |it: &Mutation| it.kind == MutationKind::ClearRange;
     let is_within = |it: &Mutation| {
         MIRRORED.iter().any(|range| *range.begin <= *it.key && *it.operand <= *range.end)
     };
+    let is_record = |it: &Mutation| WrittenOff::KEYS.contains(it.key);
     let (mut last, mut needs_cutting) = (None, false);
     for (mutation, place) in mutations.placed() {
-        needs_cutting |= is_clear(&mutation) && !is_within(&mutation);
+        needs_cutting |= is_clear(&mutation) && !is_within(&mutation) || is_record(&mutation);
         last = Some((mutation, place.start));
     }
     let (ids, end) = last.filter(|it| *it.0.key == *COMMIT_IDS.begin).expect("a log sent no ids");
     let commits = codec::decode(ids.operand).expect("a log encoded them");
     let mutations = mutations.slice(..end);
     if !needs_cutting {
-        return Mirrored { version, commits, mutations };
+        return Mirrored { version, commits, mutations, source };
     }
     let mut cut = MutationsBuilder::default();
-    for mutation @ Mutation { kind, key, operand } in mutations.iter() {
+    for mutation @ Mutation { kind, key, operand } in mutations.iter().filter(|it| !is_record(it)) {
         if !is_clear(&mutation) {
             cut.push(mutation);
             continue;
@@ -209,5 +230,5 @@ fn mirrored(Committed { version, mutations }: Committed) -> Mirrored {
             cut.push(Mutation::new(kind, begin, end));
         }
     }
-    Mirrored { version, commits, mutations: cut.finish() }
+    Mirrored { version, commits, mutations: cut.finish(), source }
 }

@@ -115,6 +115,9 @@ impl SnapshotRequests {
 
     async fn on_manage(&self, request: ManageSnapshots, responder: Responder<ManageSnapshots>) {
         let trust = responder.trust();
+        if !self.host.confirm_site().await {
+            return;
+        }
         // A lease must not run out because the cluster is busy.
         let is_urgent = trust != Trust::Client || matches!(request, ManageSnapshots::Renew(_));
         let priority = if is_urgent { Priority::System } else { Priority::Normal };

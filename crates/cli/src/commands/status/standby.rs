@@ -17,7 +17,9 @@ pub fn describe(status @ StandbyStatus { site, progress }: &StandbyStatus) -> St
     let standby = match progress {
         _ if !site.is_primary() && !site.is_standby() => {
             return "This site has stopped: it follows no primary, and takes no commits. It keeps \
-                    its data until `ledgerline standby attach` makes it a standby again."
+                    its data until `ledgerline standby attach` makes it a standby again. If \
+                    the other site has stopped too, each has failed over unknown to the other: \
+                    use `ledgerline standby failover --force` at the one whose commits are to stay."
                 .into();
         }
         _ if site.peer.is_none() => "was detached".into(),
@@ -43,7 +45,7 @@ pub fn describe(status @ StandbyStatus { site, progress }: &StandbyStatus) -> St
 pub fn json(status @ StandbyStatus { site, progress }: &StandbyStatus) -> Value {
     let progress = progress.as_ref();
     let dropped =
-        site.dropped.iter().map(|(after, before)| json!({"after": after, "before": before}));
+        site.dropped_stretches().map(|(after, before)| json!({"after": after, "before": before}));
     json!({
         "role": role(site),
         "ready": status.is_ready(),

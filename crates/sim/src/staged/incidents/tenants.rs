@@ -189,6 +189,7 @@ fn a_tenant_learns_no_other_keys_from_maps_status_probes_or_notices() {
                     transactions: 1,
                     probes,
                     confirming: None,
+                    is_upkeep: false,
                 };
                 let proof = own.rpc().call(node, &ask).await.unwrap().unwrap().proof;
                 assert!(key == "m/x" || proof.unwritten == 0, "a proof for another's key");

@@ -9,7 +9,7 @@ use ledgerline_protocol::{Trust, Version, status::NodeClass};
 use super::{SECOND, assert_same_rows, scenario, sites::Sites, stage};
 use crate::untested::CarryOut;
 
-async fn set(database: &Database, key: &str) -> Version {
+pub async fn set(database: &Database, key: &str) -> Version {
     let write = async |tx: Transaction| {
         tx.set(key, "");
         Ok(tx)

@@ -1,8 +1,13 @@
 //! A primary and its standby: seeding, switchovers, failovers and the witness.
 
 mod backups;
+mod commands;
+mod fence;
 mod ledger;
 mod mishaps;
+mod moving_clients;
+mod repairs;
+mod returns;
 pub(super) mod sites;
 
 use std::time::Duration;

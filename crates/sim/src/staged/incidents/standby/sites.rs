@@ -8,7 +8,7 @@ use ledgerline_client::{
 };
 use ledgerline_protocol::{
     Trust,
-    site::{Site, Witness},
+    site::{Site, SiteRole, Witness},
 };
 use ledgerline_runtime::Runtime;
 
@@ -123,6 +123,28 @@ impl Sites {
         let regions = self.regions.borrow();
         let from = |&from| regions[other].iter().flat_map(move |&to| Link { from, to }.both_ways());
         regions[one].iter().flat_map(from).collect()
+    }
+
+    /// The links between the nodes of the two sites, and no client's.
+    pub fn between_nodes(&self) -> Vec<Link> {
+        self.clusters[0].machines().iter().flat_map(|it| self.links_of(it.id, 1)).collect()
+    }
+
+    /// The machine of the client that was made last.
+    pub fn newest_desk(&self) -> MachineId {
+        *self.clusters[0].network.machines().last().unwrap()
+    }
+
+    pub async fn until_stopped(&self, site: usize) {
+        while self.record(site).await.role != SiteRole::Stopped {
+            self.sleep(SECOND / 4).await;
+        }
+    }
+
+    /// The links between one machine and the nodes of `site`.
+    pub fn links_of(&self, from: MachineId, site: usize) -> Vec<Link> {
+        let nodes = self.clusters[site].machines();
+        nodes.iter().flat_map(|it| Link { from, to: it.id }.both_ways()).collect()
     }
 
     pub fn around(&self, site: usize) -> Vec<Link> {

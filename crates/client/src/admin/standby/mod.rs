@@ -1,30 +1,31 @@
-//! Attaching a standby, and making it the primary. The rules are in [`ledgerline_protocol::site`].
+//! Attaching a standby, and [making it the primary](promotion). The rules are in [`ledgerline_protocol::site`].
 //!
 //! Each step is one change at one site, so a command that is interrupted can be given again.
+
+mod promotion;
 
 use std::{sync::Arc, time::Duration};
 
 use ledgerline_protocol::{
-    KeyRange, View, holds,
+    KeyRange, Version, View, holds,
     limits::VERSIONS_PER_SECOND,
     messages::{
-        control::{Configure, GetStatus},
+        control::Configure,
         standby::{AskWitness, Progress},
     },
-    site::{Claim, Remote, Site, SiteChange, SiteRole, Testimony, Witness},
+    site::{Claim, Remote, Site, SiteChange, Testimony, Witness},
 };
-use ledgerline_runtime::{Instant, Runtime, Signal, race};
+use ledgerline_runtime::{Runtime, Signal, race};
 
 use super::requests::AdminError;
 use crate::{ClusterFile, Database, Options, Scan, Transaction, sites::Distant};
 
 const VIEW_TIMEOUT: Duration = Duration::from_secs(4);
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(20);
-/// How long a failover tries for a switchover first, and then waits for its end.
-const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(1500);
-const TAKE_OVER_SILENCE_MAX: Duration = Duration::from_secs(2);
-/// A switchover pauses commits for as long as the lag, so it waits for a smaller one than this.
-const SWITCHOVER_LAG_MAX: Duration = Duration::from_secs(1);
+/// A read version of a new cluster's must be too old at its primary, whose versions lead by this much.
+const LEAD_VERSIONS: u64 = 10 * VERSIONS_PER_SECOND;
+const HAS_DATA: &str =
+    "this cluster has data of its own. A standby must be empty, or a former site of that primary";
 const POLL: Duration = Duration::from_millis(50);
 
 type Result<T> = std::result::Result<T, AdminError>;
@@ -83,6 +84,8 @@ impl SiteAdmin {
         let newest = Signal::new(None::<View>);
         let follow = self.nodes.follow_views(|view| {
             if newest.read(|it| it.as_ref().map(View::recency) < Some(view.recency())) {
+                let identity = self.nodes.rpc().cluster_identity();
+                identity.raise_cluster_version(view.cluster_state.cluster_version);
                 newest.set(Some(view));
             }
         });
@@ -160,14 +163,12 @@ impl SiteAdmin {
             _ => {}
         }
         match (&own, &primarys) {
-            (Some(own), Some(theirs)) if own.yields_to(theirs) => {}
+            // A primary that has moved begins another history when it is paired.
+            (Some(own), Some(theirs))
+                if own.may_follow(theirs)
+                    && (own.history.id == theirs.history.id || theirs.peer.is_some()) => {}
             (None, _) if self.is_empty().await? => {}
-            _ => {
-                return refuse(
-                    "this cluster has data of its own. A standby must be empty, or a former site \
-                     of that primary",
-                );
-            }
+            _ => return refuse(HAS_DATA),
         }
         Ok(Attachment { own, primarys })
     }
@@ -195,17 +196,28 @@ impl SiteAdmin {
             if [self.remote.id, primary.remote.id].contains(&cluster.id) {
                 return refuse("the witness must be a third cluster");
             }
-            let ask = AskWitness { attachment, claim: Claim::Primary(Testimony::default()) };
+            let ask = AskWitness { attachment, claim: Claim::INQUIRY };
             if Distant::new(&self.runtime, cluster).call(&ask).await.is_none() {
                 return refuse("the witness does not answer");
             }
         }
+        let status = super::status(&self.nodes.rpc().unaffiliated(), &self.file()).await?;
+        if own.is_none() && status.configuration.locks.held().count() > 0 {
+            return refuse("a restore is under way, or an import: wait for it");
+        }
+        let past = status.version.plus(if own.is_none() { LEAD_VERSIONS } else { 0 });
+        primary.database().advance_version_past(past).await.or_else(|it| refuse(it.to_string()))?;
         if let Some(site) = &primarys {
             self.release_witness(site).await?;
         }
         let (replacing, standby) = (primarys.map(|it| it.attachment), self.remote.clone());
         let pair = SiteChange::Pair { replacing, attachment, standby, witness };
         let of = Site::clone(&*primary.change(pair, CHANGE_TIMEOUT).await?).into();
+        if own.is_none() && !self.is_empty().await? {
+            return refuse(format!(
+                "{HAS_DATA}. The primary awaits it: use `ledgerline standby detach` there"
+            ));
+        }
         let (replacing, primary) = (own.map(|it| it.attachment), primary.remote.clone());
         self.change(SiteChange::Follow { replacing, primary, of }, CHANGE_TIMEOUT).await.map(drop)
     }
@@ -213,8 +225,11 @@ impl SiteAdmin {
     /// Tells the witness that the primary is alone for good, so that it lets no failover through.
     async fn release_witness(&self, site: &Site) -> Result<()> {
         match self.ask_witness(site, Claim::Primary(Testimony::last(site.epoch))).await {
-            Some(true) => Ok(()),
-            Some(false) => refuse("the witness says that the other site has replaced this primary"),
+            Some(Ok(_)) => Ok(()),
+            Some(Err(_)) => refuse(
+                "the witness has let the other site replace this primary. If that has not failed \
+                 over after all, use `ledgerline standby detach --force`",
+            ),
             None => refuse(
                 "the witness does not answer. If it is gone, and the standby has not failed over, \
                  use `ledgerline standby detach --force`",
@@ -222,11 +237,15 @@ impl SiteAdmin {
         }
     }
 
-    /// Whether the witness consents, if it answers. Where there is none, nobody objects.
-    async fn ask_witness(&self, site: &Site, claim: Claim) -> Option<bool> {
-        let Some(Witness { cluster, .. }) = &site.witness else { return Some(true) };
+    /// The witness's verdict, if it answers. Where there is none, nobody objects.
+    async fn ask_witness(
+        &self,
+        site: &Site,
+        claim: Claim,
+    ) -> Option<std::result::Result<(), Testimony>> {
+        let Some(Witness { cluster, .. }) = &site.witness else { return Some(Ok(())) };
         let ask = AskWitness { attachment: site.attachment, claim };
-        Some(Distant::new(&self.runtime, cluster).call(&ask).await?.is_ok())
+        Some(Distant::new(&self.runtime, cluster).call(&ask).await?.map(drop))
     }
 
     /// Has this primary forget its standby and its witness. `is_forced` does without the witness's consent.
@@ -244,161 +263,26 @@ impl SiteAdmin {
         self.database().run(release).await.or_else(|error| refuse(error.to_string()))
     }
 
+    /// Whether every node of this primary's other site goes by the tenants' rights as of `version`.
+    pub async fn peer_confirms_tenants(&self, site: &Site, version: Version) -> bool {
+        let Some(peer) = self.peer(site) else { return true };
+        let replicated =
+            self.runtime.timeout(VIEW_TIMEOUT, self.database().replicated(version)).await;
+        let (rpc, file) = (peer.nodes.rpc().unaffiliated(), peer.file());
+        if let Ok(Ok(true)) = replicated
+            && let Ok(status) = super::status(&rpc, &file).await
+            && status.available
+        {
+            let nodes = status.nodes.into_iter().map(|it| it.info.process.address);
+            let nodes = Vec::from_iter(nodes.chain(status.unheard));
+            return peer.database().confirm_tenants(version, &nodes).await.is_empty();
+        }
+        false
+    }
+
     /// Gives this site new addresses for the other, or for the witness.
     pub async fn readdress(&self, remote: Remote) -> Result<()> {
         self.change(SiteChange::Readdress(remote), CHANGE_TIMEOUT).await.map(drop)
-    }
-
-    /// Makes this standby the primary, and the primary its standby. Nothing is lost.
-    pub async fn switch_over(&self) -> Result<Arc<Site>> {
-        let site = self.own_record().await?;
-        if site.is_primary() {
-            return Ok(site);
-        }
-        let Some(primary) = self.peer(&site).filter(|_| site.is_standby()) else {
-            return refuse("this site has stopped, and is no standby: attach it again");
-        };
-        let began = self.runtime.now();
-        while let Some(obstacle) = self.obstacle_to_switchover(&site).await {
-            if self.runtime.now() - began > VIEW_TIMEOUT {
-                return refuse(format!("nothing was changed, because {obstacle}"));
-            }
-            self.runtime.sleep(POLL).await;
-        }
-        let hand_over = SiteChange::HandOver { attachment: site.attachment, epoch: site.epoch };
-        primary.change(hand_over, CHANGE_TIMEOUT).await?;
-        self.runtime.timeout(CHANGE_TIMEOUT, self.until_primary(&site)).await.or_else(|_| {
-            refuse(
-                "the primary has handed over, and this site has not taken over yet. It will once \
-                 it has the last commits. If either site is lost, use `failover` at the other",
-            )
-        })
-    }
-
-    async fn obstacle_to_switchover(&self, site: &Site) -> Option<String> {
-        let (progress, status) =
-            futures::join!(self.nodes.progress(), self.nodes.call(&GetStatus { forwarded: false }));
-        let (Some((progress, _)), Some(status)) = (progress, status) else {
-            return Some("the standby does not answer".into());
-        };
-        // Attempts from before the seeding's end could not be resolved.
-        let settled = site.exact_from.map(|from| from.plus(VERSIONS_PER_SECOND));
-        if let Some(trouble) = progress.trouble {
-            Some(trouble)
-        } else if settled.is_none() || progress.version < settled {
-            Some("the standby is still being seeded".into())
-        } else if progress.lag.is_none_or(|lag| lag > SWITCHOVER_LAG_MAX) {
-            Some(format!("the standby is more than {SWITCHOVER_LAG_MAX:?} behind"))
-        } else {
-            let what = status.waiting_for.unwrap_or_else(|| "a recovery".into());
-            (!status.available).then(|| format!("the standby is waiting for {what}"))
-        }
-    }
-
-    async fn until_primary(&self, before: &Site) -> Arc<Site> {
-        let is_later = |site: &Arc<Site>| site.is_primary() && site.epoch > before.epoch;
-        self.watching(async |view| view.wait_for(|it| site_in(it).filter(is_later)).await).await
-    }
-
-    /// Makes this site the primary, by a switchover if the other still takes part. `is_forced` does without the
-    /// witness's consent.
-    pub async fn fail_over(&self, is_forced: bool) -> Result<Arc<Site>> {
-        let (reached, followed_at) = (Signal::new(None), Signal::new(self.runtime.now()));
-        let watch = self.nodes.follow_progress(|progress| {
-            if progress.version > reached.get() {
-                reached.set(progress.version);
-                followed_at.set(self.runtime.now());
-            }
-        });
-        race(self.replace_primary(is_forced, &followed_at), async { match watch.await {} }).await
-    }
-
-    /// This site has had nothing from the primary since `followed_at`.
-    async fn replace_primary(
-        &self,
-        is_forced: bool,
-        followed_at: &Signal<Instant>,
-    ) -> Result<Arc<Site>> {
-        let site = self.own_record().await?;
-        if site.is_primary() {
-            return Ok(site);
-        }
-        let &Site { attachment, epoch, .. } = &*site;
-        let fail_over = SiteChange::FailOver { attachment, epoch };
-        fail_over.is_due(Some(&site)).or_else(refuse)?;
-        if site.role == SiteRole::Stopped && !is_forced {
-            return refuse(
-                "this site has stopped, and lacks all that the other has committed since. To drop \
-                 all of that, add --force",
-            );
-        }
-        let began = self.runtime.now();
-        if let Some(primary) = self.peer(&site) {
-            let hand_over = SiteChange::HandOver { attachment, epoch };
-            match primary.change(hand_over, HAND_OVER_TIMEOUT).await {
-                Ok(_) => {
-                    let taken_over = async { Some(self.until_primary(&site).await) };
-                    if let Some(site) = race(taken_over, self.until_stalled()).await {
-                        return Ok(site);
-                    }
-                }
-                Err(AdminError::NoController) => {}
-                Err(_) if is_forced => {}
-                Err(error) => {
-                    if primary.site().await?.is_none_or(|theirs| theirs.is_primary()) {
-                        return refuse(format!(
-                            "the other site runs as a primary, and does not hand over ({error}). \
-                             To go on all the same, add --force"
-                        ));
-                    }
-                }
-            }
-        }
-        // A primary goes on until it reaches its limit, which rises for as long as this site follows it.
-        if let Some(witness) = &site.witness {
-            let limit = Duration::from_micros(witness.lag_versions_max).mul_f32(1.25);
-            let still_follows = || followed_at.get() - began > VIEW_TIMEOUT;
-            while self.runtime.now() - followed_at.get() < limit {
-                match still_follows() {
-                    true if is_forced => break,
-                    true => {
-                        return refuse(
-                            "the primary does not answer this command, but the standby still follows it. \
-                         Use `switchover`, from a machine that reaches both",
-                        );
-                    }
-                    false => self.runtime.sleep(POLL).await,
-                }
-            }
-        }
-        match self.ask_witness(&site, Claim::FailOver { epoch: epoch + 1 }).await {
-            Some(true) => {}
-            _ if is_forced => {}
-            Some(false) => {
-                return refuse(
-                    "the witness says that the primary has gone on alone, so this site may lack \
-                     any number of commits. If the primary has stopped for good, add --force",
-                );
-            }
-            None => {
-                return refuse(
-                    "the witness does not answer. If the primary has stopped for good, add --force",
-                );
-            }
-        }
-        self.change(fail_over, CHANGE_TIMEOUT).await
-    }
-
-    /// Ends once this standby has had nothing from the other site for a while.
-    async fn until_stalled<T>(&self) -> Option<T> {
-        let mut before = None;
-        loop {
-            let version = self.nodes.progress().await.and_then(|(it, _)| it.version);
-            if before.replace(version).is_some_and(|before| version <= before) {
-                return None;
-            }
-            self.runtime.sleep(TAKE_OVER_SILENCE_MAX).await;
-        }
     }
 }
 

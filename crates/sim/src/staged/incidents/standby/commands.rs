@@ -1,0 +1,101 @@
+//! A command that is refused changes nothing, and none drops a commit of a site that answers.
+
+use ledgerline_client::Options;
+use ledgerline_protocol::{Trust, holds, site::SiteRole};
+
+use super::{
+    SECOND, assert_same_rows, mishaps::set, returns::hand_over_unheard, scenario, sites::Sites,
+    stage, stage_at_length,
+};
+use crate::staged::incidents::tenants::writer_of;
+
+#[test]
+fn while_the_link_is_down_no_command_stops_a_primary_that_answers() {
+    for has_witness in [false, true] {
+        stage(scenario(), async move |cluster, _| {
+            let sites = Sites::start(cluster, has_witness).await;
+            sites.attach(1).await;
+            sites.sleep(2 * SECOND).await;
+            let (admin, application) = (sites.admin(1), sites.application(0));
+            cluster.network.cut(&sites.between_nodes());
+            set(&application, "key").await;
+            for outcome in [admin.switch_over().await, admin.fail_over(false).await] {
+                let refusal = outcome.unwrap_err().to_string();
+                assert!(refusal.contains("nothing was changed"), "{refusal}");
+            }
+            assert!(application.run(|tx| tx.get("key")).await.unwrap().is_some());
+        });
+    }
+}
+
+#[test]
+fn a_switchover_that_is_left_half_done_is_undone_without_loss() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        sites.attach(1).await;
+        hand_over_unheard(&sites).await;
+        let refusal = sites.admin(1).fail_over(false).await.unwrap_err().to_string();
+        assert!(refusal.contains("`ledgerline standby failover` at the other site"), "{refusal}");
+        sites.admin(0).fail_over(false).await.unwrap();
+        assert!(sites.application(1).run(|tx| tx.get("last")).await.unwrap().is_some());
+
+        // The command has told the standby, whose own failover therefore counts as the later one.
+        sites.cut_power(0);
+        sites.admin(1).fail_over(false).await.unwrap();
+        cluster.network.heal(&sites.between_nodes());
+        sites.restore_power(0);
+        sites.until_stopped(0).await;
+        sites.attach(0).await;
+        assert_same_rows(&sites).await;
+    });
+}
+
+#[test]
+fn a_detached_site_is_not_stopped_by_its_former_primarys_switchovers() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let former = Sites::start(cluster, false).await;
+        former.attach(1).await;
+        former.admin(0).detach(false).await.unwrap();
+        former.admin(1).fail_over(true).await.unwrap();
+        let application = former.application(1);
+        set(&application, "own").await;
+
+        let sites = Sites::start(cluster, false).await;
+        sites.attach(1).await;
+        for site in [1, 0] {
+            sites.persist(async || sites.admin(site).switch_over().await).await;
+        }
+        sites.sleep(3 * SECOND).await;
+        assert_eq!(former.record(1).await.role, SiteRole::Primary);
+        assert!(application.run(|tx| tx.get("own")).await.unwrap().is_some());
+    });
+}
+
+#[test]
+fn a_site_that_goes_down_as_soon_as_it_has_handed_over_is_held_for() {
+    stage(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        sites.attach(1).await;
+        sites.admin(1).switch_over().await.unwrap();
+        sites.cut_power(0);
+        sites.sleep(3 * SECOND).await;
+        let operator = sites.local(1, Trust::Operator).with_options(Options::system());
+        assert!(operator.run(|tx| tx.get(holds::key(holds::STANDBY))).await.unwrap().is_some());
+    });
+}
+
+#[test]
+fn a_revocation_is_confirmed_only_once_the_standby_has_it() {
+    stage(scenario(), async |cluster, story| {
+        let (sites, operator) = (Sites::start(cluster, false).await, &story.operator.database);
+        operator.set_tenant("old", &writer_of("old/")).await.unwrap();
+        sites.attach(1).await;
+        let (admin, site) = (sites.admin(0), sites.record(0).await);
+        cluster.network.cut(&sites.between_nodes());
+        let version = operator.revoke_tenant("old").await.unwrap();
+        assert!(!admin.peer_confirms_tenants(&site, version).await);
+        cluster.network.heal(&sites.between_nodes());
+        assert_eq!(operator.replicated(version).await, Ok(true));
+        assert!(admin.peer_confirms_tenants(&site, version).await);
+    });
+}
