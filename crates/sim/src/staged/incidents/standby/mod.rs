@@ -254,8 +254,9 @@ fn a_primary_that_is_cut_off_stops_before_its_witness_lets_the_standby_begin() {
         let lost = play(sites, async |_| {
             let links = sites.around(0);
             cluster.network.cut(&links);
+            let cut_at = now(sites);
             let site = admin.fail_over(false).await.unwrap();
-            failover = Some((site.dropped[0].0, now(sites)));
+            failover = Some((site.dropped[0].0, cut_at + SECOND / 5));
             let tx = stranded.begin();
             tx.configure(|options| options.timeout = Some(5 * SECOND));
             assert_eq!(tx.get("key").await, Err(Error::TimedOut));
@@ -263,8 +264,10 @@ fn a_primary_that_is_cut_off_stops_before_its_witness_lets_the_standby_begin() {
             sites.attach(0).await;
         })
         .await;
-        let ((kept, at), last) = (failover.unwrap(), lost.last().expect("it went on for a while"));
-        assert!(last.at < at && last.stamp.version <= kept.plus(LAG_VERSIONS_MAX), "{last:?}");
+        let (kept, at) = failover.unwrap();
+        for lost in lost {
+            assert!(lost.at < at && lost.stamp.version <= kept.plus(LAG_VERSIONS_MAX), "{lost:?}");
+        }
     });
 }
 
