@@ -14,7 +14,7 @@ Figures belong to the commit and the machine named beside them.
 | operating | [security](security.md), [hostile-clients](hostile-clients.md), [zones](zones.md), [operating](operating.md), [upgrades](upgrades.md), [stop-and-restart](stop-and-restart.md), [footprint](footprint.md), [console](console.md) |
 | reading the logs | [log-cursor](log-cursor.md), [backup](backup.md), [backup-at-scale](backup-at-scale.md), [ingestion](ingestion.md), [backup-review](backup-review.md) |
 | reading one moment | [snapshots](snapshots.md) |
-| a second site | [standby](standby.md) |
+| a second site | [standby](standby.md), [site-fence](site-fence.md) |
 | knowing that it works | [simulator](simulator.md), [model-check](model-check.md), [independent-check](independent-check.md), [promise-checks](promise-checks.md), [four-rules-review](four-rules-review.md), [bugs](bugs.md), [each bug since 3cd6cf4](bugs/README.md), [leads](leads.md), [source-tree](source-tree.md) |
 | measuring | [quillbox-benchmark](quillbox-benchmark.md), [test-bed](test-bed.md), [cost-model](cost-model.md), [baseline](baseline.md), [loopback](loopback.md), [beside-foundationdb](beside-foundationdb.md), [four-rules-cost](four-rules-cost.md), [first-speed-work](first-speed-work.md), [second-speed-work](second-speed-work.md) |
 

@@ -169,6 +169,7 @@ fn a_client_that_names_no_addressee_is_never_left_to_ask_the_logs_itself() {
     stage(Scenario::calm(5), async |cluster, story| {
         let generation = view(story).cluster_state.generation.as_ref().unwrap().id();
         let request = GetReadVersion {
+            is_upkeep: false,
             ordinal: generation.ordinal,
             priority: Priority::Normal,
             transactions: 1,
