@@ -9,7 +9,7 @@ use ledgerline_layers::{Error, tuple::Subspace};
 use ledgerline_protocol::Trust;
 
 use super::{
-    super::{last_copies::with_owners_and_spares, write_offs::lose},
+    super::{last_copies::with_owners_and_spares, standby::sites::Sites, write_offs::lose},
     SECOND, application,
     devices::{Device, PREFIX, notes},
     stage,
@@ -28,6 +28,26 @@ async fn announce(operator: &Database, notice: RestoreNotice) {
     };
     operator.with_options(Options::system()).run(write).await.unwrap();
     RestoreNotice::wait_until_heard(operator).await.unwrap();
+}
+
+#[test]
+fn a_failover_ends_just_the_cursors_that_it_drops() {
+    stage(Scenario::calm(5), async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        sites.attach(1).await;
+        let database = &sites.application(0);
+        let kept = Device::after_saving(database, 1).await;
+        sites.sleep(2 * SECOND).await;
+        let links = sites.between(0, 1);
+        cluster.network.cut(&links);
+        let dropped = Device::after_saving(database, 2).await;
+        sites.cut_power(0);
+        let admin = sites.admin(1);
+        sites.persist(async || admin.fail_over(true).await).await;
+        cluster.network.heal(&links);
+        dropped.assert_is_refused(database).await;
+        assert_eq!(kept.sync(database).await.unwrap(), []);
+    });
 }
 
 /// Puts every disk back to before a device's sync, and erases those of some machines.
