@@ -392,3 +392,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [transaction-spans-attach](transaction-spans-attach.md) | A transaction read at an empty cluster, which was then attached, and committed at the primary | fixed |
 | [unversioned-index-misses-records](unversioned-index-misses-records.md) | A query on an index without a version could succeed and miss records | fixed |
 | [write-off-erases-standbys-copy](write-off-erases-standbys-copy.md) | A write-off at the primary was shipped as a clear, and erased the last copy of those rows | fixed |
+| [client-outlives-undone-run](client-outlives-undone-run.md) | A client of a run that was undone is refused, and told to restart | fixed |
+| [erased-clone-takes-logs](erased-clone-takes-logs.md) | A node that runs on a copy of a running node's folder is kept free of roles and shards | fixed |
+| [one-copied-folder-ends-cluster](one-copied-folder-ends-cluster.md) | From cluster version 12, a folder from a copy that has run is kept out | fixed |
+| [three-old-logs-lose-silently](three-old-logs-lose-silently.md) | A commit of the last two seconds before a power cut is lost without notice, if all three logs that had it come back with old disks | open |

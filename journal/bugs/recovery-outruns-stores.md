@@ -10,7 +10,7 @@ That is more than P1 covers. But the operator's guide says that old disks can be
 **Fix.** Unless each team has a witness that has run without a break, the controller waits until it has been one for half a second, and then up to 3 s for the stores that say that they are opening (`Controller::await_stores`).
 A forced recovery does the same, before it looks for stores that are ahead.
 
-**What no fix can do.** Wait for a node that is off: a recovery must go on without two machines, and nothing says that the logs are old. So a store that starts later, or takes longer to open, is not heard. Nor is the opening of a node of 3cd6cf4 waited for.
+**What no fix can do.** Wait for a node that is off: a recovery must go on without two machines, and nothing says that the logs are old. So a store that starts later is not heard. Nor is the opening of a node of 3cd6cf4 waited for.
 
 **Tests.** `stores_keep_a_new_controller_from_shortening_the_history`, with the mutant `recovery-stores-not-awaited`.
 
@@ -21,3 +21,8 @@ every controller resigned in mid-wait, and the next began again: no commit in 25
 So a controller that really is stuck may resign up to 3.5 s later, once. The test is `stores_that_hang_behind_broken_links_do_not_hold_up_the_recovery_from_a_power_cut`.
 
 **Another reader,** by reading. No loss or hang found. Each further attempt of a recovery waits up to 3 s again for a store that hangs. A store in quarantine is not waited for, nor is its position heard beside a fresh one.
+
+**Found later,** by an independent test on real processes. Two running stores took five seconds to open, and the recovery dropped a confirmed commit. To wait for them without end would let two hung machines stop the cluster.
+So a node now notes its store's position in the small files `bookmark.0` and `bookmark.1`, reads them before it says a word, and reports that whatever becomes of the store (`node/bookmark.rs`).
+That covers a store that is slow, failing or in quarantine. It costs each storage node one small sync in two seconds.
+The test is `stores_that_do_not_open_still_keep_a_recovery_from_shortening_the_history`, with the mutant `recovery-bookmark-ignored`.

@@ -18,4 +18,8 @@ If no batch has come after five seconds, it is compared with the present instead
 
 **What is left.**
 - If the logs have been trimmed past the store's batch number, it looks like an old copy of the node's own. It is never served, and is erased once other nodes have its shards.
-- If the logs give the next batch, but not the store's own within five seconds, the store is taken. That needs its batch to be the very last that was trimmed, or the last of a generation whose logs are gone.
+
+**Found later,** by an independent test on real processes. The comparison took a timeout of five seconds for a match, so a cut at that moment was enough.
+Now it waits for the logs, and an error counts as it would for the next batch: the store asks again, or goes into quarantine. That costs no sound store, since the logs keep a second more than any owner needs.
+Until the comparison, a store's position is no watermark, and it is no source of a copy at its own version. Nor does it hold up a recovery whose logs have run without a break.
+The test is `a_store_of_an_undone_run_is_not_taken_for_want_of_an_answer`.

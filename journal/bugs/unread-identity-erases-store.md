@@ -32,3 +32,6 @@ A label with no id that cannot be renamed leads to the refusal at worst. The mar
 
 **Second reader** of those three changes, by reading and by running their stories. Nothing was found. A first start and an upgrade have a saved identity before any role runs, so neither counts as having lost it.
 A node with no cluster state marks its store on moving to any founding that was ever forced. That only hides the store's position until its next batch.
+
+**The last two gaps** are closed. A member saves its register before an identity that names it as one. So a member that finds no register has lost it, and counts as blank, also after a crash between the two saves.
+The test is `three_coordinators_that_have_lost_only_their_registers_prove_nothing`.

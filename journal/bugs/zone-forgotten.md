@@ -12,7 +12,7 @@
 
 **Cost.** A field in the format `known-node`, which no release has written.
 
-**Left.** The list can be read only while the cluster commits. So a recovery that a new controller needs first may still put three logs in one zone, and another then spreads them.
-Meanwhile the controller calls every zone vital.
+**Found later,** on real processes. The list can be read only while the cluster commits, so a new controller's first recovery still put three logs in one zone.
+From cluster version 12, the cluster state has the zone of each machine on which only some nodes name it. The test is `a_new_controller_knows_the_zone_that_a_silent_node_has_named`.
 
 **Second reader.** Found nothing more. This story and `no_zone_is_said_to_be_spare_that_may_have_a_machine_whose_zone_is_forgotten` passed on twenty seeds. By reading, a zone that a node names now goes before any in the list.

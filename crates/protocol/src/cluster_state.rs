@@ -1,14 +1,21 @@
 //! The small cluster state that the coordinators keep, and the view of it that everybody follows.
 
 mod packed;
+mod runs;
 
-use std::{collections::BTreeSet, fmt, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    sync::Arc,
+};
 
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
+pub use self::runs::{Descent, Run, StateId};
 use crate::{
     Address, BatchId, BatchNumber, BootId, Founding, Key, Machine, NodeId, Process,
-    ProtocolVersion, Version, codec,
+    ProtocolVersion, Version, Zone,
+    codec::{self, Since},
     limits::{COPIES, LOG_TEAM_SIZE},
     shard_map::Replica,
     site::Site,
@@ -44,6 +51,12 @@ pub struct ClusterState {
     pub retired: Vec<LogSet>,
     /// The current commit pipeline. `None` until a new cluster has recruited its first.
     pub generation: Option<Generation>,
+    /// The latest runs of this founding, oldest first.
+    #[serde(with = "Since::<12>")]
+    pub runs: Vec<Run>,
+    /// The zone of each machine on which only some nodes name it.
+    #[serde(with = "Since::<12>")]
+    pub shared_zones: BTreeMap<Machine, Zone>,
 }
 
 impl ClusterState {
@@ -58,6 +71,8 @@ impl ClusterState {
             founders: Vec::new(),
             retired: Vec::new(),
             generation: None,
+            runs: Vec::new(),
+            shared_zones: BTreeMap::new(),
         }
     }
 

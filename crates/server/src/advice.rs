@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_protocol::{Process, limits::COPIES, shard_map::Replica};
+use ledgerline_protocol::{Address, Process, limits::COPIES, shard_map::Replica};
 
 pub fn start_or_declare_lost(silent: &[&Process]) -> String {
     format!(
@@ -99,4 +99,15 @@ pub fn on_stranded_shards<'a>(
 fn names(nodes: &[&Process]) -> String {
     let names = nodes.iter().map(|node| format!("{} (machine {})", node.address, node.machine));
     names.collect::<Vec<_>>().join(", ")
+}
+
+/// When the cluster waits, since the folders of these nodes and those of the rest are not of one run.
+pub fn on_other_run<'a>(nodes: impl IntoIterator<Item = &'a Address>) -> String {
+    format!(
+        "an operator: the data folder of {} is of another run of this cluster than the others. If it \
+         comes from a copy that was started, or the others were put back on purpose, stop that node, \
+         move its folder away, and start it with an empty one. Otherwise give the others their \
+         newest disks",
+        Vec::from_iter(nodes.into_iter().map(|node| node.as_str())).join(" and of ")
+    )
 }

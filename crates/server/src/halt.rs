@@ -35,7 +35,17 @@ impl From<Unreadable> for io::Error {
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
+#[error(
+    "the data folder is of another run of this cluster: it comes from a copy that was started, or the \
+     other folders were put back without it. It is left as it is: move it away, and start this node \
+     with an empty folder"
+)]
+pub struct OtherRun;
+
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum Reason {
+    #[error(transparent)]
+    OtherRun(OtherRun),
     #[error(transparent)]
     Unreadable(Unreadable),
     #[error(transparent)]

@@ -1,12 +1,13 @@
 use std::{
     cell::{Cell, RefCell},
+    collections::{BTreeMap, BTreeSet},
     rc::Rc,
     sync::Arc,
     time::Duration,
 };
 
 use ledgerline_protocol::{
-    Address, ClusterState, Generation, GenerationId, Machine, Version, View,
+    Address, ClusterState, Descent, Generation, GenerationId, Machine, Version, View,
     messages::{
         control::Directives,
         coordinator::{AskCoordinator, Question},
@@ -49,6 +50,7 @@ pub struct Host {
     pub view: Signal<Option<Arc<View>>>,
     /// A cluster state of a founding that the node has not joined, but might: see `node::founding`.
     pub offered: Signal<Option<Arc<ClusterState>>>,
+    pub other_runs: Signal<OtherRuns>,
     pub directives: Signal<Directives>,
     /// The controller that is answering this node's heartbeats, if any is.
     pub controller: Signal<Option<Address>>,
@@ -73,6 +75,15 @@ pub struct Host {
     pub fence: Fence,
 }
 
+/// The runs of its founding that a node has only been told of: see `node::runs`. There is one for each power cut
+/// at most, of the cluster or of a copy.
+#[derive(Default)]
+pub struct OtherRuns {
+    /// Those that wait for an inquiry, each with a cluster state.
+    pub unproven: BTreeMap<Option<GenerationId>, Arc<ClusterState>>,
+    pub refuted: BTreeSet<Option<GenerationId>>,
+}
+
 impl Host {
     pub fn address(&self) -> &Address {
         &self.info.process.address
@@ -93,6 +104,11 @@ impl Host {
     /// The newest chosen cluster state that the node knows.
     pub fn cluster_state(&self) -> Option<Arc<ClusterState>> {
         self.view.read(|view| view.as_ref().map(|view| view.cluster_state.clone()))
+    }
+
+    /// Whether the node knows a newer cluster state than `known`.
+    pub fn has_passed(&self, known: &ClusterState) -> bool {
+        self.cluster_state().is_some_and(|own| own.revision > known.revision)
     }
 
     pub fn site(&self) -> Option<Arc<Site>> {
@@ -151,7 +167,7 @@ impl Host {
         AskCoordinator { known, question, asker: self.info.process.machine.clone() }
     }
 
-    /// Takes in a view, unless a newer one is known, or it is of another founding.
+    /// Takes in a controller's view, unless a newer one is known, or it is of another founding or has diverged.
     pub fn learn_view(&self, new: View) {
         if self.rpc.founding() != Some(new.cluster_state.founding.id) {
             if self.may_move_to(&new.cluster_state) && self.speaks_or_halts(&new.cluster_state) {
@@ -161,6 +177,9 @@ impl Host {
         }
         match self.view.get() {
             Some(old) if old.recency() >= new.recency() => return,
+            Some(old) if old.cluster_state.descent(&new.cluster_state) == Descent::Diverged => {
+                return;
+            }
             _ if !self.speaks_or_halts(&new.cluster_state) => return,
             Some(old) => self
                 .lost
@@ -191,8 +210,32 @@ impl Host {
             && self.rpc.cluster_identity().may_serve(&cluster_state.founding)
     }
 
-    /// Takes in a chosen cluster state, keeping the hints that are known.
-    pub fn learn(&self, cluster_state: Arc<ClusterState>) {
+    /// What a chosen cluster state is to the node's own. Foundings have their own rules.
+    pub fn descent(&self, other: &ClusterState) -> Descent {
+        let own = self.cluster_state().filter(|own| own.founding.id == other.founding.id);
+        self.after_inquiries(own.map_or(Descent::Direct, |own| own.descent(other)), other.run())
+    }
+
+    /// Adds to the `descent` of a cluster state of `run` what the node has found out about that.
+    pub fn after_inquiries(&self, descent: Descent, run: Option<GenerationId>) -> Descent {
+        let is_refuted = || self.other_runs.read(|runs| runs.refuted.contains(&run));
+        if descent == Descent::Unproven && is_refuted() { Descent::Diverged } else { descent }
+    }
+
+    /// Takes in a cluster state that another node calls chosen. That node's folder may be from a copy of the
+    /// cluster, so its word is enough only within this node's run.
+    pub fn learn(&self, told: Arc<ClusterState>) {
+        match self.descent(&told) {
+            Descent::Direct => self.adopt(told),
+            Descent::Unproven => {
+                _ = self.other_runs.update(|it| it.unproven.insert(told.run(), told))
+            }
+            Descent::Diverged => _ = self.other_runs.update(|it| it.refuted.insert(told.run())),
+        }
+    }
+
+    /// Takes in a cluster state that is known to be chosen in this cluster, keeping the hints that are known.
+    pub fn adopt(&self, cluster_state: Arc<ClusterState>) {
         self.learn_view(match self.view.get() {
             Some(view) => View { cluster_state, edition: Default::default(), ..View::clone(&view) },
             None => View::without_hints(cluster_state),

@@ -17,8 +17,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use futures::future::join_all;
 use ledgerline_protocol::{
-    Address, BatchId, ClusterFile, ClusterState, Coordinators, Founding, FoundingId, Key, KeyRange,
-    LogSet, Machine, Process, ProtocolRange,
+    Address, BatchId, ClusterFile, ClusterState, Coordinators, Descent, Founding, FoundingId, Key,
+    KeyRange, LogSet, Machine, Process, ProtocolRange,
     limits::COPIES,
     lineage::{Branch, BranchKind},
     messages::{
@@ -342,7 +342,12 @@ impl Found {
 
     fn newest_cluster_state(&self) -> Result<&ClusterState, AdminError> {
         let records = self.0.iter().filter_map(|node| node.cluster_state.as_deref());
-        let newest = records.max_by_key(|cluster_state| cluster_state.revision);
+        // Of runs that have diverged, the one on fewer folders is the stray, whatever its revision.
+        let is_outvoted = |own: &ClusterState| {
+            let against = records.clone().filter(|it| own.descent(it) == Descent::Diverged);
+            against.count() > records.clone().filter(|it| it.run() == own.run()).count()
+        };
+        let newest = records.clone().max_by_key(|it| (!is_outvoted(it), it.revision));
         newest.ok_or(AdminError::Rejected("no node that answers knows the cluster".into()))
     }
 
@@ -487,6 +492,7 @@ impl Found {
         let mut cluster_state = ClusterState {
             founding: last.founding.child(&coordinators, last.revision, kind, overruled),
             revision: last.revision + 1,
+            runs: Vec::new(),
             coordinators,
             ..last.clone()
         };

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use ledgerline_protocol::{Address, View, limits::COPIES, messages::control::FollowView};
+use ledgerline_protocol::{Address, Descent, View, limits::COPIES, messages::control::FollowView};
 use ledgerline_rpc::{Rpc, RpcError};
 use ledgerline_runtime::{Instant, Runtime, Signal, race};
 use parking_lot::Mutex;
@@ -16,12 +16,16 @@ const LAG_MAX: Duration = Duration::from_secs(1);
 /// How long a node that failed stays at the back of the line.
 const FAILURE_REMEMBERED: Duration = Duration::from_secs(5);
 const RETRY: Backoff = Backoff::from_millis(10, 250);
+const OTHER_RUN: &str = "the node is of another run of the cluster than this client knows: its data \
+     folder was put back, or comes from a copy. If all were put back, restart each client";
 
 #[derive(Default)]
 struct Sources {
     followed: Vec<Address>,
     /// The last failure of each candidate that has not given a view since.
     failures: BTreeMap<Address, (Instant, RpcError)>,
+    /// The last view that was not believed. It still tells whom to ask.
+    unproven: Option<Arc<View>>,
 }
 
 pub(super) struct ViewFollower<'a> {
@@ -91,7 +95,8 @@ impl<'a> ViewFollower<'a> {
     fn candidates(&self) -> BTreeMap<Address, bool> {
         let mut candidates: BTreeMap<_, _> =
             self.seeds().iter().map(|seed| (seed.clone(), false)).collect();
-        if let Some(view) = self.view.get() {
+        let unproven = self.sources.lock().unproven.clone();
+        for view in unproven.into_iter().chain(self.view.get()) {
             let pipeline =
                 view.cluster_state.generation.iter().flat_map(|current| current.processes());
             let others = pipeline.map(|process| &process.address).chain(&view.map_holders);
@@ -158,6 +163,10 @@ impl<'a> ViewFollower<'a> {
                 let reason = founding::why_not_join(self.rpc, theirs.id);
                 return Err(reason.map_or(RpcError::Lost, RpcError::Refused));
             }
+            if !self.believes(&view)? {
+                last = None;
+                continue;
+            }
             self.rpc.cluster_identity().raise_cluster_version(view.cluster_state.cluster_version);
             self.sources.lock().failures.remove(node);
             self.pipeline.set_refusal(None);
@@ -169,6 +178,25 @@ impl<'a> ViewFollower<'a> {
             }
             last = Some(view);
         }
+    }
+
+    /// A node's folder may be from a copy of the cluster. So only a node that has heard a controller can take
+    /// the client into another run, or turn it away.
+    fn believes(&self, view: &Arc<View>) -> Result<bool, RpcError> {
+        let theirs = &view.cluster_state;
+        let own = self.view.get().filter(|own| own.cluster_state.founding.id == theirs.founding.id);
+        let descent = match own {
+            Some(own) => own.cluster_state.descent(theirs),
+            None => theirs.run().map_or(Descent::Direct, |_| Descent::Unproven),
+        };
+        if descent == Descent::Diverged && view.controller.is_some() {
+            return Err(RpcError::Refused(OTHER_RUN.into()));
+        }
+        let is_believed = descent == Descent::Direct || view.controller.is_some();
+        if descent == Descent::Unproven {
+            self.sources.lock().unproven = (!is_believed).then(|| view.clone());
+        }
+        Ok(is_believed)
     }
 
     async fn view_newer_than(&self, known: Option<Arc<View>>) {

@@ -327,6 +327,8 @@ impl World {
         };
         let proxies = self.proxies.iter().copied().map(process).collect();
         let cluster_state = ClusterState {
+            runs: Vec::new(),
+            shared_zones: Default::default(),
             revision: self.ordinal,
             cluster_version: ledgerline_protocol::codec::PROTOCOL_VERSION,
             coordinators: Coordinators {

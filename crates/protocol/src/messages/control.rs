@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Address, Ballot, BatchNumber, BootId, ClusterState, FoundingId, GenerationId, KeyRange,
-    Machine, NodeId, Process, ProtocolVersion, Standing, Version, View,
+    Machine, NodeId, Process, ProtocolVersion, Standing, StateId, Version, View,
+    codec::Since,
     messages::coordinator::Answer,
     status::{Distribution, NodeInfo, NodeReport, NodeStatus},
 };
@@ -75,6 +76,25 @@ pub struct DiskContents {
 /// has joined another founding.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Learn(pub Arc<ClusterState>);
+
+/// To a coordinator or a log: what it knows of the run of a cluster state that the asker has been told.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AskAboutRun {
+    pub told: Arc<ClusterState>,
+    /// The [run](ClusterState::run) of the asker's own cluster state.
+    pub askers: Option<GenerationId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RunEvidence {
+    /// The node is in that run or a later one, and has heard a controller since it started.
+    Seen,
+    /// Its folder has taken part in that run.
+    Stored,
+    Nothing,
+    /// It is in the asker's run, and that has gone on beyond the point where the other began.
+    Refuted,
+}
 
 /// To every node that can be reached: stop waiting for this machine, whose disks are gone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -177,6 +197,12 @@ pub struct Heartbeat {
     pub hold: Duration,
     /// The node is about to stop, and wants its roles moved first.
     pub leaving: bool,
+    /// That of the node's cluster state.
+    #[serde(with = "Since::<12>")]
+    pub state: Option<StateId>,
+    /// The last [`HeartbeatReply::copy_of`] that this boot has had, for the next controller.
+    #[serde(with = "Since::<12>")]
+    pub copy_of: Option<Address>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -186,6 +212,12 @@ pub struct HeartbeatReply {
     pub directives: Directives,
     /// The highest version that the controller knows to be committed.
     pub committed: Version,
+    /// The node's folder is of another run, and the cluster goes on without it. The rest is not for this node.
+    #[serde(with = "Since::<12>")]
+    pub is_refused: bool,
+    /// Where the node runs of whose folder this one has a copy.
+    #[serde(with = "Since::<12>")]
+    pub copy_of: Option<Address>,
 }
 
 /// What the controller tells nodes that changes too often to belong in the view.

@@ -57,11 +57,21 @@ pub struct Answer {
     pub accepted: Proposal,
 }
 
+impl Answer {
+    /// As of a member that has an empty disk, and has been told of its `appointment`.
+    pub fn blank(appointment: Arc<ClusterState>) -> Self {
+        let (boot, promised) = Default::default();
+        let accepted = Proposal { ballot: promised, cluster_state: appointment };
+        Self { boot, caught_up: false, is_blank: true, promised, accepted }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CoordinatorReply {
     Answer(Answer),
     /// The coordinator follows a live controller, so it will not help to elect another.
     HasController,
-    /// The asker is behind: this cluster state is chosen, and newer than the one it knows.
+    /// The asker is behind: this cluster state is chosen, and newer than the one it knows. Or else the asker's
+    /// is of [another run](crate::Descent), and is not believed.
     Superseded(Arc<ClusterState>),
 }

@@ -154,6 +154,7 @@ requests! {
     20 Node     Call   coordinator::AskCoordinator => coordinator::CoordinatorReply;
     21 Operator Call   tenants::ConfirmTenants => ();
     22 Node     Call   tenants::ReportUsage => std::collections::BTreeMap<String, tenants::Balance>;
+    23 Node     Call   control::AskAboutRun => control::RunEvidence;
 
     24 Node     Call   backup::ReadClock => std::time::Duration;
     25 Client   Stream changes::FollowChanges => Result<changes::Changes, changes::TooFarBehind>;

@@ -25,7 +25,9 @@ pub async fn has_voters(host: &Host, question: Question) -> bool {
             Some(Ok(CoordinatorReply::Answer(answer))) => needed -= usize::from(answer.caught_up),
             Some(Ok(CoordinatorReply::Superseded(newer))) => {
                 host.learn(newer);
-                return false;
+                if host.has_passed(&known) {
+                    return false;
+                }
             }
             Some(Ok(CoordinatorReply::HasController)) | None => return false,
             Some(Err(_)) => {}

@@ -48,6 +48,8 @@ impl Controller {
             } else if let Some(next) = self.without_trimmed(&cluster_state) {
                 probe("controller: forgot a retired generation");
                 self.change_cluster_state(next).await.map_err(deposed)?;
+            } else if let Some(next) = self.with_shared_zones(&cluster_state) {
+                self.change_cluster_state(next).await.map_err(deposed)?;
             } else if let Some(next) = self.with_moved_logs(&cluster_state) {
                 tracing::info!("retired logs have come back at other addresses");
                 self.change_cluster_state(next).await.map_err(deposed)?;

@@ -82,7 +82,7 @@ pub async fn win(
             highest = ballot;
             match (Proposer { host, ballot, timeout }).take_over(&known).await {
                 Ok(cluster_state) => {
-                    host.learn(cluster_state.clone());
+                    host.adopt(cluster_state.clone());
                     // A cluster state that names new coordinators closes the register that it came from.
                     if cluster_state.coordinators.epoch == known.coordinators.epoch {
                         backoff.note_election(host);

@@ -22,12 +22,14 @@ use ledgerline_protocol::{
 /// One team's answers, by member. A machine that is declared lost counts as a blank one.
 pub type SealReplies = Vec<Option<SealReply>>;
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Ending {
     /// Every batch up to here has three copies in the old logs.
     pub watermark: BatchId,
     /// The batches after it, each with the members of its team that hold it.
     pub tail: Vec<(BatchId, Vec<usize>)>,
+    /// Some team has no unbroken witness, so the logs may all be old, or copies.
+    pub rests_on_disks: bool,
 }
 
 impl Ending {
@@ -62,7 +64,9 @@ pub fn decide(logs: &LogSet, teams: &[SealReplies]) -> Option<Ending> {
 /// that were acknowledged.
 pub fn of_what_is_held(logs: &LogSet, teams: &[SealReplies]) -> Ending {
     let heard = teams.iter().flatten().flatten().map(|seal_reply| seal_reply.watermark);
-    let mut ending = Ending { watermark: heard.fold(logs.opening, BatchId::max), tail: Vec::new() };
+    let watermark = heard.fold(logs.opening, BatchId::max);
+    let rests_on_disks = !teams.iter().all(has_unbroken_witness);
+    let mut ending = Ending { watermark, tail: Vec::new(), rests_on_disks };
     loop {
         let number = ending.end().number.next();
         let held = |(member, seal_reply): (usize, &Option<SealReply>)| {

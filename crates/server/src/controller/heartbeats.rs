@@ -33,7 +33,12 @@ const LARGE_CLUSTER_NODES: usize = 64;
 const ROLL_CALL_WAIT: Duration = Duration::from_millis(40);
 
 impl Controller {
-    pub fn on_heartbeat(self: &Rc<Self>, heartbeat: Heartbeat, responder: Responder<Heartbeat>) {
+    pub fn on_heartbeat(
+        self: &Rc<Self>,
+        mut heartbeat: Heartbeat,
+        responder: Responder<Heartbeat>,
+    ) {
+        let Some(responder) = self.admit(&mut heartbeat, responder) else { return };
         let Heartbeat { edition, hold, sent, .. } = heartbeat;
         let process = heartbeat.info.process.clone();
         self.lost.borrow_mut().remove(&process.machine);
@@ -77,7 +82,14 @@ impl Controller {
             let (hold, _) = self.schedule_for(&process.address);
             let (view, directives) = (view.ok(), self.directives(hold));
             let committed = self.roster.read(|roster| roster.committed.version);
-            responder.send(&HeartbeatReply { view, directives, committed });
+            let copy_of = self.roster.read(|roster| roster.get(&process.address)?.copy_of.clone());
+            responder.send(&HeartbeatReply {
+                view,
+                directives,
+                committed,
+                is_refused: false,
+                copy_of,
+            });
             self.time_out(&process.address).await;
             if hold == HOLD_SHORT {
                 self.wait_while_commits_go_on().await;

@@ -21,6 +21,7 @@ impl Controller {
             let cluster_state = &view.cluster_state;
             self.assess(cluster_state);
             self.give_up_nodes();
+            self.mark_copies();
             let why =
                 self.roster.read(|it| self.reason_to_resign(it, cluster_state, &mut outdone_since));
             if let Some(why) = why {

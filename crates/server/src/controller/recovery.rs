@@ -15,7 +15,7 @@ use futures::{
 };
 use ledgerline_protocol::{
     Address, BatchId, BatchNumber, ClusterState, Generation, GenerationId, LogSet, Process,
-    ProtocolVersion, RangeList,
+    ProtocolVersion, RangeList, Run,
     limits::COPIES,
     messages::{
         Call,
@@ -198,7 +198,7 @@ impl Controller {
         let start = self.host.runtime.now();
         let (old, ending) = match &cluster_state.generation {
             Some(old) => self.seal(&old.logs, suspect_logs).await.map(|it| (Some(it.0), it.1))?,
-            None => (None, Ending { watermark: BatchId::ORIGIN, tail: Vec::new() }),
+            None => (None, Ending::default()),
         };
         let old = old.as_ref();
         let seal = self.host.runtime.now() - start;
@@ -210,7 +210,7 @@ impl Controller {
         let is_forced = founding.forced_generation == Some(cluster_state.ordinal());
         let is_whole = match is_forced {
             true => self.check_no_store_is_ahead(ending.end()),
-            false => self.check_nothing_lost(ending.end()),
+            false => self.check_nothing_lost(&ending),
         };
         self.are_logs_lost.set(is_whole.is_err());
         is_whole?;
@@ -235,6 +235,9 @@ impl Controller {
         };
         let mut next = cluster_state.clone();
         next.founding.begin(ending.end());
+        if ending.rests_on_disks && !is_forced {
+            next.begin_run(Run { first_generation: id, after: ending.end() });
+        }
         if let Some(site) = site {
             tracing::warn!(role = ?site.role, epoch = site.epoch, from = %site.began, "the site's record changes");
             next.configuration.site = Some(site.into());
@@ -360,7 +363,7 @@ impl Controller {
                 if teams.iter().any(|team| !team.iter().flatten().any(unbroken)) {
                     probe("controller: a team of restarted logs was a witness");
                 }
-                if !teams.iter().all(ending::has_unbroken_witness) {
+                if ending.rests_on_disks {
                     self.await_stores().await;
                 }
                 return Some(ending);
@@ -410,9 +413,15 @@ impl Controller {
     }
 
     /// Failures beyond what the cluster is built for must stop it, not shorten its history.
-    fn check_nothing_lost(&self, end: BatchId) -> Result<(), AttemptError> {
+    fn check_nothing_lost(&self, ending: &Ending) -> Result<(), AttemptError> {
+        if let Some(wanted) = self.describe_later_runs().filter(|_| ending.rests_on_disks) {
+            return Err(AttemptError::Waiting(wanted));
+        }
+        let end = ending.end();
         let seen = self.roster.read(|roster| {
-            roster.members().filter_map(applied).fold(roster.highest_watermark(), BatchId::max)
+            // A store that is ahead of unbroken logs is of another run.
+            let stores = roster.members().filter(|_| ending.rests_on_disks);
+            stores.filter_map(applied).fold(roster.highest_watermark(), BatchId::max)
         });
         if seen <= end {
             return Ok(());

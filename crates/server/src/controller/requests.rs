@@ -35,11 +35,14 @@ impl Controller {
             self.distribution.replace(distribution.map(|it| Distribution { trim, ..it }));
         }
         let lost = self.lost.borrow().iter().cloned().collect();
-        Membership {
-            nodes: self.nodes(),
-            listening_for: self.host.runtime.now() - self.elected,
-            lost,
-        }
+        // Shards must not follow a copy while its original restarts.
+        let mut nodes = self.nodes();
+        self.roster.read(|roster| {
+            nodes.retain(|node| {
+                roster.get(&node.info.process.address).is_none_or(|it| it.copy_of.is_none())
+            });
+        });
+        Membership { nodes, listening_for: self.host.runtime.now() - self.elected, lost }
     }
 
     fn note_owners(&self, Distribution { teams, servers_in_use, stranded_on, .. }: &Distribution) {

@@ -58,7 +58,7 @@ impl Controller {
         let members = coordinators.addresses().filter_map(|address| roster.get(address));
         let members: Vec<_> = members.filter(|member| member.is_up()).collect();
         let unheard = coordinators.members.iter().filter(|m| roster.health(m) == Health::Unheard);
-        if self.host.cluster_state().is_some_and(|known| known.revision > cluster_state.revision) {
+        if self.host.has_passed(cluster_state) {
             return Some("another controller has changed the cluster state");
         } else if members
             .iter()

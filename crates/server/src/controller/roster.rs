@@ -67,6 +67,8 @@ pub struct Roster {
     pub owners: Vec<Vec<Replica>>,
     /// The last controller's [lost owners](Self::lost_owners), which count until the owners are known.
     pub inherited_lost_owners: Vec<Replica>,
+    /// The cluster state's [shared zones](Self::shared_zones), which count until the known nodes are read.
+    pub inherited_zones: BTreeMap<Machine, Zone>,
 }
 
 pub type KnownNodes = BTreeMap<Address, KnownNode>;
@@ -89,6 +91,9 @@ pub struct Member {
     pub is_given_up: bool,
     pub report: NodeReport,
     pub leaving: bool,
+    /// Where the node runs, or ran, of whose folder this one has a copy. See [`super::copies`].
+    pub copy_of: Option<Address>,
+    pub up_since: Instant,
     pub heard: Instant,
     /// The longest that its last heartbeat was held.
     hold: Duration,
@@ -200,7 +205,9 @@ impl Member {
     }
 
     pub fn is_draining(&self, configuration: &Configuration) -> bool {
-        self.leaving || configuration.excluded.contains(&self.process().machine)
+        self.leaving
+            || self.copy_of.is_some()
+            || configuration.excluded.contains(&self.process().machine)
     }
 
     /// Whether its storage is too far behind to be read.
@@ -221,7 +228,7 @@ impl Roster {
     /// Takes in a heartbeat, and says whether it brought news that somebody should act on.
     pub fn hear(&mut self, heartbeat: Heartbeat, now: Instant) -> bool {
         self.proxies_given_back.take_if(|at| now - *at > AUTOMATIC_AFRESH);
-        let Heartbeat { mut info, report, leaving, hold, .. } = heartbeat;
+        let Heartbeat { mut info, report, leaving, hold, copy_of, .. } = heartbeat;
         let address = info.process.address.clone();
         let was_known = self.members.contains_key(&address) || self.absent.contains(&address);
         let old = self.members.get(&address);
@@ -255,6 +262,8 @@ impl Roster {
             is_given_up: false,
             report,
             leaving,
+            copy_of: old.map_or(copy_of, |old| old.copy_of.clone()),
+            up_since: old.map_or(now, |old| old.up_since),
             heard: now,
             hold,
             down_since: None,
@@ -303,10 +312,29 @@ impl Roster {
         let named = nodes.iter().filter(|it| it.named_zone.is_some());
         let zone = named.max_by_key(|it| it.is_up()).and_then(|it| it.named_zone.clone());
         let zone = zone.or_else(|| {
-            let unheard = self.unheard.iter().flat_map(KnownNodes::values);
-            unheard.filter(|it| it.machine == *machine).find_map(|it| it.zone.clone())
+            let Some(unheard) = &self.unheard else {
+                return self.inherited_zones.get(machine).cloned();
+            };
+            unheard.values().filter(|it| it.machine == *machine).find_map(|it| it.zone.clone())
         });
         nodes.into_iter().for_each(|it| it.info.zone = it.named_zone.clone().or(zone.clone()));
+    }
+
+    /// The machines that have a node which names no zone, and are in one. `None` until that is known.
+    pub fn shared_zones(&self) -> Option<BTreeMap<Machine, Zone>> {
+        let unheard = self.unheard.as_ref()?.values().map(|it| (&it.machine, &it.zone));
+        let heard = self.members().filter(|member| !member.is_given_up);
+        let nodes = heard.map(|it| (&it.process().machine, &it.named_zone)).chain(unheard);
+        let named = nodes.clone().filter_map(|(machine, zone)| Some((machine, zone.as_ref()?)));
+        let named = BTreeMap::from_iter(named);
+        let shared = nodes.filter(|it| it.1.is_none()).filter_map(|it| named.get_key_value(it.0));
+        Some(shared.map(|(&machine, &zone)| (machine.clone(), zone.clone())).collect())
+    }
+
+    pub fn set_copy_of(&mut self, address: &Address, original: Option<Address>) {
+        if let Some(member) = self.members.get_mut(address) {
+            member.copy_of = original;
+        }
     }
 
     fn give_up_old_addresses(&mut self, id: NodeId) {
@@ -345,7 +373,7 @@ impl Roster {
         self.unheard = Some(known);
         let given_up = std::mem::take(&mut self.given_up_early);
         self.give_up(given_up);
-        let zoneless = self.members().filter(|member| member.info.zone.is_none());
+        let zoneless = self.members().filter(|member| member.named_zone.is_none());
         let machines = BTreeSet::from_iter(zoneless.map(|it| it.process().machine.clone()));
         machines.iter().for_each(|machine| self.share_zone(machine));
     }

@@ -46,6 +46,8 @@ pub struct Controller {
     pub(super) view: Signal<Rc<View>>,
     pub(super) roster: Signal<Roster>,
     pub(super) beats: RefCell<BTreeMap<Address, Signal<Beats>>>,
+    /// The nodes that are in a run which may have followed this one, and when each last said so.
+    pub(super) in_later_runs: RefCell<BTreeMap<Address, Instant>>,
     /// Counts events that call for a fresh look.
     pub(super) news: Signal<u64>,
     /// Waiting to be judged.
@@ -130,6 +132,7 @@ impl Controller {
         };
         let (now, directives) = (host.runtime.now(), host.directives.get());
         let mut roster = Roster::new(host.settings.disk_reserve_bytes);
+        roster.inherited_zones = cluster_state.shared_zones.clone();
         roster.inherited_lost_owners = inherited.lost_owners.clone();
         Rc::new(Self {
             tasks,
@@ -138,6 +141,7 @@ impl Controller {
             view: Signal::new(Rc::new(view)),
             roster: Signal::new(roster),
             beats: RefCell::default(),
+            in_later_runs: RefCell::default(),
             news: Signal::default(),
             complaint: Cell::default(),
             changes: RefCell::default(),

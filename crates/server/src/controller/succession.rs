@@ -156,6 +156,7 @@ fn places_of(coordinators: &Coordinators) -> BTreeSet<(&Address, &Machine)> {
 
 fn could_vote(spare: &Member) -> bool {
     !spare.leaving
+        && spare.copy_of.is_none()
         && spare.report.disk_error.is_none()
         && spare.report.links.are_tested
         && spare.is_connected()

@@ -97,7 +97,16 @@ fn heartbeat(process: Process, class: NodeClass) -> Heartbeat {
     };
     let (mut report, edition, hold): (NodeReport, _, _) = Default::default();
     report.links.are_tested = true;
-    Heartbeat { sent: Duration::ZERO, info, report, edition, hold, leaving: false }
+    Heartbeat {
+        sent: Duration::ZERO,
+        info,
+        report,
+        edition,
+        hold,
+        leaving: false,
+        state: None,
+        copy_of: None,
+    }
 }
 
 fn roster(nodes: u64, machines: u64) -> Roster {

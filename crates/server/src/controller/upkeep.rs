@@ -105,6 +105,13 @@ impl Controller {
             .any(|member| !roster.is_trusted(member.process()) || member.is_absent(timeout, now))
     }
 
+    /// Records the zones that a new controller must know before it can read the list of known nodes.
+    pub(super) fn with_shared_zones(&self, cluster_state: &ClusterState) -> Option<ClusterState> {
+        let shared_zones = self.roster.read(Roster::shared_zones)?;
+        (cluster_state.cluster_version >= 12 && shared_zones != cluster_state.shared_zones)
+            .then(|| ClusterState { shared_zones, ..cluster_state.clone() })
+    }
+
     /// Forgets the retired logs whose batches are all trimmed.
     pub(super) fn without_trimmed(&self, cluster_state: &ClusterState) -> Option<ClusterState> {
         let successors = cluster_state.log_sets().skip(1);

@@ -19,7 +19,7 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use ledgerline_protocol::{
-    Ballot, ClusterState, Machine, NodeId, Process,
+    Ballot, ClusterState, Descent, Machine, NodeId, Process,
     limits::COPIES,
     messages::coordinator::{Answer, AskCoordinator, CoordinatorReply, Question},
 };
@@ -36,6 +36,8 @@ const ROTATION_WAIT: Duration = Duration::from_secs(1);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 /// A member has this long to answer at its own address, since a disk elsewhere may be an old copy.
 const MOVED_WAIT: Duration = Duration::from_secs(1);
+/// How long a question from a later run waits for this node to believe in that run.
+const PROOF_WAIT: Duration = Duration::from_millis(300);
 const SAVE_RETRY: Duration = Duration::from_secs(2);
 const CATCH_UP_RETRY: Duration = Duration::from_millis(50);
 
@@ -48,8 +50,8 @@ pub struct Coordinator {
     saved: Mutex<(TwinFile<Register>, Option<Register>)>,
     /// Whether the saved register is blank, so that a restart would undo the catching up.
     is_saved_blank: Cell<bool>,
-    /// With no register either, the node remembers no more than an empty disk, though it has its old id.
-    has_lost_identity: bool,
+    /// If so, a node without a register counts as an empty disk, though it has its old id.
+    may_have_lost_register: bool,
     pub disk_health: DiskHealth,
     /// The machines that last stood for controller, the latest first. There are as many as may be
     /// faulty at once.
@@ -72,6 +74,10 @@ impl Coordinator {
         has_lost_identity: bool,
     ) -> io::Result<Rc<Self>> {
         let (file, register) = TwinFile::<Register>::open(disk, "register").await?;
+        // A node that moves to a new founding saves its identity first: see `Self::save_appointment`.
+        let was_member = host
+            .cluster_state()
+            .is_some_and(|it| it.founding.has_begun() && it.coordinators.includes(host.address()));
         let acceptor = register.clone().map(|mut register| {
             for state in [&mut register.appointment, &mut register.accepted.cluster_state] {
                 // The node halts when it learns a version that it cannot open.
@@ -79,7 +85,7 @@ impl Coordinator {
                     Arc::make_mut(state).cluster_version = version;
                 }
             }
-            host.learn(register.appointment.clone());
+            host.adopt(register.appointment.clone());
             Acceptor::restarted(register, host.info.process.boot)
         });
         let this = Rc::new(Self {
@@ -90,7 +96,7 @@ impl Coordinator {
             moved: RefCell::default(),
             acceptor: RefCell::new(acceptor),
             is_saved_blank: Cell::new(register.as_ref().is_none_or(|it| it.is_blank)),
-            has_lost_identity,
+            may_have_lost_register: has_lost_identity || was_member,
             saved: Mutex::new((file, register)),
         });
         tasks.spawn(this.clone().stay_caught_up());
@@ -140,6 +146,15 @@ impl Coordinator {
         AskCoordinator { known, question, asker }: AskCoordinator,
     ) -> Option<CoordinatorReply> {
         self.host.learn(known.clone());
+        if self.host.descent(&known) == Descent::Unproven {
+            let settled =
+                |own: &Arc<ClusterState>| (own.descent(&known) != Descent::Unproven).then_some(());
+            _ = self
+                .host
+                .runtime
+                .timeout(PROOF_WAIT, self.host.wait_for_cluster_state(settled))
+                .await;
+        }
         if question == Question::PreVote
             && self.last_candidates.borrow().contains(&Some(asker.clone()))
         {
@@ -156,7 +171,7 @@ impl Coordinator {
         }
         let cluster_state =
             self.host.cluster_state().filter(|own| own.founding.id == known.founding.id)?;
-        if cluster_state.revision > known.revision {
+        if cluster_state.revision > known.revision || self.host.descent(&known) != Descent::Direct {
             return Some(CoordinatorReply::Superseded(cluster_state));
         }
         // Do not let the survivors decide alone if the lost members, were they to come back and
@@ -211,10 +226,19 @@ impl Coordinator {
         if acceptor.as_ref().is_none_or(is_outdated) {
             let info = &self.host.info;
             let mut new = Acceptor::appointed(cluster_state.clone(), info.process.boot, info.id);
-            new.register.is_blank |= self.has_lost_identity && acceptor.is_none() && !new.caught_up;
+            new.register.is_blank |=
+                self.may_have_lost_register && acceptor.is_none() && !new.caught_up;
             *acceptor = Some(new);
         }
         acceptor.as_mut().filter(|acceptor| acceptor.coordinators().epoch == epoch).map(action)
+    }
+
+    /// Must have succeeded before the node's identity is saved with `cluster_state`. A member that then
+    /// finds no register has lost it.
+    pub async fn save_appointment(&self, cluster_state: &Arc<ClusterState>) -> bool {
+        !self.is_saved_blank.get()
+            || self.with_acceptor(cluster_state, |_| ()).is_none()
+            || self.save().await
     }
 
     /// Makes the register durable as it is now, and says whether that worked.
@@ -284,6 +308,13 @@ impl Coordinator {
                 return tracing::info!("coordinator has caught up, and votes again");
             }
             match replies.next().await {
+                // A folder of another run has none of this one's votes.
+                Some((Asked::Member(place), Ok(CoordinatorReply::Superseded(other))))
+                    if self.host.descent(&other) == Descent::Diverged =>
+                {
+                    answers.push(Answer::blank(cluster_state.clone()));
+                    silent.retain(|&other| other != place);
+                }
                 Some((Asked::Member(place), Ok(CoordinatorReply::Answer(answer)))) => {
                     answers.push(answer);
                     silent.retain(|&other| other != place);
@@ -293,7 +324,10 @@ impl Coordinator {
                     moved.extend((answer.boot == process.boot).then_some((disk, answer)));
                 }
                 Some((_, Ok(CoordinatorReply::Superseded(newer)))) => {
-                    return self.host.learn(newer);
+                    self.host.learn(newer);
+                    if self.host.has_passed(cluster_state) {
+                        return;
+                    }
                 }
                 Some((_, Ok(CoordinatorReply::HasController) | Err(_))) => {}
                 None => return,

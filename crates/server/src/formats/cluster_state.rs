@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use ledgerline_protocol::{
     Address, BatchNumber, BootId, ClusterState, Configuration, Coordinators, Generation, KeyRange,
-    LogSet, Machine, NodeId, Process, ResolverPartition, Version,
+    LogSet, Machine, NodeId, Process, ResolverPartition, Run, Version, Zone,
     limits::{COPIES, LOG_TEAM_SIZE},
     locks::{RangeLock, RangeLocks},
     shard_map::ReplicaLayout,
@@ -42,6 +42,8 @@ impl From<&ClusterState> for ClusterStateLayout {
             founders,
             retired,
             generation,
+            runs: _,
+            shared_zones: _,
         } = state;
         let lock = |RangeLock { id, range, lifted_at }| {
             (id, range.begin, range.end, lifted_at.map(|at| at.0))
@@ -100,7 +102,43 @@ impl<F: LoadFounding> ClusterStateLayout<F> {
                 Some(generation) => Some(generation.load()?),
                 None => None,
             },
+            runs: Vec::new(),
+            shared_zones: Default::default(),
         })
+    }
+}
+
+/// What version 8 of those formats has added to a cluster state. While it is empty, version 7 is written.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub struct AdditionsLayout {
+    /// Each run's first generation, and the batch after which it began.
+    runs: Vec<(GenerationIdLayout, BatchIdLayout)>,
+    shared_zones: Vec<(String, String)>,
+}
+
+impl From<&ClusterState> for AdditionsLayout {
+    fn from(ClusterState { runs, shared_zones, .. }: &ClusterState) -> Self {
+        let names = |(machine, zone): (&Machine, &Zone)| (machine.to_string(), zone.to_string());
+        Self {
+            runs: runs.iter().map(|run| (run.first_generation.into(), run.after.into())).collect(),
+            shared_zones: shared_zones.iter().map(names).collect(),
+        }
+    }
+}
+
+impl AdditionsLayout {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub fn add_to(self, state: &mut ClusterState) {
+        let Self { runs, shared_zones } = self;
+        for (generation, after) in runs {
+            state.runs.push(Run { first_generation: generation.into(), after: after.into() });
+        }
+        for (machine, zone) in shared_zones {
+            state.shared_zones.insert(Machine::new(machine), Zone::new(zone));
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use ledgerline_protocol::{BatchId, BatchNumber, GenerationId, Version};
 use serde::{Deserialize, Serialize};
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub struct GenerationIdLayout {
     ordinal: u64,
     attempt: u64,
@@ -21,7 +21,7 @@ impl From<GenerationIdLayout> for GenerationId {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub struct BatchIdLayout {
     number: u64,
     version: u64,

@@ -10,13 +10,26 @@ use ledgerline_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    cluster_state::ClusterStateLayout,
+    cluster_state::{AdditionsLayout, ClusterStateLayout},
+    ids::{BatchIdLayout, GenerationIdLayout},
     lineage::{FoundingLayout, LoadFounding, SixthFoundingLayout},
 };
-use crate::{coordinator::acceptor::Register, node::Identity};
+use crate::{
+    coordinator::acceptor::Register,
+    node::{Bookmark, Identity},
+};
+
+/// The version of both formats that is only their base layout.
+const BASE_VERSION: u8 = 7;
 
 #[derive(Serialize, Deserialize)]
-pub struct IdentityLayout<F: LoadFounding = FoundingLayout> {
+pub struct IdentityLayout {
+    base: BaseIdentityLayout,
+    additions: AdditionsLayout,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct BaseIdentityLayout<F: LoadFounding = FoundingLayout> {
     cluster: u64,
     founding: Option<u64>,
     node: u64,
@@ -28,7 +41,7 @@ pub struct IdentityLayout<F: LoadFounding = FoundingLayout> {
 
 type SixthIdentityLayout = (u64, Option<u64>, u64, Option<ClusterStateLayout<SixthFoundingLayout>>);
 
-impl<F: LoadFounding> IdentityLayout<F> {
+impl<F: LoadFounding> BaseIdentityLayout<F> {
     fn load(self) -> Option<Identity> {
         let Self { cluster, founding, node, state, stopped_by, contacts, has_adopted_stores } =
             self;
@@ -49,7 +62,7 @@ impl<F: LoadFounding> IdentityLayout<F> {
 
 impl Stored for Identity {
     const NAME: &'static str = "identity";
-    const VERSION: u8 = 7;
+    const VERSION: u8 = 8;
     type Layout = IdentityLayout;
 
     fn to_layout(&self) -> IdentityLayout {
@@ -62,7 +75,7 @@ impl Stored for Identity {
             contacts,
             has_adopted_stores,
         } = self;
-        IdentityLayout {
+        let base = BaseIdentityLayout {
             cluster: cluster.0,
             founding: founding.map(|id| id.0),
             node: node.0,
@@ -70,36 +83,57 @@ impl Stored for Identity {
             stopped_by: stopped_by.iter().map(Into::into).collect(),
             contacts: contacts.iter().map(Address::to_string).collect(),
             has_adopted_stores: *has_adopted_stores,
-        }
+        };
+        let additions = cluster_state.as_deref().map(Into::into).unwrap_or_default();
+        IdentityLayout { base, additions }
     }
 
-    fn from_layout(layout: IdentityLayout) -> Option<Self> {
-        layout.load()
+    fn from_layout(IdentityLayout { base, additions }: IdentityLayout) -> Option<Self> {
+        let mut identity = base.load()?;
+        match &mut identity.cluster_state {
+            Some(state) => additions.add_to(Arc::make_mut(state)),
+            None => additions.is_empty().then_some(())?,
+        }
+        Some(identity)
+    }
+
+    fn encode_earlier(&self) -> Option<Vec<u8>> {
+        let IdentityLayout { base, additions } = self.to_layout();
+        additions.is_empty().then(|| codec::encode(&(BASE_VERSION, base)))
     }
 
     fn decode_earlier(version: u8, layout: &[u8]) -> Option<Result<Self, FormatError>> {
-        (version == 6).then(|| {
-            let load = |(cluster, founding, node, state): SixthIdentityLayout| {
-                let (stopped_by, contacts, has_adopted_stores) = Default::default();
-                IdentityLayout {
-                    cluster,
-                    founding,
-                    node,
-                    state,
-                    stopped_by,
-                    contacts,
-                    has_adopted_stores,
-                }
-                .load()
-            };
-            let identity = codec::decode(layout).ok().and_then(load);
-            identity.ok_or(FormatError::Malformed { name: Self::NAME, version })
-        })
+        let load = |(cluster, founding, node, state): SixthIdentityLayout| {
+            let (stopped_by, contacts, has_adopted_stores) = Default::default();
+            BaseIdentityLayout {
+                cluster,
+                founding,
+                node,
+                state,
+                stopped_by,
+                contacts,
+                has_adopted_stores,
+            }
+            .load()
+        };
+        let identity = match version {
+            6 => codec::decode(layout).ok().and_then(load),
+            BASE_VERSION => codec::decode(layout).ok().and_then(<BaseIdentityLayout>::load),
+            _ => return None,
+        };
+        Some(identity.ok_or(FormatError::Malformed { name: Self::NAME, version }))
     }
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct RegisterLayout<F: LoadFounding = FoundingLayout> {
+pub struct RegisterLayout {
+    base: BaseRegisterLayout,
+    appointment: AdditionsLayout,
+    accepted_state: AdditionsLayout,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct BaseRegisterLayout<F: LoadFounding = FoundingLayout> {
     appointment: ClusterStateLayout<F>,
     promised: BallotLayout,
     accepted_ballot: BallotLayout,
@@ -107,7 +141,7 @@ pub struct RegisterLayout<F: LoadFounding = FoundingLayout> {
     is_blank: bool,
 }
 
-impl<F: LoadFounding> RegisterLayout<F> {
+impl<F: LoadFounding> BaseRegisterLayout<F> {
     fn load(self) -> Option<Register> {
         let Self { appointment, promised, accepted_ballot, accepted_state, is_blank } = self;
         Some(Register {
@@ -124,31 +158,45 @@ impl<F: LoadFounding> RegisterLayout<F> {
 
 impl Stored for Register {
     const NAME: &'static str = "register";
-    const VERSION: u8 = 7;
+    const VERSION: u8 = 8;
     type Layout = RegisterLayout;
 
     fn to_layout(&self) -> RegisterLayout {
         let Self { appointment, promised, accepted: Proposal { ballot, cluster_state }, is_blank } =
             self;
-        RegisterLayout {
+        let base = BaseRegisterLayout {
             appointment: (&**appointment).into(),
             promised: (*promised).into(),
             accepted_ballot: (*ballot).into(),
             accepted_state: (&**cluster_state).into(),
             is_blank: *is_blank,
-        }
+        };
+        let (appointment, accepted_state) = ((&**appointment).into(), (&**cluster_state).into());
+        RegisterLayout { base, appointment, accepted_state }
     }
 
     fn from_layout(layout: RegisterLayout) -> Option<Self> {
-        layout.load()
+        let mut register = layout.base.load()?;
+        layout.appointment.add_to(Arc::make_mut(&mut register.appointment));
+        layout.accepted_state.add_to(Arc::make_mut(&mut register.accepted.cluster_state));
+        Some(register)
+    }
+
+    fn encode_earlier(&self) -> Option<Vec<u8>> {
+        let RegisterLayout { base, appointment, accepted_state } = self.to_layout();
+        let is_base = appointment.is_empty() && accepted_state.is_empty();
+        is_base.then(|| codec::encode(&(BASE_VERSION, base)))
     }
 
     fn decode_earlier(version: u8, layout: &[u8]) -> Option<Result<Self, FormatError>> {
-        (version == 6).then(|| {
-            let layout = codec::decode::<RegisterLayout<SixthFoundingLayout>>(layout);
-            let register = layout.ok().and_then(RegisterLayout::load);
-            register.ok_or(FormatError::Malformed { name: Self::NAME, version })
-        })
+        let register = match version {
+            6 => {
+                codec::decode(layout).ok().and_then(BaseRegisterLayout::<SixthFoundingLayout>::load)
+            }
+            BASE_VERSION => codec::decode(layout).ok().and_then(<BaseRegisterLayout>::load),
+            _ => return None,
+        };
+        Some(register.ok_or(FormatError::Malformed { name: Self::NAME, version }))
     }
 }
 
@@ -167,5 +215,27 @@ impl From<Ballot> for BallotLayout {
 impl From<BallotLayout> for Ballot {
     fn from(BallotLayout { round, boot }: BallotLayout) -> Self {
         Self { round, boot: BootId(boot) }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct BookmarkLayout {
+    founding: u64,
+    run: Option<GenerationIdLayout>,
+    batch: BatchIdLayout,
+}
+
+impl Stored for Bookmark {
+    const NAME: &'static str = "bookmark";
+    const VERSION: u8 = 1;
+    type Layout = BookmarkLayout;
+
+    fn to_layout(&self) -> BookmarkLayout {
+        let Self { founding, run, batch } = *self;
+        BookmarkLayout { founding: founding.0, run: run.map(Into::into), batch: batch.into() }
+    }
+
+    fn from_layout(BookmarkLayout { founding, run, batch }: BookmarkLayout) -> Option<Self> {
+        Some(Self { founding: FoundingId(founding), run: run.map(Into::into), batch: batch.into() })
     }
 }

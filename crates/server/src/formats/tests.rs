@@ -17,7 +17,8 @@ use ledgerline_backup::{
 use ledgerline_protocol::{
     Address, Ballot, BatchId, BatchNumber, BootId, ClusterId, ClusterState, CommitId,
     Configuration, Coordinators, Founding, FoundingId, Generation, GenerationId, KeyRange, LogSet,
-    Machine, Mutation, MutationKind, Mutations, NodeId, Process, ResolverPartition, Version, Zone,
+    Machine, Mutation, MutationKind, Mutations, NodeId, Process, ResolverPartition, Run, Version,
+    Zone,
     holds::{self, Hold},
     lineage::{Branch, BranchKind, BranchPoint},
     locks::{RangeLock, RangeLocks},
@@ -42,7 +43,7 @@ use crate::{
         segment,
         segment_name::SegmentName,
     },
-    node::Identity,
+    node::{Bookmark, Identity},
     storage::StoreHeader,
     storage::parts::{Manifest, Operations, SizeSample, encode_manifest},
     twin_file,
@@ -247,6 +248,8 @@ fn cluster_state(revision: u64) -> Arc<ClusterState> {
             resolvers: vec![ResolverPartition { begin: "k".into(), process: process(11) }],
             logs: log_set(2),
         }),
+        runs: vec![Run { first_generation: generation_id(2), after: batch_id(35) }],
+        shared_zones: [(Machine::new("m7"), Zone::new("z7"))].into(),
     })
 }
 
@@ -266,7 +269,19 @@ fn identity() {
         cluster_state,
     };
     let file = twin_file::encode(5, &identity(None));
-    check(&[identity(None), identity(Some(cluster_state(30)))], &[("twin-file", file)]);
+    check(&[identity(Some(cluster_state(30)))], &[("twin-file", file)]);
+}
+
+#[test]
+fn an_identity_or_a_register_that_version_7_can_hold_is_written_in_that() {
+    fn check_unchanged<T: Stored>() {
+        let sample = fs::read_to_string(sample_path::<T>(7)).unwrap();
+        for bytes in sample.lines().filter_map(|line| line.strip_prefix("value ")).map(unhex) {
+            assert_eq!(stored::encode(&stored::decode::<T>(&bytes).unwrap()), bytes);
+        }
+    }
+    check_unchanged::<Identity>();
+    check_unchanged::<Register>();
 }
 
 #[test]
@@ -281,7 +296,14 @@ fn an_identity_of_version_6_keeps_its_parent_and_the_rest_of_its_cluster_state()
     let mut expected = ClusterState { founding, ..ClusterState::clone(&cluster_state(30)) };
     expected.configuration.locks.0.clear();
     expected.configuration.site = None;
+    (expected.runs, expected.shared_zones) = Default::default();
     assert_eq!(identity.cluster_state.as_deref(), Some(&expected));
+}
+
+#[test]
+fn bookmark() {
+    let (founding, run) = (FoundingId(13), Some(generation_id(2)));
+    check(&[Bookmark { founding, run, batch: batch_id(9) }], &[]);
 }
 
 #[test]

@@ -204,6 +204,7 @@ impl Log {
 
     /// Leaves out a generation that a forced recovery has ended, whose last commits may be dropped.
     /// Of what another founding wrote, only the current generation counts: that founding may have gone on.
+    /// So may an earlier run.
     pub fn watermark(&self) -> BatchId {
         let Some(cluster_state) = self.host.cluster_state() else { return BatchId::ORIGIN };
         let forced = history::forced_to_end(&cluster_state);
@@ -211,7 +212,13 @@ impl Log {
         let is_own = |it: &&Rc<Replica>| it.is_in_history(Some(cluster_state.founding.id), current);
         let replicas = self.replicas.borrow();
         let kept = replicas.values().filter(|it| Some(it.stripe.generation.ordinal) != forced);
+        let run_began = cluster_state.run().map_or(0, |run| run.ordinal);
+        let kept = kept.filter(|it| it.stripe.generation.ordinal >= run_began);
         kept.filter(is_own).map(|replica| replica.watermark.get()).max().unwrap_or_default()
+    }
+
+    pub fn watermark_of(&self, generation: GenerationId) -> Option<BatchId> {
+        self.replicas_of(generation).iter().map(|replica| replica.watermark.get()).max()
     }
 
     /// See [`NodeReport::log_lacks_through`](ledgerline_protocol::status::NodeReport).
@@ -505,7 +512,13 @@ impl Log {
         let unchosen = |generation: &GenerationId| generation.ordinal > cluster_state.ordinal();
         let attempts: Vec<_> =
             self.replicas.borrow().keys().map(|it| it.0).filter(unchosen).collect();
-        let wanted = |generation| wanted(&cluster_state, &attempts, generation, trim);
+        let spared = self.found_on_disk(trim);
+        let wanted = |generation| match wanted(&cluster_state, &attempts, generation, trim) {
+            Wanted::None if spared.contains(&generation) && !unchosen(&generation) => {
+                Wanted::Above(trim)
+            }
+            wanted => wanted,
+        };
         self.replicas.borrow_mut().retain(|&(generation, _), replica| {
             match wanted(generation) {
                 Wanted::None => return false,
@@ -542,6 +555,14 @@ impl Log {
                 }
             });
         }
+    }
+
+    /// The generations that the log found on its disk, until it hears of a `trim` point. Only a cluster that
+    /// works has one. A cluster state that cannot recover may be of another history, and must cost no batch.
+    fn found_on_disk(&self, trim: BatchNumber) -> Vec<GenerationId> {
+        let replicas = self.replicas.borrow();
+        let found = replicas.values().filter(|it| trim.0 == 0 && it.memory == Memory::FromDisk);
+        found.map(|replica| replica.stripe.generation).collect()
     }
 
     /// Opens each generation at its first watermark, and closes it when the next is chosen.

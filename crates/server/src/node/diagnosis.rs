@@ -4,7 +4,7 @@ use std::{rc::Rc, sync::Arc, time::Duration};
 
 use futures::future::{join_all, join3};
 use ledgerline_protocol::{
-    ClusterState, Process, Trust,
+    ClusterState, Descent, Process, Trust,
     limits::COPIES,
     messages::{
         control::GetStatus,
@@ -93,12 +93,19 @@ impl Node {
         let (replies, is_committing) = futures::join!(join_all(replies), self.is_committing());
         status.available = is_committing;
         let (mut voters, mut refusal, misdials) = (0, None, rpc.misdials());
+        let mut in_other_runs = Vec::new();
         let (mut silent, mut blank) = (Vec::<&Process>::new(), Vec::new());
         let (mut mute, mut absent, mut foreign) = (Vec::new(), Vec::new(), Vec::new());
         for (member, (reply, pong, is_listening)) in members.iter().zip(replies) {
             match reply {
                 Ok(Ok(CoordinatorReply::Answer(answer))) if answer.is_blank => blank.push(member),
                 Ok(Ok(CoordinatorReply::Answer(answer))) => voters += usize::from(answer.caught_up),
+                Ok(Ok(CoordinatorReply::Superseded(it)))
+                    if it.revision <= cluster_state.revision
+                        || self.host.descent(&it) != Descent::Direct =>
+                {
+                    in_other_runs.push(&member.address);
+                }
                 Ok(Ok(_)) => voters += 1,
                 Ok(Err(error @ RpcError::Refused(_))) => {
                     refusal = Some(format!(". {} {error}", member.address));
@@ -135,6 +142,9 @@ impl Node {
                     format!("{}. {}", Status::DECLARED_LOST, advice::start_or_declare_lost(&absent))
                 }
             }
+        } else if voters < needed && !in_other_runs.is_empty() {
+            let is_stray = in_other_runs.len() >= cluster_state.coordinators.majority();
+            advice::on_other_run(if is_stray { vec![self.host.address()] } else { in_other_runs })
         } else if voters < needed && !mute.is_empty() {
             advice::on_mute_coordinators(&mute, &silent)
         } else if voters < needed && !foreign.is_empty() {

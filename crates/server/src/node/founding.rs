@@ -98,7 +98,9 @@ impl Node {
                 tracing::warn!(founding = %cluster_state.founding.id, "the cluster goes on as a new founding: restarting");
                 return self.remembered.set(Some(cluster_state));
             }
-            if file.save(&identity).await.is_err() {
+            if !self.coordinator.save_appointment(&cluster_state).await
+                || file.save(&identity).await.is_err()
+            {
                 identity.cluster_state = None;
                 host.runtime.sleep(SAVE_RETRY_DELAY).await;
             }

@@ -1,13 +1,14 @@
 //! Finding the controller and staying in touch with it.
 //!
 //! A node believes only a controller's own word that it is one, so a dead controller is never
-//! passed around. A chosen cluster state is a fact, and the node with the newer one passes it on.
+//! passed around. A chosen cluster state is a fact, and the node with the newer one passes it on. [`runs`](super::runs)
+//! says when that is not enough.
 
 use std::{collections::BTreeSet, ops::Range, rc::Rc, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use ledgerline_protocol::{
-    Address, ClusterState, Process,
+    Address, ClusterState, Descent, Process,
     messages::control::{
         Declarations, FindController, FindControllerReply, Heartbeat, HeartbeatReply, Learn,
     },
@@ -16,7 +17,10 @@ use ledgerline_rpc::RpcError;
 use ledgerline_runtime::{Instant, TimedOut, race};
 
 use super::state::Node;
-use crate::health::verdicts::{self, FAILURE_TIMEOUT_MAX};
+use crate::{
+    halt::{OtherRun, Reason},
+    health::verdicts::{self, FAILURE_TIMEOUT_MAX},
+};
 
 /// How long a node that is not the controller keeps a seeker waiting, in case it becomes it.
 const FIND_CONTROLLER_HOLD: Duration = Duration::from_secs(1);
@@ -174,6 +178,10 @@ impl Node {
                         if joined.await != cluster_state.founding.id {
                             continue;
                         }
+                        // It would be told the same again at once.
+                        if !is_controller && self.host.descent(&cluster_state) != Descent::Direct {
+                            self.host.runtime.sleep(REDIAL_DELAY).await;
+                        }
                     }
                     if is_controller && !is_behind {
                         if is_coordinator {
@@ -275,8 +283,11 @@ impl Node {
             let round_trip = report.links.round_trip;
             let short = verdicts::failure_timeout(least, round_trip, Duration::ZERO);
             let sent = host.runtime.now();
-            let reply =
-                peer.report(&Heartbeat { sent: sent.0, info, report, edition, hold, leaving });
+            let (state, copy_of) =
+                (host.cluster_state().map(|it| it.id()), self.copy_of.borrow().clone());
+            let heartbeat =
+                Heartbeat { sent: sent.0, info, report, edition, hold, leaving, state, copy_of };
+            let reply = peer.report(&heartbeat);
             let is_excused = late.as_ref().is_none_or(|late| {
                 sent - late.end > PUNCTUAL_TIME_MIN || host.stalled_until.get() > late.start
             });
@@ -295,13 +306,18 @@ impl Node {
                 host.watchdog.wait_while_excused(&host.runtime, controller).await;
                 Err(TimedOut)
             };
-            let HeartbeatReply { view, directives, committed } =
+            let HeartbeatReply { view, directives, committed, is_refused, copy_of } =
                 match race(race(reply.map(Ok), silence).map(Some), leaves).await {
                     Some(Ok(Ok(reply))) => reply,
                     Some(Ok(Err(_))) => return,
                     Some(Err(TimedOut)) => return self.on_late_controller(controller),
                     None => continue,
                 };
+            if is_refused {
+                host.halt.stop(Reason::OtherRun(OtherRun));
+                return std::future::pending().await;
+            }
+            self.copy_of.replace(copy_of);
             if host.runtime.now() - sent > hold + short {
                 late = Some(sent..host.runtime.now());
             }

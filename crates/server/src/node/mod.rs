@@ -5,6 +5,7 @@
 //! [`membership`] keeps the node in touch with the controller.
 
 mod address;
+mod bookmark;
 mod diagnosis;
 mod disk_test;
 mod founding;
@@ -18,6 +19,7 @@ mod pipeline;
 mod relay;
 mod report;
 mod router;
+mod runs;
 mod seek;
 mod setup;
 mod state;
@@ -42,7 +44,7 @@ use ledgerline_protocol::{
 use ledgerline_rpc::{Intake, Rpc, serve, serve_movable};
 use ledgerline_runtime::{Accepted, ClientId, Listener, Signal, Socket, Tasks, race};
 
-pub(crate) use self::identity::Identity;
+pub(crate) use self::{bookmark::Bookmark, identity::Identity};
 use self::{load::Load, pipeline::Pipelines, state::Node};
 pub use self::{
     observation::{NodeHandle, Observation},
@@ -89,6 +91,7 @@ pub async fn run(
     if let Some((pairing, log_disk)) = pairing.zip(log_disk.as_deref()) {
         pairing.save(&runtime, &*disk, log_disk).await.map_err(LogFolderError::Disk)?;
     }
+    let bookmark = Bookmark::load(&*disk).await?;
     let disks = Vec::from_iter(log_disk.iter().chain([&disk]).cloned());
     let (rpc, mut loopback, own_callers) =
         Rpc::with_loopback(runtime.clone(), cluster.id, address.clone());
@@ -98,7 +101,7 @@ pub async fn run(
     let info = NodeInfo { id: identity.node, process, class, zone, release };
     tracing::info!(node = %info.id, boot = %info.process.boot, release = info.release.name, "starting");
     let host = Rc::new(new_host(rpc, info, settings, handle.storage_lag.clone()));
-    identity.cluster_state.iter().for_each(|cluster_state| host.learn(cluster_state.clone()));
+    identity.cluster_state.iter().for_each(|cluster_state| host.adopt(cluster_state.clone()));
     identity.stopped_by.iter().for_each(|founding| host.rpc.cluster_identity().hear_of(founding));
 
     Tasks::run(&host.runtime.clone(), async |tasks| {
@@ -136,22 +139,26 @@ pub async fn run(
             status_requests: Default::default(),
             disk_tester: Default::default(),
             committed: Cell::default(),
+            copy_of: Default::default(),
             tasks: tasks.clone(),
             database: database.clone(),
             host,
             cluster,
             disk,
             disks,
+            bookmark,
             storage,
         });
         tasks.spawn(node.clone().accept(listener));
         futures::join!(node.check_address(), node.ask_contacts(&identity.contacts)).0?;
         tasks.spawn(node.clone().spread_standing());
         tasks.spawn(node.clone().stay_member());
+        tasks.spawn(node.clone().inquire_into_runs());
         tasks.spawn(stalls::watch(node.host.clone()));
         tasks.spawn(watchdog::run(node.host.clone()));
         tasks.spawn(probes::run(node.host.clone(), tasks.clone()));
         tasks.spawn(node.clone().test_disk());
+        tasks.spawn(Bookmark::keep(node.host.clone(), node.storage.clone(), node.disk.clone()));
         tasks.spawn(node.clone().keep_seeds_informed());
         tasks.spawn(node.pipeline.clone().follow_generations());
         tasks.spawn(node.clone().distribute_when_named(database));
@@ -208,6 +215,7 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
         metrics: Default::default(),
         view: Signal::default(),
         offered: Signal::default(),
+        other_runs: Signal::default(),
         directives: Signal::new(directives),
         controller: Signal::default(),
         lost: Signal::default(),

@@ -3,7 +3,6 @@
 use ledgerline_protocol::status::{NodeClass, NodeReport, PresentDelays};
 
 use super::state::Node;
-use crate::history;
 
 /// A heartbeat must stay small.
 const MISDIALS_MAX: usize = 4;
@@ -18,10 +17,8 @@ impl Node {
                 || !report.snapshots.is_empty()
         });
         let sequenced = pipeline.sequencer.as_ref().map(|sequencer| sequencer.watermark());
-        // Until it has applied something, a store may yet turn out to be of a dropped history.
-        let was_forced = self.host.cluster_state().is_some_and(|it| history::was_forced(&it));
-        let following = storage.as_ref().filter(|it| !was_forced || it.applied > it.durable);
-        let applied = following.map(|storage| storage.applied);
+        let noted = self.host.cluster_state().and_then(|it| self.bookmark?.batch_in(&it));
+        let applied = self.storage.followed().max(noted);
         let (log, coordinator) = (&self.log.disk_health, &self.coordinator.disk_health);
         let network_load = pipeline.proxy.as_ref().map_or(0.0, |proxy| proxy.network_load());
         NodeReport {

@@ -10,9 +10,9 @@ use ledgerline_protocol::{
         backup::{ReadClock, RunTask},
         changes::{FollowChanges, HoldChanges},
         control::{
-            Complain, Configure, DeclareLost, ExchangeStandings, FindController, FollowView,
-            GetFounding, GetMetrics, GetStatus, Heartbeat, Identify, Identity, Learn, Padding,
-            Probe, ReportDistribution, Seek, StillAlive, Survey, TimeSample,
+            AskAboutRun, Complain, Configure, DeclareLost, ExchangeStandings, FindController,
+            FollowView, GetFounding, GetMetrics, GetStatus, Heartbeat, Identify, Identity, Learn,
+            Padding, Probe, ReportDistribution, Seek, StillAlive, Survey, TimeSample,
         },
         coordinator::AskCoordinator,
         log::ReadDropped,
@@ -187,6 +187,9 @@ impl Node {
             }
             FindController::TAG => incoming.call().map(|(ask, reply)| {
                 self.tasks.spawn(async move { reply.send(&this.on_find_controller(ask).await) })
+            }),
+            AskAboutRun::TAG => incoming.call().map(|(ask, reply)| {
+                self.tasks.spawn(async move { reply.send(&this.on_ask_about_run(ask).await) })
             }),
             Probe::TAG => incoming.call().map(|(ask, reply)| {
                 self.tasks.spawn(async move { reply.send(&probes::answer(&this.host, ask).await) })

@@ -8,7 +8,11 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::{Disk, Listener, ObjectStores, Runtime};
 
-use crate::{Settings, halt::Reason, storage::Stranger};
+use crate::{
+    Settings,
+    halt::{OtherRun, Reason},
+    storage::Stranger,
+};
 
 pub struct NodeOptions {
     pub cluster: ClusterFile,
@@ -83,6 +87,8 @@ pub enum NodeError {
     #[error(transparent)]
     Incompatible(#[from] Incompatible),
     #[error(transparent)]
+    OtherRun(OtherRun),
+    #[error(transparent)]
     LogFolder(#[from] LogFolderError),
 }
 
@@ -120,6 +126,7 @@ pub enum LogFolderError {
 impl From<Reason> for NodeError {
     fn from(reason: Reason) -> Self {
         match reason {
+            Reason::OtherRun(other_run) => Self::OtherRun(other_run),
             Reason::Unreadable(unreadable) => Self::Disk(unreadable.into()),
             Reason::Incompatible(incompatible) => incompatible.into(),
         }

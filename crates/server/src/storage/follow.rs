@@ -41,8 +41,6 @@ pub struct Follower<'s> {
     hedges: Hedges,
     /// The last version that was applied without a drill's delay, and when.
     last_on_time: Cell<(Version, Instant)>,
-    /// Whether the first batch has come, and has shown no other history.
-    has_compared_position: Cell<bool>,
 }
 
 impl Reader for Follower<'_> {
@@ -67,8 +65,8 @@ impl Reader for Follower<'_> {
 
 impl<'s> Follower<'s> {
     pub fn new(shared: &'s Shared, reads: &'s Rc<Reads>, shards: &'s Shards) -> Self {
-        let (hedges, last_on_time, has_compared_position) = Default::default();
-        Self { shared, reads, shards, hedges, last_on_time, has_compared_position }
+        let (hedges, last_on_time) = Default::default();
+        Self { shared, reads, shards, hedges, last_on_time }
     }
 
     pub async fn run(&self, database: &Database) -> Ending {
@@ -106,7 +104,7 @@ impl<'s> Follower<'s> {
         let is_ahead = async {
             // By then the sequencer knows of any batch that the store has had.
             host.runtime.sleep(LAST_CHANCE).await;
-            if !self.has_compared_position.get()
+            if !self.shared.has_compared_position.get()
                 && let Ok(present) = database.run(|tx| tx.read_version()).await
             {
                 let recent = cursor::watermark(host).await;
@@ -163,12 +161,16 @@ impl<'s> Follower<'s> {
         Ok(())
     }
 
-    /// To be called once the `next` batch has come. The logs that had the store's own may be gone, and cannot tell.
-    async fn is_of_other_run(&self, next: Version) -> bool {
+    /// To be called once the `next` batch has come. A store cannot go on without its own batch any more than
+    /// without the next. The logs keep it for every owner, since they keep more than the trim point asks for.
+    async fn is_of_other_run(&self, next: Version) -> Result<bool, NoEntry> {
         let (host, applied) = (&self.shared.host, self.shared.store.borrow().applied());
-        let is_other = host.runtime.timeout(LAST_CHANCE, is_other_batch(host, applied));
-        applied != BatchId::ORIGIN && next <= applied.version
-            || matches!(is_other.await, Ok(Ok(true)))
+        if host.cluster_state().is_some_and(|it| it.log_sets().any(|it| it.opening == applied)) {
+            return Ok(false);
+        }
+        probe("storage: asked the logs for its own batch");
+        Ok(applied != BatchId::ORIGIN && next <= applied.version
+            || is_other_batch(host, applied).await?)
     }
 
     /// With no branch point to go by, only the logs can tell which history the store is of. That the `next`
@@ -311,14 +313,14 @@ impl<'s> Follower<'s> {
             }
             if !self.shared.is_of_own_founding() {
                 Box::pin(self.check_position(entries[0].batch_id.version)).await?;
-            } else if !self.has_compared_position.get()
-                && Box::pin(self.is_of_other_run(entries[0].batch_id.version)).await
+            } else if !self.shared.has_compared_position.get()
+                && Box::pin(self.is_of_other_run(entries[0].batch_id.version)).await?
             {
                 probe("storage: was of another run from the same disks");
                 self.shared.end(Ending::Foreign);
                 return pending().await;
             }
-            self.has_compared_position.set(true);
+            self.shared.has_compared_position.set(true);
             self.check_snapshots(&entries)?;
             let last = entries.last().expect("the cursor has no end");
             self.delay_for_drill(last.batch_id.version).await;

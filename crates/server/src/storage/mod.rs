@@ -209,6 +209,12 @@ impl Storage {
             || self.server().is_ok_and(|server| server.shards.is_refilling())
     }
 
+    /// The last batch that the live store has applied, once it has shown to be of this history.
+    pub fn followed(&self) -> Option<BatchId> {
+        let shared = &self.server().ok()?.shared;
+        shared.has_compared_position.get().then(|| shared.store.borrow().applied())
+    }
+
     pub fn is_opening(&self) -> bool {
         matches!(*self.state.borrow(), State::Opening(_))
     }
@@ -315,8 +321,8 @@ impl Storage {
             }
             // The newest version stays readable for longest, and leaves the least to fold in.
             let servers = this.server().into_iter().chain(this.quarantine.servers());
-            // A store of a dropped history may be far ahead, and would answer at its own version.
-            let servers = servers.filter(|server| !server.shared.may_be_of_dropped_history());
+            // A store of another history may be far ahead, and would answer at its own version.
+            let servers = servers.filter(|server| server.shared.has_compared_position.get());
             let applied = servers.map(|server| server.shared.store.borrow().applied().version);
             fetch.version = applied.fold(fetch.version, Ord::max);
             this.on_read(Read::Fetch(fetch, reply));

@@ -51,6 +51,8 @@ pub struct Shared {
     pub own: Rc<OwnStore>,
     /// Whether the store's position is known to be in this founding's history.
     pub is_position_checked: Cell<bool>,
+    /// Whether the first batch has come, and has shown no other founding or run.
+    pub has_compared_position: Cell<bool>,
     /// The versions of the snapshots that were on disk ahead of that position, until the stream has
     /// reached them. A forced recovery may have kept the position, and dropped those.
     pub unchecked_snapshots: RefCell<BTreeSet<Version>>,
@@ -131,6 +133,7 @@ impl Shared {
             is_position_checked: Cell::new(
                 own.founding().is_some_and(|it| host.rpc.founding() == Some(it)),
             ),
+            has_compared_position: Cell::new(false),
             unchecked_snapshots: RefCell::new(ahead),
             store: RefCell::new(store),
             saved_snapshots: OnceCell::new(),

@@ -365,7 +365,8 @@ impl Report<'_> {
             } else if let Some(twin) = by_id.get(&node.info.id).filter(|it| **it != address) {
                 Some(format!(
                     "{address} and {twin} run on copies of one data folder, and count as one node: \
-                     stop the one that was given the copy, empty its folder, and start it again."
+                     stop the one that was given the copy, empty its folder, and start it again. With \
+                     several, wait for `ledgerline status --wait` after each."
                 ))
             } else if let Some(error) = &node.report.disk_error {
                 Some(format!("Free or repair the disk of {address}: {error}"))

@@ -78,7 +78,7 @@ impl Proposer<'_> {
         let gather = async {
             while let Some((member, round, reply)) = replies.next().await {
                 let Ok(reply) = reply else { continue };
-                let answer = self.answer_in(reply)?;
+                let Some(answer) = self.answer_in(reply, known)? else { continue };
                 let progress = match round {
                     None => votes.on_vote(member, answer),
                     Some(round) => votes.on_confirmation(round, member, &answer),
@@ -97,13 +97,18 @@ impl Proposer<'_> {
         latest.unwrap_or(Err(Deposed::TimedOut))
     }
 
-    fn answer_in(&self, reply: CoordinatorReply) -> Result<Answer, Deposed> {
+    /// `None` from a member whose cluster state is not believed.
+    fn answer_in(
+        &self,
+        reply: CoordinatorReply,
+        known: &ClusterState,
+    ) -> Result<Option<Answer>, Deposed> {
         match reply {
-            CoordinatorReply::Answer(answer) => Ok(answer),
+            CoordinatorReply::Answer(answer) => Ok(Some(answer)),
             CoordinatorReply::HasController => Err(Deposed::Rebuffed),
             CoordinatorReply::Superseded(cluster_state) => {
                 self.host.learn(cluster_state);
-                Err(Deposed::Rebuffed)
+                if self.host.has_passed(known) { Err(Deposed::Rebuffed) } else { Ok(None) }
             }
         }
     }

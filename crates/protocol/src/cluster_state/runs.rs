@@ -1,0 +1,144 @@
+//! Telling apart the runs of one founding.
+//!
+//! A copy of a cluster's folders can be started with no command: in a drill on another network, or after all
+//! disks were put back. It has the original's founding, and soon the same revisions and batch numbers, with
+//! other contents. So a higher revision does not show that a cluster state follows from ours.
+//!
+//! A copy cannot commit before it has recovered from logs that have all restarted. Each recovery that rests on
+//! disks therefore begins a *run*, which is named after its generation, whose id is random. The cluster state
+//! lists the runs that led to it.
+
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterState, GenerationId};
+use crate::{BatchId, ProtocolVersion};
+
+const RECORDED_SINCE: ProtocolVersion = 12;
+/// A folder that has missed more power cuts than this is taken to be merely old.
+const RUNS_MAX: usize = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Run {
+    pub first_generation: GenerationId,
+    /// The end of the generation before it.
+    pub after: BatchId,
+}
+
+/// What it takes to compare a cluster state with another of its founding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateId {
+    pub revision: u64,
+    pub generation: Option<GenerationId>,
+    /// See [`ClusterState::run`].
+    pub run: Option<GenerationId>,
+}
+
+/// What another chosen cluster state of the same founding is to ours. The more distant compares greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Descent {
+    /// It led to ours, or follows from ours in the same run.
+    Direct,
+    /// It is of a later run, which either this cluster or a copy of it has begun.
+    Unproven,
+    /// Neither led to the other.
+    Diverged,
+}
+
+impl ClusterState {
+    pub fn id(&self) -> StateId {
+        let generation = self.generation.as_ref().map(|generation| generation.id());
+        StateId { revision: self.revision, generation, run: self.run() }
+    }
+
+    /// The name of the present run. The founding's first has none.
+    pub fn run(&self) -> Option<GenerationId> {
+        self.runs.last().map(|run| run.first_generation)
+    }
+
+    /// Whether `run` is the present one, or led to it.
+    pub fn has_run(&self, run: GenerationId) -> bool {
+        self.runs.iter().any(|it| it.first_generation == run)
+    }
+
+    /// Does nothing while the release before may have to read the cluster state.
+    pub fn begin_run(&mut self, run: Run) {
+        if self.cluster_version >= RECORDED_SINCE {
+            self.runs.push(run);
+            self.runs.drain(..self.runs.len().saturating_sub(RUNS_MAX));
+        }
+    }
+
+    pub fn descent(&self, other: &Self) -> Descent {
+        match other.descent_of_id(self.id()) {
+            Descent::Diverged => Descent::Diverged,
+            _ => self.descent_of_id(other.id()),
+        }
+    }
+
+    /// Like [`Self::descent`], but a later state that has diverged may only seem unproven.
+    pub fn descent_of_id(&self, other: StateId) -> Descent {
+        let ordinal = other.generation.map_or(0, |generation| generation.ordinal);
+        let order = ordinal.cmp(&self.ordinal());
+        let known = self.log_sets().flat_map(|logs| [Some(logs.generation), logs.predecessor]);
+        if known.flatten().any(|it| it.ordinal == ordinal && Some(it) != other.generation)
+            || order.is_ne() && order != other.revision.cmp(&self.revision)
+        {
+            return Descent::Diverged;
+        }
+        let mut runs = self.runs.iter().map(|run| run.first_generation);
+        match runs.rfind(|run| run.ordinal <= ordinal) {
+            run if run == other.run => Descent::Direct,
+            None if self.runs.len() == RUNS_MAX => Descent::Direct,
+            _ if other.run.is_some_and(|run| run.ordinal > self.ordinal()) => Descent::Unproven,
+            _ => Descent::Diverged,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Descent::*, *};
+    use crate::{Address, BootId, Coordinators, Generation, LogSet, Machine, Process};
+
+    /// A founding after these steps: `c` changes the configuration, `r` recovers, and a digit begins a run.
+    fn after(steps: &str) -> ClusterState {
+        let (mut state, mut attempt) = (ClusterState::first(Coordinators::new(1, [])), 0u64);
+        for step in steps.bytes() {
+            state.revision += 1;
+            attempt = attempt.wrapping_mul(131).wrapping_add(step.into());
+            if step == b'c' {
+                continue;
+            }
+            let generation = GenerationId { ordinal: state.ordinal() + 1, attempt };
+            if step != b'r' {
+                state.begin_run(Run { first_generation: generation, after: BatchId::ORIGIN });
+            }
+            let (first, opening, teams, proxies, resolvers) = Default::default();
+            let predecessor = state.id().generation;
+            let logs = LogSet { generation, predecessor, first, opening, teams };
+            let (address, machine) = (Address::new("a:1"), Machine::new("a"));
+            let sequencer = Process { address, machine, boot: BootId(1) };
+            state.generation = Some(Generation { sequencer, proxies, resolvers, logs });
+        }
+        state
+    }
+
+    #[test]
+    fn a_higher_revision_does_not_show_descent() {
+        let many = "1".repeat(RUNS_MAX + 2);
+        for (ours, theirs, descent, reverse) in [
+            ("", "rcr", Direct, Direct),
+            ("r1", "r1crrrr", Direct, Direct),
+            ("r", "r1rr", Unproven, Direct),
+            ("1", &many, Unproven, Direct),
+            ("r1", "r2", Diverged, Diverged),
+            ("r1", "r2rrr3", Diverged, Diverged),
+            ("rrrrrr", "r1", Diverged, Diverged),
+            ("rr", "r1rrrr", Diverged, Diverged),
+            ("rc", "r1", Diverged, Diverged),
+        ] {
+            assert_eq!(after(ours).descent(&after(theirs)), descent, "{theirs} to {ours}");
+            assert_eq!(after(theirs).descent(&after(ours)), reverse, "{ours} to {theirs}");
+        }
+    }
+}
