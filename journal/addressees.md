@@ -5,6 +5,7 @@
 Nodes report their misdials in heartbeats. `status` names them, and its own, and is not healthy while a node has any.
 
 A seed may be an alias, so `Rpc::seed` names no addressee. It takes only requests that are marked `ForAnyNode`, whose replies speak for the cluster or name their node. A vote sent that way does not compile.
+A seed's connection that has reached a node with another address [takes new requests for only four seconds](bugs/misdialled-seed-stays.md).
 
 ## The problem
 

@@ -396,3 +396,4 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [erased-clone-takes-logs](erased-clone-takes-logs.md) | A node that runs on a copy of a running node's folder is kept free of roles and shards | fixed |
 | [one-copied-folder-ends-cluster](one-copied-folder-ends-cluster.md) | From cluster version 12, a folder from a copy that has run is kept out | fixed |
 | [three-old-logs-lose-silently](three-old-logs-lose-silently.md) | A commit of the last two seconds before a power cut is lost without notice, if all three logs that had it come back with old disks | open |
+| [misdialled-seed-stays](misdialled-seed-stays.md) | A new node whose seeds' names led to itself for a moment never joined | fixed |

@@ -6,7 +6,9 @@
 //! A node that has another reads nothing more, and says which it has. That is a *misdial*. Its requests
 //! fail as if nobody had been there, and the next one dials afresh.
 //!
-//! Only a [`Seed`] names no addressee, and it takes only requests that are [`ForAnyNode`].
+//! Only a [`Seed`] names no addressee, and it takes only requests that are [`ForAnyNode`]. If it has
+//! reached a node with another address, nobody can tell an alias from a stale record. So that connection
+//! serves, but takes new requests only for a few seconds.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -25,6 +27,8 @@ use crate::{
 
 /// The frame that names the addressee. No request has its tag, so a node of protocol 11 passes over it.
 pub(crate) const ADDRESSEE: Header = Header { kind: Kind::Notice, tag: 0, id: 0 };
+/// Names the address that a [`Seed`] has dialled. Another node says so under this id, and goes on.
+pub(crate) const SEED: Header = Header { id: 1, ..ADDRESSEE };
 /// Unlike a closed port, a misdial costs both ends a handshake. So the next dial waits this long.
 const REDIAL_DELAY: Duration = Duration::from_millis(20);
 /// Longer than any role waits before it tries a peer again.

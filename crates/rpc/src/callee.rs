@@ -30,7 +30,7 @@ use tokio::io::AsyncRead;
 
 use crate::{
     Access, CallerId, ClusterIdentity, Meter,
-    addressee::ADDRESSEE,
+    addressee::{ADDRESSEE, SEED},
     frame::{self, FRAME_BYTES_MAX, FrameReader, Header, Hello, Kind},
     inbox::{self, Body, Handler, Inbox, Prepared, Received},
     intake::{Connection, Holding, Intake},
@@ -307,9 +307,13 @@ impl Session {
                 self.is_vital.store(true, Relaxed);
             }
             match reader.next(FRAME_BYTES_MAX)? {
+                Some((SEED, body)) => {
+                    if !self.is_own_address(&body)? {
+                        self.send(Header::new(Kind::Misdial, SEED.id), cluster_identity.address());
+                    }
+                }
                 Some((ADDRESSEE, body)) => {
-                    let addressee: Address = codec::decode(&body).map_err(io::Error::other)?;
-                    if addressee != *cluster_identity.address() {
+                    if !self.is_own_address(&body)? {
                         return Err(Box::pin(self.end_misdial(reader)).await);
                     }
                     self.is_addressed.store(true, Relaxed);
@@ -490,6 +494,11 @@ impl Session {
             runtime.sleep(REFUSAL_LINGER).await;
         }
         io::Error::other(reason)
+    }
+
+    fn is_own_address(&self, body: &[u8]) -> io::Result<bool> {
+        let dialled: Address = codec::decode(body).map_err(io::Error::other)?;
+        Ok(dialled == *self.cluster_identity.address())
     }
 
     /// Tells the caller whom it has reached, and drops all that it sends until it hangs up.

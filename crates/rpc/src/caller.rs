@@ -24,7 +24,7 @@ use tokio::io::AsyncRead;
 
 use crate::{
     ClusterIdentity, PendingReply, Replies, RpcError, Seed,
-    addressee::{ADDRESSEE, Answerer, Misdials},
+    addressee::{ADDRESSEE, Answerer, Misdials, SEED},
     callee::SMALL_FRAME_BYTES_MAX,
     frame::{self, FRAME_BYTES_MAX, FrameReader, Header, Hello, Kind},
     lease::Lease,
@@ -42,6 +42,8 @@ const SILENT_TICKS_MAX: u32 = 4;
 const UNPINGED_TICKS_MAX: u32 = 10;
 /// A connection that has been unused for this many ticks is closed.
 const IDLE_TICKS_MAX: u32 = 30;
+/// A connection through an alias takes new requests for this many ticks.
+const ALIAS_TICKS_MAX: u32 = 4;
 const ORPHAN_POLL: Duration = Duration::from_millis(20);
 /// A large reply that arrives more slowly may well come sooner from another peer.
 const ARRIVAL_BYTES_PER_SECOND_MIN: f64 = 300e3;
@@ -416,11 +418,14 @@ impl Peer {
             introduce(connection);
             return (connection.clone(), id);
         }
-        // One that has only run out of ids ends once its calls have.
+        // One that only takes no more requests ends once its calls have.
         current.take().inspect(|old| old.is_orphan.set(true));
         let connection = current.insert(Arc::default()).clone();
         let id = connection.open_slot().expect("a new connection is open");
         connection.greet(cluster_identity.cluster(), *protocols);
+        if answerer == Answerer::AnyNode {
+            connection.outbox.push(SEED, self.address());
+        }
         introduce(&connection);
         drop(current);
         self.0.route.dialer.spawn(self.address(), connection.clone().run(self.0.route.clone()));
@@ -500,6 +505,8 @@ pub(crate) struct Calls {
     /// Set once the connection is over, for every call that is still open.
     pub failure: Option<RpcError>,
     silent_ticks: u32,
+    /// Counts from when the callee has said that it has another address than the one dialled.
+    alias_ticks: Option<u32>,
     /// How many times something has arrived since the last tick.
     arrivals: u64,
     /// Nothing has arrived since the last request, even if its caller has given up. Such a
@@ -568,7 +575,7 @@ impl Connection {
 
     fn open_slot(&self) -> Option<u64> {
         let mut calls = self.calls.lock();
-        if calls.failure.is_some() {
+        if calls.failure.is_some() || calls.alias_ticks >= Some(ALIAS_TICKS_MAX) {
             return None;
         }
         if !calls.is_in_use() {
@@ -699,6 +706,7 @@ impl Connection {
                         let version = codec::decode(&body).map_err(io::Error::other)?;
                         self.reply_version.store(version, Relaxed);
                     }
+                    Kind::Misdial if id == SEED.id => self.calls.lock().alias_ticks = Some(0),
                     Kind::Misdial => {
                         return Ok(peer.on_misdial(codec::decode(&body).map_err(io::Error::other)?));
                     }
@@ -734,6 +742,7 @@ impl Connection {
             runtime.tick(KEEPALIVE_TICK).await;
             let mut calls = self.calls.lock();
             calls.silent_ticks += 1;
+            calls.alias_ticks = calls.alias_ticks.map(|ticks| ticks + 1);
             let in_use = calls.is_in_use();
             if calls.silent_ticks > if in_use { SILENT_TICKS_MAX } else { IDLE_TICKS_MAX } {
                 calls.failure = Some(RpcError::Lost);

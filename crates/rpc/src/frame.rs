@@ -58,7 +58,8 @@ pub(crate) enum Kind {
     Version,
     /// A refusal of one request for want of a tenant's rights, with its reason.
     Deny,
-    /// The callee is not the [addressee](crate::addressee), and has this address. It ends the connection.
+    /// The callee is not the [addressee](crate::addressee), and has this address. Under id zero, it ends
+    /// the connection.
     Misdial,
 }
 

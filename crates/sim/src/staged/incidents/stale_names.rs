@@ -230,6 +230,18 @@ fn a_machine_whose_name_leads_to_another_does_not_pass_for_stopped() {
 }
 
 #[test]
+fn a_new_node_whose_seeds_have_led_to_itself_joins_once_the_records_expire() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        let (newcomer, seeds) = (cluster.add_machine(&[Default::default()]), cluster.file().seeds);
+        let stale = mislead(cluster, &[newcomer.id], &Vec::from_iter(&seeds), address(&newcomer));
+        cluster.sleep(2 * SECOND).await;
+        cluster.network.expire_names(&stale);
+        cluster.sleep(10 * SECOND).await;
+        assert_eq!(status(story).await.nodes.len(), 4, "the new node has not joined");
+    });
+}
+
+#[test]
 fn a_cluster_is_founded_joined_and_used_through_aliases_alone() {
     let report = run(seed(), Scenario::calm(5), async |cluster, history| {
         let (nodes, everywhere) = (cluster.nodes(), Vec::from_iter((0..20).map(MachineId)));
