@@ -397,3 +397,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [one-copied-folder-ends-cluster](one-copied-folder-ends-cluster.md) | From cluster version 12, a folder from a copy that has run is kept out | fixed |
 | [three-old-logs-lose-silently](three-old-logs-lose-silently.md) | A commit of the last two seconds before a power cut is lost without notice, if all three logs that had it come back with old disks | open |
 | [misdialled-seed-stays](misdialled-seed-stays.md) | A new node whose seeds' names led to itself for a moment never joined | fixed |
+| [abandoned-restore-serves-half](abandoned-restore-serves-half.md) | `restore --abandon` unlocks keys that are half written, as it says | open |
+| [expire-from-breaks-restore](expire-from-breaks-restore.md) | An expiry with `--from`, or at another cluster, can delete the files of a running restore, which is then cut short with its keys locked | open |
+| [feeds-see-half-restored-keys](feeds-see-half-restored-keys.md) | A feed or a watch passes the lock of a restore or an import, and shows its keys half written | open |
+| [import-lock-not-mirrored](import-lock-not-mirrored.md) | Local reads at a standby see keys half imported, and so do all reads after a failover during an import | open |

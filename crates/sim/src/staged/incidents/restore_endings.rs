@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_backup::restore::{Moment, Request, Sizes, abandon, oldest_needed};
+use ledgerline_backup::restore::{Moment, Request, Sizes, abandon, oldest_needed, statuses};
 use ledgerline_client::Options;
 use ledgerline_protocol::{
     KeyRange, METADATA_VERSION_KEY,
@@ -11,7 +11,7 @@ use ledgerline_protocol::{
 
 use super::{
     SECOND,
-    restores::{Site, request, scenario},
+    restores::{Site, keys, request, scenario},
     stage,
 };
 use crate::scenario::Scenario;
@@ -88,5 +88,52 @@ fn small_rows_are_restored_under_a_long_prefix() {
         let request = Request { into_prefix, sizes, ..request(Moment::Newest, false) };
         site.carry_out(&request).await.unwrap();
         assert!(site.database.run(|tx| tx.get(format!("{prefix}1199"))).await.unwrap().is_some());
+    });
+}
+
+/// Known issue: expire-from-breaks-restore.
+#[test]
+#[should_panic(expected = "the expiry has cut the restore short")]
+fn an_expiry_that_knows_no_cluster_spares_a_running_restore() {
+    stage(scenario(), async |cluster, story| {
+        let site = Site::with_stopped_backup(cluster, story).await;
+        let old = site.catalog().await.newest().unwrap();
+        site.start_backup(SECOND / 2).await;
+        cluster.sleep(3 * SECOND).await;
+        let new = site.backed_up().await;
+        site.stall_restore(Moment::Version(old), 0).await;
+        site.catalog().await.expire_before(new).await.unwrap();
+        site.until_restores_end().await;
+        let failure = statuses(&site.database).await.unwrap()[0].restore.error();
+        assert!(failure.is_none(), "the expiry has cut the restore short");
+    });
+}
+
+/// Known issue: feeds-see-half-restored-keys.
+#[test]
+#[should_panic(expected = "a feed shows locked keys")]
+fn a_feed_shows_nothing_of_a_restore_until_it_has_finished() {
+    stage(scenario(), async |cluster, story| {
+        let site = Site::with_stopped_backup(cluster, story).await;
+        let before = site.database.run(|tx| tx.read_version()).await.unwrap();
+        site.stall_restore(Moment::Newest, 1).await;
+        let mut feed = site.database.changes(keys(), before);
+        let change = async { while feed.next().await.unwrap().commits.is_empty() {} };
+        let outcome = site.database.runtime().timeout(3 * SECOND, change).await;
+        assert!(outcome.is_err(), "a feed shows locked keys");
+    });
+}
+
+/// Known issue: abandoned-restore-serves-half.
+#[test]
+#[should_panic(expected = "half-written keys are served")]
+fn an_abandoned_restore_leaves_all_its_rows_or_none() {
+    stage(scenario(), async |cluster, story| {
+        let site = Site::with_stopped_backup(cluster, story).await;
+        let whole = site.rows().await;
+        site.stall_restore(Moment::Newest, 4).await;
+        abandon(&site.database, &KeyRange::USER).await.unwrap();
+        let rows = site.rows().await;
+        assert!(rows.is_empty() || rows == whole, "half-written keys are served");
     });
 }

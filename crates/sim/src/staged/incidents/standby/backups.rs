@@ -95,3 +95,22 @@ fn a_backup_offers_no_version_from_the_seeding_of_its_site() {
         assert!(*windows[windows.len() - 1].end() >= after);
     });
 }
+
+/// Known issue: import-lock-not-mirrored.
+#[test]
+#[should_panic(expected = "the standby shows keys half imported")]
+fn a_standby_shows_nothing_of_an_import_until_it_has_finished() {
+    stage(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        sites.attach(1).await;
+        let [primary, standby] = [0, 1].map(|site| sites.local(site, Trust::Operator));
+        let load = async |writer: &ImportWriter| {
+            writer.write(&row("k1")).await?;
+            sites.sleep(5 * SECOND).await;
+            let read = standby.begin().get("k1").await;
+            assert!(!matches!(read, Ok(Some(_))), "the standby shows keys half imported");
+            writer.write(&row("k2")).await
+        };
+        import(Version(1), true).run(&primary, load).await.unwrap();
+    });
+}
