@@ -401,3 +401,5 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [expire-from-breaks-restore](expire-from-breaks-restore.md) | An expiry with `--from`, or at another cluster, can delete the files of a running restore, which is then cut short with its keys locked | open |
 | [feeds-see-half-restored-keys](feeds-see-half-restored-keys.md) | A feed or a watch passes the lock of a restore or an import, and shows its keys half written | open |
 | [import-lock-not-mirrored](import-lock-not-mirrored.md) | Local reads at a standby see keys half imported, and so do all reads after a failover during an import | open |
+| [over-size-cannot-clear](over-size-cannot-clear.md) | A tenant over its size could not clear for minutes after a large commit | fixed |
+| [rate-expires-snapshot](rate-expires-snapshot.md) | A tenant's long scan stopped all its transactions, and ended its own snapshot | fixed |

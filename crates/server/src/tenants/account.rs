@@ -35,6 +35,8 @@ const DEBT_MAX: Duration = Duration::from_secs(1);
 /// What a tenant that is over its size may commit through one node. Clears alone would not do, since layers write
 /// rows as they delete.
 const TRICKLE_BYTES_PER_SECOND: u64 = 32 << 10;
+/// Commits of up to this size do not wait for the trickle to pay off a larger one, which can take minutes.
+const SMALL_COMMIT_BYTES_MAX: usize = 4 << 10;
 /// A request that has waited this long is dropped, and its client tries again. Its transaction would be too old soon.
 const WAIT_MAX: Duration = Duration::from_secs(3);
 
@@ -43,6 +45,8 @@ const WAIT_MAX: Duration = Duration::from_secs(3);
 enum Line {
     Begin,
     Read,
+    SnapshotRead,
+    SmallCommit,
     Commit,
 }
 
@@ -50,7 +54,9 @@ impl Line {
     fn of(incoming: &Incoming) -> Option<Self> {
         match incoming.tag() {
             GetReadVersion::TAG => Some(Self::Begin),
-            Get::TAG | Scan::TAG | ReadSnapshot::TAG | FollowChanges::TAG => Some(Self::Read),
+            Get::TAG | Scan::TAG | FollowChanges::TAG => Some(Self::Read),
+            ReadSnapshot::TAG => Some(Self::SnapshotRead),
+            Commit::TAG if incoming.bytes() <= SMALL_COMMIT_BYTES_MAX => Some(Self::SmallCommit),
             Commit::TAG => Some(Self::Commit),
             _ => None,
         }
@@ -69,8 +75,10 @@ pub struct Account {
     paid_at: Cell<Instant>,
     /// While it is over its size: when the next commit may pass.
     trickle_paid_at: Cell<Option<Instant>>,
+    /// Likewise for a small commit. Only the small ones before it count.
+    small_trickle_paid_at: Cell<Instant>,
     /// The node's intake bounds how many wait.
-    lines: [Mutex<()>; 3],
+    lines: [Mutex<()>; 5],
 }
 
 impl Account {
@@ -85,6 +93,7 @@ impl Account {
             unreported_bytes,
             paid_at,
             trickle_paid_at,
+            small_trickle_paid_at: Cell::default(),
             lines,
         }
     }
@@ -125,14 +134,27 @@ impl Account {
         let now = self.runtime.now();
         self.charge();
         self.unreported_bytes.update(|bytes| bytes.or(Some(0)));
-        let debt_max = if line == Line::Begin { DEBT_TO_BEGIN_MAX } else { DEBT_MAX };
-        let trickle = self.trickle_paid_at.get().filter(|_| line == Line::Commit);
+        let debt_max = match line {
+            // A snapshot's reader begins nothing, and would keep the debt too high for anybody to begin.
+            Line::Begin | Line::SnapshotRead => DEBT_TO_BEGIN_MAX,
+            Line::Read | Line::SmallCommit | Line::Commit => DEBT_MAX,
+        };
+        let trickle = self.trickle_paid_at.get().and_then(|paid_at| match line {
+            Line::Commit => Some(paid_at),
+            Line::SmallCommit => Some(self.small_trickle_paid_at.get()),
+            Line::Begin | Line::Read | Line::SnapshotRead => None,
+        });
         let wait = (self.paid_at.get() - (now + debt_max)).max(trickle.unwrap_or(now) - now);
         if !wait.is_zero() {
             return Err(wait);
         } else if trickle.is_some() {
-            let bytes = incoming.bytes() as u64;
-            self.trickle_paid_at.set(Some(pay(now, now, bytes, Some(TRICKLE_BYTES_PER_SECOND))));
+            let charge = |paid_at| {
+                pay(paid_at, now, incoming.bytes() as u64, Some(TRICKLE_BYTES_PER_SECOND))
+            };
+            self.trickle_paid_at.update(|paid_at| paid_at.map(charge));
+            if line == Line::SmallCommit {
+                self.small_trickle_paid_at.update(charge);
+            }
         }
         Ok(())
     }

@@ -202,3 +202,51 @@ fn a_selector_that_is_dropped_does_not_get_a_commit_denied() {
         assert_eq!(committed, Ok(()));
     });
 }
+
+#[test]
+fn a_tenants_transactions_begin_while_it_scans_a_snapshot_at_its_rate() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        for part in 0..50 {
+            write(&story.operator.database, |tx| tx.set(format!("m/{part}"), [7; 90_000]))
+                .await
+                .unwrap();
+        }
+        set_tenant(story, "own", &Tenant { rate: Some(300_000), ..writer_of("m/") }).await;
+        let (scanner, other) = (connect(cluster, "own"), connect(cluster, "own"));
+        let snapshot = scanner.take_snapshot(KeyRange::prefix(b"m/")).await.unwrap();
+        let get = async {
+            loop {
+                let get = other.run(|tx| tx.get("m/none"));
+                story
+                    .within(4 * SECOND, "serve a get beside the scan", get)
+                    .await
+                    .unwrap()
+                    .unwrap();
+                cluster.sleep(SECOND / 2).await;
+            }
+        };
+        let scanned = race(snapshot.begin().get_range(KeyRange::prefix(b"m/")), get).await;
+        assert_eq!(scanned.unwrap().rows.len(), 50);
+    });
+}
+
+#[test]
+fn a_tenant_over_its_size_clears_at_once_after_a_large_commit() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        set_tenant(story, "own", &Tenant { size: Some(1_000_000), ..writer_of("m/") }).await;
+        let own = connect(cluster, "own");
+        let fill = async || {
+            write(&own, |tx| (0..30).for_each(|it| tx.set(format!("m/{it}"), [7; 50_000])))
+                .await
+                .unwrap()
+        };
+        fill().await;
+        for _ in 0..50 {
+            own.run(|tx| tx.get("m/none")).await.unwrap();
+            cluster.sleep(SECOND / 10).await;
+        }
+        fill().await;
+        let clear = write(&own, |tx| tx.clear_range("m/", "m0"));
+        story.within(5 * SECOND, "commit a clear", clear).await.unwrap().unwrap();
+    });
+}
