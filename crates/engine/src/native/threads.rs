@@ -88,7 +88,7 @@ impl NativeEngine {
         self
     }
 
-    /// Has the live store rest for this long, and not half an hour, before each [scrub](super::scrub).
+    /// Has the live store rest for this long, and not half an hour, before each [scrub].
     pub fn scrubbing_after(self, rest: Duration) -> Self {
         self.slot.scrub_rest.get_or_init(|| rest);
         self
