@@ -11,8 +11,9 @@ Of about 40,000 acknowledged commits, 124 to 146 were missing. None was if the p
 The nonces of snapshots, the ids of backups and restores, and the salts of encrypted backups came from the same generator.
 
 **Fix.** `Runtime::random` asks the kernel each time, so there is no state to copy. `random_below` and `random_fraction`, which serve jitter and the choice of servers, keep the cheap generator.
+Each commit draws its id anew, where a client used to count them, so two copies of one `Database` share none either.
 The tag in a cursor of `reindex` is drawn without a runtime, and now includes the process id.
 
 **Test.** `a_parent_and_its_children_draw_different_ids`, in `runtime/tests/fork.rs`.
 
-**Cost.** A system call for each id.
+**Cost.** A system call for each id, and so for each commit.

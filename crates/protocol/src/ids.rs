@@ -187,7 +187,7 @@ pub struct CommitId {
     /// Drawn at random by each client.
     #[serde(with = "postcard::fixint::le")]
     pub client: u64,
-    /// Counts up from a random start, so that two clients must collide in both halves.
+    /// Drawn at random for each attempt, since a copy of a process would count as the original does.
     #[serde(with = "postcard::fixint::le")]
     pub attempt: u64,
 }

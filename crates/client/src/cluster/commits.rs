@@ -5,12 +5,7 @@
 //! it in the logs (the server's `proxy/resolve.rs`). Neither a timeout nor a refusal of the
 //! connection ever decides an outcome.
 
-use std::{
-    collections::BTreeMap,
-    pin::pin,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
-    time::Duration,
-};
+use std::{collections::BTreeMap, pin::pin, time::Duration};
 
 use futures::{FutureExt, channel::oneshot, future::pending};
 use ledgerline_protocol::{
@@ -41,7 +36,6 @@ type Outcome = Result<Versionstamp, Rejection>;
 pub(crate) struct Commits {
     pipeline: Pipeline,
     client: u64,
-    next_attempt: AtomicU64,
     /// The attempts in doubt that no proxy has been asked about yet.
     unasked: Signal<Vec<CommitInDoubt>>,
 }
@@ -53,9 +47,8 @@ struct CommitInDoubt {
 
 impl Commits {
     pub(super) fn new(pipeline: Pipeline) -> Self {
-        let next_attempt = AtomicU64::new(pipeline.runtime().random());
         let client = pipeline.runtime().random();
-        Self { pipeline, client, next_attempt, unasked: Signal::default() }
+        Self { pipeline, client, unasked: Signal::default() }
     }
 
     fn runtime(&self) -> &Runtime {
@@ -66,7 +59,7 @@ impl Commits {
     /// long as it takes to learn its outcome. Until `build` is called, nothing has been sent.
     pub async fn commit(&self, build: impl FnOnce(u64, CommitId) -> Commit) -> Outcome {
         let proxies = self.pipeline.proxies().await?;
-        let attempt = self.next_attempt.fetch_add(1, Relaxed);
+        let attempt = self.runtime().random();
         let commit = build(proxies.ordinal, CommitId { client: self.client, attempt });
         let now = self.runtime().now();
         let (attempt, proxy) = ((commit.id, commit.read_version), proxies.for_commit(now));
