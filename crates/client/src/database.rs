@@ -16,7 +16,7 @@ const ADVANCE_RETRY_AFTER: Duration = Duration::from_millis(50);
 const ADVANCE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A connection to a cluster. Make one for each process and clone it freely: the more transactions
-/// share one, the better their requests are batched.
+/// share one, the better their requests are batched. A child of `fork` needs its own, on a runtime of its own.
 #[derive(Clone)]
 pub struct Database {
     pub(crate) connection: Arc<Connection>,

@@ -38,6 +38,7 @@ pub(super) struct Attempt {
     /// The turn for which the read version must wait.
     pub turn_wait: Option<TurnWait>,
     reads: ConflictRangesBuilder,
+    read_count: usize,
     /// All that each range read in flight may come to depend on. A commit counts these as read
     /// instead of waiting for them, since their caller may never poll them again.
     pub unfinished_reads: Slab<KeyRange>,
@@ -118,10 +119,13 @@ impl Attempt {
         Some(overlay)
     }
 
+    pub fn known_read_version(&self) -> Option<Version> {
+        self.read_version.as_ref()?.peek()?.ok()
+    }
+
     /// As far as is known: zero until the read version has come.
     fn lowest_commit_version(&self) -> Version {
-        let read = self.read_version.as_ref().and_then(|version| version.peek()?.ok());
-        read.map_or(Version(0), |read| Version(read.0.saturating_add(1)))
+        self.known_read_version().map_or(Version(0), |read| Version(read.0.saturating_add(1)))
     }
 
     pub fn note_read(&mut self, range: ConflictRange<'_>) {
@@ -132,6 +136,7 @@ impl Attempt {
             self.reads = ConflictRangesBuilder::with_capacity(READ_BYTES_FIRST);
         }
         self.reads.push(range);
+        self.read_count += 1;
     }
 
     /// Notes the parts of `range` that the writes in `overlay` had not settled.
@@ -156,6 +161,7 @@ impl Attempt {
     }
 
     pub fn take_reads(&mut self) -> ConflictRanges {
+        self.read_count = 0;
         std::mem::take(&mut self.reads).finish().ordered_if_many()
     }
 
@@ -179,13 +185,24 @@ impl Attempt {
     fn compact(&mut self) {
         self.writes.compact();
         deduplicate(&mut self.reads);
+        self.read_count = self.reads.count();
     }
 
-    /// The number of its mutations, reads or written ranges, if that is too many.
+    /// The number of its mutations, reads or written ranges, whichever is most.
+    fn items(&self) -> usize {
+        self.read_count.max(self.writes.items())
+    }
+
     fn excess_items(&self) -> Option<usize> {
-        let count = || self.reads.count().max(self.writes.items());
-        // Each item takes more than a byte, so a small attempt needs no counting.
-        (self.bytes() > TRANSACTION_ITEMS_MAX).then(count).filter(|&it| it > TRANSACTION_ITEMS_MAX)
+        Some(self.items()).filter(|&count| count > TRANSACTION_ITEMS_MAX)
+    }
+
+    /// Its bytes, and a charge for the items beyond half of their limit. At that limit, the charge
+    /// alone is the limit on bytes, so that a caller has only one number to watch.
+    pub fn approximate_size(&self) -> usize {
+        const FREE_ITEMS: usize = TRANSACTION_ITEMS_MAX / 2;
+        self.bytes()
+            + self.items().saturating_sub(FREE_ITEMS) * (TRANSACTION_BYTES_MAX / FREE_ITEMS)
     }
 
     /// Keeps an open attempt within twice the largest commit. The slack means that each compaction

@@ -23,7 +23,8 @@ type Row = (Key, Value);
 
 /// The key space as one read sees it.
 pub(super) struct ReadView {
-    pub version: ReadVersion,
+    /// `None` if the transaction's own writes may answer the read. A fetch then asks for it.
+    pub version: Option<ReadVersion>,
     /// `None` if the read sees no writes.
     pub overlay: Option<Overlay>,
     /// That of the writes, when the read began.
@@ -129,7 +130,9 @@ impl ReadView {
                         bytes: page.bytes_left.saturating_add(bytes_wasted),
                         is_bulk: context.bulk_scans,
                     };
-                    let stored = context.stored_rows(&self.version, &range, wanted).await?;
+                    let version =
+                        self.version.clone().map_or_else(|| context.read_version(), Ok)?;
+                    let stored = context.stored_rows(&version, &range, wanted).await?;
                     let fetched =
                         self.overlay.is_some().then(|| (stored.rows.len(), bytes_of(&stored.rows)));
                     let rows =

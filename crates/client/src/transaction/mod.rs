@@ -37,7 +37,8 @@ pub use self::{
     waits::Wait,
 };
 use crate::{
-    Error, KeyRange, MutationKind, Options, Pending, Result, connection::Connection, key_after,
+    Error, KeyRange, MutationKind, Options, Pending, Result, Version, connection::Connection,
+    key_after,
 };
 
 /// Reads from one snapshot, and writes that take effect together or not at all.
@@ -195,9 +196,16 @@ impl Transaction {
     }
 
     /// The bytes of mutations and conflict ranges so far. The size limit counts no more than this,
-    /// and leaves out writes that were overwritten and conflict ranges that repeat.
+    /// and leaves out writes that were overwritten and conflict ranges that repeat. Beyond 100,000
+    /// writes or reads, each counts 100 bytes more, so that whatever is within the size limit is
+    /// within the limit on their number too.
     pub fn approximate_size(&self) -> usize {
-        self.state().attempt.bytes()
+        self.state().attempt.approximate_size()
+    }
+
+    /// The read version, if it has come. This does not ask for one.
+    pub fn known_read_version(&self) -> Option<Version> {
+        self.state().attempt.known_read_version()
     }
 
     /// Whether this attempt has written any key in `range`.

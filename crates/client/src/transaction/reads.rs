@@ -6,7 +6,7 @@
 use std::pin::pin;
 
 use futures::{
-    StreamExt, TryStreamExt,
+    FutureExt, StreamExt, TryStreamExt,
     future::{Either, ready},
     stream::{self, BoxStream},
 };
@@ -39,6 +39,11 @@ impl Transaction {
     fn get_value(&self, key: &[u8]) -> Pending<Option<Value>> {
         let started = self.prepare(|context, attempt, options| {
             let effect = self.read_key(key, attempt, options)?;
+            // A read version would start the transaction's five seconds.
+            if let Some(own) = effect.as_ref().filter(|it| it.is_settled()).map(|it| it.over(None))
+            {
+                return Ok(async move { context.with_attempt(|_| own) }.boxed());
+            }
             let version = attempt.read_version(context.cluster(), options);
             Ok(value_of(context, attempt, &version, key, effect))
         });
@@ -217,7 +222,9 @@ impl Transaction {
     ) -> RangeRead {
         let overlay = ConflictRange::between(&reach.begin, &reach.end)
             .and_then(|reach| self.overlay(reach, attempt, options));
-        let version = attempt.read_version(context.cluster(), options);
+        let first = overlay.as_ref().and_then(|overlay| overlay.effect_on(&reach.begin));
+        let may_be_own = first.is_some_and(Effect::is_settled);
+        let version = (!may_be_own).then(|| attempt.read_version(context.cluster(), options));
         RangeRead {
             context,
             view: ReadView {
@@ -243,12 +250,11 @@ pub(super) fn value_of(
     key: &[u8],
     effect: Option<Effect>,
 ) -> Pending<Option<Value>> {
-    let is_settled = effect.as_ref().is_some_and(Effect::is_settled);
     let apply = move |stored| match effect {
         Some(effect) => effect.over(stored),
         None => stored,
     };
-    if let Some(stored) = if is_settled { Some(None) } else { attempt.cache.get(key) } {
+    if let Some(stored) = attempt.cache.get(key) {
         return Box::pin(async move { context.with_attempt(|_| apply(stored)) });
     }
     let key = Key::copy_from_slice(key);

@@ -120,6 +120,11 @@ impl CallContext {
         is_current.then(|| change(&mut state.attempt)).ok_or(Error::Cancelled)
     }
 
+    pub fn read_version(&self) -> Result<ReadVersion> {
+        let options = self.shared.state.lock().options;
+        self.with_attempt(|attempt| attempt.read_version(self.cluster(), &options))
+    }
+
     /// The first part of `range`, from the read cache or else from storage.
     pub async fn stored_rows(
         &self,

@@ -31,6 +31,8 @@ const CONFLICT_BYTES_FIRST: usize = 512;
 pub(super) struct Writes {
     mutations: MutationsBuilder,
     conflicts: ConflictRangesBuilder,
+    mutation_count: usize,
+    conflict_count: usize,
     /// `None` while it is empty.
     overlay: Option<Overlay>,
     /// How much of `mutations` the overlay reflects.
@@ -49,6 +51,7 @@ impl Writes {
             self.mutations = MutationsBuilder::with_capacity(bytes);
         }
         self.mutations.push(mutation);
+        self.mutation_count += 1;
         self.unindexed += 1;
         self.revision += 1;
     }
@@ -75,6 +78,7 @@ impl Writes {
             self.conflicts = ConflictRangesBuilder::with_capacity(CONFLICT_BYTES_FIRST);
         }
         self.conflicts.push(range);
+        self.conflict_count += 1;
     }
 
     pub fn bytes(&self) -> usize {
@@ -83,7 +87,7 @@ impl Writes {
 
     /// The number of its mutations or of its conflict ranges, whichever is more.
     pub fn items(&self) -> usize {
-        self.mutations.iter_from(0).count().max(self.conflicts.count())
+        self.mutation_count.max(self.conflict_count)
     }
 
     pub fn conflicts(&self) -> ConflictRanges {
@@ -134,6 +138,8 @@ impl Writes {
         }
         self.indexed_bytes = self.mutations.len();
         deduplicate(&mut self.conflicts);
+        self.mutation_count = self.mutations.iter_from(0).count();
+        self.conflict_count = self.conflicts.count();
     }
 
     pub fn finish(self) -> (Mutations, ConflictRanges) {

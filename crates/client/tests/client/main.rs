@@ -8,6 +8,7 @@ mod failing_storage;
 mod fake_cluster;
 mod growth;
 mod helpers;
+mod loaders;
 mod read_cache;
 mod read_your_writes;
 mod waits;
