@@ -18,3 +18,6 @@ By the source of FoundationDB 7.3.79, the key there has the read version in the 
 Another reader judged that to be no wrong answer. FoundationDB documents the option as showing "set operations that did not fill in the versionstamp", as ours does, and in neither is it the key that is committed.
 
 **A third reader** had `transactions_agree_with_the_model` turn the option on and off in mid-transaction, among versionstamped keys and values, clears, selectors and late reads. Answers, conflict ranges and what was committed agreed in 60,000 cases.
+
+**Since then** the C API puts the read version, or zeros, in the stamp's place, as FoundationDB does (`capi/src/stamped_keys.rs`). The Rust client keeps the given bytes.
+`write_conflict_range/` had left versionstamped keys out, and now lists them. The class `Versionstamps`, in `capi/tests/python/test_corners.py`, tests both.

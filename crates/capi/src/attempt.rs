@@ -35,6 +35,8 @@ struct State {
     ended: Option<Code>,
     /// The network has stopped.
     is_stopped: bool,
+    /// The `on_error` that made it has not ended.
+    is_backing_off: bool,
     deadline: Option<Deadline>,
     pending: Slab<Arc<dyn Task>>,
     /// How many of the pending futures are reads.
@@ -113,6 +115,14 @@ impl Attempt {
     pub fn unless_ended<T>(&self, call: impl FnOnce() -> T) -> Result<T> {
         let state = self.0.lock();
         state.ended.map_or_else(|| Ok(call()), Err)
+    }
+
+    pub fn is_backing_off(&self) -> bool {
+        self.0.lock().is_backing_off
+    }
+
+    pub fn set_backing_off(&self, is_backing_off: bool) {
+        self.0.lock().is_backing_off = is_backing_off;
     }
 
     pub fn deadline(&self) -> Option<Deadline> {

@@ -66,7 +66,7 @@ codes! {
     2015 NOT_READY: c"Future not ready",
     2017 USED_DURING_COMMIT: c"Operation issued while a commit was outstanding",
     2018 INVALID_MUTATION: c"Unrecognized atomic mutation type",
-    2020: c"Transaction does not have a valid commit version",
+    2020 NO_COMMIT_VERSION: c"Transaction does not have a valid commit version",
     2021: c"Transaction is read-only and therefore does not have a commit version",
     2023: c"Attempted to commit a transaction specified as read-only",
     2025 NETWORK_ALREADY_RUN: c"Network can only be started once",

@@ -8,7 +8,10 @@
 
 use std::{cell::LazyCell, collections::VecDeque, sync::Arc};
 
-use futures::future::{try_join, try_join_all};
+use futures::{
+    TryFutureExt,
+    future::{try_join, try_join_all},
+};
 use ledgerline_client::{
     Key, KeyRange, KeySelector, Page, Pending, Scan, SystemKeys, Transaction, Value, key_after,
 };
@@ -129,7 +132,7 @@ pub fn read(
 ) -> impl Future<Output = Result<Answer>> + Send + 'static {
     let (asked, reverse) = (read.between_pivots(), read.reverse);
     let bounds = try_join(resolve(&client, &read.begin), resolve(&client, &read.end));
-    async move {
+    let batch = async move {
         (read.begin, read.end) = bounds.await?;
         let (resolved, reader) = (read.between_pivots(), client.snapshot());
         let (mut rows, mut more) = Batch { reader, attempt: &attempt, mapper }.fill(read).await?;
@@ -163,7 +166,11 @@ pub fn read(
             Some(_) => Err(Code::MAPPED_RANGE_READS_WRITES),
             None => Ok(Answer::mapped_rows(rows, more)),
         }
-    }
+    };
+    // Only an own write is unreadable, and that error would fail the commit too.
+    batch.map_err(
+        |code| if code == Code::UNREADABLE { Code::MAPPED_RANGE_READS_WRITES } else { code },
+    )
 }
 
 /// A selector without an offset that picks the same key.

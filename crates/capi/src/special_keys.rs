@@ -14,6 +14,7 @@ use crate::{
     network::api_predates,
     range::RangeRead,
     settings::Settings,
+    stamped_keys::StampedKeys,
     status,
 };
 
@@ -47,6 +48,7 @@ pub async fn get(connection: Arc<Connection>, key: Key) -> Result<Answer> {
 
 pub fn get_range(
     transaction: &Transaction,
+    stamped_keys: &StampedKeys,
     settings: &Settings,
     read: &RangeRead,
 ) -> Result<Answer> {
@@ -70,7 +72,7 @@ pub fn get_range(
         rows.extend(edges(READ_CONFLICTS, transaction.read_conflict_ranges()));
     }
     if reaches(WRITE_CONFLICTS) {
-        rows.extend(edges(WRITE_CONFLICTS, transaction.write_conflict_ranges()));
+        rows.extend(edges(WRITE_CONFLICTS, stamped_keys.write_conflict_ranges(transaction)));
     }
     Ok(read.answer_from(rows))
 }

@@ -17,6 +17,7 @@ use ledgerline_protocol::{
     metrics::{NodeMetrics, Timings},
     status::{NodeClass, NodeStatus, Role, Status, StorageReport, health},
 };
+use ledgerline_rpc::RpcError;
 use serde_json::{Map, Value, json};
 
 use crate::connection::Connection;
@@ -70,7 +71,9 @@ async fn coordinators(connection: &Connection) -> Value {
     let addresses: Vec<Address> = known.unwrap_or_else(|| connection.client.seeds());
     let reach = |address| rpc.runtime().timeout(PROBE_TIMEOUT, rpc.call(address, &GetMetrics));
     let answers = join_all(addresses.iter().map(reach)).await;
-    let reachable = answers.iter().map(|answer| matches!(answer, Ok(Ok(_))));
+    // A tenant is denied the metrics, which takes a node that answers.
+    let reachable =
+        answers.iter().map(|answer| matches!(answer, Ok(Ok(_) | Err(RpcError::Denied(_)))));
     let each = addresses.iter().zip(reachable.clone());
     json!({
         "coordinators": Value::from_iter(each.map(|(at, is)| json!({ "address": at, "reachable": is }))),
@@ -104,7 +107,7 @@ impl Survey {
         let commit = Timings::of_all(self.recent.values(), "commit").mean();
         latency_probe["commit_seconds"] = json!(commit.map(|time| time.as_secs_f64()));
         let waiting = status.waiting_for.iter().map(|what| format!("Waiting for {what}"));
-        json!({
+        let mut cluster = json!({
             "cluster_controller_timestamp": unix_seconds(),
             "configuration": {
                 "redundancy_mode": "triple",
@@ -139,7 +142,16 @@ impl Survey {
                 "active_generations": connection.client.view().get().map(|view| view.cluster_state.log_sets().count()),
             },
             "workload": self.workload(),
-        })
+        });
+        // A tenant gets neither metrics nor the nodes' reports, and zeros would be false.
+        if self.totals.is_empty() {
+            for unknown in
+                ["data", "degraded_processes", "full_replication", "processes", "qos", "workload"]
+            {
+                cluster[unknown] = Value::Null;
+            }
+        }
+        cluster
     }
 
     fn data(&self) -> Value {

@@ -28,6 +28,8 @@ use crate::{
     range::RangeRead,
     settings::Settings,
     special_keys::{self, is_special},
+    stamped_keys::StampedKeys,
+    system_keys,
     work::{Operation, Work},
 };
 
@@ -41,6 +43,8 @@ pub struct Session {
     database: Arc<FDBDatabase>,
     connection: Arc<Connection>,
     client: Transaction,
+    /// The database's, as they were at the creation or reset.
+    defaults: Settings,
     settings: Settings,
     began: Instant,
     attempt: Arc<Attempt>,
@@ -48,6 +52,7 @@ pub struct Session {
     /// Names it in the trace.
     identifier: String,
     progress: Progress,
+    stamped_keys: StampedKeys,
     /// Below API version 700, a commit forgets its read version. This gives the next one.
     after_commit: Option<Transaction>,
     /// The error of a call that cannot return one. The attempt's later calls return it instead.
@@ -57,6 +62,7 @@ pub struct Session {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Progress {
     Unused,
+    /// It has read or written a key.
     Used,
     CommitCalled,
 }
@@ -90,12 +96,14 @@ impl Session {
         Self {
             database,
             client,
+            defaults: settings,
             settings,
             began,
             attempt,
             retries: 0,
             identifier: String::new(),
             progress: Progress::Unused,
+            stamped_keys: StampedKeys::default(),
             after_commit: None,
             deferred: connection.usable,
             connection,
@@ -141,14 +149,27 @@ impl Session {
         }
         let backoff = self.client.on_error(Error::from_code(code.0).unwrap_or(Error::Overloaded));
         self.begin_attempt(deadline);
-        self.start(Tie::Plain, Operation::other(backoff.map_ok(|()| Answer::Nothing).err_into()))
+        let attempt = self.attempt.clone();
+        attempt.set_backing_off(true);
+        let backoff = async move {
+            backoff.await?;
+            attempt.set_backing_off(false);
+            Ok(Answer::Nothing)
+        };
+        self.start(Tie::Plain, Operation::other(backoff))
+    }
+
+    /// As in FoundationDB, calls belong to the attempt that failed until `on_error` has ended.
+    fn is_backing_off(&self) -> bool {
+        self.retries > 0 && self.attempt.is_backing_off()
     }
 
     fn begin_attempt(&mut self, deadline: Option<Deadline>) {
         self.attempt = Attempt::new(deadline);
         (self.progress, self.after_commit, self.deferred) =
             (Progress::Unused, None, self.connection.usable);
-        self.configure(self.settings.for_retry(self.database.defaults()));
+        self.stamped_keys = StampedKeys::default();
+        self.configure(self.settings.for_retry(self.defaults));
     }
 
     /// As in FoundationDB, only an unknown option fails here. A bad value fails later calls.
@@ -189,7 +210,7 @@ impl Session {
     }
 
     /// Makes a call that has no way to return its error.
-    pub fn deferring(&mut self, call: impl FnOnce(&mut Self) -> Result<()>) {
+    fn deferring(&mut self, call: impl FnOnce(&mut Self) -> Result<()>) {
         if self.deferred.is_ok() {
             self.deferred = Err(Code::INTERNAL); // Stays if `call` panics: half a write must not commit.
             self.deferred = call(self).and_then(|()| match self.client.failure() {
@@ -199,26 +220,37 @@ impl Session {
         }
     }
 
+    /// Likewise, for a change that would end with its attempt.
+    pub fn change(&mut self, call: impl FnOnce(&mut Self) -> Result<()>) {
+        if !self.is_backing_off() {
+            self.deferring(call);
+        }
+    }
+
     fn configure(&mut self, settings: Settings) {
         self.settings = settings;
         self.client.configure(|options| *options = settings.client);
     }
 
     /// Checks that the attempt can take another read or write.
-    fn admit(&mut self) -> Result<()> {
+    fn admit(&self) -> Result<()> {
         self.deferred?;
         self.refuse_after_commit()?;
-        self.attempt.check()
+        self.check_attempt()
     }
 
-    fn refuse_after_commit(&mut self) -> Result<()> {
+    fn check_attempt(&self) -> Result<()> {
+        self.attempt.check()?;
+        if self.is_backing_off() { Err(Code::TRANSACTION_CANCELLED) } else { Ok(()) }
+    }
+
+    fn refuse_after_commit(&self) -> Result<()> {
         if self.progress == Progress::CommitCalled {
             if !self.settings.commit_survives_misuse {
                 self.attempt.end(Code::USED_DURING_COMMIT);
             }
             return Err(Code::USED_DURING_COMMIT);
         }
-        self.progress = Progress::Used;
         Ok(())
     }
 
@@ -246,15 +278,17 @@ fn deadline(connection: &Connection, began: Instant, settings: &Settings) -> Opt
 impl Session {
     pub fn get(&mut self, key: &[u8], snapshot: bool) -> Started {
         if is_special(key) {
-            self.deferred.and(self.attempt.check())?;
+            self.deferred.and(self.check_attempt())?;
             let work = special_keys::get(self.connection.clone(), Key::copy_from_slice(key));
             return self.start(Tie::Plain, Operation::other(work));
         }
+        system_keys::check_read(&self.settings, key)?;
         let read = self.reader(snapshot)?.get(key);
         self.start(Tie::Read, Operation::Get(read))
     }
 
     pub fn get_key(&mut self, selector: KeySelector, snapshot: bool) -> Started {
+        system_keys::check_read(&self.settings, &selector.key)?;
         let read = self.reader(snapshot)?.get_key(selector);
         self.start_read(read, Answer::Key)
     }
@@ -265,6 +299,7 @@ impl Session {
             self.attempt.conclude_reads();
             return Ok(FDBFuture::ready(special_keys::get_range(
                 &self.client,
+                &self.stamped_keys,
                 &self.settings,
                 &read,
             )));
@@ -273,6 +308,7 @@ impl Session {
             let boundaries = special_keys::boundaries(&*self.reader(snapshot)?, read);
             return self.start_read(boundaries, |answer| answer);
         }
+        system_keys::check_read(&self.settings, &read.begin.key)?;
         let offsets = (read.begin.offset, read.end.offset);
         let page = self.reader(snapshot)?.get_range(read.into_scan());
         match offsets {
@@ -285,7 +321,9 @@ impl Session {
         if is_special(&read.begin.key) {
             return Err(Code::INVALID_CALL);
         }
-        let reader = self.reader(false)?.into_owned();
+        self.admit()?;
+        system_keys::check_read(&self.settings, &read.begin.key)?;
+        let reader = self.client.clone();
         if snapshot || !self.settings.client.read_your_writes {
             return Err(Code::UNSUPPORTED);
         }
@@ -294,12 +332,14 @@ impl Session {
     }
 
     pub fn estimated_size(&mut self, range: KeyRange) -> Started {
-        let size = self.reader(true)?.estimated_size(range);
+        self.admit()?;
+        let size = self.client.estimated_size(range);
         self.start_read(size, |bytes| Answer::Integer(bytes as i64))
     }
 
     pub fn split_points(&mut self, range: KeyRange, chunk_bytes: u64, limit: usize) -> Started {
-        let points = self.reader(true)?.split_points(range, chunk_bytes);
+        self.admit()?;
+        let points = self.client.split_points(range, chunk_bytes);
         self.start_read(points, move |mut points| {
             let last = points.len() - 1;
             points.drain(limit.saturating_add(1).min(last)..last);
@@ -308,7 +348,8 @@ impl Session {
     }
 
     pub fn addresses(&mut self, key: &[u8]) -> Started {
-        let locations = self.reader(true)?.locations(KeyRange::single(key));
+        self.admit()?;
+        let locations = self.client.locations(KeyRange::single(key));
         let ports = self.settings.ports_in_addresses;
         self.start_read(locations, move |locations| {
             let addresses = locations.iter().flat_map(|shard| &shard.addresses);
@@ -322,6 +363,8 @@ impl Session {
 
     pub fn watch(&mut self, key: &[u8]) -> Started {
         self.admit()?;
+        system_keys::check_read(&self.settings, key)?;
+        self.progress = Progress::Used;
         let permit = self.database.permit_watch()?;
         let watch = self.client.watch(key);
         let watch = async move {
@@ -334,14 +377,17 @@ impl Session {
 
     fn reader(&mut self, snapshot: bool) -> Result<Cow<'_, Transaction>> {
         self.admit()?;
+        self.progress = Progress::Used;
         Ok(if snapshot { Cow::Owned(self.client.snapshot()) } else { Cow::Borrowed(&self.client) })
     }
 }
 
-/// Writes. Call them through [`Session::deferring`].
+/// Writes. Call them through [`Session::change`].
 impl Session {
     pub fn mutate(&mut self, kind: MutationKind, key: &[u8], operand: &[u8]) -> Result<()> {
         self.refuse_after_commit()?;
+        system_keys::check_write(&self.settings, key)?;
+        self.progress = Progress::Used;
         let skip_conflict = std::mem::take(&mut self.settings.skip_next_write_conflict);
         match kind {
             MutationKind::ClearRange if is_special(key) => {
@@ -359,7 +405,10 @@ impl Session {
         // Below API version 520, a key's stamp has a two-byte offset, and a value's is at its start.
         match kind {
             MutationKind::SetVersionstampedKey if api_predates(520) => {
-                write(&[key, &[0; 2]].concat(), operand)
+                write(self.stamped_keys.add(&self.client, &[key, &[0; 2]].concat()), operand)
+            }
+            MutationKind::SetVersionstampedKey => {
+                write(self.stamped_keys.add(&self.client, key), operand)
             }
             MutationKind::SetVersionstampedValue if api_predates(520) => {
                 write(key, &[operand, &[0; 4]].concat())
@@ -374,14 +423,17 @@ impl Session {
     }
 
     pub fn add_write_conflict(&mut self, begin: &[u8], end: &[u8]) -> Result<()> {
-        self.refuse_after_commit().map(|()| self.client.add_write_conflict_range(begin, end))
+        self.refuse_after_commit()?;
+        self.progress = Progress::Used;
+        self.client.add_write_conflict_range(begin, end);
+        Ok(())
     }
 }
 
 /// Versions and sizes.
 impl Session {
     pub fn read_version(&mut self) -> Started {
-        self.deferred.and(self.attempt.check())?;
+        self.deferred.and(self.check_attempt())?;
         let client = match api_predates(700) && self.attempt.has_commit_ended() {
             true => self.after_commit.get_or_insert_with(|| self.connection.client.begin()),
             false => &self.client,
@@ -399,10 +451,11 @@ impl Session {
     }
 
     pub fn versionstamp(&mut self) -> Started {
-        let progress = self.progress;
         self.admit()?;
-        self.progress = progress;
-        let stamp = self.client.versionstamp();
+        let stamp = self.client.versionstamp().map_err(|error| match error.kind() {
+            ErrorKind::NotCommitted => Code::NO_COMMIT_VERSION,
+            _ => error.into(),
+        });
         let stamp = async { Ok(Answer::Key(Key::copy_from_slice(&stamp.await?.to_bytes()))) };
         self.start(Tie::Outliving, Operation::other(stamp))
     }

@@ -18,7 +18,7 @@ use crate::{
 
 /// The body of a function that returns nothing: the transaction remembers any error.
 unsafe fn deferring(tr: *mut FDBTransaction, call: impl FnOnce(&mut Session) -> Result<()>) {
-    status(|| unsafe { handle(tr) }?.lock().map(|mut tr| tr.deferring(call)));
+    status(|| unsafe { handle(tr) }?.lock().map(|mut tr| tr.change(call)));
 }
 
 /// A key, its length, whether it counts itself, and an offset.
@@ -268,7 +268,7 @@ pub unsafe extern "C" fn fdb_transaction_add_conflict_range(
             1 => Session::add_write_conflict,
             _ => return Err(Code::INVALID_CALL),
         };
-        handle(tr)?.lock().map(|mut tr| tr.deferring(|tr| add(tr, begin, end)))
+        handle(tr)?.lock().map(|mut tr| tr.change(|tr| add(tr, begin, end)))
     })
 }
 

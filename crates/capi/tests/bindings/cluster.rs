@@ -9,7 +9,7 @@ use std::{
 };
 
 use ledgerline_cli::local::{LocalCluster, Plan, Signal};
-use ledgerline_protocol::status::Role;
+use ledgerline_protocol::{Trust, status::Role};
 use parking_lot::{Mutex, MutexGuard};
 use tempfile::TempDir;
 
@@ -48,8 +48,13 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn start() -> Self {
+        Self::start_with(|_| {})
+    }
+
+    pub fn start_with(change: impl FnOnce(&mut Plan)) -> Self {
         let (_turn, _folder) = (TURN.lock(), TempDir::new().unwrap());
-        let plan = Plan::for_test(library_folder().join("ledgerline"), _folder.path());
+        let mut plan = Plan::for_test(library_folder().join("ledgerline"), _folder.path());
+        change(&mut plan);
         let time_limit = Duration::from_secs(TIME_LIMIT_SECONDS);
         let tokio = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         let nodes = tokio
@@ -59,6 +64,20 @@ impl Cluster {
 
     pub fn file(&self) -> PathBuf {
         self.nodes.cluster_file()
+    }
+
+    /// Lets a tenant write the keys that begin with its name, and returns its certificate.
+    pub fn add_tenant(&self, name: &str) -> PathBuf {
+        let (plan, ledgerline) = (self.nodes.plan(), library_folder().join("ledgerline"));
+        run(self
+            .client(&ledgerline)
+            .args(["certificates", "--tenant", name, "--dir"])
+            .arg(plan.certificates()));
+        run(self
+            .client(&ledgerline)
+            .args(["tenant", "set", name, "--write", name, "--certificate"])
+            .arg(plan.certificate(Trust::Operator)));
+        plan.certificates().join(format!("{name}.pem"))
     }
 
     /// Kills a node that has `role`, starts it again, and waits until the cluster is whole.

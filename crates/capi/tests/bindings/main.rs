@@ -61,6 +61,19 @@ fn futures_mapped_batches_and_cluster_files_behave_as_in_foundationdb() {
 }
 
 #[test]
+fn system_keys_retries_and_versionstamps_behave_as_in_foundationdb_or_are_refused() {
+    let cluster = Cluster::start();
+    run(&mut python_script(&cluster, TESTS, "test_corners.py"));
+}
+
+#[test]
+fn a_tenants_status_says_nothing_false_of_what_it_may_not_see() {
+    let cluster = Cluster::start_with(|plan| plan.tls = true);
+    run(python_script(&cluster, TESTS, "tenant_status.py")
+        .env("LEDGERLINE_CERTIFICATE", cluster.add_tenant("billing")));
+}
+
+#[test]
 fn random_transactions_get_the_answers_that_foundationdb_gave() {
     let cluster = Cluster::start();
     let expected = include_str!("../python/differential.expected");

@@ -131,7 +131,7 @@ class ClusterFiles(unittest.TestCase):
 class MappedRanges(unittest.TestCase):
     """The binding has no mapped ranges, so these call the library."""
 
-    def batch(self, tr: Any, limit: int, target_bytes: int, reverse: bool = False) -> tuple[int, bool]:
+    def batch(self, tr: Any, limit: int, target_bytes: int, reverse: bool = False, error: int = 0) -> tuple[int, bool]:
         library, index = fdb.impl._capi, fdb.tuple.range(("index",))
         mapper = fdb.tuple.pack(("record", "{K[1]}", "{...}"))
         library.fdb_transaction_get_mapped_range.restype = ctypes.c_void_p
@@ -141,9 +141,17 @@ class MappedRanges(unittest.TestCase):
         library.fdb_future_block_until_ready(future)
         rows, count, more = ctypes.c_void_p(), ctypes.c_int(), ctypes.c_int()
         outputs = [ctypes.byref(rows), ctypes.byref(count), ctypes.byref(more)]
-        self.assertEqual(library.fdb_future_get_mappedkeyvalue_array(future, *outputs), 0)
+        self.assertEqual(library.fdb_future_get_mappedkeyvalue_array(future, *outputs), error)
         library.fdb_future_destroy(future)
         return count.value, bool(more.value)
+
+    def test_an_own_versionstamp_fails_the_batch_and_not_the_commit(self) -> None:
+        db[fdb.tuple.pack(("index", 0))] = b""
+        self.addCleanup(db.clear, fdb.tuple.pack(("record", 0, "stamped")))
+        tr = db.create_transaction()
+        tr.set_versionstamped_value(fdb.tuple.pack(("record", 0, "stamped")), bytes(14))
+        self.batch(tr, 1, 0, error=2039)
+        self.assertEqual(error_of(tr.commit()), 0)
 
     def test_a_batch_holds_and_conflicts_on_only_what_fits_its_limits(self) -> None:
         tr = db.create_transaction()
