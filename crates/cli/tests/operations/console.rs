@@ -115,3 +115,14 @@ async fn the_last_node_left_says_who_is_missing_and_what_to_do() {
     let wanted = ["<h2>Unavailable</h2>", "1 of 3 nodes up", missing.as_str(), "<li>Start "];
     render_until(&url, &wanted).await;
 }
+
+#[tokio::test]
+async fn a_machine_that_was_drained_and_stopped_is_not_shown_as_down() {
+    let mut fixture =
+        Fixture::start(|plan| (plan.metrics_base_port, plan.nodes) = (Some(24600), 6)).await;
+    fixture.run(&["exclude", "node-5"]).await.output();
+    fixture.cluster.node(5).kill();
+    let url = format!("http://{}/", fixture.cluster.plan().metrics_address(0).unwrap());
+    let page = render_until(&url, &["5 of 5 nodes up", ">drained<"]).await;
+    assert!(!page.contains("machine down"), "{page}");
+}

@@ -119,6 +119,8 @@ fn cluster(samples: &Samples, status: &Status, keys: Keys) -> Value {
     let mut cluster = status::json::status(status);
     for node in cluster["nodes"].as_array_mut().into_iter().flatten() {
         annotate(node, samples, &recent);
+        let is_drained = status.safe_to_remove.iter().any(|it| json!(it) == node["machine"]);
+        node["drained"] = json!(is_drained);
     }
     cluster["verdict"] = json!(Report(status).verdict());
     cluster["next_steps"] = json!(Report(status).next_steps());
@@ -156,7 +158,12 @@ fn commit(recent: &Metrics) -> Value {
     let mean = |stage| Timings::of_all(recent.values(), stage).mean().map(|it| it.as_secs_f64());
     let steps = COMMIT_STEPS
         .map(|(stage, what)| json!({"name": stage, "what": what, "seconds": mean(stage)}));
-    json!({"seconds": mean("commit"), "steps": steps, "log_sync_seconds": mean("log_sync")})
+    json!({
+        "is_measured": !recent.is_empty(),
+        "seconds": mean("commit"),
+        "steps": steps,
+        "log_sync_seconds": mean("log_sync"),
+    })
 }
 
 fn hot_prefixes(recent: &Metrics, keys: Keys) -> Value {

@@ -1,6 +1,6 @@
 // Polls the server for the state, and redraws the page from it.
 
-import { element, plural } from "./format.js";
+import { element } from "./format.js";
 import * as panels from "./panels.js";
 import { createPlots } from "./plots.js";
 
@@ -32,8 +32,7 @@ function draw() {
   const { level, title } = panels.judge(state);
   document.title = `${title} · Ledgerline`;
   document.body.className = level;
-  const up = cluster?.nodes.filter((node) => node.up).length;
-  fill("identity", cluster ? `${up} of ${plural(cluster.nodes.length, "node")} up · generation ${cluster.generation}` : "");
+  fill("identity", cluster ? `${panels.nodesUp(cluster.nodes)} · generation ${cluster.generation}` : "");
   fill("verdict", panels.verdict(state));
   fill("recoveries", panels.recoveries(state));
   for (const id of CLUSTER_PANELS) fill(id, cluster ? panels[id](state) : element("p.muted", "Not known."));

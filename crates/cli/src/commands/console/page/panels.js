@@ -60,8 +60,16 @@ export function verdict(state) {
   ];
 }
 
+/** A node that was drained and then stopped is not missing. */
+const isRemoved = (node) => node.drained && !node.up;
+
+export function nodesUp(nodes) {
+  return `${nodes.filter((node) => node.up).length} of ${plural(nodes.filter((node) => !isRemoved(node)).length, "node")} up`;
+}
+
 /** What is wrong with a node, and how badly. */
 function troubleOf(node) {
+  if (node.drained) return ["good", "drained"];
   if (!node.up) return ["bad", node.down_seconds == null ? "no answer" : `down ${duration(node.down_seconds)}`];
   if (node.disk_error) return ["bad", "disk error"];
   if (node.problem) return ["warning", node.problem.replaceAll("_", " ")];
@@ -93,17 +101,16 @@ export function machines({ cluster }) {
   const isMixed = up.some((node) => node.release !== up[0].release);
   const newest = isMixed && Math.max(...up.map((node) => node.protocol_versions.newest));
   const machineCard = ([name, nodes]) =>
-    element(nodes.every((node) => !node.up) ? "div.machine.down" : "div.machine", element("h4", name), nodes.map((node) => nodeCard(node, newest)));
+    element(nodes.every((node) => !node.up && !node.drained) ? "div.machine.down" : "div.machine", element("h4", name), nodes.map((node) => nodeCard(node, newest)));
   const cards = (nodes) => element("div.cards", groups(nodes, (node) => node.machine ?? "unknown machine").map(machineCard));
   const zones = groups(cluster.nodes, (node) => node.zone ?? "");
   if (zones.length === 1 && !zones[0][0]) return cards(cluster.nodes);
-  return element("div.zones", zones.map(([zone, nodes]) => {
-    const up = `${nodes.filter((node) => node.up).length} of ${plural(nodes.length, "node")} up`;
-    return element("div.zone", element("h3", zone || "unknown zone", element("span.muted", up)), cards(nodes));
-  }));
+  return element("div.zones", zones.map(([zone, nodes]) =>
+    element("div.zone", element("h3", zone || "unknown zone", element("span.muted", nodesUp(nodes))), cards(nodes))));
 }
 
 export function commit({ cluster: { commit } }) {
+  if (!commit.is_measured) return note("Not measured yet.");
   if (commit.seconds == null) return note("Nothing has been committed in the last few seconds.");
   const measured = commit.steps.filter((step) => step.seconds != null);
   // Steps are timed for each batch, and the whole for each commit. The rest is spent between them.
