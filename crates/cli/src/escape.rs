@@ -93,7 +93,7 @@ pub fn split(text: &str) -> Result<Vec<Vec<Token>>, SyntaxError> {
                 quoted = !quoted;
                 word.get_or_insert_default().is_literal = true;
             }
-            b';' | b'\n' if !quoted => {
+            b';' | b'\n' | b'\r' if !quoted => {
                 words.extend(word.take());
                 statements.push(std::mem::take(&mut words));
             }

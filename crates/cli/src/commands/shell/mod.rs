@@ -1,5 +1,6 @@
 //! `ledgerline shell`: transactions by hand.
 
+mod listing;
 mod prompt;
 mod session;
 mod statement;
@@ -9,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Args;
 use ledgerline_runtime::race;
 
@@ -24,7 +25,7 @@ pub struct Shell {
     /// Run these statements instead of prompting, and fail at the first error
     #[arg(long, short, value_name = "STATEMENTS")]
     exec: Option<String>,
-    /// How long one statement may take, not counting the wait of a `watch`
+    /// How long one statement may take, not counting the wait of a `watch`, or for the reader of its output
     #[arg(long, default_value = "10s", value_name = "TIME", value_parser = crate::units::duration)]
     timeout: Duration,
 }
@@ -49,13 +50,18 @@ async fn run_lines(session: &mut Session) -> Result<()> {
     while !session.is_over()
         && let Some(line) = read_line().await?
     {
-        session.run(&line).await?;
+        session.run(line.trim_start_matches('\u{feff}')).await?;
     }
     Ok(())
 }
 
 async fn read_line() -> Result<Option<String>> {
-    Ok(tokio::task::spawn_blocking(|| io::stdin().lines().next().transpose()).await??)
+    match tokio::task::spawn_blocking(|| io::stdin().lines().next().transpose()).await? {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+            Err(error).context(r"a script is UTF-8, with \xNN for other bytes")
+        }
+        line => Ok(line?),
+    }
 }
 
 async fn converse(session: &mut Session) -> Result<()> {

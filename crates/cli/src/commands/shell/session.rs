@@ -1,17 +1,17 @@
 //! Carrying statements out.
 
 use std::{
-    fmt::Write,
     future::ready,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use ledgerline_client::{
-    Database, Error, KeyRange, Options, Scan, Snapshot, SystemKeys, Transaction,
-};
+use ledgerline_client::{Database, Error, KeyRange, Options, Snapshot, SystemKeys, Transaction};
 
-use super::statement::{FORMS, Operation, Rows, SYNTAX, Statement};
+use super::{
+    listing::Listing,
+    statement::{FORMS, Operation, Rows, SYNTAX, Statement},
+};
 use crate::{
     commands::{Cluster, status::Report},
     escape::{self, Escaped},
@@ -71,6 +71,7 @@ impl Session {
     async fn execute(&mut self, statement: Statement) -> Result<String> {
         match statement {
             Statement::Operate(operation) => return self.operate(&operation).await,
+            Statement::List(range, rows) => self.list(range, rows).await?,
             Statement::Watch(key) => return self.watch(&key).await,
             Statement::Commit => return self.commit().await,
             Statement::Status => return Ok(Report(&self.cluster.status().await?).to_string()),
@@ -130,6 +131,17 @@ impl Session {
         let timeout = self.options.timeout.map(|timeout| timeout + began.elapsed());
         transaction.configure(|options| *options = Options { timeout, ..self.options });
         Some(transaction.clone())
+    }
+
+    async fn list(&self, range: KeyRange, rows: Rows) -> Result<()> {
+        let timeout = self.options.timeout.expect("a session has one");
+        let mut listing = Listing { range, rows, deadline: (Instant::now() + timeout).into() };
+        let at_snapshot = self.snapshot.as_ref().map(Snapshot::begin);
+        let Some(transaction) = self.transaction().or(at_snapshot) else {
+            return listing.print_latest(&self.database()).await;
+        };
+        transaction.configure(|options| *options = Options { timeout: None, ..self.options });
+        listing.print_in(&transaction).await
     }
 
     async fn operate(&self, operation: &Operation) -> Result<String> {
@@ -193,12 +205,6 @@ async fn perform(transaction: Transaction, operation: &Operation) -> Result<Stri
                 value.map_or("(not found)\n".into(), |value| format!("{}\n", Escaped(&value)))
             );
         }
-        Operation::Range(begin, end, rows) => {
-            return list(&transaction, Scan::new(begin.clone(), end.clone()), *rows).await;
-        }
-        Operation::Prefix(prefix, rows) => {
-            return list(&transaction, Scan::prefix(prefix), *rows).await;
-        }
         Operation::Set(key, value) => transaction.set(key, value),
         Operation::Add(key, delta) => transaction.add(key, *delta),
         Operation::Clear(key) => transaction.clear(key),
@@ -206,19 +212,6 @@ async fn perform(transaction: Transaction, operation: &Operation) -> Result<Stri
     }
     // Report a bad write now, or it would be blamed on the next statement.
     transaction.failure().map_or(Ok(String::new()), Err)
-}
-
-async fn list(transaction: &Transaction, scan: Scan, rows: Rows) -> Result<String, Error> {
-    let scan = if rows.reverse { scan.reverse() } else { scan };
-    let found = transaction.get_range(scan.limit(rows.limit.saturating_add(1))).await?.rows;
-    let mut output = String::new();
-    for (key, value) in found.iter().take(rows.limit) {
-        _ = writeln!(output, "{} = {}", Escaped(key), Escaped(value));
-    }
-    if found.len() > rows.limit {
-        output += "(and more: raise the `limit`)\n";
-    }
-    Ok(output)
 }
 
 fn help(name: Option<&[u8]>) -> Result<String> {

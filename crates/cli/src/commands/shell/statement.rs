@@ -3,7 +3,7 @@
 use std::str::FromStr;
 
 use anyhow::{Result, anyhow};
-use ledgerline_protocol::{KEYSPACE_END, SYSTEM_BEGIN};
+use ledgerline_protocol::{KEYSPACE_END, KeyRange, SYSTEM_BEGIN};
 
 use crate::escape::{Escaped, Token, Word};
 
@@ -12,6 +12,7 @@ const ROWS_DEFAULT: usize = 100;
 #[derive(Debug, PartialEq)]
 pub enum Statement {
     Operate(Operation),
+    List(KeyRange, Rows),
     Watch(Word),
     Begin,
     Commit,
@@ -29,8 +30,6 @@ pub enum Statement {
 #[derive(Debug, PartialEq)]
 pub enum Operation {
     Get(Word),
-    Range(Word, Word, Rows),
-    Prefix(Word, Rows),
     Set(Word, Word),
     Add(Word, i64),
     Clear(Word),
@@ -103,14 +102,35 @@ impl Statement {
             (b"status", []) => Self::Status,
             (b"help", [] | [_]) => Self::Help(arguments.first().cloned()),
             (b"exit" | b"quit", []) => Self::Exit,
+            (b"prefix", [prefix, ..]) => match Rows::take_from(&tokens[1..])? {
+                ([], rows) => Self::List(KeyRange::prefix(prefix), rows),
+                _ => return None,
+            },
+            (b"range", _) => match Rows::take_from(tokens)? {
+                ([], rows) => list(vec![], SYSTEM_BEGIN.into(), rows),
+                ([Token { word: begin, .. }], rows) => {
+                    let end = if **begin < *SYSTEM_BEGIN { SYSTEM_BEGIN } else { KEYSPACE_END };
+                    list(begin.clone(), end.into(), rows)
+                }
+                ([begin, end], rows) => list(begin.word.clone(), end.word.clone(), rows),
+                ([begin, end, limit], rows) => {
+                    let limit = number(&limit.word).filter(|&limit| limit > 0)?;
+                    list(begin.word.clone(), end.word.clone(), Rows { limit, ..rows })
+                }
+                _ => return None,
+            },
             _ => Self::Operate(Operation::recognize(name, tokens)?),
         })
     }
 }
 
+fn list(begin: Word, end: Word, rows: Rows) -> Statement {
+    Statement::List(KeyRange::new(begin, end), rows)
+}
+
 impl Operation {
     pub fn is_read(&self) -> bool {
-        matches!(self, Self::Get(_) | Self::Range(..) | Self::Prefix(..))
+        matches!(self, Self::Get(_))
     }
 
     fn recognize(name: &[u8], tokens: &[Token]) -> Option<Self> {
@@ -120,23 +140,6 @@ impl Operation {
             (b"add", [key, delta]) => Self::Add(key.clone(), number(delta)?),
             (b"clear", [key]) => Self::Clear(key.clone()),
             (b"clearrange", [begin, end]) => Self::ClearRange(begin.clone(), end.clone()),
-            (b"prefix", [prefix, ..]) => match Rows::take_from(&tokens[1..])? {
-                ([], rows) => Self::Prefix(prefix.clone(), rows),
-                _ => return None,
-            },
-            (b"range", _) => match Rows::take_from(tokens)? {
-                ([], rows) => Self::Range(vec![], SYSTEM_BEGIN.into(), rows),
-                ([Token { word: begin, .. }], rows) => {
-                    let end = if **begin < *SYSTEM_BEGIN { SYSTEM_BEGIN } else { KEYSPACE_END };
-                    Self::Range(begin.clone(), end.into(), rows)
-                }
-                ([begin, end], rows) => Self::Range(begin.word.clone(), end.word.clone(), rows),
-                ([begin, end, limit], rows) => {
-                    let limit = number(&limit.word).filter(|&limit| limit > 0)?;
-                    Self::Range(begin.word.clone(), end.word.clone(), Rows { limit, ..rows })
-                }
-                _ => return None,
-            },
             _ => return None,
         })
     }
@@ -173,9 +176,9 @@ mod tests {
     use super::*;
 
     fn check(text: &str, (begin, end): (&str, &[u8]), limit: usize, reverse: bool) {
-        let range = Operation::Range(begin.into(), end.into(), Rows { limit, reverse });
+        let range = list(begin.into(), end.into(), Rows { limit, reverse });
         let statement = Statement::parse(&crate::escape::split(text).unwrap()[0]);
-        assert_eq!(statement.unwrap(), Statement::Operate(range), "{text}");
+        assert_eq!(statement.unwrap(), range, "{text}");
     }
 
     #[test]
