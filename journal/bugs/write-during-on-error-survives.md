@@ -9,7 +9,7 @@
 **Cause.** The C API began the next attempt at the call. FoundationDB resets the transaction after the backoff.
 
 **Fix.** Until `on_error` has ended, writes are discarded, and reads and commits fail with 1025.
-Where no backoff is needed, as after a first conflict, `on_error` has ended when it returns. A write that comes later than that joins the retry, as it does in FoundationDB: no library can tell it from the retry's own.
+Where no backoff is needed, as after a first conflict or a first 1007, `on_error` has ended when it returns. A write that comes later than that joins the retry, as it does in FoundationDB: no library can tell it from the retry's own.
 
 **Test.** `test_what_is_called_during_the_backoff_is_no_part_of_the_retry`, in `capi/tests/python/test_corners.py`.
 

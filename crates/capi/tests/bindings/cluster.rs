@@ -76,7 +76,9 @@ impl Cluster {
         run(self
             .client(&ledgerline)
             .args(["tenant", "set", name, "--write", name, "--certificate"])
-            .arg(plan.certificate(Trust::Operator)));
+            .arg(plan.certificate(Trust::Operator))
+            .arg("-C")
+            .arg(self.file()));
         plan.certificates().join(format!("{name}.pem"))
     }
 

@@ -70,6 +70,7 @@ fn system_keys_retries_and_versionstamps_behave_as_in_foundationdb_or_are_refuse
 fn a_tenants_status_says_nothing_false_of_what_it_may_not_see() {
     let cluster = Cluster::start_with(|plan| plan.tls = true);
     run(python_script(&cluster, TESTS, "tenant_status.py")
+        .args([library_folder().join("ledgerline"), cluster.file()])
         .env("LEDGERLINE_CERTIFICATE", cluster.add_tenant("billing")));
 }
 

@@ -38,7 +38,8 @@ class SystemKeys(unittest.TestCase):
                 getattr(tr, write)(key, bytes(30))
                 self.assertEqual(code(tr.commit()), UNSUPPORTED, key)
         self.assertIsNone(db[b"beside"])
-        self.assertFalse(system()[b"\xff/dbLocked"].present())
+        tr = system()
+        self.assertFalse(tr[b"\xff/dbLocked"].present())
 
     def test_a_description_that_we_lack_does_not_read_as_empty(self) -> None:
         for key in [b"\xff/coordinators", b"\xff/conf/", b"\xff\x02/timeKeeper/map/"]:

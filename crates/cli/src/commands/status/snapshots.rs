@@ -36,6 +36,11 @@ fn nodes(status: &Status, snapshot: &Snapshot) -> (usize, usize) {
     (status.keepers_of(snapshot.id).count(), down.count())
 }
 
+/// A tenant's status has neither the nodes' reports nor the distributor's.
+fn are_copies_known(status: &Status, snapshot: &Snapshot) -> bool {
+    status.distribution.is_some() || status.keepers_of(snapshot.id).next().is_some()
+}
+
 pub fn describe(
     status: &Status,
     ListedSnapshot { snapshot, age, expires_in }: &ListedSnapshot,
@@ -59,6 +64,9 @@ pub fn describe(
     } else {
         "kept while it is read".into()
     };
+    if !are_copies_known(status, snapshot) {
+        return format!("{start}, {end}");
+    }
     format!("{start}, holds {bytes} on {nodes} nodes{down}, {end}")
 }
 
@@ -68,6 +76,7 @@ pub fn json(
     ListedSnapshot { snapshot, age, expires_in }: &ListedSnapshot,
 ) -> Value {
     let (nodes, nodes_down) = nodes(status, snapshot);
+    let is_known = are_copies_known(status, snapshot);
     json!({
         "name": snapshot.name,
         "version": snapshot.id.version,
@@ -76,8 +85,8 @@ pub fn json(
         "age_seconds": age.as_secs_f64(),
         "expires_in_seconds": snapshot.ended.is_none().then_some(expires_in.as_secs_f64()),
         "ended": snapshot.ended,
-        "disk_bytes": disk_bytes(status, snapshot),
-        "nodes": nodes,
-        "nodes_down": nodes_down,
+        "disk_bytes": is_known.then(|| disk_bytes(status, snapshot)),
+        "nodes": is_known.then_some(nodes),
+        "nodes_down": is_known.then_some(nodes_down),
     })
 }
