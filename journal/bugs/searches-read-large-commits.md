@@ -16,7 +16,11 @@ On real processes, no search took a second in three runs with the fix. Without i
 
 **Cost.** No format or message changes. The cache of batches is up to an eighth smaller.
 
-**What it does not cover.** A log that has restarted has no ids in memory, and a flood of small commits pushes them out within seconds. Searches then read the disk, as before. One that its client has given up still runs to its end.
+**After a restart, and in a flood.** A log that had restarted had no ids in memory, and a flood of small commits pushed them out within seconds. Every search then read the disk again.
+Now a search keeps the ids of what it reads, and those of large batches have half of the room to themselves.
+The tests are `a_log_that_has_restarted_reads_its_large_batches_for_one_search_only` and `a_flood_of_small_batches_leaves_the_ids_of_a_large_one`.
+
+**What it does not cover.** The first search after a restart reads the disk, and so does any search for small batches whose ids did not fit. One that its client has given up still runs to its end.
 
 **Second reader.** No wrong answer was found. Ids are kept only of a batch that is durable and committed, under its generation and number, and a batch whose ids are missing is read as before.
 With the caches turned off, 400 seeds and 40 wide ones passed, and each of 60,500 uses of kept ids matched the batch on disk. In 243 more the disk no longer had the batch, and the ids answered alone.

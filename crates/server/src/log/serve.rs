@@ -115,12 +115,17 @@ impl Log {
             if replica.version_of(number).is_some_and(|version| version <= request.after) {
                 break;
             }
-            let ids = self.recent_ids.borrow().get(request.generation, number);
-            let ids = ids.filter(|_| !provoke("log: searched the disk for ids that it had kept"));
-            let is_on_disk = ids.is_none() && replica.is_on_disk(number);
-            if step.is_none() && (is_long || is_on_disk) {
+            let kept = || {
+                let ids = self.recent_ids.borrow().get(request.generation, number);
+                ids.filter(|_| !provoke("log: searched the disk for ids that it had kept"))
+            };
+            let mut ids = kept();
+            if step.is_none() && (is_long || ids.is_none() && replica.is_on_disk(number)) {
                 step = Some(self.searches.step(&self.host.runtime).await);
+                // The search before it in the line may have read the same batch.
+                ids = ids.or_else(kept);
             }
+            let is_on_disk = ids.is_none() && replica.is_on_disk(number);
             let batch = if ids.is_some() { ids } else { replica.batch(number).await };
             let is_hidden = || looked_at > 0 && provoke("log: ended a search as if at a gap");
             let Some(batch) = batch.filter(|_| !is_hidden()) else {
@@ -130,6 +135,10 @@ impl Log {
             let version = batch.batch_id.version;
             if version <= request.after {
                 break;
+            }
+            if is_on_disk && number <= replica.watermark.get().number {
+                self.recent_ids.borrow_mut().add(request.generation, &batch);
+                self.shrink_cache();
             }
             let wanted =
                 batch.commits.iter().filter(|(id, _)| request.ids.binary_search(id).is_ok());

@@ -11,7 +11,7 @@ use ledgerline_protocol::{
 };
 
 use super::{SECOND, large_commits::small_machines, stage};
-use crate::staged::inspect::view;
+use crate::{staged::inspect::view, world::Latency};
 
 /// Each round has a generation of its own, and commits more than a log caches. The odd attempts are never sent.
 #[test]
@@ -53,5 +53,38 @@ fn a_search_tells_which_commits_happened_after_their_batches_have_left_the_cache
             cluster.sleep(3 * SECOND).await;
             check(&attempts, &expected).await;
         }
+    });
+}
+
+/// The disks read 20 MB a second, so only the first search may take long.
+#[test]
+fn a_log_that_has_restarted_reads_its_large_batches_for_one_search_only() {
+    let mut scenario = small_machines(5);
+    scenario.hardware.disk = Latency::steady(SECOND / 20);
+    stage(scenario, async |cluster, story| {
+        let database = &story.operator.database;
+        let read_version = async || database.run(|tx: Transaction| tx.read_version()).await;
+        let unsent = (CommitId { client: 0, attempt: 0 }, read_version().await.unwrap());
+        for _ in 0..10 {
+            let fill = async |transaction: Transaction| {
+                (0..30).for_each(|_| transaction.set("key", [0; VALUE_BYTES_MAX]));
+                Ok(())
+            };
+            database.run(fill).await.unwrap();
+        }
+        cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
+        cluster.machines().iter().for_each(|machine| cluster.restore_power(machine));
+        let resolve = async || loop {
+            read_version().await.unwrap();
+            let proxy = view(story).cluster_state.generation.as_ref().unwrap().proxies[0].clone();
+            let request =
+                ResolveCommits { ordinal: story.operator.generation(), attempts: vec![unsent] };
+            if let Ok(Ok(resolutions)) = database.rpc().call(&proxy.address, &request).await {
+                break resolutions;
+            }
+        };
+        assert_eq!(resolve().await, [Resolution::NotCommitted]);
+        let again = story.within(SECOND * 3 / 4, "search again", resolve()).await;
+        assert_eq!(again.unwrap(), [Resolution::NotCommitted]);
     });
 }
