@@ -403,3 +403,13 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [import-lock-not-mirrored](import-lock-not-mirrored.md) | Local reads at a standby see keys half imported, and so do all reads after a failover during an import | open |
 | [over-size-cannot-clear](over-size-cannot-clear.md) | A tenant over its size could not clear for minutes after a large commit | fixed |
 | [rate-expires-snapshot](rate-expires-snapshot.md) | A tenant's long scan stopped all its transactions, and ended its own snapshot | fixed |
+| [approximate-size-misleads](approximate-size-misleads.md) | A loader that commits at an approximate size of 5 MB, half of the limit, got 2101 | fixed |
+| [c-api-system-keys-read-empty](c-api-system-keys-read-empty.md) | FoundationDB's configuration, coordinators and time keeper read as empty, with no error | fixed |
+| [denied-probe-taken-for-answer](denied-probe-taken-for-answer.md) | `\xff\xff/status/json` told a tenant that no coordinator could be reached | fixed |
+| [drained-shown-as-down](drained-shown-as-down.md) | The console showed a machine that had been drained and stopped as down | fixed |
+| [lock-is-ignored](lock-is-ignored.md) | The transaction with which FoundationDB's tools lock a database was acknowledged, and locked nothing | fixed |
+| [mapped-range-spoils-commit](mapped-range-spoils-commit.md) | A mapped range that met the transaction's own versionstamped value gave 1036, and so did the commit | fixed |
+| [own-read-starts-clock](own-read-starts-clock.md) | A slow transaction that read back only its own writes failed with 1007 at every attempt | fixed |
+| [shell-buffers-range](shell-buffers-range.md) | The shell held a whole range in memory before it printed any, and overran its timeout | fixed |
+| [shell-line-ends](shell-line-ends.md) | The shell took a lone carriage return for a space, and refused a script with a byte order mark | fixed |
+| [write-during-on-error-survives](write-during-on-error-survives.md) | A write between the call of `on_error` and its end became part of the retry | fixed |
