@@ -10,7 +10,7 @@
 
 **Fix.** A port counts as closed only if the refused socket has received a TCP segment, which is then the reset (`is_closed` in `runtime/src/real/tcp.rs`). Anything else is silence, and so is a kernel that does not count segments.
 
-**Test.** `a_port_that_a_firewall_rejects_is_not_closed`.
+**Test.** `a_port_that_a_firewall_rejects_is_not_closed`. For what is left, `a_machine_whose_firewall_forges_resets_does_not_pass_for_stopped` is expected to fail.
 
 **Cost.** A stopped machine behind such a firewall must be named in `--assume-gone`.
 

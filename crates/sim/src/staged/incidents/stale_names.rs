@@ -29,7 +29,7 @@ use crate::{
         inspect::{machine_at, status, view},
     },
     story::Story,
-    world::{Link, MachineId, StaleName},
+    world::{Barrier, Link, MachineId, StaleName},
 };
 
 fn address(machine: &Machine) -> &Address {
@@ -222,11 +222,28 @@ fn a_machine_whose_name_leads_to_another_does_not_pass_for_stopped() {
         let (machines, everywhere) = (cluster.machines(), cluster.network.machines());
         mislead(cluster, &everywhere, &[address(&machines[0])], address(&machines[1]));
         cut_off(cluster, &[machines[0].id]);
-        cluster.sleep(8 * SECOND).await;
-        let (rpc, file) = (story.operator.database.rpc(), cluster.file());
-        let verdict = Liveness::of_machine(rpc, &file, &machines[0].name).await;
-        assert!(matches!(verdict, Liveness::Silent(_)), "{verdict:?}");
+        assert_is_in_doubt(cluster, story, &machines[0]).await;
     });
+}
+
+// Known issue: firewall-passes-for-stopped
+#[test]
+#[should_panic(expected = "a running machine is called Stopped")]
+fn a_machine_whose_firewall_forges_resets_does_not_pass_for_stopped() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let hidden = &cluster.machines()[0];
+        let links = crate::mistakes::links_out_of(cluster, &[hidden.id]);
+        cluster.network.bar_dials(&links, Barrier::Refuse);
+        cluster.network.reset_connections(hidden.id, 1.0);
+        assert_is_in_doubt(cluster, story, hidden).await;
+    });
+}
+
+async fn assert_is_in_doubt(cluster: &Cluster, story: &Story, machine: &Machine) {
+    cluster.sleep(8 * SECOND).await;
+    let (rpc, file) = (story.operator.database.rpc(), cluster.file());
+    let verdict = Liveness::of_machine(rpc, &file, &machine.name).await;
+    assert!(matches!(verdict, Liveness::Silent(_)), "a running machine is called {verdict:?}");
 }
 
 #[test]
