@@ -134,6 +134,20 @@ impl Database {
         self.change_hold(hold_request(name, None)).await
     }
 
+    /// Like [`Self::release_changes`], but returns false if there is known to be no such hold.
+    pub async fn release_existing_hold(&self, name: &str) -> Result<bool, ChangeFeedError> {
+        let inquiry = HoldChanges { spares_existing: true, ..hold_request(name, None) };
+        match self.change_hold(inquiry).await {
+            Err(ChangeFeedError::Hold(HoldError::Exists(_) | HoldError::Broken(_))) => {
+                self.release_changes(name).await.map(|()| true)
+            }
+            // A node of protocol 11 takes the inquiry for a release.
+            outcome => outcome.map(|()| {
+                self.view().get().is_some_and(|it| it.cluster_state.cluster_version < 12)
+            }),
+        }
+    }
+
     async fn change_hold(&self, mut request: HoldChanges) -> Result<(), ChangeFeedError> {
         if let bytes = request.name.len()
             && bytes > KEY_BYTES_MAX

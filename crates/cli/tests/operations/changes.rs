@@ -82,6 +82,16 @@ async fn a_run_that_ends_at_a_version_moves_its_hold_there_and_refuses_a_later_s
     run(&until.plus(1 << 40).to_string()).await.fails_with(&["too far behind"]);
 }
 
+#[tokio::test]
+async fn a_release_takes_the_name_that_status_prints_and_says_if_there_is_no_hold() {
+    let fixture = Fixture::start(|_| {}).await;
+    fixture.run(&["changes", "--hold", "job", "--until", "0"]).await.output();
+    let release = async |name| fixture.run(&["changes", "--hold", name, "--release"]).await;
+    release("jbo").await.fails_with(&["no change feed has a hold"]);
+    release("feed/job").await.output();
+    release("job").await.fails_with(&["no change feed has a hold"]);
+}
+
 async fn hold_of_job(database: &Database) -> Hold {
     let (system, key) = (
         database.with_options(Options::system()),

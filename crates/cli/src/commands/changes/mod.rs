@@ -13,6 +13,7 @@ use ledgerline_client::{
     ChangeFeed, ChangeFeedError, Changes, Database, HoldError, KeyRange, Mutation, MutationKind,
     Position, Version,
 };
+use ledgerline_protocol::holds::FEED_PREFIX;
 use output::FeedOutput;
 use serde_json::{Value, json};
 
@@ -40,7 +41,7 @@ pub struct FollowChanges {
     /// Have the cluster keep what has not been read, for up to an hour, under this name. If the hold exists, --after is needed
     #[arg(long, value_name = "NAME")]
     hold: Option<String>,
-    /// Only remove the hold
+    /// Only remove the hold, and fail if there is none
     #[arg(long, requires = "hold")]
     release: bool,
 }
@@ -83,7 +84,7 @@ impl FollowChanges {
         let range = self.range.range()?;
         let database = self.cluster.connect_to_data().await?;
         if let Some(name) = self.hold.as_ref().filter(|_| self.release) {
-            return Ok(database.release_changes(name).await?);
+            return release(&database, name).await;
         }
         let until = Version(self.until.unwrap_or(u64::MAX));
         let mut feed = self.open(&database, range).await?;
@@ -122,6 +123,16 @@ impl FollowChanges {
             };
         }
     }
+}
+
+/// It also takes the name as `status` prints it.
+async fn release(database: &Database, name: &str) -> Result<()> {
+    for name in [name].into_iter().chain(name.strip_prefix(FEED_PREFIX)) {
+        if database.release_existing_hold(name).await? {
+            return Ok(());
+        }
+    }
+    bail!("no change feed has a hold named `{}`", name.escape_debug())
 }
 
 pub fn is_broken_pipe(error: &io::Error) -> bool {
