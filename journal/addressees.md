@@ -43,4 +43,5 @@ Their read versions take two round trips. A read needs no check, since any serve
 
 ## Tests
 
-The stories in `sim/src/staged/incidents/stale_names.rs`, and the mutants `addressee-*`.
+The stories in `sim/src/staged/incidents/stale_names.rs`, and the mutants `addressee-*`. Half of the simulator's seeds let names go stale during crashes, power cuts and partitions (`sim/src/faults/stale_names.rs`).
+The fault harness has `reused-addresses` and `swapped-addresses`, which mislead dials by address translation. In the model of the coordinators, one node is at two addresses, and history forks if it answers at both.

@@ -11,15 +11,16 @@ mod duty_cycle;
 mod lasting_fault;
 mod misbehaviour;
 mod outages;
+mod stale_names;
 mod upkeep;
 mod wide;
 
 use std::{cell::Cell, rc::Rc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join, stream::FuturesUnordered};
 use ledgerline_runtime::race;
 
-use self::{aim::Victims, damage::Damage};
+use self::{aim::Victims, damage::Damage, stale_names::StaleNames};
 pub use self::{duty_cycle::DutyCycle, misbehaviour::Misbehaviour};
 use crate::{
     clients::Client,
@@ -205,6 +206,7 @@ pub struct FaultInjector {
     clients: Vec<Rc<Client>>,
     rng: SimRng,
     damage: Damage,
+    stale_names: StaleNames,
     /// One machine is drained at a time.
     excluding: Cell<bool>,
 }
@@ -217,6 +219,7 @@ impl FaultInjector {
             clients: clients.to_vec(),
             rng: cluster.rng.fork(),
             damage: Damage::default(),
+            stale_names: StaleNames::draw(cluster),
             excluding: Cell::new(false),
         }
     }
@@ -268,7 +271,9 @@ impl FaultInjector {
                     std::future::pending().await
                 });
                 let victims = victims.await;
-                faulting.push(self.strike(self.rng.pick_weighted(&fault_mix.mix), victims));
+                let fault = self.rng.pick_weighted(&fault_mix.mix);
+                let names = self.let_names_go_stale(fault, victims.clone());
+                faulting.push(join(names, self.strike(fault, victims)));
             }
             std::future::pending().await
         };

@@ -21,9 +21,7 @@ pub use bucket::{Bucket, BucketTrouble};
 pub use cost::{CpuCosts, CpuUsage};
 pub use disk::{DiskImage, DiskTrouble, Drive};
 pub use executor::{Executor, current_process};
-#[cfg(test)]
-pub use network::StaleName;
-pub use network::{Barrier, Link, MachineId, Network};
+pub use network::{Barrier, Link, MachineId, Network, StaleName};
 pub use process::{Process, Scheduling};
 pub use rng::{Latency, SimRng};
 pub use timeline::Timeline;
