@@ -126,7 +126,8 @@ async fn status(
     );
     known.extend(std::mem::take(&mut status.unheard));
     let ask = async |address: &Address| {
-        let own = timeout(NODE_TIMEOUT, rpc.call(address, &GetStatus { forwarded: true })).await;
+        let own =
+            timeout(NODE_TIMEOUT, rpc.seed(address).call(&GetStatus { forwarded: true })).await;
         own.ok()?.ok()?.nodes.into_iter().find(|node| node.info.process.address == *address)
     };
     status.nodes.clear();
