@@ -15,3 +15,5 @@ It would take a longer window or fewer hops for each transaction, and we tried n
 **Test.** `commits_go_on_when_every_node_runs_only_once_in_a_second_or_two`, in `staged/incidents/crowds.rs`, is expected to fail.
 
 **The stated minimum.** [The guide](../../docs/operations.md) asks for a tenth of a core for each node. With that, five real nodes went on committing, with no recovery and a longest gap of 0.61 s (`starved count=5 share=0.1 seconds=20`, one run). We have not tried a hundred on that share.
+
+**`--wide --seed 730200578` at 252a0406** looks like this too, by its trace. Storage yields after every three units of work there, and one poll in 500 stalls for up to 1.2 s, also after the faults are over. Nodes lose the controller twice a second, and a replica never catches up with a large commit.
