@@ -13,3 +13,5 @@
 **Left.** Shard boundaries inside a cleared prefix begin like its old keys, until the shards merge.
 
 **Tests.** `a_prefixs_new_owner_cannot_read_its_past_and_keeps_that_of_its_old_keys` and `a_right_that_was_stored_without_a_start_keeps_its_past_when_the_record_changes`.
+
+**A hole in the fix,** found by an independent test of it: the command of 252a0406 removes a prefix and leaves its start, which a later grant then kept. A start now counts only under a prefix of the present record. Its test is `a_right_that_was_removed_without_its_start_begins_anew`.

@@ -1,6 +1,6 @@
 # revoked-name-revives-certificates
 
-**As it stands:** fixed. Setting a revoked name again revived all its certificates, leaked ones too.
+**As it stands:** partly fixed. Setting a revoked name again revived all its certificates, leaked ones too.
 
 **Found by** a review of tenants. It had only a note in the guide.
 

@@ -11,3 +11,5 @@
 **Cost.** An outage of the pipeline or of the system keys that lasts over about 1.7 s closes all tenants' connections. Nodes poll four times a second, where it was twice. Those commands take two seconds.
 
 **Test.** `a_node_that_is_cut_off_serves_a_revoked_tenant_for_under_two_seconds`.
+
+**A bug of the fix,** found by an independent test of it: with round trips of 450 ms no tenant could commit, since the lease lapsed between one read of the table and the end of the next. Reads now overlap, so one may take 1.6 s. Its test is `a_tenant_stays_connected_to_a_node_whose_links_are_slow`.

@@ -100,9 +100,11 @@ impl Transaction {
             )));
         }
         let mut old = starts.remove(name).unwrap_or_default();
-        // A right that was stored without a start covers all versions.
+        // Protocol 11 changes a record without its starts. A right that has none covers all versions.
         let previous = record.as_ref().and_then(|it| stored::decode::<Tenant>(it).ok());
-        for prefix in previous.iter().flat_map(Tenant::prefixes) {
+        let held = || previous.iter().flat_map(Tenant::prefixes);
+        old.retain(|started, _| held().any(|prefix| started.starts_with(prefix)));
+        for prefix in held() {
             old.entry(prefix.clone()).or_default();
         }
         self.clear_range(&rows.begin, &rows.end);

@@ -12,13 +12,14 @@ use std::{
     cell::{Cell, RefCell},
     collections::BTreeMap,
     future::pending,
+    pin::pin,
     rc::Rc,
     sync::Arc,
     time::Duration,
 };
 
-use futures::future::try_join;
-use ledgerline_client::{Database, Options};
+use futures::{StreamExt, future::try_join, stream};
+use ledgerline_client::{Database, Options, Transaction};
 use ledgerline_protocol::{
     Trust, Version,
     messages::{
@@ -36,6 +37,7 @@ use crate::host::Host;
 
 /// The rest of the [`LEASE`] is the longest outage that tenants' connections outlast.
 const POLL_EVERY: Duration = Duration::from_millis(250);
+const READS_AT_ONCE: usize = (LEASE.as_millis() / POLL_EVERY.as_millis()) as usize;
 /// A connection or a confirmation that has waited this long for the table is dropped.
 const TABLE_WAIT_MAX: Duration = Duration::from_secs(2);
 const REPORT_EVERY: Duration = Duration::from_millis(100);
@@ -221,30 +223,40 @@ impl Tenants {
         }
     }
 
+    /// Reads overlap, since one after another they would let the lease lapse on a slow network.
     async fn follow_table(self: Rc<Self>) {
-        let mut known_stamp = None;
-        loop {
-            let read = self.database.run(async |tx| {
-                let began = self.host.runtime.now();
-                // Seeding a standby writes the stamp and the table at different versions.
-                let seeding = self.host.site().map(|site| site.first_ordinal);
-                let stamp = Some((seeding, tx.get(STAMP_KEY).await?));
-                let table = match stamp == known_stamp {
-                    true => None,
-                    false => Some(try_join(tx.tenants(), tx.tenants_starts()).await?),
-                };
-                Ok((began, tx.read_version().await?, stamp, table))
-            });
-            match read.await {
+        let (runtime, known_stamp) = (&self.host.runtime, RefCell::new(None));
+        let read = async |tx: Transaction| {
+            let began = runtime.now();
+            // Seeding a standby writes the stamp and the table at different versions.
+            let seeding = self.host.site().map(|site| site.first_ordinal);
+            let stamp = Some((seeding, tx.get(STAMP_KEY).await?));
+            let is_known = stamp == *known_stamp.borrow();
+            let table = match is_known {
+                true => None,
+                false => Some(try_join(tx.tenants(), tx.tenants_starts()).await?),
+            };
+            Ok((began, tx.read_version().await?, stamp, table))
+        };
+        let pauses = stream::repeat(POLL_EVERY).then(|pause| runtime.sleep(pause));
+        let reads = stream::iter([()]).chain(pauses).map(|()| self.database.run(&read));
+        let (mut reads, mut adopted) = (pin!(reads.buffered(READS_AT_ONCE)), Instant::default());
+        while let Some(outcome) = reads.next().await {
+            match outcome {
+                // Of two reads that overlap, either may have the later version.
+                Ok((began, version, ..))
+                    if began <= adopted && Some(version) < self.read_at.get() => {}
                 Ok((began, version, stamp, table)) => {
-                    known_stamp = stamp;
-                    table.into_iter().for_each(|(table, starts)| self.adopt(table, starts));
-                    self.lease.end.set(began + LEASE);
+                    adopted = runtime.now();
+                    if let Some((table, starts)) = table {
+                        known_stamp.replace(stamp);
+                        self.adopt(table, starts);
+                    }
+                    self.lease.end.update(|end| end.max(began + LEASE));
                     self.read_at.set(Some(version));
                 }
                 Err(error) => tracing::warn!(%error, "cannot read the table of tenants"),
             }
-            self.host.runtime.sleep(POLL_EVERY).await;
         }
     }
 

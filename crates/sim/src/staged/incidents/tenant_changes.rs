@@ -3,7 +3,10 @@
 use futures::future::join_all;
 use ledgerline_client::{ChangeFeedError, Error, KeySelector, Options, Tenant};
 use ledgerline_protocol::{
-    KeyRange, messages::control::GetStatus, status::health::is_healthy, stored, tenants,
+    KeyRange,
+    messages::control::{Configure, GetStatus},
+    status::{NodeClass, health::is_healthy},
+    stored, tenants,
 };
 use ledgerline_runtime::race;
 
@@ -11,7 +14,7 @@ use super::{
     SECOND, stage,
     tenants::{SECRET, assert_denied, connect, set_tenant, write, writer_of},
 };
-use crate::{scenario::Scenario, world::Link};
+use crate::{scenario::Scenario, staged::inspect::links_between, world::Link};
 
 /// The tenant can reach every node, but one node can reach no other.
 #[test]
@@ -248,5 +251,41 @@ fn a_tenant_over_its_size_clears_at_once_after_a_large_commit() {
         fill().await;
         let clear = write(&own, |tx| tx.clear_range("m/", "m0"));
         story.within(5 * SECOND, "commit a clear", clear).await.unwrap().unwrap();
+    });
+}
+
+#[test]
+fn a_right_that_was_removed_without_its_start_begins_anew() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        let operator = &story.operator.database;
+        set_tenant(story, "own", &writer_of("m/")).await;
+        let (system, record) =
+            (operator.with_options(Options::system()), stored::encode(&writer_of("n/")));
+        write(&system, |tx| tx.set(tenants::key("own"), &record)).await.unwrap();
+        operator.create_snapshot("old", KeyRange::ALL, 600 * SECOND).await.unwrap();
+        set_tenant(story, "own", &writer_of("m/")).await;
+        assert_denied(
+            connect(cluster, "own").snapshot("old").await.unwrap().begin().get("m/x").await,
+        );
+    });
+}
+
+#[test]
+fn a_tenant_stays_connected_to_a_node_whose_links_are_slow() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        set_tenant(story, "own", &writer_of("m/")).await;
+        let others = Vec::from_iter(cluster.machines().iter().map(|it| it.id));
+        let (own, far) = (connect(cluster, "own"), cluster.add_machine(&[NodeClass::Storage]));
+        assert!(story.operator.configure(Configure::Exclude(vec![far.name.clone()])).await);
+        cluster.sleep(5 * SECOND).await;
+        let node = own.rpc().peer(&far.nodes[0].address);
+        node.ping().await.unwrap();
+        cluster.network.slow_down(&links_between(&far, others), SECOND * 23 / 100);
+        cluster.sleep(10 * SECOND).await;
+        for _ in 0..100 {
+            let ping = story.within(SECOND / 20, "answer the tenant", node.ping());
+            assert_eq!(ping.await, Ok(Ok(())));
+            cluster.sleep(SECOND / 20).await;
+        }
     });
 }
