@@ -5,9 +5,10 @@
 
 use std::time::Duration;
 
+use ledgerline_backup::restore::Restore;
 use ledgerline_client::{Result, Transaction};
 use ledgerline_protocol::{
-    Trust, Version,
+    KeyRange, Trust, Version,
     messages::snapshots::ManageSnapshots,
     snapshots::{
         ListedSnapshot, SNAPSHOTS, SNAPSHOTS_MAX, Snapshot, SnapshotId, UNNAMED_MAX, check_name,
@@ -101,7 +102,8 @@ pub async fn change(
             return Ok(Err("changing a named snapshot takes an operator's certificate".into()));
         }
         ManageSnapshots::Create { .. } => {
-            return Ok(admit(host, &snapshot, &all, present).map(|()| add(&tx, &snapshot, all)));
+            let is_locked = is_being_filled(&tx, host, &snapshot.range).await?;
+            return Ok(admit(&snapshot, &all, is_locked).map(|()| add(&tx, &snapshot, all)));
         }
         ManageSnapshots::Delete(_) if snapshot.name.is_none() && snapshot.ended.is_none() => {
             tx.clear(snapshot.key())
@@ -121,15 +123,25 @@ fn add(tx: &Transaction, new: &Snapshot, mut others: Vec<Snapshot>) {
     others.iter().rev().skip(ENDED_MAX).for_each(|it| tx.clear(it.key()));
 }
 
-fn admit(host: &Host, new: &Snapshot, all: &[Snapshot], present: Version) -> Result<(), String> {
+/// This node may not have heard of a lock yet, but a restore is recorded before its lock is placed. A lock
+/// that is placed after the read version comes with a recovery, which this commit would not survive.
+async fn is_being_filled(tx: &Transaction, host: &Host, range: &KeyRange) -> Result<bool> {
+    let fills = |it: &Restore| it.is_unfinished() && it.goal.target().intersects(range);
+    let is_restored = match Restore::read_all(&tx.snapshot()).await {
+        Err(ledgerline_backup::Error::Transaction(error)) => return Err(error),
+        // A record that cannot be decoded may be of any keys.
+        restores => restores.ok().is_none_or(|all| all.iter().any(fills)),
+    };
+    let (present, known) = (tx.read_version().await?, host.cluster_state());
+    let mut hidden = known.iter().flat_map(|it| it.configuration.hidden_at(present));
+    Ok(is_restored || hidden.any(|it| it.intersects(range)))
+}
+
+fn admit(new: &Snapshot, all: &[Snapshot], is_locked: bool) -> Result<(), String> {
     new.name.as_deref().map_or(Ok(()), check_name)?;
     check_range(&new.range)?;
     let readable = || all.iter().filter(|it| it.ended.is_none());
     let namesakes = readable().filter(|it| it.name == new.name).count();
-    // A lock that is placed after `present` comes with a recovery, which this commit would not survive.
-    let is_locked = host.cluster_state().is_some_and(|cluster_state| {
-        cluster_state.configuration.hidden_at(present).any(|it| it.intersects(&new.range))
-    });
     Err(if new.keep.is_zero() {
         "a snapshot must be kept for some time".into()
     } else if new.name.is_some() && namesakes > 0 {

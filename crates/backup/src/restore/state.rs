@@ -164,7 +164,7 @@ impl Restore {
     }
 
     /// All that the cluster remembers, in the order in which their present phases began.
-    pub(super) async fn read_all(tx: &Transaction) -> Result<Vec<Self>> {
+    pub async fn read_all(tx: &Transaction) -> Result<Vec<Self>> {
         let rows = tx.get_range(KeyRange::prefix(JOBS));
         let earlier: Option<CheckpointLayout> = read_key(tx, EARLIER_KEY).await?;
         let mut all = Vec::from_iter(earlier.map(|checkpoint| Self {

@@ -27,6 +27,7 @@ use crate::{
     cluster::Cluster,
     model::Row,
     scenario::Scenario,
+    staged::inspect,
     story::Story,
     world::{BucketTrouble, DiskTrouble, Latency, Link},
 };
@@ -660,6 +661,36 @@ fn an_expiry_keeps_its_versions_although_the_next_worker_misses_the_last_manifes
 
         site.catalog().await.expire_before(later).await.unwrap();
         assert!(!site.catalog().await.windows()[0].contains(&kept), "stopped expiring");
+    });
+}
+
+/// The node looks further for a controller only every few seconds, but the proxies that it knows still serve it.
+#[test]
+fn a_coordinator_that_has_missed_a_lock_takes_no_snapshot_of_its_keys() {
+    let mut scenario = Scenario::calm(11);
+    scenario.machines[..8].fill(vec![ledgerline_protocol::status::NodeClass::Pipeline]);
+    scenario.settings.replace_after = 600 * SECOND;
+    super::margins::stage_at_length(scenario, async |cluster, story| {
+        assert!(story.operator.configure(Configure::Proxies(Some(6))).await);
+        let site = Site::with_stopped_backup(cluster, story).await;
+        let view = inspect::view(story);
+        let mut others = Vec::from_iter(view.cluster_state.coordinators.addresses());
+        others.sort_by_key(|at| {
+            view.controller.as_ref() != Some(at) && !view.map_holders.contains(at)
+        });
+        let lone = inspect::machine_at(cluster, others.pop().unwrap());
+        let others = others.iter().map(|at| inspect::machine_at(cluster, at).id);
+        cluster.network.cut(&inspect::links_between(&lone, others));
+        cluster.sleep(13 * SECOND).await;
+        for _ in 0..4 {
+            site.stall_restore(Moment::Newest, 1).await;
+            let attempts = (0..20).map(|_| site.database.take_snapshot(keys()));
+            assert!(
+                join_all(attempts).await.iter().all(Result::is_err),
+                "it has half-restored keys"
+            );
+            site.restore(Moment::Newest, true).await.unwrap();
+        }
     });
 }
 
