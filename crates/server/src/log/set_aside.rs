@@ -6,14 +6,14 @@
 //! name tells its founding, and each start works out the rest again.
 //!
 //! A log that has stayed with the superseded history shows its commits in the same way, so that they can be
-//! read even if that history has too few stores to start.
+//! read even if that history has too few stores to start, or is read out without some shard.
 
 use std::{cell::RefCell, collections::BTreeMap, io, rc::Rc};
 
 use futures::lock::Mutex;
 use ledgerline_protocol::{
     Founding, Version,
-    lineage::BranchPoint,
+    lineage::{BranchKind, BranchPoint},
     messages::log::{Batch, ChunkedCommit},
     status::DroppedCommits,
 };
@@ -97,22 +97,34 @@ impl Log {
         batches.map(Some).map_err(|error| format!("cannot read {}: {error}", span.segment.name))
     }
 
-    /// Of the node's own founding and those that have stopped it, the ones that may have dropped commits.
-    /// An ordinary recovery leaves out only batches that were never acknowledged.
+    /// Of the foundings that have stopped the node's own or the one that it reads out, and then its own, those
+    /// that may have dropped commits. An ordinary recovery leaves out only batches that were never acknowledged.
     fn forced_foundings(&self) -> Vec<Founding> {
         let own = self.host.cluster_state().map(|it| it.founding.clone());
-        let standing = self.host.rpc.cluster_identity().standing();
-        let all = own.into_iter().chain(standing.into_iter().flat_map(|it| it.stopped_by));
+        let branches = own.iter().flat_map(|it| &it.branches);
+        let read_out = branches.filter(|it| it.kind == BranchKind::ReadOut).map(|it| it.parent);
+        let stopped = read_out.chain(self.host.rpc.founding());
+        let stoppers =
+            stopped.flat_map(|id| self.host.rpc.cluster_identity().standing_of(id).stopped_by);
+        let all = stoppers.chain(own.clone());
         all.filter(|it| it.forced_generation.is_some()).collect()
     }
 
     /// Must precede each trim of the `store`. Returns the files to remove.
     pub(super) fn review_dropped(self: &Rc<Self>, store: &mut Store) -> Vec<String> {
-        let foundings = self.forced_foundings();
+        let (foundings, known) = (self.forced_foundings(), self.host.cluster_state());
         let mut findings = self.set_aside.findings.borrow_mut();
         let findings = findings.get_or_insert_default();
         store.reserve(|segment, newest| {
-            let Some(point) = foundings.iter().find_map(|it| branch_point(it, segment)) else {
+            let points = foundings.iter().filter_map(|it| {
+                branch_point(it, segment).or_else(|| fork(it, &known.as_ref()?.founding, segment))
+            });
+            // A founding whose command was interrupted may never decide its point.
+            let position = |point: &BranchPoint| match point {
+                BranchPoint::At(batch) => batch.version,
+                _ => Version(u64::MAX),
+            };
+            let Some(point) = points.min_by_key(position) else {
                 return false;
             };
             let finding = findings.entry(segment.name).or_insert(Finding::Early);
@@ -171,6 +183,15 @@ fn branch_point(founding: &Founding, segment: &Segment) -> Option<BranchPoint> {
     let mut recorded = founding.branches.iter().filter(|it| it.point != BranchPoint::Unrecorded);
     let branch = recorded.find(|it| segment.name.writer.is_none_or(|by| by.founding == it.parent));
     branch.map(|it| it.point)
+}
+
+/// Where `own` parted from `other`, if `segment` was written since. A rival has none of that segment's commits,
+/// and nor has a founding that overruled its writer.
+fn fork(other: &Founding, own: &Founding, segment: &Segment) -> Option<BranchPoint> {
+    let is_shared = |id| other.path().any(|it| it == id);
+    segment.name.writer.filter(|by| !is_shared(by.founding))?;
+    let point = own.branches.iter().rfind(|it| is_shared(it.parent))?.point;
+    (point != BranchPoint::Unrecorded).then_some(point)
 }
 
 /// The batches with writes beyond the `point`, and the chunks before it, which may be part of those.

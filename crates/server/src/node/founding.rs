@@ -74,7 +74,10 @@ impl Node {
             self.remembered.set(identity.cluster_state.clone());
             let newer = |it: &Arc<ClusterState>| (Some(it.revision) > saved).then(|| it.clone());
             let learned = race(self.successor(), host.wait_for_cluster_state(newer));
-            let stopped = host.rpc.cluster_identity().stopped_by_other_than(&identity.stopped_by);
+            let stopped = async {
+                host.rpc.cluster_identity().stopped().await;
+                host.rpc.cluster_identity().stopped_by_other_than(&identity.stopped_by).await
+            };
             let news = race(stopped.map(Err), learned.map(Ok));
             let Some(news) = race(news.map(Some), adoption_due).await else { continue };
             let cluster_state = match news {
@@ -92,7 +95,8 @@ impl Node {
             if identity.founding.replace(cluster_state.founding.id)
                 != Some(cluster_state.founding.id)
             {
-                identity.stopped_by.clear();
+                // A read-out's log needs them to tell which of its commits they lack.
+                identity.stopped_by.retain(|_| cluster_state.founding.is_read_out());
                 self.save_both_copies(&mut file, &identity).await;
                 probe("node: moved to a new founding");
                 tracing::warn!(founding = %cluster_state.founding.id, "the cluster goes on as a new founding: restarting");

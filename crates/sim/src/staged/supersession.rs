@@ -540,6 +540,44 @@ fn the_commits_of_a_superseded_history_whose_stores_have_left_are_read_from_its_
     });
 }
 
+/// Whether some log on the `machines` shows a write of `value` among its dropped commits.
+async fn is_shown(cluster: &Cluster, machines: &[Rc<Machine>], value: &[u8]) -> bool {
+    let (rpc, mut batches) = (operator_rpc(cluster), Vec::new());
+    for node in addresses(machines) {
+        batches.extend(SetAsideLog { node }.batches(&rpc).try_concat().await.unwrap());
+    }
+    batches.iter().any(|it| it.mutations.iter().any(|it| it.operand == value))
+}
+
+#[test]
+fn the_logs_of_a_history_that_is_read_out_still_show_its_dropped_commits() {
+    on_seeds(3, Scenario::calm(5), async |cluster, story| {
+        let Fork { dropped, dropped_id, forced, .. } = fork(cluster, story).await;
+        restore_power(cluster, &dropped);
+        cluster.sleep(5 * SECOND).await;
+        assert!(is_shown(cluster, &dropped, b"dropped").await);
+        cut_power(cluster, &forced);
+        carry_out(cluster, Refounding::read_out(&survey(cluster).await, dropped_id).unwrap()).await;
+        cluster.sleep(60 * SECOND).await;
+        cut_power(cluster, &dropped);
+        restore_power(cluster, &dropped);
+        cluster.sleep(5 * SECOND).await;
+        assert!(is_shown(cluster, &dropped, b"dropped").await, "the read-out hides the commit");
+    });
+}
+
+#[test]
+fn the_logs_of_an_overruled_history_show_its_commits() {
+    on_seeds(3, Scenario::calm(5), async |cluster, story| {
+        let Fork { dropped, dropped_id, forced, .. } = fork(cluster, story).await;
+        restore_power(cluster, &dropped);
+        cluster.sleep(5 * SECOND).await;
+        choose(cluster, dropped_id).await;
+        cluster.sleep(5 * SECOND).await;
+        assert!(is_shown(cluster, &forced, b"new").await);
+    });
+}
+
 /// Starts copies of the `originals`' disks elsewhere, as the seeds.
 fn start_copies(cluster: &Rc<Cluster>, originals: &[Rc<Machine>]) -> Machines {
     let disks = Vec::from_iter(originals.iter().map(|it| it.nodes[0].drive.borrow().image()));
