@@ -32,7 +32,7 @@ pub async fn of_seeds(
     let (runtime, identity) = (rpc.runtime(), rpc.cluster_identity());
     offered.inspect(|founding| identity.hear_of(founding));
     look_up_any(rpc, seeds).await;
-    let asked = seeds.iter().take(SEEDS_ASKED_MAX).map(|seed| rpc.seed(seed).call(&GetFounding));
+    let asked = voters(seeds).map(|seed| rpc.seed(seed).call(&GetFounding));
     let mut answers: FuturesUnordered<_> = asked.collect();
     let (majority, mut votes) = (answers.len() / 2 + 1, BTreeMap::<_, usize>::new());
     let may_join = |id| why_not_join(rpc, id).is_none();
@@ -63,6 +63,11 @@ pub async fn of_seeds(
     let offered = offered.map(|founding| (founding.id, 0));
     let candidates = votes.into_iter().chain(offered).filter(|&(id, _)| may_join(id));
     candidates.max_by_key(|&(_, count)| count).map(|(founding, _)| founding)
+}
+
+/// The seeds that [`of_seeds`] asks.
+pub(crate) fn voters(seeds: &[Address]) -> impl Iterator<Item = &Address> {
+    seeds.iter().take(SEEDS_ASKED_MAX)
 }
 
 /// The standing of each node at `addresses` that answers promptly, whatever its founding.

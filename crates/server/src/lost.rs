@@ -19,7 +19,7 @@
 
 use std::collections::BTreeSet;
 
-use ledgerline_protocol::{ClusterState, Machine, messages::control::Declarations};
+use ledgerline_protocol::{ClusterState, Machine, Process, messages::control::Declarations};
 
 #[derive(Clone, Default)]
 pub struct Lost {
@@ -41,6 +41,11 @@ impl Lost {
     pub fn to_pass_on(&self, silent: &BTreeSet<Machine>) -> Declarations {
         let logs = self.logs.iter().filter(|it| silent.contains(it)).cloned().collect();
         Declarations { coordinators: self.coordinators.clone(), logs }
+    }
+
+    /// A forced recovery names a log by its address if other nodes of its machine run.
+    pub fn has_log(&self, log: &Process) -> bool {
+        self.logs.iter().any(|name| *name == log.machine || name.as_str() == log.address.as_str())
     }
 
     pub fn add(&mut self, Declarations { coordinators, logs }: Declarations) {

@@ -11,7 +11,7 @@ use ledgerline_protocol::{
 };
 use tokio::time::sleep;
 
-use crate::{Fixture, Outcome, command, eventually, increment, run};
+use crate::{Fixture, Outcome, eventually, increment, run};
 
 async fn erase_and_restart(fixture: &mut Fixture, nodes: &[usize]) {
     for &node in nodes {
@@ -323,6 +323,19 @@ async fn lose_a_team_and_force_a_recovery() -> (Fixture, Outcome) {
 
 #[tokio::test]
 async fn a_readdressed_cluster_keeps_its_data() {
+    readdress(crate::LEDGERLINE.as_ref(), || {}).await;
+}
+
+#[tokio::test]
+async fn nodes_restart_for_a_readdress_although_a_package_has_removed_their_program() {
+    let folder = tempfile::TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let program = folder.path().join("ledgerline");
+    fs::hard_link(crate::LEDGERLINE, &program).unwrap();
+    readdress(&program, || fs::remove_file(&program).unwrap()).await;
+}
+
+/// `meanwhile` is called once the nodes run `program` at their new addresses.
+async fn readdress(program: &std::path::Path, meanwhile: impl FnOnce()) {
     let mut fixture = Fixture::start(|_| {}).await;
     fixture.shell("set kept yes").await.output();
     let old = fixture.cluster.plan().clone();
@@ -335,8 +348,13 @@ async fn a_readdressed_cluster_keeps_its_data() {
     }
     fs::write(fixture.cluster.cluster_file(), &file).unwrap();
     fs::write(new.nodes_cluster_file(), &file).unwrap();
-    let start = |node| command(&new.argv(node)[1..]).stderr(Stdio::null()).spawn().unwrap();
+    let start = |node| {
+        let mut command = tokio::process::Command::new(program);
+        command.args(&new.argv(node)[1..]).env_clear().kill_on_drop(true);
+        command.stdin(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()
+    };
     let _nodes: Vec<_> = (0..new.nodes).map(start).collect();
+    meanwhile();
 
     eventually(async {
         while !fixture.run(&["status"]).await.stdout.contains("ledgerline readdress") {}

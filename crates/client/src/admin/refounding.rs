@@ -35,6 +35,7 @@ use super::requests::{
     AdminError, Directory, POLL, any_success, appoint, call, call_seed, declare_lost, known_nodes,
     status,
 };
+use crate::founding;
 
 /// The newest are kept. It takes only one node of a superseded history to tell all its others.
 const FORMER_ADDRESSES_MAX: usize = 64;
@@ -44,7 +45,8 @@ pub struct Refounding {
     /// The first cluster state of the new founding.
     cluster_state: ClusterState,
     nodes: Vec<Address>,
-    /// The machines with logs that did not answer, and that a forced recovery does without.
+    /// The machines with logs that did not answer, and that a forced recovery does without. If another node
+    /// of the machine has answered, the log's address stands in its place.
     pub absent_logs: BTreeSet<Machine>,
     absent: Absent,
     has_shard_map: bool,
@@ -85,8 +87,53 @@ impl Plan for Refounding {
 
 impl Refounding {
     /// Plans a founding for a cluster whose nodes have moved. They are looked for at the addresses
-    /// that the cluster knows, in its file, and at `others`.
+    /// that the cluster knows, in its file, and at `others`. If an earlier one has reached only some of
+    /// them, the plan completes that.
     pub async fn readdress(
+        rpc: &Rpc,
+        cluster: &ClusterFile,
+        others: &[Address],
+    ) -> Result<Self, AdminError> {
+        match Self::readdress_afresh(rpc, cluster, others).await {
+            Err(refusal) => Self::resume_readdress(rpc, cluster, others).await.ok_or(refusal),
+            plan => plan,
+        }
+    }
+
+    /// A child beside its parent may be a clone, to which the original must lose no node. But a clone's
+    /// coordinators and logs are not the original's.
+    async fn resume_readdress(
+        rpc: &Rpc,
+        cluster: &ClusterFile,
+        others: &[Address],
+    ) -> Option<Self> {
+        let histories = Histories::survey(rpc, cluster, others).await.ok()?;
+        histories.all().iter().rev().find_map(|child| {
+            let known = child.cluster_state().filter(|_| child.standing.stopped_by.is_empty())?;
+            let branch =
+                known.founding.branches.last().filter(|it| it.kind == BranchKind::Beside)?;
+            // A forced founding still names the logs that it has not found.
+            let is_forced = known.founding.forced_generation == Some(known.ordinal());
+            let teams = known.generation.iter().flat_map(|it| &it.logs.teams);
+            let members =
+                teams.flatten().map(|log| &log.address).chain(known.coordinators.addresses());
+            let members = BTreeSet::from_iter(members);
+            let left = histories.history(branch.parent).nodes;
+            let mut nodes = Vec::from_iter(left.iter().map(|it| it.info.process.address.clone()));
+            nodes.retain(|at| {
+                members.contains(at) || cluster.seeds.contains(at) || others.contains(at)
+            });
+            (!is_forced && nodes.iter().any(|at| members.contains(at))).then(|| Self {
+                cluster_state: known.clone(),
+                nodes,
+                absent_logs: BTreeSet::new(),
+                absent: Absent::Nobody,
+                has_shard_map: true,
+            })
+        })
+    }
+
+    async fn readdress_afresh(
         rpc: &Rpc,
         cluster: &ClusterFile,
         others: &[Address],
@@ -222,27 +269,41 @@ impl Refounding {
         }
         let learn = Learn(Arc::new(self.cluster_state.clone()));
         // A node that has already heard of the new founding refuses the members of its parent.
-        let rpc = rpc.unaffiliated();
-        let moved = join_all(self.nodes.iter().map(|node| call(&rpc, node, &learn))).await;
-        // One node is enough: the others ask why it refuses them, and follow.
+        let (any_founding, rpc) = (rpc.unaffiliated(), rpc.unaffiliated());
+        let tell = |node| call(&any_founding, node, &learn);
+        let moved = join_all(self.nodes.iter().map(tell)).await;
         if !moved.contains(&Ok(true)) {
             any_success(moved)?;
             return Err(AdminError::Rejected("the cluster has changed meanwhile".into()));
         }
+        // The others ask why a node refuses them, and follow it. But they follow to a child beside their
+        // founding only if most seeds have.
+        let mut untold = Vec::from_iter(self.nodes.iter().zip(moved));
+        untold.retain(|(_, answer)| answer.is_err() && self.branch().kind == BranchKind::Beside);
+        let voters =
+            Vec::from_iter(founding::voters(&cluster.seeds).filter(|it| self.nodes.contains(it)));
         rpc.cluster_identity().join(self.cluster_state.founding.id);
+        let (ordinal, has_begun) =
+            (self.cluster_state.ordinal(), self.cluster_state.founding.has_begun());
         // The seeds may all be of another founding.
         let mut seeds = BTreeSet::from_iter(self.cluster_state.coordinators.addresses());
         seeds.extend(&cluster.seeds);
         let cluster = &ClusterFile { seeds: seeds.into_iter().cloned().collect(), ..*cluster };
         loop {
+            untold =
+                join_all(untold.into_iter().map(async |(node, _)| (node, tell(node).await))).await;
+            untold.retain(|(_, answer)| answer.is_err());
+            let stragglers = untold.iter().filter(|(node, _)| voters.contains(node)).count();
+            let will_follow = stragglers == 0 || 2 * stragglers < voters.len();
             match status(&rpc, cluster).await {
                 Ok(status)
-                    if status.generation > self.cluster_state.ordinal()
-                        && status.distribution.is_some() =>
+                    if (has_begun || status.generation > ordinal)
+                        && status.distribution.is_some()
+                        && will_follow =>
                 {
                     return Ok(());
                 }
-                Ok(status) if status.generation == self.cluster_state.ordinal() => {
+                Ok(status) if status.generation == ordinal => {
                     for machine in &self.absent_logs {
                         _ = declare_lost(&rpc, cluster, machine.clone()).await;
                     }
@@ -470,9 +531,18 @@ impl Found {
                 ));
             }
             let absent = logs.teams.iter().flatten().filter(|log| !self.answers_at(&log.address));
-            plan.absent_logs.extend(absent.map(|log| log.machine.clone()));
+            plan.absent_logs.extend(absent.map(|log| self.name_to_give_up(log)));
         }
         Ok(plan)
+    }
+
+    /// A machine that answers keeps its vote, and its other logs.
+    fn name_to_give_up(&self, log: &Process) -> Machine {
+        let is_understood = self.0.iter().all(|node| node.info.release.protocols.newest >= 12);
+        match is_understood && self.0.iter().any(|node| node.info.process.machine == log.machine) {
+            true => Machine::new(log.address.as_str()),
+            false => log.machine.clone(),
+        }
     }
 
     fn continue_from(

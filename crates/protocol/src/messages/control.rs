@@ -96,7 +96,8 @@ pub enum RunEvidence {
     Refuted,
 }
 
-/// To every node that can be reached: stop waiting for this machine, whose disks are gone.
+/// To every node that can be reached: stop waiting for this machine, whose disks are gone. A node's address
+/// in place of the name gives up only that node's log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeclareLost(pub Machine);
 

@@ -321,7 +321,7 @@ impl Controller {
             let log = &logs.teams[team][member];
             if suspect_logs.contains(&log.address) {
                 // Its reply would list a batch that it cannot read, and fail this attempt too.
-                if self.host.lost.read(|lost| lost.logs.contains(&log.machine)) {
+                if self.host.lost.read(|lost| lost.has_log(log)) {
                     return (team, member, SealReply::BLANK);
                 }
                 self.host.runtime.sleep(self.timeouts(1.0)).await;
@@ -387,7 +387,7 @@ impl Controller {
             }
         };
         let declared_lost = async {
-            self.host.lost.wait_until(|lost| lost.logs.contains(&log.machine)).await;
+            self.host.lost.wait_until(|lost| lost.has_log(log)).await;
             // If the operator was wrong and the log answers, its reply is better than a blank one.
             self.host.runtime.sleep(self.failure_timeout()).await;
             probe("controller: did without a lost log");
@@ -548,7 +548,7 @@ impl Controller {
         let mut denials = Vec::new();
         for (log, said) in logs.teams[team].iter().zip(&teams[team]) {
             let is_blank = said.as_ref().is_some_and(|said| said.memory == Memory::Blank);
-            if is_blank && self.host.lost.read(|lost| lost.logs.contains(&log.machine)) {
+            if is_blank && self.host.lost.read(|lost| lost.has_log(log)) {
                 continue;
             }
             let mut replies = self.host.rpc.stream(&log.address, &request);

@@ -22,6 +22,8 @@ mod inspect;
 #[cfg(test)]
 mod losses;
 #[cfg(test)]
+mod partial_foundings;
+#[cfg(test)]
 mod progress;
 mod scale;
 #[cfg(test)]

@@ -366,8 +366,13 @@ fn stop() -> ! {
 
 /// Replaces this process by a new one with the same id and arguments.
 fn restart() -> ! {
-    let exec = |program| Command::new(program).args(env::args_os().skip(1)).exec();
-    let error = env::current_exe().map_or_else(|error| error, exec);
+    // If a package has replaced or removed the file, the kernel still has the running program.
+    let program = env::current_exe().ok().filter(|path| path.exists());
+    let mut arguments = env::args_os();
+    let error = Command::new(program.unwrap_or("/proc/self/exe".into()))
+        .arg0(arguments.next().unwrap_or_default())
+        .args(arguments)
+        .exec();
     eprintln!("error: the node must be started again: {error}");
     exit(1)
 }
