@@ -289,11 +289,11 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [dropped-selector-denies-commit](dropped-selector-denies-commit.md) | A tenant that dropped the future of a `get_key` had its commit denied | partly fixed |
 | [empty-prefix-grants-all](empty-prefix-grants-all.md) | `tenant set --write ''`, as from an unset variable, granted every key | fixed |
 | [ended-snapshot-handed-out](ended-snapshot-handed-out.md) | `create_snapshot` could return a snapshot that had already ended, with a life of a day in its record | fixed |
-| [exclude-forgets-snapshot](exclude-forgets-snapshot.md) | A restart made a machine with a snapshot safe to remove | partly fixed |
+| [exclude-forgets-snapshot](exclude-forgets-snapshot.md) | A restart made a machine with a snapshot safe to remove | fixed |
 | [large-write-blocks-collector](large-write-blocks-collector.md) | A clear could leave a full disk full | partly fixed |
 | [log-level-silences-node](log-level-silences-node.md) | `LEDGERLINE_LOG=warning` turned the log off | fixed |
 | [new-owner-reads-prefix-past](new-owner-reads-prefix-past.md) | A prefix's new owner could read what the earlier one had cleared, by a feed, a snapshot or an old read version | fixed |
-| [pause-makes-keeper-safe](pause-makes-keeper-safe.md) | A pause of seconds made a machine with the only copy of some rows safe to remove | partly fixed |
+| [pause-makes-keeper-safe](pause-makes-keeper-safe.md) | A pause of seconds made a machine with the only copy of some rows safe to remove | fixed |
 | [ready-without-its-shards](ready-without-its-shards.md) | `/ready` succeeded while a node was still copying the shards that it had lost | fixed |
 | [revoked-name-revives-certificates](revoked-name-revives-certificates.md) | Setting a revoked name again revived all its certificates, leaked ones too | fixed |
 | [revoked-rights-outlive-cut-off](revoked-rights-outlive-cut-off.md) | A node that was cut off went on serving a revoked tenant | fixed |
@@ -304,7 +304,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [survivable-ignores-unread-damage](survivable-ignores-unread-damage.md) | A damaged store counted as a copy until somebody read the bad block | fixed |
 | [tenant-map-has-holes](tenant-map-has-holes.md) | While a tenant's rights changed, its list of shards could have a hole or an overlap, so an estimate left a part out | fixed |
 | [tenant-status-false](tenant-status-false.md) | `status` told a tenant `DEGRADED` on a healthy cluster | fixed |
-| [unsaved-snapshot-listed](unsaved-snapshot-listed.md) | A snapshot that no node could save was listed on three | partly fixed |
+| [unsaved-snapshot-listed](unsaved-snapshot-listed.md) | A snapshot that no node could save was listed on three | fixed |
 | [check-compares-replica-with-itself](check-compares-replica-with-itself.md) | `check` passed a damaged replica | fixed |
 | [client-confirms-with-two-logs](client-confirms-with-two-logs.md) | A busy client with a stale record read stale data | fixed |
 | [empty-coordinator-hears-one-twice](empty-coordinator-hears-one-twice.md) | A coordinator with an empty disk voted after hearing only two others | fixed |
@@ -417,3 +417,19 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [forgotten-commit-lands-later](forgotten-commit-lands-later.md) | A commit with a read version 1.5 s ahead, and delayed packets, ended as unknown, read as absent, and then landed | open |
 | [rebooted-machine-stays-empty](rebooted-machine-stays-empty.md) | A machine that returned during its repair got no data for ten minutes | open |
 | [short-restart-moves-all-data](short-restart-moves-all-data.md) | A node that was back after 17 of its 20 s lost all its shards while it caught up | open |
+| [available-without-a-copy](available-without-a-copy.md) | Without a controller, a node called the cluster available although all owners of a shard were down | fixed |
+| [exclude-trusts-stale-map](exclude-trusts-stale-map.md) | A machine was called safe to remove, and became an owner a moment later | fixed |
+| [fallback-keeper-is-hidden](fallback-keeper-is-hidden.md) | A node of the pipeline class kept the only copy of some rows, and was called safe to remove | fixed |
+| [force-recover-gives-up-live-machines](force-recover-gives-up-live-machines.md) | `force-recover` declared running machines lost, and so aborted its own recovery again and again | fixed |
+| [fresh-cursor-refused-after-import](fresh-cursor-refused-after-import.md) | A paged sync could never finish | fixed |
+| [full-disks-count-as-available](full-disks-count-as-available.md) | While full disks refused every write, `status` succeeded and the metric said that commits could | fixed |
+| [new-package-ends-nodes](new-package-ends-nodes.md) | After a package had replaced the program, all nodes exited at a `readdress` | fixed |
+| [old-cursor-passes-import](old-cursor-passes-import.md) | A new cluster accepted a cursor that its import had undone | fixed |
+| [read-out-hides-dropped-commits](read-out-hides-dropped-commits.md) | After `history read-out`, the logs no longer printed the commits that the forced recovery had dropped | fixed |
+| [readdress-splits-cluster](readdress-splits-cluster.md) | A `readdress` that missed most seeds left two histories, neither of which could serve, and could not be run again | fixed |
+| [release-of-named-hold-does-nothing](release-of-named-hold-does-nothing.md) | `changes --hold NAME --release` succeeded without releasing anything | fixed |
+| [salvage-keeps-older-rows](salvage-keeps-older-rows.md) | Loading two stores in the order of their list kept the older values, and left out the newer | partly fixed |
+| [snapshot-begins-inside-restore](snapshot-begins-inside-restore.md) | A coordinator that was cut off made a snapshot in the middle of a restore, and its export had 0 of 3,000 rows | fixed |
+| [snapshot-copies-not-repaired](snapshot-copies-not-repaired.md) | A snapshot's lost copies are not made up, and `status` was healthy meanwhile | partly fixed |
+| [sync-misses-end-of-import](sync-misses-end-of-import.md) | A device that synced through an import stayed empty for good | fixed |
+| [unwritable-coordinator-blocks-restart](unwritable-coordinator-blocks-restart.md) | After a power cut, one coordinator that could not write its disk kept the cluster down | fixed |

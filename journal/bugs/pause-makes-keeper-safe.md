@@ -1,6 +1,6 @@
 # pause-makes-keeper-safe
 
-**As it stands:** partly fixed. A pause of seconds made a machine with the only copy of some rows safe to remove.
+**As it stands:** fixed. A pause of seconds made a machine with the only copy of some rows safe to remove.
 
 **Found by** an independent test of the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Fix.** A silent node has what it last reported, until its machine is declared lost or the snapshot has ended. A node that is opening its store has not said yet, and so is not safe either. `exclude` names the silent node.
 
-**Left.** The last report is in the controller's memory. If the controller changes while the node is silent, the machine is called safe.
+The controller keeps a list of those nodes among the system keys, for its successors (`controller/keepers.rs`). Until it has read the list, no machine is safe.
 
-**Tests.** `a_silent_machine_keeps_its_rows_set_aside_until_it_is_declared_lost` and `a_silent_machine_keeps_its_snapshot_until_that_ends`.
+**Left.** The list is written within half a second of a node's report. If both the node and the controller fail before that, the entry is missing.
+
+**Tests.** `a_new_controller_knows_what_a_silent_machine_keeps`, `a_silent_machine_keeps_its_rows_set_aside_until_it_is_declared_lost` and `a_silent_machine_keeps_its_snapshot_until_that_ends`.

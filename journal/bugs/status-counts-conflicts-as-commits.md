@@ -6,6 +6,8 @@
 
 **Cause.** It printed attempts.
 
-**Fix.** It subtracts the conflicts.
+**Fix.** It subtracts the conflicts, as do `top` and the console's table of clients.
 
-**Left.** `top` and the console's table of clients still count attempts. A transaction that conflicts at two resolvers is subtracted twice.
+**Left.** An attempt that fails for another reason, such as its age, still counts. In `status`, a transaction that conflicts at two resolvers is subtracted twice.
+
+**Test.** `a_conflict_is_not_shown_as_a_commit`.

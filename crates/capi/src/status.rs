@@ -50,7 +50,7 @@ pub async fn json(connection: &Connection) -> Value {
             "cluster_file": { "path": connection.path.as_deref().and_then(|path| path.to_str()), "up_to_date": status.is_some() },
             "coordinators": coordinators,
             "database_status": {
-                "available": status.is_some_and(|status| status.available),
+                "available": status.is_some_and(Status::is_fully_available),
                 "healthy": status.is_some_and(health::is_healthy),
             },
             "messages": Vec::from_iter(messages),
@@ -121,7 +121,7 @@ impl Survey {
             },
             "connection_string": connection.connection_string(),
             "data": self.data(),
-            "database_available": status.available,
+            "database_available": status.is_fully_available(),
             "database_lock_state": { "locked": false },
             "datacenter_lag": lag(Version(0), Version(0)),
             "degraded_processes": self.up().filter(|node| is_degraded(node)).count(),

@@ -351,6 +351,17 @@ pub struct Distribution {
     pub snapshots: Vec<ListedSnapshot>,
     /// Whether some shard may ever have been written off. Then any old store may have the last of its rows.
     pub may_have_write_offs: bool,
+    /// The revision of the cluster state whose exclusions the distributor had taken in.
+    #[serde(with = "crate::codec::Since::<12>")]
+    pub exclusions_as_of: Option<u64>,
+}
+
+impl Distribution {
+    /// Whether the snapshot is not known to have ended.
+    pub fn may_have_snapshot(&self, id: SnapshotId) -> bool {
+        !self.are_holds_known
+            || self.snapshots.iter().any(|it| it.snapshot.id == id && it.snapshot.ended.is_none())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -373,7 +384,8 @@ pub struct NodeStatus {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
-    /// Whether transactions can commit, and every key can be read.
+    /// Whether transactions can commit, if only clears, and every key can be read. People and scripts are
+    /// told [`Self::is_fully_available`].
     pub available: bool,
     /// How many more machines, the worst chosen, could be lost with no data lost, held commits
     /// included, and commits going on.
@@ -413,6 +425,23 @@ pub struct Status {
     /// Only a tenant's status has this: whether the whole one was [healthy](health::is_healthy).
     #[serde(with = "crate::codec::Since::<12>")]
     pub redacted_health: Option<bool>,
+    /// Disks are so full that an application's commits are refused, unless they only clear.
+    #[serde(with = "crate::codec::Since::<12>")]
+    pub refuses_writes: bool,
+    #[serde(with = "crate::codec::Since::<12>")]
+    pub silent_keepers: Vec<SilentKeeper>,
+    /// The snapshots that have too few copies of some key on running nodes, each with that number.
+    #[serde(with = "crate::codec::Since::<12>")]
+    pub short_snapshots: Vec<(SnapshotId, u32)>,
+}
+
+/// A node that is down, and that last had data of which the cluster makes no new copies.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SilentKeeper {
+    pub address: Address,
+    pub machine: Machine,
+    /// `None` stands for rows that are set aside.
+    pub snapshot: Option<SnapshotId>,
 }
 
 impl Status {
@@ -422,6 +451,11 @@ impl Status {
 }
 
 impl Status {
+    /// Whether an application can read and write every key.
+    pub fn is_fully_available(&self) -> bool {
+        self.available && !self.refuses_writes
+    }
+
     /// How the backup is doing, if one is running.
     pub fn backup(&self) -> Option<&BackupReport> {
         let mut up = self.nodes.iter().filter(|node| node.down_for.is_none());
@@ -439,13 +473,8 @@ impl Status {
     /// Whether a node of `machine` has a copy of a snapshot, which no other node would make up. A silent node still
     /// has those that it last reported, until they are known to have ended.
     pub fn has_snapshots_on(&self, machine: &Machine) -> bool {
-        let records =
-            self.distribution.as_ref().filter(|it| it.are_holds_known).map(|it| &it.snapshots);
-        let may_be_readable = |id: &SnapshotId| {
-            records.is_none_or(|all| {
-                all.iter().any(|it| it.snapshot.id == *id && it.snapshot.ended.is_none())
-            })
-        };
+        let may_be_readable =
+            |id: &SnapshotId| self.distribution.iter().all(|it| it.may_have_snapshot(*id));
         self.nodes.iter().filter(|it| it.info.process.machine == *machine).any(|node| {
             let mut kept = node.report.storage.iter().flat_map(|storage| &storage.snapshots);
             kept.any(|(id, _)| node.down_for.is_none() || may_be_readable(id))

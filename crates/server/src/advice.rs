@@ -52,6 +52,15 @@ pub fn on_mute_coordinators(mute: &[&Process], silent: &[&Process]) -> String {
     )
 }
 
+/// For coordinators that answer, but have not caught up or cannot save that they have.
+pub fn on_voteless_coordinators(voteless: &[&Process]) -> String {
+    format!(
+        "the coordinators to elect a controller. If this lasts, see whether these can write their \
+         disks and reach the others: {}",
+        names(voteless)
+    )
+}
+
 /// For coordinators at whose addresses a node answers with a refusal. They are not down.
 pub fn on_foreign_coordinators(foreign: &[&Process], silent: &[&Process]) -> String {
     let others = (!silent.is_empty()).then(|| format!(". {}", start_or_declare_lost(silent)));

@@ -6,11 +6,7 @@ use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use ledgerline_client::admin::{self, AdminError};
-use ledgerline_protocol::{
-    Machine,
-    messages::control::Configure,
-    status::{NodeStatus, Status, health},
-};
+use ledgerline_protocol::{Machine, messages::control::Configure, status::Status};
 use tokio::time::sleep;
 
 use super::{Cluster, ClusterArgs};
@@ -112,17 +108,11 @@ fn describe_drain(status: &Status, machines: &[Machine]) -> String {
     if status.distribution.as_ref().is_some_and(|map| map.copies_min == 0) {
         return "Some shards have no copy, so no machine is safe to remove: see `ledgerline status`".into();
     }
-    let is_silent_keeper = |node: &&NodeStatus| {
-        let machine = &node.info.process.machine;
-        node.down_for.is_some()
-            && machines.contains(machine)
-            && (!health::set_aside(node).is_empty() || status.has_snapshots_on(machine))
-    };
-    if let Some(node) = status.nodes.iter().find(is_silent_keeper) {
+    if let Some(keeper) = status.silent_keepers.iter().find(|it| machines.contains(&it.machine)) {
         return format!(
-            "{} is down, and its machine had a part of a snapshot or rows that were set aside. Start it, \
+            "{} is down, and had a part of a snapshot or rows that were set aside. Start it, \
              or if the machine is gone for good, see `ledgerline declare-lost`",
-            node.info.process.address
+            keeper.address
         );
     }
     if let Some(machine) = machines.iter().find(|it| status.has_snapshots_on(it)) {

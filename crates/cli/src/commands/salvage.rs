@@ -2,6 +2,7 @@
 //! and the commits in their logs that a forced recovery has dropped.
 
 use std::{
+    collections::BTreeSet,
     io::{self, BufWriter, Write},
     pin::pin,
 };
@@ -108,9 +109,20 @@ impl Salvage {
                 );
                 let (range, (database, store, _)) = (range.range()?, store.find().await?);
                 let loaded = store.load(&database, range).await;
-                let Loaded { written, present } =
+                let Loaded { written, present, differing, newer_stores } =
                     loaded.context("not all rows were loaded: it is safe to try again")?;
-                Ok(say!("Loaded {written} rows, and left out {present} whose keys have a value.")?)
+                for SetAsideStore { node, name } in newer_stores {
+                    say!("{node} {name} is newer, and was read for the keys that both have.")?;
+                }
+                say!("Loaded {written} rows, and left out {present} whose keys have a value.")?;
+                if differing > 0 {
+                    say!(
+                        "{differing} of those values differ from the store's. They were written \
+                         since, or loaded from an older store before this one was back: compare \
+                         with `ledgerline salvage print` before you discard it."
+                    )?;
+                }
+                Ok(())
             }
             Self::Discard { store, consent } => {
                 if let Some(log) = store.log() {
@@ -130,7 +142,10 @@ impl Salvage {
 async fn list(cluster: &ClusterArgs) -> Result<()> {
     let cluster = cluster.connect()?;
     let (status, mut is_any) = (cluster.status().await?, false);
-    let mut gaps = Vec::from_iter(status.unheard.iter().map(|it| format!("{it} is down")));
+    let mut unheard = BTreeSet::from_iter(status.silent_keepers.iter().map(|it| &it.address));
+    unheard.retain(|at| status.nodes.iter().all(|node| node.info.process.address != **at));
+    unheard.extend(&status.unheard);
+    let mut gaps = Vec::from_iter(unheard.iter().map(|it| format!("{it} is down")));
     if !status.nodes.iter().any(|node| node.roles.contains(&Role::Controller)) {
         gaps.push("the cluster has no controller to name its nodes".into());
     }

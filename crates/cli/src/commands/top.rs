@@ -54,7 +54,7 @@ impl Row {
         let rate = |count: u64| count as f64 / interval.as_secs_f64();
         self.reads_per_second += rate(usage.reads);
         self.read_bytes_per_second += rate(usage.read_bytes);
-        self.commits_per_second += rate(usage.commits);
+        self.commits_per_second += rate(usage.commits.saturating_sub(usage.conflicts));
         self.written_bytes_per_second += rate(usage.written_bytes);
         self.conflicts_per_second += rate(usage.conflicts);
         self.denials_per_second += rate(usage.denials);
@@ -161,5 +161,41 @@ impl Top {
             say!("{}", Vec::from_iter(padded).join("  ").trim_end())?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::{
+        Address, BootId, Machine, NodeId, Process,
+        status::{NodeInfo, NodeReport, NodeStatus, ResolverReport, Status},
+    };
+
+    use super::*;
+    use crate::commands::status::Report;
+
+    #[test]
+    fn a_conflict_is_not_shown_as_a_commit() {
+        let mut row = Row::default();
+        row.add(
+            &Usage { commits: 170, conflicts: 154, ..Usage::default() },
+            Duration::from_secs(1),
+        );
+        assert_eq!((row.commits_per_second, row.conflicts_per_second), (16.0, 154.0));
+
+        let process =
+            Process { address: Address::new("a:1"), machine: Machine::new("a"), boot: BootId(1) };
+        let (class, zone, release) = Default::default();
+        let info = NodeInfo { id: NodeId(1), process, class, zone, release };
+        let rates = ResolverReport {
+            transactions_per_second: 170,
+            conflicts_per_second: 154,
+            ..Default::default()
+        };
+        let report = NodeReport { resolver: Some(rates), ..NodeReport::default() };
+        let node = NodeStatus { info, down_for: None, problem: None, roles: Vec::new(), report };
+        let text =
+            Report(&Status { available: true, nodes: vec![node], ..Status::default() }).to_string();
+        assert!(text.contains(" 16 commits/s, 154 conflicts/s"), "{text}");
     }
 }

@@ -4,6 +4,7 @@ mod census;
 mod clearance;
 mod histories;
 mod liveness;
+mod newest_stores;
 mod refounding;
 mod requests;
 mod salvage;

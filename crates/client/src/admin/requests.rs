@@ -170,7 +170,8 @@ pub(super) async fn directory(rpc: &Rpc, cluster: &ClusterFile) -> Directory {
         cluster_state.processes().chain(logs).for_each(|it| add(&it.address, Some(&it.machine)));
         controller.iter().for_each(|address| add(address, None));
     }
-    if let Ok(Status { nodes, missing, distribution, .. }) = &status {
+    if let Ok(Status { nodes, missing, distribution, silent_keepers, .. }) = &status {
+        silent_keepers.iter().for_each(|it| add(&it.address, Some(&it.machine)));
         let processes = nodes.iter().map(|node| &node.info.process).chain(missing);
         processes.for_each(|it| add(&it.address, Some(&it.machine)));
         let servers = distribution.iter().flat_map(|map| &map.servers_in_use);

@@ -11,7 +11,10 @@ use ledgerline_protocol::{
 };
 use ledgerline_rpc::Rpc;
 
-use super::requests::{AdminError, call};
+use super::{
+    newest_stores,
+    requests::{AdminError, call},
+};
 use crate::{Database, Transaction};
 
 const ROWS_PER_TRANSACTION: usize = 1000;
@@ -24,10 +27,14 @@ pub struct SetAsideStore {
 }
 
 /// How many rows a load has written, and how many it has left out since their keys had values.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Loaded {
     pub written: usize,
     pub present: usize,
+    /// How many of those values are not the store's.
+    pub differing: usize,
+    /// The newer stores that were read in its place, for some keys.
+    pub newer_stores: Vec<SetAsideStore>,
 }
 
 impl SetAsideStore {
@@ -61,19 +68,36 @@ impl SetAsideStore {
     }
 
     /// Writes each written-off row of `range` whose key has no value now. So it can be repeated, and
-    /// never replaces what has been written since.
+    /// never replaces what has been written since. Keys that a newer store has too are read from that one,
+    /// or an overwritten value would take the place of the last.
     pub async fn load(&self, database: &Database, range: KeyRange) -> Result<Loaded, AdminError> {
         let load_page = async |mut loaded: Loaded, page: Vec<(Key, Value)>| {
             for rows in page.chunks(ROWS_PER_TRANSACTION) {
-                let written = database.run(|tx| set_absent(tx, rows)).await;
-                let written = written
+                let counts = database.run(|tx| set_absent(tx, rows)).await;
+                let (written, differing) = counts
                     .map_err(|error| AdminError::Rejected(format!("cannot load rows: {error}")))?;
                 loaded.written += written;
                 loaded.present += rows.len() - written;
+                loaded.differing += differing;
             }
             Ok(loaded)
         };
-        self.written_off_rows(database.rpc(), range).try_fold(Loaded::default(), load_page).await
+        let mut loaded = Loaded::default();
+        for (part, store) in newest_stores::instead_of(self, database, &range).await? {
+            if store != *self && !loaded.newer_stores.contains(&store) {
+                loaded.newer_stores.push(store.clone());
+            }
+            let pages = store.written_off_rows(database.rpc(), part);
+            loaded = pages.try_fold(loaded, &load_page).await.map_err(|error| match store == *self {
+                true => error,
+                false => AdminError::Rejected(format!(
+                    "{error}. That was with the newer store {} {}. If it is damaged, load what it \
+                     can give, and discard it",
+                    store.node, store.name
+                )),
+            })?;
+        }
+        Ok(loaded)
     }
 
     pub async fn discard(&self, rpc: &Rpc) -> Result<(), AdminError> {
@@ -123,8 +147,11 @@ async fn ask<R: Call>(rpc: &Rpc, node: &Address, request: &R) -> Result<R::Reply
     reply.map_err(|reason| AdminError::Unreachable { address: node.clone(), reason })
 }
 
-async fn set_absent(tx: Transaction, rows: &[(Key, Value)]) -> crate::Result<usize> {
+/// Returns how many rows it has set, and how many have another value.
+async fn set_absent(tx: Transaction, rows: &[(Key, Value)]) -> crate::Result<(usize, usize)> {
     let present = try_join_all(rows.iter().map(|(key, _)| tx.get(key))).await?;
-    let absent = rows.iter().zip(present).filter(|(_, present)| present.is_none());
-    Ok(absent.map(|((key, value), _)| tx.set(key, value)).count())
+    let pairs = rows.iter().zip(&present);
+    let differing = pairs.clone().filter(|(row, now)| now.iter().any(|it| *it != row.1)).count();
+    let absent = pairs.filter(|(_, present)| present.is_none());
+    Ok((absent.map(|((key, value), _)| tx.set(key, value)).count(), differing))
 }

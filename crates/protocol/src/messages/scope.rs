@@ -265,6 +265,7 @@ impl Scoped for GetStatus {
             nodes: nodes.collect(),
             limited_by: status.limited_by.as_ref().map(|_| "load: ask an operator".into()),
             unheard: status.unheard.clone(),
+            refuses_writes: status.refuses_writes,
             redacted_health: Some(is_healthy(status)),
             ..Status::default()
         })

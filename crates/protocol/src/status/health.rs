@@ -98,7 +98,8 @@ pub fn is_healthy(status: &Status) -> bool {
             || is_rebuilding(node)
             || is_lagging(status, node)
     };
-    status.available
+    status.is_fully_available()
+        && status.short_snapshots.is_empty()
         && status.waiting_for.is_none()
         && status.failures_survivable >= failures_survivable_max(machines_included(status))
         && status.distribution.as_ref().is_some_and(|map| map.copies_min as usize >= COPIES)

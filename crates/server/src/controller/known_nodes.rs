@@ -48,6 +48,7 @@ impl Controller {
 
     /// Stops expecting the silent nodes of the machines that are excluded or declared lost.
     pub(super) fn give_up_nodes(&self) {
+        self.keepers.borrow_mut().give_up(&self.lost.borrow());
         let mut machines = BTreeSet::clone(&self.lost.borrow());
         machines.extend(self.cluster_state().configuration.excluded.iter().cloned());
         if !machines.is_empty() {

@@ -25,6 +25,7 @@ mod election;
 pub mod ending;
 mod front;
 mod heartbeats;
+mod keepers;
 pub mod known_nodes;
 mod monitor;
 mod moved_logs;
@@ -39,6 +40,7 @@ mod roster;
 mod shape;
 mod short_teams;
 mod site;
+mod snapshot_copies;
 mod stand_ins;
 mod state;
 mod status;
@@ -82,7 +84,9 @@ pub async fn run(
             controller.call_roll(predecessor.as_ref());
             current.set(Some(controller.clone()));
             controller.give_up_nodes();
-            let listing = async { match controller.keep_known_nodes(database).await {} };
+            let kept = race(controller.keep_keepers(database), controller.count_snapshot_copies());
+            let listing =
+                async { match race(controller.keep_known_nodes(database), kept).await {} };
             let logs = race(controller.look_for_moved_logs(), controller.fill_short_teams());
             let watch = race(controller.monitor(), logs);
             race(controller.maintain_cluster_state(), race(watch, listing)).await

@@ -30,7 +30,7 @@ const NODES_PER_SLOW_MACHINE: usize = 50;
 const FULL_REMEMBERED: Duration = Duration::from_secs(30);
 /// A storage server that is this far behind serves no read of a new transaction.
 const LAG_UNREADABLE: Duration = Duration::from_secs(5);
-/// Versions leap at a recovery, so a lag proves nothing until it has lasted for this long.
+/// Versions leap at a recovery, so a new lag proves nothing until it has lasted for this long.
 const LAG_PROVEN_AFTER: Duration = Duration::from_secs(2);
 /// Long enough for the load to be known, and for a recovery that is optional.
 const AUTOMATIC_AFRESH: Duration = Duration::from_secs(60);
@@ -110,6 +110,8 @@ pub struct Member {
     last_full: Option<Instant>,
     /// Since when its storage has been behind by [`LAG_UNREADABLE`].
     behind_since: Option<Instant>,
+    /// Whether this controller has seen that storage advance while it was not behind.
+    has_kept_up: bool,
     pub load: LoadAverages,
     /// How busy it has been in the last few seconds, whatever the generation.
     pub recent_load: f32,
@@ -212,7 +214,8 @@ impl Member {
 
     /// Whether its storage is too far behind to be read.
     pub fn is_far_behind(&self) -> bool {
-        self.behind_since.is_some_and(|since| self.heard - since >= LAG_PROVEN_AFTER)
+        self.behind_since
+            .is_some_and(|since| !self.has_kept_up || self.heard - since >= LAG_PROVEN_AFTER)
     }
 
     pub fn holds_map(&self) -> bool {
@@ -256,6 +259,12 @@ impl Roster {
             report.storage.as_ref().map(|it| self.committed.version.time_since(it.applied.version));
         let behind_since = (lag > Some(LAG_UNREADABLE))
             .then(|| old.and_then(|old| old.behind_since).unwrap_or(now));
+        let applied = |report: &NodeReport| report.storage.as_ref().map(|it| it.applied);
+        let has_kept_up = old.is_some_and(|old| {
+            let has_advanced =
+                !old.report.is_opening_store && applied(&old.report) < applied(&report);
+            old.has_kept_up || has_advanced && behind_since.is_none()
+        });
         let new = Member {
             info,
             named_zone,
@@ -274,6 +283,7 @@ impl Roster {
             disabled_since,
             last_full,
             behind_since,
+            has_kept_up,
             load,
             recent_load,
             commit_rate,

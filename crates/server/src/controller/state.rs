@@ -63,6 +63,10 @@ pub struct Controller {
     pub(super) lost: RefCell<BTreeSet<Machine>>,
     pub(super) assessment: RefCell<Assessment>,
     pub(super) distribution: RefCell<Option<Distribution>>,
+    /// For each excluded machine, a revision of the cluster state since which it has been so without a break.
+    pub(super) excluded_since: RefCell<BTreeMap<Machine, u64>>,
+    pub(super) keepers: RefCell<super::keepers::Keepers>,
+    pub(super) snapshot_copies: RefCell<super::snapshot_copies::Counts>,
     pub(super) trim: Cell<BatchNumber>,
     pub(super) surveyed: RefCell<Surveyed>,
     /// The retired teams that some node was lately ready to join.
@@ -115,6 +119,11 @@ pub(super) struct Beats {
     pub(super) last: Option<(BootId, Duration)>,
 }
 
+fn excluded_since(now: &ClusterState, earlier: &BTreeMap<Machine, u64>) -> BTreeMap<Machine, u64> {
+    let since = |machine| earlier.get(machine).copied().unwrap_or(now.revision);
+    now.configuration.excluded.iter().map(|it| (it.clone(), since(it))).collect()
+}
+
 impl Controller {
     pub(super) fn new(
         host: Rc<Host>,
@@ -159,6 +168,9 @@ impl Controller {
                 suspects: Vec::new(),
             }),
             distribution: RefCell::default(),
+            excluded_since: excluded_since(&cluster_state, &BTreeMap::new()).into(),
+            keepers: RefCell::default(),
+            snapshot_copies: RefCell::default(),
             trim: Cell::new(directives.trim),
             surveyed: RefCell::default(),
             teams_ready: Cell::default(),
@@ -227,6 +239,7 @@ impl Controller {
 
     pub(super) fn publish(&self, mut view: View) {
         view.edition.1 += 1;
+        self.excluded_since.replace_with(|earlier| excluded_since(&view.cluster_state, earlier));
         self.view.set(Rc::new(view.clone()));
         self.host.learn_view(view);
     }

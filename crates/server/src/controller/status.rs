@@ -6,7 +6,7 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    Address, ClusterState, Process, View,
+    Address, ClusterState, Machine, Process, View,
     messages::control::Space,
     shard_map::Replica,
     status::{Distribution, NodeStatus, RecoveryStatus, Role, Status},
@@ -32,7 +32,7 @@ impl Controller {
     pub fn status(&self) -> Status {
         let (view, distribution) = (self.view.get(), self.distribution.borrow().clone());
         let cluster_state = &view.cluster_state;
-        let mut nodes = self.nodes();
+        let (mut nodes, space) = (self.nodes(), self.throttle.borrow().admission.space);
         let is_list_due = distribution.is_some() && self.is_reading_known_nodes();
         let mut status = self.roster.read(|roster| {
             let outage = self.stoppage(roster, cluster_state);
@@ -77,11 +77,24 @@ impl Controller {
                 nodes,
                 recoveries: self.recent_recoveries(),
                 redacted_health: None,
+                refuses_writes: space != Space::Enough,
+                silent_keepers: Vec::new(),
+                short_snapshots: self.short_snapshots(),
             }
         });
-        let space = self.throttle.borrow().admission.space;
         add_margins(&mut status, &view, space, &self.unknown());
-        status
+        let keepers = self.silent_keepers();
+        status.safe_to_remove.retain(|machine| {
+            keepers.as_ref().is_some_and(|all| all.iter().all(|it| it.machine != *machine))
+                && self.distributor_avoids(machine)
+        });
+        Status { silent_keepers: keepers.unwrap_or_default(), ..status }
+    }
+
+    /// Until the distributor has heard of an exclusion, it may give shards to a machine that has none.
+    fn distributor_avoids(&self, machine: &Machine) -> bool {
+        let heard = self.distribution.borrow().as_ref().and_then(|it| it.exclusions_as_of);
+        heard.is_none_or(|revision| revision >= self.excluded_since.borrow()[machine])
     }
 
     /// The nodes of which nothing recent is known, or that are about to stop. A failure timeout that has

@@ -87,6 +87,22 @@ fn the_end_is_the_first_gap_in_any_team() {
     assert_eq!(ends(&[even, [None, said(Unbroken, 2, &[3, 5, 9]), None]]), Some((4, 6)));
 }
 
+#[test]
+fn only_a_store_that_has_kept_up_is_excused_a_moment_of_lag() {
+    let is_far_behind = |positions: &[(u64, u64)]| {
+        let mut roster = Roster::default();
+        for &(watermark, applied) in positions {
+            let mut beat = heartbeat(process(0, 0), NodeClass::Any);
+            beat.report.watermark = batch_id(watermark);
+            beat.report.storage.get_or_insert_default().applied = batch_id(applied);
+            roster.hear(beat, Instant::default());
+        }
+        roster.members().all(|member| member.is_far_behind())
+    };
+    assert!(is_far_behind(&[(1 << 30, 2), (1 << 30, 2)]));
+    assert!(!is_far_behind(&[(1, 1), (2, 2), (1 << 30, 2), (1 << 30, 2)]));
+}
+
 fn heartbeat(process: Process, class: NodeClass) -> Heartbeat {
     let info = NodeInfo {
         id: NodeId(process.boot.0),

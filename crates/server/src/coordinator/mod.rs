@@ -190,7 +190,31 @@ impl Coordinator {
             true => self.with_register(&cluster_state, answer)?,
             false => self.with_acceptor(&cluster_state, answer)?,
         };
-        self.save().await.then_some(CoordinatorReply::Answer(answer))
+        match self.save().await {
+            true => Some(CoordinatorReply::Answer(answer)),
+            false if question == Question::Inspect => {
+                self.inspect_saved(cluster_state).await.map(CoordinatorReply::Answer)
+            }
+            false => None,
+        }
+    }
+
+    /// What this member would answer after a restart. When all have restarted, the others need its answer to
+    /// catch up, although it cannot vote.
+    async fn inspect_saved(&self, cluster_state: Arc<ClusterState>) -> Option<Answer> {
+        let (info, epoch) = (&self.host.info, cluster_state.coordinators.epoch);
+        let saved = self.saved.lock().await.1.clone();
+        let is_forgetful = saved.is_none() && self.may_have_lost_register;
+        let is_current = |Register { appointment, .. }: &Register| {
+            appointment.founding.id == cluster_state.founding.id
+                && appointment.coordinators.epoch >= epoch
+        };
+        let mut register = saved.filter(is_current).unwrap_or_else(|| {
+            Acceptor::appointed(cluster_state, info.process.boot, info.id).register
+        });
+        register.is_blank |= is_forgetful;
+        let mut acceptor = Acceptor::restarted(register, info.process.boot);
+        (acceptor.coordinators().epoch == epoch).then(|| acceptor.answer(&Question::Inspect))
     }
 
     fn note_candidate(&self, machine: &Machine) {

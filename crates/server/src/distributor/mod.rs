@@ -111,6 +111,7 @@ async fn report(host: &Host, active: &RefCell<Option<Rc<Distributor>>>) {
             snapshots,
             are_holds_known: true,
             may_have_write_offs,
+            exclusions_as_of: Some(distributor.exclusions_as_of.get()),
             ..summary
         })
     };
@@ -125,6 +126,7 @@ async fn report(host: &Host, active: &RefCell<Option<Rc<Distributor>>>) {
             let (excluded, mut planner) =
                 (&cluster_state.configuration.excluded, distributor.planner.borrow_mut());
             planner.on_membership(&membership, excluded, runtime.now());
+            distributor.exclusions_as_of.set(cluster_state.revision);
             distributor.holds.on_membership(host, &membership, planner.oldest_sample());
             let told = host.directives.read(|directives| directives.trim);
             let trim = report.distribution.map(|distribution| told.max(distribution.trim));
@@ -157,6 +159,7 @@ async fn serve(
         has_news,
         is_any_log_lacking,
         known_trim: Cell::default(),
+        exclusions_as_of: Cell::default(),
         may_have_write_offs: Cell::new(has_write_offs),
     });
     active.replace(Some(distributor.clone()));
@@ -227,6 +230,8 @@ struct Distributor {
     /// A write-off deposes the distributor, which finds that out only later. So any shard that has been
     /// without a copy since the takeover counts too.
     may_have_write_offs: Cell<bool>,
+    /// The revision of the cluster state whose exclusions the planner has.
+    exclusions_as_of: Cell<u64>,
 }
 
 impl Distributor {

@@ -1,8 +1,9 @@
 //! Status from a node that is not the controller, and above all when there is none.
 
-use std::{rc::Rc, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
 
 use futures::future::{join_all, join3};
+use ledgerline_client::{Error, Options, Transaction};
 use ledgerline_protocol::{
     ClusterState, Descent, Process, Trust,
     limits::COPIES,
@@ -10,6 +11,7 @@ use ledgerline_protocol::{
         control::GetStatus,
         coordinator::{CoordinatorReply, Question},
     },
+    shard_map::{SHARDS, Shard},
     status::{NodeStatus, Role, Status},
 };
 use ledgerline_rpc::{Responder, RpcError};
@@ -19,6 +21,8 @@ use super::state::Node;
 use crate::{advice, host::Host};
 
 const TIMEOUT: Duration = Duration::from_millis(700);
+/// Long enough to get past two silent replicas, and short of what commands wait for a status.
+const READ_TIMEOUT: Duration = Duration::from_millis(1500);
 const READ_VERSION_POLL: Duration = Duration::from_millis(50);
 
 impl Node {
@@ -90,8 +94,10 @@ impl Node {
                 runtime.timeout(TIMEOUT, runtime.is_listening(address)),
             )
         });
-        let (replies, is_committing) = futures::join!(join_all(replies), self.is_committing());
-        status.available = is_committing;
+        let serving = async { self.is_committing().await && self.is_every_team_readable().await };
+        let (replies, is_serving) = futures::join!(join_all(replies), serving);
+        status.available = is_serving;
+        let mut voteless = Vec::new();
         let (mut voters, mut refusal, misdials) = (0, None, rpc.misdials());
         let mut in_other_runs = Vec::new();
         let (mut silent, mut blank) = (Vec::<&Process>::new(), Vec::new());
@@ -99,7 +105,9 @@ impl Node {
         for (member, (reply, pong, is_listening)) in members.iter().zip(replies) {
             match reply {
                 Ok(Ok(CoordinatorReply::Answer(answer))) if answer.is_blank => blank.push(member),
-                Ok(Ok(CoordinatorReply::Answer(answer))) => voters += usize::from(answer.caught_up),
+                Ok(Ok(CoordinatorReply::Answer(answer))) if !answer.caught_up => {
+                    voteless.push(member)
+                }
                 Ok(Ok(CoordinatorReply::Superseded(it)))
                     if it.revision <= cluster_state.revision
                         || self.host.descent(&it) != Descent::Direct =>
@@ -149,6 +157,8 @@ impl Node {
             advice::on_mute_coordinators(&mute, &silent)
         } else if voters < needed && !foreign.is_empty() {
             advice::on_foreign_coordinators(&foreign, &silent)
+        } else if voters < needed && silent.is_empty() && !voteless.is_empty() {
+            advice::on_voteless_coordinators(&voteless)
         } else if voters >= needed || silent.is_empty() {
             "the coordinators to elect a controller".into()
         } else {
@@ -174,6 +184,21 @@ impl Node {
         }
     }
 
+    /// Reads one key from each set of servers that own a shard together.
+    async fn is_every_team_readable(&self) -> bool {
+        let read = async |tx: Transaction| {
+            let rows = tx.get_range(SHARDS).await?.rows;
+            let shards = rows.iter().filter_map(|(_, value)| Shard::decode(value).ok());
+            let keys = BTreeMap::from_iter(shards.map(|shard| {
+                (Vec::from_iter(shard.owners.iter().map(|it| it.node)), shard.range.begin)
+            }));
+            let reads = join_all(keys.values().map(|key| tx.get(key))).await.into_iter();
+            reads.filter(|read| *read != Err(Error::Locked)).try_for_each(|read| read.map(drop))
+        };
+        let database = self.database.with_options(Options::system());
+        matches!(self.host.runtime.timeout(READ_TIMEOUT, database.run(read)).await, Ok(Ok(())))
+    }
+
     /// Whether commits go on. Even an idle generation commits empty batches, so its read version
     /// rises.
     async fn is_committing(&self) -> bool {
@@ -182,7 +207,7 @@ impl Node {
             while self.database.begin().read_version().await? <= first {
                 self.host.runtime.sleep(READ_VERSION_POLL).await;
             }
-            Ok::<_, ledgerline_client::Error>(())
+            Ok::<_, Error>(())
         };
         matches!(self.host.runtime.timeout(TIMEOUT, rise).await, Ok(Ok(())))
     }

@@ -15,6 +15,8 @@ impl Node {
                 || report.holds_shards
                 || report.is_rebuilding
                 || !report.snapshots.is_empty()
+                || !report.set_aside.is_empty()
+                || !report.unknown_folders.is_empty()
         });
         let sequenced = pipeline.sequencer.as_ref().map(|sequencer| sequencer.watermark());
         let noted = self.host.cluster_state().and_then(|it| self.bookmark?.batch_in(&it));

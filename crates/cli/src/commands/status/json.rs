@@ -16,7 +16,7 @@ pub fn status(status: &Status) -> Value {
     // Without a controller nobody knows the zones, and an empty list would say that any can be lost.
     let are_zones_known = map.is_some() || !status.vital_zones.is_empty();
     json!({
-        "available": status.available,
+        "available": status.is_fully_available(),
         "healthy": super::is_healthy(status),
         "failures_survivable": status.failures_survivable,
         "vital_zones": are_zones_known.then_some(&status.vital_zones),

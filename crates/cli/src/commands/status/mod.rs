@@ -110,7 +110,7 @@ impl ShowStatus {
             }
             Err(_) => {}
         }
-        ensure!(answer?.available, "the cluster is unavailable");
+        ensure!(answer?.is_fully_available(), "the cluster is unavailable");
         waited
     }
 }

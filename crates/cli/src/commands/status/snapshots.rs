@@ -70,6 +70,22 @@ pub fn describe(
     format!("{start}, holds {bytes} on {nodes} nodes{down}, {end}")
 }
 
+/// A sentence for each snapshot that has too few copies.
+pub fn next_steps(status: &Status) -> impl Iterator<Item = String> {
+    shown(status).filter_map(|ListedSnapshot { snapshot, .. }| {
+        Some(format!(
+            "Snapshot {} has only {} of 3 copies of some keys, and lost ones are not made up. Start \
+             the nodes that are down, or else finish reading it, and delete it.",
+            label(snapshot),
+            copies_if_short(status, snapshot)?
+        ))
+    })
+}
+
+fn copies_if_short(status: &Status, snapshot: &Snapshot) -> Option<u32> {
+    status.short_snapshots.iter().find(|it| it.0 == snapshot.id).map(|it| it.1)
+}
+
 /// Scripts depend on these names: add to them, but change none.
 pub fn json(
     status: &Status,
@@ -88,5 +104,6 @@ pub fn json(
         "disk_bytes": is_known.then(|| disk_bytes(status, snapshot)),
         "nodes": is_known.then_some(nodes),
         "nodes_down": is_known.then_some(nodes_down),
+        "lacks_copies": is_known.then(|| copies_if_short(status, snapshot).is_some()),
     })
 }

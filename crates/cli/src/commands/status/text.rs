@@ -58,6 +58,9 @@ impl Report<'_> {
             let reason = self.0.waiting_for.as_deref().unwrap_or("a recovery");
             return format!("UNAVAILABLE, and waiting for {reason}");
         }
+        if self.0.refuses_writes {
+            return "UNAVAILABLE for writes, since disks are full. Reads and clears go on.".into();
+        }
         if let Some(reason) = &self.0.waiting_for {
             return format!("Available, but DEGRADED, and waiting for {reason}");
         }
@@ -276,6 +279,7 @@ impl Report<'_> {
                 format!("Old logs are needed for {hold}, until it is moved, released or broken.")
             },
         ));
+        steps.extend(snapshots::next_steps(self.0));
         steps.extend(super::zones::next_steps(self.0).take(ROWS_MAX));
         if steps.is_empty() && !is_healthy(self.0) {
             steps.push(

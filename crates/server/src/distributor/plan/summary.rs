@@ -83,6 +83,7 @@ impl Planner {
             snapshots: Vec::new(),
             are_holds_known: false,
             may_have_write_offs: false,
+            exclusions_as_of: None,
         }
     }
 

@@ -163,7 +163,11 @@ impl Page<'_> {
         let down =
             down.filter(|node| !health::is_excluded(status, node)).count() + status.unheard.len();
         let gauges = [
-            ("available", "Whether commits and all reads can succeed.", status.available.into()),
+            (
+                "available",
+                "Whether commits and all reads can succeed.",
+                status.is_fully_available().into(),
+            ),
             (
                 "failures_survivable",
                 "Machines that could be lost.",

@@ -1,0 +1,91 @@
+//! Which of the stores that are set aside has the last state of each key. A shard's owners may have
+//! stopped at different times.
+
+use std::collections::BTreeSet;
+
+use ledgerline_protocol::{
+    Key, KeyRange,
+    messages::{control::GetStatus, storage::StoreHoldings},
+    shard_map::WrittenOff,
+    status::{Role, health::set_aside},
+};
+use ledgerline_rpc::Rpc;
+
+use super::{
+    requests::{AdminError, call},
+    salvage::SetAsideStore,
+};
+use crate::{Database, Options};
+
+/// Divides what `named` has of `range` into parts, in order, each with the newest store that has it.
+pub(super) async fn instead_of(
+    named: &SetAsideStore,
+    database: &Database,
+    range: &KeyRange,
+) -> Result<Vec<(KeyRange, SetAsideStore)>, AdminError> {
+    let stores = in_reach(database.rpc(), named).await?;
+    let Some((_, own)) = stores.iter().find(|(store, _)| store == named) else {
+        return Err(AdminError::Rejected(format!("no store named {:?} is set aside", named.name)));
+    };
+    let write_offs = write_offs(database).await?;
+    // A store that has applied a later write-off has lost the rows from before that.
+    let continues = |other: &StoreHoldings, key: &Key| {
+        let (from, to) = (own.durable.version, other.durable.version);
+        let is_between = |it: &&WrittenOff| from < it.version && it.version <= to;
+        from < to
+            && has(other, key)
+            && !write_offs.iter().filter(is_between).any(|it| it.range.contains(key))
+    };
+    let ranges = stores.iter().flat_map(|(_, holds)| &holds.ranges);
+    let ranges = ranges.chain(write_offs.iter().map(|it| &it.range)).chain([range]);
+    let cuts = BTreeSet::from_iter(ranges.flat_map(|it| [&it.begin, &it.end]));
+    let mut parts = Vec::<(KeyRange, SetAsideStore)>::new();
+    for (&begin, &end) in cuts.iter().zip(cuts.iter().skip(1)) {
+        if range.contains(begin) && has(own, begin) {
+            let newer = stores.iter().filter(|(_, holds)| continues(holds, begin));
+            let newest = newer.max_by_key(|(_, holds)| holds.durable.version);
+            let store = newest.map_or(named, |(store, _)| store);
+            parts.push((KeyRange::new(begin.clone(), end.clone()), store.clone()));
+        }
+    }
+    Ok(parts)
+}
+
+fn has(StoreHoldings { ranges, .. }: &StoreHoldings, key: &Key) -> bool {
+    ranges.get(ranges.partition_point(|it| it.end <= *key)).is_some_and(|it| it.contains(key))
+}
+
+/// The stores that are set aside. Fails if one is known to be out of reach.
+async fn in_reach(
+    rpc: &Rpc,
+    named: &SetAsideStore,
+) -> Result<Vec<(SetAsideStore, StoreHoldings)>, AdminError> {
+    let status = call(rpc, &named.node, &GetStatus { forwarded: false }).await?;
+    if !status.nodes.iter().any(|node| node.roles.contains(&Role::Controller)) {
+        let reason = "the cluster has no controller to say which nodes have newer stores";
+        return Err(AdminError::Rejected(reason.into()));
+    }
+    if let Some(keeper) = status.silent_keepers.iter().find(|it| it.snapshot.is_none()) {
+        return Err(AdminError::Rejected(format!(
+            "{} is down, and has set aside rows that may be newer. Start it, or if {} is gone for \
+             good, see `ledgerline declare-lost`",
+            keeper.address, keeper.machine
+        )));
+    }
+    let keepers =
+        status.nodes.iter().filter(|it| it.down_for.is_none() && !set_aside(it).is_empty());
+    let mut stores = Vec::new();
+    for node in BTreeSet::from_iter(keepers.map(|it| &it.info.process.address).chain([&named.node]))
+    {
+        stores.extend(SetAsideStore::list(rpc, node).await?);
+    }
+    Ok(stores)
+}
+
+async fn write_offs(database: &Database) -> Result<Vec<WrittenOff>, AdminError> {
+    let system = database.with_options(Options::system());
+    let page = system.run(|tx| tx.get_range(WrittenOff::KEYS)).await;
+    let page =
+        page.map_err(|error| AdminError::Rejected(format!("cannot read the write-offs: {error}")))?;
+    Ok(page.rows.iter().filter_map(|(key, value)| WrittenOff::decode(key, value)).collect())
+}

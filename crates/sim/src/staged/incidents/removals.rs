@@ -1,0 +1,190 @@
+//! What an operator is told before removing a machine or discarding a store.
+
+use std::{rc::Rc, time::Duration};
+
+use ledgerline_client::{Options, admin::SetAsideStore};
+use ledgerline_protocol::{
+    KeyRange,
+    messages::control::Configure,
+    shard_map::{SHARDS, Shard},
+    status::{NodeClass, health},
+};
+
+use super::{
+    SECOND,
+    last_copies::with_owners_and_spares,
+    margins::stage_at_length,
+    set_aside::{lose_all_but, write_off},
+    tenants::write,
+};
+use crate::{
+    cluster::{Cluster, Machine},
+    scenario::Scenario,
+    staged::{
+        inspect::{controller, machine_at, status, view},
+        losses::declare_lost,
+    },
+    story::Story,
+};
+
+async fn exclude(story: &Story, machine: &Machine) {
+    assert!(story.operator.configure(Configure::Exclude(vec![machine.name.clone()])).await);
+}
+
+async fn until_safe(cluster: &Cluster, story: &Story, machine: &Machine) {
+    while !status(story).await.safe_to_remove.contains(&machine.name) {
+        cluster.sleep(SECOND / 50).await;
+    }
+}
+
+/// Writes off the users' shard while `keeper` is away, so that it comes back with the only copy.
+async fn leave_rows_with(cluster: &Rc<Cluster>, story: &Story, keeper: &Machine) {
+    cluster.sleep(12 * SECOND).await;
+    cluster.cut_power(keeper);
+    lose_all_but(cluster, story, keeper).await;
+    cluster.sleep(5 * SECOND).await;
+    write_off(cluster, story).await;
+    cluster.restore_power(keeper);
+    cluster.sleep(3 * SECOND).await;
+}
+
+#[test]
+fn a_new_controller_knows_what_a_silent_machine_keeps() {
+    for has_snapshot in [true, false] {
+        with_owners_and_spares(async move |cluster, story, owners, _| {
+            let (database, keeper) = (&story.operator.database, &owners[0]);
+            if has_snapshot {
+                database
+                    .create_snapshot("a", KeyRange::ALL, Duration::from_hours(1))
+                    .await
+                    .unwrap();
+            } else {
+                leave_rows_with(cluster, story, keeper).await;
+            }
+            exclude(story, keeper).await;
+            cluster.sleep(40 * SECOND).await;
+            cluster.cut_power(keeper);
+            let controller = controller(cluster, story);
+            cluster.cut_power(&controller);
+            cluster.sleep(2 * SECOND).await;
+            cluster.restore_power(&controller);
+            for _ in 0..100 {
+                assert_eq!(status(story).await.safe_to_remove, []);
+                cluster.sleep(SECOND / 10).await;
+            }
+            match has_snapshot {
+                true => database.snapshot("a").await.unwrap().delete().await.unwrap(),
+                false => declare_lost(cluster, story, keeper).await,
+            }
+            until_safe(cluster, story, keeper).await;
+        });
+    }
+}
+
+#[test]
+fn a_node_of_the_pipeline_class_reports_the_store_that_it_has_set_aside() {
+    with_owners_and_spares(async |cluster, story, owners, _| {
+        leave_rows_with(cluster, story, &owners[0]).await;
+        exclude(story, &owners[0]).await;
+        cluster.sleep(40 * SECOND).await;
+        cluster.cut_power(&owners[0]);
+        let heir = cluster.add_machine(&[NodeClass::Pipeline]);
+        cluster.cut_power(&heir);
+        exclude(story, &heir).await;
+        heir.nodes[0].drive.borrow_mut().restore(&owners[0].nodes[0].drive.borrow().image());
+        cluster.restore_power(&heir);
+        cluster.sleep(20 * SECOND).await;
+        let status = status(story).await;
+        let node = status.nodes.iter().find(|it| it.info.process.machine == heir.name).unwrap();
+        assert_eq!(health::set_aside(node), ["kept-1"]);
+        assert!(!status.safe_to_remove.contains(&heir.name));
+    });
+}
+
+#[test]
+fn loading_the_older_of_two_stores_gives_the_rows_of_the_newer() {
+    with_owners_and_spares(async |cluster, story, owners, _| {
+        let database = &story.operator.database;
+        write(database, |tx| tx.set("deleted", "")).await.unwrap();
+        cluster.sleep(12 * SECOND).await;
+        let older = owners[0].nodes[0].drive.borrow().image();
+        write(database, |tx| _ = (tx.set("kept", "newer"), tx.clear("deleted"))).await.unwrap();
+        cluster.sleep(12 * SECOND).await;
+        owners[..2].iter().for_each(|owner| cluster.cut_power(owner));
+        owners[0].nodes[0].drive.borrow_mut().restore(&older);
+        cluster.destroy(&owners[2]);
+        cluster.sleep(5 * SECOND).await;
+        write_off(cluster, story).await;
+        cluster.sleep(90 * SECOND).await;
+        owners[..2].iter().for_each(|owner| cluster.restore_power(owner));
+        cluster.sleep(30 * SECOND).await;
+
+        let rpc = database.rpc().separate();
+        let (store, _) =
+            SetAsideStore::list(&rpc, &owners[0].nodes[0].address).await.unwrap().remove(0);
+        cluster.cut_power(&owners[1]);
+        cluster.sleep(3 * SECOND).await;
+        let refusal = store.load(database, KeyRange::USER).await.unwrap_err().to_string();
+        assert!(refusal.contains("may be newer"), "{refusal}");
+        cluster.restore_power(&owners[1]);
+        cluster.sleep(10 * SECOND).await;
+        let loaded = store.load(database, KeyRange::USER).await.unwrap();
+        let rows = database.run(|tx| tx.get_range(KeyRange::USER)).await.unwrap().rows;
+        assert_eq!(rows, [("kept".into(), "newer".into())]);
+        assert_eq!(loaded.newer_stores[0].node, owners[1].nodes[0].address);
+    });
+}
+
+/// The distributor gives an empty machine shards as soon as it may.
+#[test]
+fn a_machine_gets_no_shard_once_it_has_been_called_safe_to_remove() {
+    let mut scenario = Scenario::calm(5);
+    scenario.settings.shard_bytes_max = 64 << 10;
+    stage_at_length(scenario, async |cluster, story| {
+        let database = story.operator.database.with_options(Options::system());
+        let machine = cluster.add_machine(&[NodeClass::Storage]);
+        exclude(story, &machine).await;
+        for row in 0..100 {
+            write(&database, |tx| tx.set(format!("k{row}"), [7; 8000])).await.unwrap();
+        }
+        cluster.sleep(20 * SECOND).await;
+        for step in 0..12 {
+            assert!(story.operator.configure(Configure::Include(vec![machine.name.clone()])).await);
+            cluster.sleep(step * SECOND / 50).await;
+            exclude(story, &machine).await;
+            until_safe(cluster, story, &machine).await;
+            for _ in 0..50 {
+                for (_, value) in database.run(|tx| tx.get_range(SHARDS)).await.unwrap().rows {
+                    let shard = Shard::decode(&value).unwrap();
+                    assert!(shard.assignees().all(|it| it.machine != machine.name), "{shard:?}");
+                }
+                cluster.sleep(SECOND / 100).await;
+            }
+        }
+    });
+}
+
+#[test]
+fn status_is_not_healthy_while_a_snapshot_lacks_a_copy() {
+    stage_at_length(Scenario::calm(7), async |cluster, story| {
+        let (database, keep) = (&story.operator.database, Duration::from_hours(1));
+        let snapshot = database.create_snapshot("a", KeyRange::ALL, keep).await.unwrap();
+        for _ in 0..100 {
+            assert_eq!(status(story).await.short_snapshots, []);
+            cluster.sleep(SECOND / 5).await;
+        }
+        assert!(health::is_healthy(&status(story).await));
+        let keeper = machine_at(cluster, &view(story).map_holders[0]);
+        cluster.cut_power(&keeper);
+        keeper.nodes[0].drive.borrow_mut().restore(&Default::default());
+        cluster.restore_power(&keeper);
+        cluster.sleep(40 * SECOND).await;
+        story.heal().await.unwrap();
+        let healed = status(story).await;
+        assert!(!health::is_healthy(&healed));
+        assert_eq!(healed.short_snapshots, [(snapshot.record().id, 2)]);
+        snapshot.delete().await.unwrap();
+        cluster.sleep(3 * SECOND).await;
+        assert!(health::is_healthy(&status(story).await));
+    });
+}
