@@ -67,7 +67,10 @@ async fn salvage(cluster: &Rc<Cluster>, story: &Story, keeper: &Rc<Machine>) {
     let rows = store.written_off_rows(rpc, KeyRange::USER).try_concat().await.unwrap();
     assert_eq!(rows, [("kept".into(), "yes".into()), ("later".into(), "old".into())]);
 
-    assert_eq!(store.load(database, KeyRange::USER).await, Ok(Loaded { written: 1, present: 1 }));
+    assert_eq!(
+        store.load(database, KeyRange::USER).await,
+        Ok(Loaded { written: 1, present: 1, differing: 1, newer_stores: Vec::new() })
+    );
     assert_eq!(
         [get(story, "kept").await, get(story, "later").await],
         ["yes", "new"].map(|it| Some(it.into()))
