@@ -15,3 +15,5 @@
 **Cost.** A client that only queries now reads the notices too, twice a second. In an abandoned range, each call makes five more reads.
 
 **What is left.** A store that has lost its whole change log passes again once both its first and its last record have been saved anew.
+
+An independent test of the fix found that a finished import of one part of a store hid an abandoned import of the rest. Each part is now judged by its own notices: `a_finished_import_of_one_part_hides_no_abandoned_import_of_another`.

@@ -1,5 +1,7 @@
 //! The restores that a client has heard of, and what they mean for a range. `restores` says how it hears.
 
+use std::collections::BTreeSet;
+
 use ledgerline_protocol::{KeyRange, Version};
 use parking_lot::Mutex;
 
@@ -56,8 +58,19 @@ impl Known {
         self.readable.as_ref().is_none_or(|ranges| ranges.iter().any(|it| it.intersects(range)))
     }
 
+    /// The worst that has happened to any part of `range`. A notice says nothing of the keys beside its own.
     pub fn continuity(&self, range: &KeyRange, since: Version, at: Version) -> Continuity {
-        let notices = self.notices.iter().rev().filter(|(_, it)| it.range.intersects(range));
+        let bounds = self.notices.iter().flat_map(|(_, it)| [&it.range.begin, &it.range.end]);
+        let starts =
+            BTreeSet::from_iter(bounds.filter(|key| range.contains(key)).chain([&range.begin]));
+        let parts = starts.into_iter().map(|key| self.continuity_of_key(key, since, at));
+        parts
+            .max_by_key(|it| (*it == Continuity::Restoring, *it as u8))
+            .expect("a range has a start")
+    }
+
+    fn continuity_of_key(&self, key: &[u8], since: Version, at: Version) -> Continuity {
+        let notices = self.notices.iter().rev().filter(|(_, it)| it.range.contains(key));
         // Walks back through the history that the range has now, which skips what was rewound.
         let (mut reached, mut continuity) = (at, Continuity::Unbroken);
         for (committed, notice) in notices {
@@ -108,6 +121,21 @@ mod tests {
         assert_eq!(after_two, [Restored, Rewound, Rewound, Unbroken]);
         assert_eq!(check(&ada, 61, 60), Rewound, "a version that this cluster has not reached");
         assert_eq!([32, 60].map(|at| check(&bob, 25, at)), [Unbroken; 2]);
+    }
+
+    #[test]
+    fn a_finished_import_of_one_part_hides_no_abandoned_import_of_another() {
+        let lower = RestoreNotice {
+            version: Version(3),
+            ..RestoreNotice::abandoned(KeyRange::new("a", "m"))
+        };
+        let notices = vec![
+            (Version(5), RestoreNotice::abandoned(KeyRange::new("a", "z"))),
+            (Version(9), lower),
+        ];
+        let known = Known { through: Some(Version(10)), notices, readable: None };
+        let check = |end| known.continuity(&KeyRange::new("b", end), Version(0), Version(10));
+        assert_eq!(["m", "n"].map(check), [Restored, Abandoned]);
     }
 
     /// As on a standby, which is filled from another cluster's backup every night.

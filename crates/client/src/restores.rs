@@ -147,12 +147,18 @@ impl Restores {
 
 /// Whether a failover or a forced recovery has dropped `version`. Both leap over the versions that they drop.
 fn has_dropped(cluster_state: &ClusterState, version: Version) -> bool {
-    let skips = |branch: &Branch| {
-        branch.kind != BranchKind::Beside
-            && matches!(branch.point, BranchPoint::At(kept) if (1..LEAP_MIN).contains(&version.since(kept.version)))
-    };
-    cluster_state.site().is_some_and(|site| site.has_dropped(version))
-        || cluster_state.founding.branches.iter().any(skips)
+    let site = cluster_state.site();
+    let seeded_at = site.and_then(|site| site.exact_from);
+    site.is_some_and(|site| site.has_dropped(version))
+        || cluster_state.founding.branches.iter().any(|it| skips(it, seeded_at, version))
+}
+
+/// A site that was seeded after its forced recovery has the other site's history, which has dropped nothing.
+fn skips(branch: &Branch, seeded_at: Option<Version>, version: Version) -> bool {
+    let BranchPoint::At(kept) = branch.point else { return false };
+    branch.kind != BranchKind::Beside
+        && seeded_at <= Some(kept.version)
+        && (1..LEAP_MIN).contains(&version.since(kept.version))
 }
 
 impl Transaction {
@@ -179,5 +185,22 @@ impl Transaction {
             }
             continuity => continuity,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::BatchId;
+
+    use super::*;
+
+    #[test]
+    fn a_forced_recovery_drops_nothing_of_a_history_that_was_seeded_afterwards() {
+        let point = BranchPoint::At(BatchId { version: Version(10), ..BatchId::ORIGIN });
+        let (parent, revision, overruled) = Default::default();
+        let branch = Branch { parent, revision, kind: BranchKind::Replacing, point, overruled };
+        let is_dropped =
+            |seeded_at: Option<u64>| skips(&branch, seeded_at.map(Version), Version(15));
+        assert_eq!([None, Some(5), Some(20)].map(is_dropped), [true, true, false]);
     }
 }
