@@ -45,7 +45,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [applied-twice](applied-twice.md) | One oversized request made the other commits on its connection report "not committed" although they landed | fixed |
 | [atomic-replayed-after-move](atomic-replayed-after-move.md) | After a move away and back and a restart, a replica applied atomic operations twice | fixed |
 | [auto-keeps-two-proxies](auto-keeps-two-proxies.md) | On busy cores, `--proxies auto` left a second proxy that no load had called for | fixed |
-| [available-while-storage-waits](available-while-storage-waits.md) | Status called the cluster available while no key could be read | fixed |
+| [available-while-storage-waits](available-while-storage-waits.md) | Status called the cluster available while no key could be read | partly fixed |
 | [backup-damaged-page](backup-damaged-page.md) | One damaged page of the manifest made every version unrestorable, and could not be expired | fixed |
 | [backup-late-manifest](backup-late-manifest.md) | A retried S3 write landed late, and put an older manifest back | fixed |
 | [backup-status-lists-missing](backup-status-lists-missing.md) | `backup status` listed versions that had expired, or that a copy lacked | fixed |

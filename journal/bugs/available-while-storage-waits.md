@@ -1,13 +1,26 @@
 # available-while-storage-waits
 
-**As it stands:** partly fixed. For 2 s after a restart or a new controller, `status` said available although storage was too far behind to be read.
+**As it stands:** partly fixed. `status` called the cluster available, and exited with 0, while no key could be read.
 
-**Found by** a review of status.
+**How it showed.** The outside check set up [unread-segment-reused](unread-segment-reused.md) on real processes. Storage waited for a batch whose only copy was in blocks that a log could not read.
+It was 54 s behind, and blind writes still committed. Status said "Available, but DEGRADED", and named no log. Its margin, zero, was true.
 
-**Cause.** A lag counted only once it had lasted for 2 s, since versions leap at a recovery and reports are a moment old. A new controller, and each new boot, began that count again.
+**Cause.** Availability went by the watermark, and by whether each shard had an owner that was up. Nothing asked whether that owner could answer.
+The story of that bug never asked for status, and the random runs ask only whether the cluster has become available again.
 
-**Fix.** Only a store that this controller has seen keep up gets those 2 s.
+**Fix.** The cluster is unavailable while every member of a team that is up, or every holder of the map, has been over five seconds behind for two seconds (`lagging_storage`).
+Status names them, and the logs that have reported a gap which they may need.
 
-**Left.** Until the distributor has reported to it, a new controller judges only the holders of the shard map. A store that restarts blank counts for about 200 ms. Three lagging destinations of one move make `status` say unavailable.
+**Test.** `a_log_that_is_recruited_again_keeps_the_blocks_that_it_could_not_read` now asks, and failed before on six seeds of six.
 
-**Test.** `only_a_store_that_has_kept_up_is_excused_a_moment_of_lag`.
+**Cost.** `status` fails, and `check` refuses to start, during such a lag. The controller does not know which teams are only the destinations of moves, so three of those that are all so far behind count too.
+A feed takes nothing for lost while the cluster is unavailable, so one whose logs are gone gets its gap only once such a lag has ended.
+
+**Second reader,** by reading. They found that cost to feeds, and no other false "unavailable". A new controller, or a copy that has restarted, shows "available" for its first two seconds.
+
+**Another reader,** by running on 20 seeds. Two or three owners of a key were held back, cut off from the logs or off. From ten seconds on, `available` agreed with whether the key could be read.
+
+**The first two seconds.** A new controller, and each new boot, began the count again. Now only a store that this controller has seen keep up gets that allowance, which is for leaps of the version.
+`only_a_store_that_has_kept_up_is_excused_a_moment_of_lag` tests it.
+
+**Left.** Until the distributor has reported to it, a new controller judges only the holders of the shard map. A store that restarts blank counts for about 200 ms. Three lagging destinations of one move still make `status` say unavailable.
