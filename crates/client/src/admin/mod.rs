@@ -4,7 +4,6 @@ mod census;
 mod clearance;
 mod histories;
 mod liveness;
-mod newest_stores;
 mod refounding;
 mod requests;
 mod salvage;

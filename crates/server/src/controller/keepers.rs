@@ -4,21 +4,18 @@
 //! its machine would be called safe to remove. An entry stays until the node says that it no longer has the
 //! data, the snapshot has ended, or the machine is declared lost.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    convert::Infallible,
-    time::Duration,
-};
+use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
 use ledgerline_client::{Database, Options, Result, Transaction};
 use ledgerline_protocol::{
-    Address, KeyRange, Machine,
+    Address, KeyRange,
     snapshots::SnapshotId,
     status::{DroppedCommits, SilentKeeper},
     stored,
 };
 
 use super::{
+    kept_data::{Keepers, List},
     roster::{KnownNode, Member},
     state::Controller,
 };
@@ -27,31 +24,6 @@ use super::{
 const KEEPERS: KeyRange = KeyRange::of_static(b"\xff/keepers/", b"\xff/keepers0");
 const SET_ASIDE: &str = "set-aside";
 const INTERVAL: Duration = Duration::from_millis(500);
-
-/// By address and snapshot. `None` stands for rows set aside.
-type List = BTreeMap<(Address, Option<SnapshotId>), KnownNode>;
-
-pub enum Keepers {
-    /// With the machines that have been declared lost meanwhile.
-    Unread(BTreeSet<Machine>),
-    Read(List),
-}
-
-impl Default for Keepers {
-    fn default() -> Self {
-        Self::Unread(BTreeSet::new())
-    }
-}
-
-impl Keepers {
-    pub fn give_up(&mut self, lost: &BTreeSet<Machine>) {
-        match self {
-            _ if lost.is_empty() => {}
-            Self::Unread(earlier) => earlier.extend(lost.iter().cloned()),
-            Self::Read(list) => list.retain(|_, node| !lost.contains(&node.machine)),
-        }
-    }
-}
 
 impl Controller {
     pub(super) async fn keep_keepers(&self, database: &Database) -> Infallible {

@@ -26,6 +26,7 @@ pub mod ending;
 mod front;
 mod heartbeats;
 mod keepers;
+mod kept_data;
 pub mod known_nodes;
 mod monitor;
 mod moved_logs;

@@ -9,26 +9,18 @@ use std::{
 
 use futures::future::join_all;
 use ledgerline_protocol::{
-    KeyRange, Machine, Process,
+    KeyRange, Machine,
     limits::COPIES,
     messages::snapshots::LocateSnapshot,
     snapshots::{Snapshot, SnapshotId},
 };
 
-use super::{roster::Member, state::Controller};
+use super::{kept_data::Count, roster::Member, state::Controller};
 
 const INTERVAL: Duration = Duration::from_millis(500);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// By this age of a snapshot, each node that has a part of it has reported that.
 const REPORTED_AFTER: Duration = Duration::from_secs(3);
-
-pub type Counts = BTreeMap<SnapshotId, Count>;
-
-pub struct Count {
-    /// The nodes that answered. They are asked again only once others report the snapshot.
-    keepers: BTreeSet<Process>,
-    copies_min: usize,
-}
 
 impl Controller {
     pub(super) async fn count_snapshot_copies(&self) -> Infallible {

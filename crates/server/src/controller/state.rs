@@ -65,8 +65,8 @@ pub struct Controller {
     pub(super) distribution: RefCell<Option<Distribution>>,
     /// For each excluded machine, a revision of the cluster state since which it has been so without a break.
     pub(super) excluded_since: RefCell<BTreeMap<Machine, u64>>,
-    pub(super) keepers: RefCell<super::keepers::Keepers>,
-    pub(super) snapshot_copies: RefCell<super::snapshot_copies::Counts>,
+    pub(super) keepers: RefCell<super::kept_data::Keepers>,
+    pub(super) snapshot_copies: RefCell<super::kept_data::Counts>,
     pub(super) trim: Cell<BatchNumber>,
     pub(super) surveyed: RefCell<Surveyed>,
     /// The retired teams that some node was lately ready to join.

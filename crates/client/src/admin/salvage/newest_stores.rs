@@ -11,11 +11,11 @@ use ledgerline_protocol::{
 };
 use ledgerline_rpc::Rpc;
 
-use super::{
-    requests::{AdminError, call},
-    salvage::SetAsideStore,
+use super::SetAsideStore;
+use crate::{
+    Database, Options,
+    admin::requests::{AdminError, call},
 };
-use crate::{Database, Options};
 
 /// Divides what `named` has of `range` into parts, in order, each with the newest store that has it.
 pub(super) async fn instead_of(

@@ -1,5 +1,7 @@
 //! Reading out, loading and discarding the stores and logs that nodes have set aside.
 
+mod newest_stores;
+
 use futures::{Stream, TryStreamExt, future::try_join_all, stream};
 use ledgerline_protocol::{
     Address, Key, KeyRange, Value,
@@ -11,10 +13,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_rpc::Rpc;
 
-use super::{
-    newest_stores,
-    requests::{AdminError, call},
-};
+use super::requests::{AdminError, call};
 use crate::{Database, Transaction};
 
 const ROWS_PER_TRANSACTION: usize = 1000;
