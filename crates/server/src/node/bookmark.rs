@@ -31,9 +31,10 @@ impl Bookmark {
         }
     }
 
-    /// `None` once a recovery has decided what to keep of the bookmark's run.
-    pub(super) fn batch_in(self, state: &ClusterState) -> Option<BatchId> {
-        ((self.founding, self.run) == (state.founding.id, state.run())).then_some(self.batch)
+    /// The batch, with the ordinal of the node's first `state`, unless that is of another founding or run.
+    pub(super) fn place_in(self, state: &ClusterState) -> Option<(BatchId, u64)> {
+        ((self.founding, self.run) == (state.founding.id, state.run()))
+            .then(|| (self.batch, state.ordinal()))
     }
 
     pub(super) async fn keep(host: Rc<Host>, storage: Rc<Storage>, disk: Arc<dyn Disk>) {

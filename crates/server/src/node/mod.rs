@@ -103,6 +103,7 @@ pub async fn run(
     let host = Rc::new(new_host(rpc, info, settings, handle.storage_lag.clone()));
     identity.cluster_state.iter().for_each(|cluster_state| host.adopt(cluster_state.clone()));
     identity.stopped_by.iter().for_each(|founding| host.rpc.cluster_identity().hear_of(founding));
+    let bookmark = bookmark.zip(host.cluster_state()).and_then(|(it, state)| it.place_in(&state));
 
     Tasks::run(&host.runtime.clone(), async |tasks| {
         let spawner = tasks.clone();

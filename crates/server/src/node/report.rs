@@ -19,7 +19,8 @@ impl Node {
                 || !report.unknown_folders.is_empty()
         });
         let sequenced = pipeline.sequencer.as_ref().map(|sequencer| sequencer.watermark());
-        let noted = self.host.cluster_state().and_then(|it| self.bookmark?.batch_in(&it));
+        let ordinal = self.host.cluster_state().map(|it| it.ordinal());
+        let noted = self.bookmark.filter(|it| Some(it.1) == ordinal).map(|(batch, _)| batch);
         let applied = self.storage.followed().max(noted);
         let (log, coordinator) = (&self.log.disk_health, &self.coordinator.disk_health);
         let network_load = pipeline.proxy.as_ref().map_or(0.0, |proxy| proxy.network_load());

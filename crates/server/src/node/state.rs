@@ -8,12 +8,12 @@ use std::{
 
 use ledgerline_client::Database;
 use ledgerline_protocol::{
-    Address, ClusterFile, ClusterState, FoundingId, Version, messages::control::GetStatus,
+    Address, BatchId, ClusterFile, ClusterState, FoundingId, Version, messages::control::GetStatus,
 };
 use ledgerline_rpc::{Responder, Rpc};
 use ledgerline_runtime::{Disk, Instant, Signal, Tasks};
 
-use super::{bookmark::Bookmark, disk_test::DiskTester, load::Load, pipeline::Pipelines};
+use super::{disk_test::DiskTester, load::Load, pipeline::Pipelines};
 use crate::{
     backup::Backup, change_feed::ChangeFeeds, controller::Controller, coordinator::Coordinator,
     host::Host, log::Log, proxy::ClientLines, storage::Storage, tenants::Tenants,
@@ -52,8 +52,8 @@ pub(super) struct Node {
     pub(super) committed: Cell<Version>,
     /// What a controller has last said in [`HeartbeatReply::copy_of`](ledgerline_protocol::messages::control::HeartbeatReply).
     pub(super) copy_of: RefCell<Option<Address>>,
-    /// From the last boot.
-    pub(super) bookmark: Option<Bookmark>,
+    /// From the last boot. It counts until the generation with this ordinal has been recovered from.
+    pub(super) bookmark: Option<(BatchId, u64)>,
     /// Those that this node may forward, and those that it may not.
     pub(super) status_requests: [StatusRequests; 2],
 }
