@@ -236,6 +236,12 @@ impl<'s> Follower<'s> {
         lost_after: &Signal<Option<BatchNumber>>,
         database: &Database,
     ) -> Ending {
+        // The node's own log may be of another run too, and would bear its store out. Only a cluster that
+        // runs has a controller, or the sequencer that the node's cluster state names.
+        let host = &self.shared.host;
+        let has_controller =
+            host.view.wait_for(|view| view.as_ref()?.controller.as_ref().map(drop));
+        race(has_controller, Box::pin(async { _ = cursor::watermark(host).await })).await;
         loop {
             let (edition, ranges) = self.shards.followed();
             let position = self.shared.store.borrow().applied().number;
