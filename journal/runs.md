@@ -1,6 +1,6 @@
 # Telling a cluster from its copies
 
-**Decision.** Each recovery that rests on restarted logs begins a *run*, and the cluster state lists the last 32. Within a run, any node's word for a newer cluster state is enough. Into a later run, it takes a controller or an inquiry. A state that has diverged is never adopted.
+**As it stands:** each recovery that rests on restarted logs begins a *run*, and the cluster state lists the last 32. Within a run, any node's word for a newer cluster state is enough. Into a later run, it takes a controller or an inquiry. A state that has diverged is never adopted.
 
 ## The problem
 
