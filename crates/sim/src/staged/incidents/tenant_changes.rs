@@ -209,12 +209,12 @@ fn a_selector_that_is_dropped_does_not_get_a_commit_denied() {
 #[test]
 fn a_tenants_transactions_begin_while_it_scans_a_snapshot_at_its_rate() {
     stage(Scenario::calm(3), async |cluster, story| {
-        for part in 0..50 {
+        for part in 0..150 {
             write(&story.operator.database, |tx| tx.set(format!("m/{part}"), [7; 90_000]))
                 .await
                 .unwrap();
         }
-        set_tenant(story, "own", &Tenant { rate: Some(300_000), ..writer_of("m/") }).await;
+        set_tenant(story, "own", &Tenant { rate: Some(1_500_000), ..writer_of("m/") }).await;
         let (scanner, other) = (connect(cluster, "own"), connect(cluster, "own"));
         let snapshot = scanner.take_snapshot(KeyRange::prefix(b"m/")).await.unwrap();
         let get = async {
@@ -229,7 +229,7 @@ fn a_tenants_transactions_begin_while_it_scans_a_snapshot_at_its_rate() {
             }
         };
         let scanned = race(snapshot.begin().get_range(KeyRange::prefix(b"m/")), get).await;
-        assert_eq!(scanned.unwrap().rows.len(), 50);
+        assert_eq!(scanned.unwrap().rows.len(), 150);
     });
 }
 
