@@ -58,16 +58,34 @@ async fn write_forever(
 
 /// The writers make far fewer transactions than may always start.
 fn check_reads_beside_writers(bytes: usize, pause: Duration, storage_megabytes_per_second: u32) {
+    check_reads_beside_writers_on(1, bytes, pause, storage_megabytes_per_second);
+}
+
+/// Reads are judged on each of so many `seeds` before the writers' progress is.
+fn check_reads_beside_writers_on(seeds: u64, bytes: usize, pause: Duration, megabytes: u32) {
+    let play = |later| bytes_written_beside_reads(super::seed() + later, bytes, pause, megabytes);
+    for bytes in Vec::from_iter((0..seeds).map(play)) {
+        assert!(bytes > 70_000_000, "only {bytes} bytes were written");
+    }
+}
+
+fn bytes_written_beside_reads(
+    seed: u64,
+    bytes: usize,
+    pause: Duration,
+    storage_megabytes_per_second: u32,
+) -> usize {
+    let all_commits = std::rc::Rc::new(Cell::new(0));
+    let commits = all_commits.clone();
     let mut scenario = with_storage_apart();
     let cpu = CpuCosts::default();
     scenario.hardware.costs = Some(Costs { cpu, bytes_per_second: 1_250_000_000 });
-    stage(scenario, async move |cluster, story| {
+    super::stage_on(seed, scenario, async move |cluster, story| {
         use_six_proxies(cluster, story).await;
         let received_kilobyte = Duration::from_millis(1) / storage_megabytes_per_second;
         let slow = CpuCosts { received_kilobyte, ..cpu };
         cluster.machines()[9..].iter().for_each(|it| it.processes()[0].charge_for_cpu(slow));
-        let (reader, commits, began) =
-            (application(cluster), Cell::new(0), cluster.timeline().now());
+        let (reader, began) = (application(cluster), cluster.timeline().now());
         let read = async {
             while cluster.timeline().now() - began < 20 * SECOND {
                 let get = reader.run(|tx: Transaction| tx.get("key"));
@@ -76,9 +94,8 @@ fn check_reads_beside_writers(bytes: usize, pause: Duration, storage_megabytes_p
             }
         };
         race(read, write_forever(cluster, (bytes, pause), |_| commits.update(|it| it + 1))).await;
-        let bytes = commits.get() * bytes;
-        assert!(bytes > 70_000_000, "only {bytes} bytes were written");
     });
+    all_commits.get() * bytes
 }
 
 #[test]
@@ -107,7 +124,7 @@ fn reads_go_on_beside_large_commits_that_are_ten_times_too_many_for_storage() {
 #[test]
 #[should_panic(expected = "did not read within 10s")]
 fn reads_go_on_beside_commits_of_8_kilobytes_that_outrun_slow_storage() {
-    check_reads_beside_writers(8000, SECOND / 200, 4);
+    check_reads_beside_writers_on(4, 8000, SECOND / 200, 4);
 }
 
 /// The logs' caches hold less than a second of these commits, and their disks read 20 MB a second.
