@@ -114,19 +114,34 @@ pub async fn answer(host: &Host, Probe { from }: Probe) -> Option<Packets> {
 async fn until_found_busy(host: &Host, peer: &Address) {
     // A few steps must fit into the time in which the other end would give up.
     let (shared, step) = (host.rpc.peer(peer), host.timeouts(TIMEOUTS_NONCRITICAL) / 4);
-    let (mut queued, mut direct) = (None, None);
+    let mut pings: Option<(PendingReply<()>, PendingReply<()>)> = None;
     loop {
-        let reached = shared.requests_reached();
-        host.runtime.sleep(step).await;
+        let (reached, mut step_end) = (shared.requests_reached(), host.runtime.sleep(step));
+        let mut is_queued = false;
+        if let Some((queued, direct)) = pings {
+            let (queued, direct) = (queued.shared(), direct.shared());
+            let is_overtaken = || {
+                queued.clone().now_or_never().is_none()
+                    && direct.clone().now_or_never() == Some(Ok(()))
+            };
+            // Even a short queue counts, since a probe meets several, and waits for the peer's own test.
+            let look_early = async {
+                _ = direct.clone().await;
+                host.runtime.sleep(step / 4).await;
+                is_queued = is_overtaken();
+                std::future::pending().await
+            };
+            race(&mut step_end, look_early).await;
+            is_queued |= is_overtaken();
+        } else {
+            step_end.await;
+        }
         let is_moving = shared.requests_reached() > reached;
-        let answer = |ping: Option<PendingReply<()>>| ping?.now_or_never();
-        let is_queued = answer(queued.take()).is_none();
-        if is_moving && is_queued && answer(direct.take()) == Some(Ok(())) {
+        if is_moving && is_queued {
             return probe("health: a peer was only busy");
         }
         // A peer that is silent is spared a second connection.
-        (queued, direct) =
-            is_moving.then(|| (shared.ping(), host.bypass.peer(peer).ping())).unzip();
+        pings = is_moving.then(|| (shared.ping(), host.bypass.peer(peer).ping()));
     }
 }
 
