@@ -187,6 +187,8 @@ impl<'a> ViewFollower<'a> {
         let own = self.view.get().filter(|own| own.cluster_state.founding.id == theirs.founding.id);
         let descent = match own {
             Some(own) => own.cluster_state.descent(theirs),
+            // Only a view names the other site, which may have taken over from this one.
+            None if theirs.site().is_some_and(|site| site.peer.is_some()) => Descent::Direct,
             None => theirs.run().map_or(Descent::Direct, |_| Descent::Unproven),
         };
         if descent == Descent::Diverged && view.controller.is_some() {

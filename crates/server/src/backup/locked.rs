@@ -44,7 +44,8 @@ impl LockNews {
     }
 
     pub fn add_to(&self, manifest: &mut Manifest) {
-        self.notices.iter().for_each(|(at, notice)| manifest.add_notice(*at, notice));
+        let failovers = self.site.iter().flat_map(|site| site.dropped_stretches());
+        add_in_order(manifest, &self.notices, failovers.map(|(_, resumed)| resumed));
         // A failover or a forced recovery lifts a lock without a notice, and what applications write
         // then must count. A stretch beyond the manifest may be newer than what is known of the locks.
         manifest.unlock(self.since.plus(1), |it| it.from <= self.through && !self.is_held(it));
@@ -55,5 +56,40 @@ impl LockNews {
         let follows =
             |site: &Site| site.is_standby() && site.began < *from && site.is_exact_at(*from);
         self.held.iter().any(|it| it.covers(range)) || self.site.as_deref().is_some_and(follows)
+    }
+}
+
+/// No lock outlasts a failover, so a later notice must not be what ends an earlier stretch.
+fn add_in_order(
+    manifest: &mut Manifest,
+    notices: &[(Version, RestoreNotice)],
+    failovers: impl Iterator<Item = Version>,
+) {
+    let mut failovers = failovers.peekable();
+    for (at, notice) in notices {
+        while let Some(resumed) = failovers.next_if(|resumed| resumed <= at) {
+            manifest.unlock(resumed, |it| it.from < resumed);
+        }
+        manifest.add_notice(*at, notice);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failover_ends_an_imports_stretch_before_the_next_import_does() {
+        let notice = |(at, is_finished)| {
+            (Version(at), RestoreNotice { is_finished, ..RestoreNotice::abandoned(KeyRange::USER) })
+        };
+        let stretches = |failover: Option<u64>| {
+            let (mut manifest, notices) =
+                (Manifest::default(), [(10, false), (50, false), (60, true)].map(notice));
+            add_in_order(&mut manifest, &notices, failover.map(Version).into_iter());
+            Vec::from_iter(manifest.locked.iter().map(|it| (it.from.0, it.until.unwrap().0)))
+        };
+        assert_eq!(stretches(None), [(10, 60), (50, 60)]);
+        assert_eq!(stretches(Some(20)), [(10, 20), (50, 60)]);
     }
 }

@@ -162,6 +162,10 @@ impl Follower {
     fn note_source(&self, batch: &mut Mirrored) {
         if self.source_at(batch.version) != batch.source {
             self.sources.borrow_mut().push((batch.version, batch.source));
+            // A sequencer of protocol 11 would go on without changing the note, which would then be wrong.
+            if self.sequencer.host.cluster_state().is_none_or(|it| it.cluster_version < 12) {
+                return;
+            }
             let mut value = self.source_prefix();
             let id = batch.source.iter().flat_map(|it| [it.ordinal, it.attempt]);
             value.extend(id.flat_map(u64::to_be_bytes));

@@ -94,3 +94,19 @@ fn a_standby_does_not_follow_a_primary_whose_disks_have_gone_back() {
         assert_same_rows(&sites).await;
     });
 }
+
+#[test]
+fn a_new_client_follows_a_failover_from_a_primary_that_has_not_recovered_from_its_second_power_cut()
+{
+    stage(scenario(), async |cluster, story| {
+        let sites = Sites::start(cluster, false).await;
+        sites.cut_power(0);
+        sites.restore_power(0);
+        story.heal().await.unwrap();
+        sites.attach(1).await;
+        sites.cut_power(0);
+        sites.admin(1).fail_over(true).await.unwrap();
+        cluster.machines()[..4].iter().for_each(|machine| cluster.restore_power(machine));
+        set(&sites.application(0), "after").await;
+    });
+}
