@@ -66,8 +66,16 @@ mod tests {
     use super::*;
     use crate::{
         Address, BootId, ClusterState, Coordinators, Machine,
-        codec::{decode, encode},
+        codec::{self, DecodeError, PROTOCOL_VERSION_MIN, in_version},
     };
+
+    fn encode(value: &impl serde::Serialize) -> Vec<u8> {
+        in_version(PROTOCOL_VERSION_MIN, || codec::encode(value))
+    }
+
+    fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+        in_version(PROTOCOL_VERSION_MIN, || codec::decode(bytes))
+    }
 
     fn with_retired(teams: impl IntoIterator<Item = Vec<u64>>) -> ClusterState {
         let process = |node: u64| Process {
