@@ -433,3 +433,5 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [snapshot-copies-not-repaired](snapshot-copies-not-repaired.md) | A snapshot's lost copies are not made up, and `status` was healthy meanwhile | partly fixed |
 | [sync-misses-end-of-import](sync-misses-end-of-import.md) | A device that synced through an import stayed empty for good | fixed |
 | [unwritable-coordinator-blocks-restart](unwritable-coordinator-blocks-restart.md) | After a power cut, one coordinator that could not write its disk kept the cluster down | fixed |
+| [log-copy-slows-two-logs](log-copy-slows-two-logs.md) | On a narrow network, copying a retired log could get two sound logs replaced as slow | fixed |
+| [short-queues-break-a-link](short-queues-break-a-link.md) | Beside overloaded resolvers, a sound link was taken for broken on one seed in 400 | partly fixed |

@@ -18,7 +18,7 @@ use ledgerline_protocol::{
     limits::COPIES,
     messages::log::Fill,
     status::{
-        NodeClass, NodeStatus, Status,
+        NodeClass, NodeStatus, Role, Status,
         health::{has_damaged_log, is_excluded},
     },
 };
@@ -97,7 +97,7 @@ impl Controller {
             }
             others.retain(|node| !machines.contains(&node.info.process.machine));
             let rank = |&at: &usize| {
-                let NodeStatus { info, problem, report, .. } = others[at];
+                let NodeStatus { info, problem, report, roles, .. } = others[at];
                 let in_zone =
                     expected.iter().filter(|it| info.zone.is_some() && it.info.zone == info.zone);
                 let draw = codec::checksum(&codec::encode(&(team.id(), &info.process.address)));
@@ -108,6 +108,8 @@ impl Controller {
                     places_of(others[at], team.logs).count(),
                     in_zone.count(),
                     problem.is_some(),
+                    // The source is often a present log. Commits wait if a second one's link is full too.
+                    roles.contains(&Role::Log),
                     info.class == NodeClass::Storage,
                     draw,
                 )
