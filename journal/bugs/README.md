@@ -435,3 +435,13 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [unwritable-coordinator-blocks-restart](unwritable-coordinator-blocks-restart.md) | After a power cut, one coordinator that could not write its disk kept the cluster down | fixed |
 | [log-copy-slows-two-logs](log-copy-slows-two-logs.md) | On a narrow network, copying a retired log could get two sound logs replaced as slow | fixed |
 | [short-queues-break-a-link](short-queues-break-a-link.md) | Beside overloaded resolvers, a sound link was taken for broken on one seed in 400 | partly fixed |
+| [backup-hides-commits-after-failover](backup-hides-commits-after-failover.md) | After a failover during an import, the standby's backup could restore none of the rows that were committed before the next import | fixed |
+| [destroy-breaks-released-programs](destroy-breaks-released-programs.md) | A scan that covers a store fails as unreadable in the transaction that destroys it, and the `audit` of 252a0406 calls a destroyed store inconsistent | open |
+| [mixed-primary-serves-stale](mixed-primary-serves-stale.md) | A half-upgraded primary gave stale reads after a failover that its witness had allowed | fixed |
+| [new-client-misses-failover](new-client-misses-failover.md) | A new client never found the new primary, if the old one had come back from a power cut without a controller | fixed |
+| [restore-exits-zero-without-restoring](restore-exits-zero-without-restoring.md) | After an interrupted `restore --overwrite`, the next only reports the first one's end and succeeds, even if the keys have been cleared and the backup has moved on | open |
+| [standby-backup-refuses-listed-version](standby-backup-refuses-listed-version.md) | If a standby's snapshot falls within an unfinished import, `restore` refuses versions that `verify` lists | open |
+| [switchover-forgets-forced-recovery](switchover-forgets-forced-recovery.md) | After `force-recover` and a later switchover, a sync cursor from the dropped history is accepted | open |
+| [unfinalized-sites](unfinalized-sites.md) | Four things fail between upgrading a site and finalizing both | open |
+| [until-moves-hold-past-reader](until-moves-hold-past-reader.md) | A job that reads `changes --hold --until` and dies can lose what it had buffered | open |
+| [upgrade-stops-standby](upgrade-stops-standby.md) | A standby whose sequencer ran the new release, the old and the new again said falsely that the primary had lost commits | fixed |

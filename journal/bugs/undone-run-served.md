@@ -24,5 +24,5 @@ Now it waits for the logs, and an error counts as it would for the next batch: t
 Until the comparison, a store's position is no watermark, and it is no source of a copy at its own version. Nor does it hold up a recovery whose logs have run without a break.
 The test is `a_store_of_an_undone_run_is_not_taken_for_want_of_an_answer`.
 
-**Found by the simulator,** in `--mistake drill --seed 48`. In the moment before it was refused, a node with a whole folder from a copy replayed its own log, and answered a read from that.
+**Found by the simulator,** in `--mistake drill --seed 48` of [this patch](../patches/seeds-draw-started-copies.patch). In the moment before it was refused, a node with a whole folder from a copy replayed its own log, and answered a read from that.
 A store now follows no log until its node has heard a controller, or the sequencer of its generation.

@@ -1,0 +1,11 @@
+# backup-hides-commits-after-failover
+
+**As it stands:** fixed. After a failover during an import, the standby's backup could restore none of the rows that were committed before the next import.
+
+**Found by** an independent test of the fixes of backups and histories.
+
+**Cause.** The first import's stretch of locked versions has no last notice. If the backup heard of the next import before it had seen the lock gone, that import's notice ended both.
+
+**Fix.** Notices and failovers are taken in order, and a failover ends every open stretch.
+
+**Test.** `a_failover_ends_an_imports_stretch_before_the_next_import_does`.
