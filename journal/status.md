@@ -1,72 +1,67 @@
 # Status
 
-**As it stands:** the native engine, snapshots, tenants and a standby site are in. The headline targets are missed, and no subject is done.
-**The standby has [four open ways to answer wrongly](../docs/known-issues.md), around failovers and disks that go back.** They were found by reading, and have no tests.
-Without a standby, no known bug loses data or answers wrongly, beyond limits that their files prove.
+**As it stands:** most known losses and wrong answers of 252a0406 are fixed, but not all, and every independent test so far has found new ones.
+The ways to stay down are nearly untouched. No subject is done. [The known issues](../docs/known-issues.md) list what is open, and [the bugs](bugs/README.md) what is fixed.
 
 ## Worst first
 
-1. **[The peak](peak.md) is not held.** Two runs on 120 storage machines did 235,000 and 215,000 of 250,000 saves a second. 150,000 hold, at a median of 124 ms.
-   The second run had 24 recoveries with no injected fault, most for a "broken link". The cause is unknown, and has no test. In the first, the backup fell behind and had a gap. Every audit passed.
-2. **No rate has held a p99 of 25 ms for ten minutes.** 12,000 a second had 63 ms, and 20,000 had over 3 s. [The disk slows in waves](disk-waves.md), also under fio alone, which allows 11,000 to 14,000.
-3. **Reviews found two losses and five wrong answers in new code. All are fixed, and none was in a release.** A restore into a moving shard could lose it, and a lagging replica could serve a restored shard empty.
-   A store too full to convert [revived cleared rows](bugs/old-index-revives-cleared-rows.md). `export` could overwrite a file. [The standby](standby.md) had three, among them two primaries at once. Nobody else has read those three fixes.
-4. **A flood raises a quiet tenant's p99 from 2.3 ms to 19 to 229**, in the simulator. A node that is cut off keeps revoked rights beyond 2 s. A prefix's new owner can read its past through feeds and snapshots.
-   `--write ''` grants every key. A tenant's `status` says DEGRADED on a healthy cluster. The new pacing of a dominant tenant has not been tried on real processes.
-5. **Slower than 7f152596:** CPU at 15,000 a second, below, and [six of the engine's 50 phases](other-shapes.md), by up to twice.
-6. **The stories of long queues are fragile.** Four failed with [an unrelated timer](peak.md), one of them on a log taken for slow, so any change may bring that out. [Wide seed 7109](leads.md#wide-seed-7109) failed on progress.
-   On the model engine with a full disk, storage can restart every second, which has no test.
-
-## The final code, e7a92dc5
-
-Three alternating runs on a quiet machine, by [the earlier method](second-speed-work.md), but with 30 s on disk. In the second new run the host withheld 121 s of CPU, and in the others 6 to 46.
-
-| | now | 7f152596 | target |
-|---|---|---|---|
-| real conditions, 12,000 a second: a save's p99, ms | 15, 107, 15 | 44, 21, 54 | 25 at 20,000 |
-| server µs a save there | 603 to 630 | 886 to 907 | 300 at 20,000, where it is about 470 |
-| in memory, 15,000 a second: save and sync p50 | 7.2 to 7.9, 3.7 to 4.2 | 10.0 to 10.3, 6.7 | 6.5, 4 |
-| server and client µs a save there | **431, 443** | 408, 405 | |
-| the top rate in memory | 43,800 to 48,800 | 31,800 to 37,800 | 50,000 |
-| a save's p99 there | 35 to 39 | 40 to 48 | 25 |
-| client µs a save there | 174 to 197 | 230 to 254 | 130 |
+1. **Acknowledged commits can still be lost.** If [all three logs come back with old disks](bugs/three-old-logs-lose-silently.md), the last two seconds go without notice.
+   A firewall that [forges resets](bugs/firewall-passes-for-stopped.md) lets `force-recover` give up a running machine. A reader of [`changes --hold --until`](bugs/until-moves-hold-past-reader.md) that dies loses what it had buffered.
+2. **Wrong answers remain**, mostly where a cursor or a bare version outlives its history: after [a rollback of all disks](bugs/cursor-survives-disk-rollback.md), [a restore between pages](bugs/sync-cursor-misses-restore.md), or [a switchover after a forced recovery](bugs/switchover-forgets-forced-recovery.md).
+   Also [restore-exits-zero-without-restoring](bugs/restore-exits-zero-without-restoring.md), [import-lock-not-mirrored](bugs/import-lock-not-mirrored.md) and [forgotten-commit-lands-later](bugs/forgotten-commit-lands-later.md). `force-recover` can undo a revocation.
+3. **New bugs keep coming.** Three independent tests of 252a0406 found 17. In the worst, forked Rust workers lost acknowledged commits, which is fixed.
+   Four tests of the fixes found 22 more, some caused by the fixes. Of those, [destroy-breaks-released-programs](bugs/destroy-breaks-released-programs.md) and [unfinalized-sites](bugs/unfinalized-sites.md) are still in.
+4. **Two tests pass by the luck of their seed.** `tenant_floods::beside_scans` fails on about a third of other seeds. Wide seed 24 failed when a hung disk's requests outlasted the test's allowance.
+   Each passes since an unrelated change redrew it, and neither cause is fixed.
+5. **Many open bugs have no test that is expected to fail.** Their files say so.
 
 ## By subject
 
-| subject | seen to hold | not done |
+| subject | fixed | not done |
 |---|---|---|
-| Lost data and wrong answers | 14 of 15 reproducers again. The other's replacement was not rerun. The demo's audit, old releases' folders, and `salvage` of a log | [Erasing](erasing.md) has one mechanism for eleven, but 811 lines for 490 |
-| Storage | One engine, reviewed. In single runs at 11,000 a second, a disk's pause is not felt, and p99 is back 1 s after a neighbour. Repair costs 1.5 times the calm p99. 32 GB fill at 167 MB/s, and reopen in 4.4 s | At 20,000: 1.27 requests and 29 kB a save, and files once at 1.52 times the data. A load in key order is 116 MB/s. The rate on half the cores. clear-behind-unwritten-rows |
-| The pipeline | [Read versions in one round trip](client-confirms.md). Socket threads, with a model check of the hand-over. [A fair queue](fair-admission.md). [One transport for bulk](bulk-transport.md), reviewed | The hot key gets 232 a second. 2,000 connections get 5,960. The slowest saves in a failure take 0.3 to 2.4 s. Two of its known issues. 20,000 seeds |
-| Scale | [Roles follow load](shape-by-load.md). Seven power cuts at the peak lost nothing. A CPU-second does 77 to 103% of what it does on 12 machines | The peak, its latency, and gaps of up to 2.7 s. 1,000 processes did 4,205 a second. The model of a million. Spilling commits between proxies has no proven gain, and no test of its own |
-| Backups | [Restores](ingestion.md) at 334 and 368 MB/s, before later fixes. A lag of about 3 s in the second run at the peak, and 12 at most | Only snapshots scale 1.7 times a doubling. 64% of the disk, for 70. The cost of 5% is not shown |
-| Snapshots | [All features](snapshots.md), reviewed. A scan of 5.2 GB for ten minutes through two kills was exact, at 500 saves a second, and DuckDB agreed | The cost to the main job is lost in noise |
-| [Tenants](tenants.md) | Rights, rates, sizes, `top`, tracing and a bound on cleared data. A review found no leak | Tails beside floods. Tags only count. Throttling grew from 1,860 lines to 2,344. Both known issues. The cost of 1,000 tenants is not shown |
-| [The standby](standby.md) | Seeding, switchover, fenced failover and a witness, model-checked and reviewed. In single runs at 80 ms, a switchover paused for 0.3 s at most, and a failover for 2 s | The lag's p99 is 103 ms at 2,000 saves a second, but 167 at 5,000, where the primary's p99 doubles. One node carries all. Rejoining copies everything. The console, the outside check and mutants |
-| The C API and the layers | `fdb_c_api_tester`, as before | The layers' additions, the shell, the guide |
-| Promises | [Five runs of the harness and 13 scenarios](promise-checks.md), before the standby and the changes for the peak | One format for histories. Every mutant, and 100,000 seeds. The comparison with FoundationDB. CI has not been shown to stay under 30 minutes |
+| Failing seeds | Six of tenants, one of a snapshot, one of progress and wide seed 730200035, each with a story | Wide seed 730200578 is [every-node-starved](bugs/every-node-starved.md). The seeds of `late_nodes_that_are_past`, and those of [the unlanded work](unlanded-work.md), are not traced. 50,000 seeds. `scripts/demo` on a fresh clone |
+| [One node, state or store taken for another](addressees.md) | The twelve bugs of addresses, copied folders, undone runs, forgotten zones | Forged resets and three old logs. Random seeds that start copies are only [a patch](patches/seeds-draw-started-copies.patch) |
+| Clients and layers | Most | The cursors above, and unversioned indexes beside an older release |
+| [The standby](site-fence.md) | 26 of 27 reproducers pass. The other cannot tell | Its rows in the known issues |
+| Backups and restores | 26 of 27 reproducers pass | Feeds across a restore |
+| What the operator is told | All ten, several in part | Snapshots' copies are not repaired |
+| Rights and TLS | All nine, empty prefixes and a tenant's `status` | Revoked names after a restore. The leaks in the known issues |
+| Staying down | An unwritable coordinator, a split by `readdress`, and `force-recover` giving up a live node | All the rest |
+| The tests | Two that had been eased are restored | The others. The rotation still skips a scenario that runs out of time. 95 promises lack a verdict |
+
+## Gaps in the evidence
+
+- The new stories of the standby and of histories were never seen to fail without their fixes, and neither were a few tests of the C API, backups, clients and the command line.
+- No new mutant has been run. The suite checks only that they apply.
+- Two fixes for sites of mixed releases have reproducers, but no test in the suite.
+- What the fixes cost is not measured. With a witness, each read version and commit takes another round trip. Tenants are disconnected by an outage of about 2 s.
+  An index without a version reads its whole store once in each process. An import costs a recovery. [The last measurements](status-at-252a0406.md) are of 252a0406.
+
+The protocol is 12, and the suite upgrades a real build of 252a0406 to it under load.
 
 ## Changes to fault tests
 
-[Two tables](promise-checks.md) have those since ee025381, with a second reader's verdicts. Nine commits were weaker and were restored. These remain weaker:
+| commit | change | second reader |
+|---|---|---|
+| 9ec8a65a | Damages a store's runs only once it has flushed | As strict |
+| fedbb96c | Restores the bounds on tenants' shares and an engine's memory. It also has product code | Stricter |
+| 35522506 | Reinstates a revoked tenant | As strict |
+| 343c1569 | A list of stores set aside must fail while nodes are down | As strict or stricter |
+| e215c6c5 | Mutants for tenants and silent keepers. It also changes the story of `/ready` | As strict |
+| d6851a22 | Error 1022 counts as an unknown outcome | As strict |
+| 31e00d03 | The minority's story fails on its vote | As strict, but it no longer misleads a node to itself |
+| 517aa0d6 | A primary that is cut off must stop at once | Stricter, but its check of the lag can pass on an empty list |
+| 54bfbb71 | The simulated store also gives wrong answers | Stricter, but each older fault has a fifth of the draws, for a third |
+| ab59a753 | Mutants for removals and salvage | None |
+| cc4e13f4 | A new story's scan has a rate of 1.5 MB a second, for 0.3 | None |
+| 5723942a | An expected failure plays four seeds, for one | None |
 
-- 68c2dff0 dropped the limit on p99 from ten new stories of floods after they failed, and made two expected failures. 4748ada1 restores it for one.
-- 62f70b5d widened a new test's tolerance for shares, and no longer shows that an idle store finishes a purge. Neither commit has the label.
-- 328d8dbe lets a feed end where the new primary has no history, in a new story.
-- The restored test of large commits paces 50 kB at a backlog of 600 ms, where it was 300.
-- Leaves may have their new share of memory, where the bound was a quarter. A lap's position is no longer stored, or checked.
+## What the code has passed
 
-92e1d3c0 gives a story of large commits slower syncs and one more assertion, since nothing waited in it any more.
-
-CI goes on skipping the scenario `hostile`. Its known issue had been reworded, so that the rotation drew it. We put back the words that skip it, since no run has shown it to pass. On the final code it was cut off after 210 s.
-
-## What the final code has passed
-
-No whole run of `.ci/run` finished on it. At e7a92dc5 the lints, 59 test binaries, all 677 stories and the tests of random seeds passed. So did a minute of the harness with TLS, snapshots and a backup (seed 3922813100).
-One later edit to `cursor/seek.rs` changes no behaviour, and has had only clippy and the check that mutants apply. The rotation played nothing to its end.
+4,700 fresh seeds passed at 10ead304, before the last fixes.
 
 ## Next
 
-1. Close the standby's four faults. Then find why overload looks like a broken link.
-2. Shorten a quiet tenant's tail beside a flood.
-3. Run every mutant and 100,000 seeds, and draw the standby in the outside check.
+1. Give cursors and versions one rule for their history, and close the other wrong answers above.
+2. Mend the two marginal tests, run the new mutants, and give each open bug its test.
+3. Take up the ways to stay down, and measure what the fixes cost.

@@ -445,3 +445,12 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [unfinalized-sites](unfinalized-sites.md) | Four things fail between upgrading a site and finalizing both | open |
 | [until-moves-hold-past-reader](until-moves-hold-past-reader.md) | A job that reads `changes --hold --until` and dies can lose what it had buffered | open |
 | [upgrade-stops-standby](upgrade-stops-standby.md) | A standby whose sequencer ran the new release, the old and the new again said falsely that the primary had lost commits | fixed |
+| [deleted-rows-stall-scans](deleted-rows-stall-scans.md) | Scans of a range whose rows were all deleted held up other clients for 40 s | open |
+| [handshakes-feed-recoveries](handshakes-feed-recoveries.md) | With TLS, many clients that start at once cause recoveries in a sound cluster | open |
+| [overload-looks-like-broken-link](overload-looks-like-broken-link.md) | A link that loses one SYN is taken for broken, which costs a recovery | open |
+| [proxy-deaf-to-large-packets](proxy-deaf-to-large-packets.md) | A wrong MTU on one proxy's machine stops commits, while `status` is healthy | open |
+| [redials-keep-cluster-down](redials-keep-cluster-down.md) | After a restart with TLS, the handshakes of 2,000 clients keep the nodes too busy to serve | open |
+| [restore-ends-open-feed](restore-ends-open-feed.md) | A feed that is open, without a hold, during a restore of all keys may never resume | open |
+| [shrunk-values-fill-disk](shrunk-values-fill-disk.md) | Commits can stay refused although half of each disk is garbage | open |
+| [snapshots-take-all-descriptors](snapshots-take-all-descriptors.md) | Readers of snapshots can use up the nodes' open files, which stops the cluster | open |
+| [undialling-proxies-blame-logs](undialling-proxies-blame-logs.md) | Proxies that cannot dial get sound logs blamed, and the cluster recovers every 2 s | open |
