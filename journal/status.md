@@ -46,12 +46,12 @@ The protocol is 12, and the suite upgrades a real build of 252a0406 to it under 
 | 9ec8a65a | Damages a store's runs only once it has flushed | As strict |
 | fedbb96c | Restores the bounds on tenants' shares and an engine's memory. It also has product code | Stricter |
 | 35522506 | Reinstates a revoked tenant | As strict |
-| 343c1569 | A list of stores set aside must fail while nodes are down | As strict or stricter |
+| 343c1569 | A list of stores set aside must fail while nodes are down | Stricter |
 | e215c6c5 | Mutants for tenants and silent keepers. It also changes the story of `/ready` | As strict |
 | d6851a22 | Error 1022 counts as an unknown outcome | As strict |
 | 31e00d03 | The minority's story fails on its vote | As strict, but it no longer misleads a node to itself |
-| 517aa0d6 | A primary that is cut off must stop at once | Stricter, but its check of the lag can pass on an empty list |
-| 54bfbb71 | The simulated store also gives wrong answers | Stricter, but each older fault has a fifth of the draws, for a third |
+| 517aa0d6 | A primary that is cut off must stop at once | Acceptable: its time is tighter, but it no longer tests `--max-lag`, which two other stories do |
+| 54bfbb71 | The simulated store also gives wrong answers | As strict, but each older fault has a fifth of the draws, for a third |
 | ab59a753 | Mutants for removals and salvage | None |
 | cc4e13f4 | A new story's scan has a rate of 1.5 MB a second, for 0.3 | None |
 | 5723942a | An expected failure plays four seeds, for one | None |
