@@ -132,9 +132,20 @@ impl<'a> Upkeep<'a> {
         let has_room = self.has_room_to_flush(free_bytes);
         self.may_hurry = self.has_room_to_flush(free_bytes / STEPS_IN_A_HURRY as u64);
         let journal_bytes = self.journal_bytes_max() * if has_room { 1 } else { 2 };
+        // The last of the room is for the journal, so that a clear can still be written.
+        let may_flush =
+            self.has_room_to_flush(free_bytes.saturating_add(self.budget.disk_reserve_bytes / 4));
+        let may_shorten = may_flush || self.bytes_to_shorten(journal_bytes) <= free_bytes / 4;
         Ok(self.shrink_layers(self.memory_limit())?
-            || self.shorten_journal(journal_bytes)?
-            || self.split_large()?)
+            || (may_shorten && self.shorten_journal(journal_bytes)?)
+            || (may_flush && self.split_large()?))
+    }
+
+    /// About how much must be flushed to bring the journal within `bytes_max`.
+    fn bytes_to_shorten(&self, bytes_max: u64) -> u64 {
+        let kept = self.journal.first_within(bytes_max);
+        let places = self.ranked(|_, unflushed| unflushed.since.filter(|since| *since < kept));
+        places.iter().map(|place| self.partition(*place).layer.bytes() as u64).sum()
     }
 
     /// Does one step of upkeep, and says whether there was any.
