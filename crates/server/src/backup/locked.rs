@@ -72,6 +72,9 @@ fn add_in_order(
         }
         manifest.add_notice(*at, notice);
     }
+    for resumed in failovers {
+        manifest.unlock(resumed, |it| it.from < resumed);
+    }
 }
 
 #[cfg(test)]
@@ -91,5 +94,14 @@ mod tests {
         };
         assert_eq!(stretches(None), [(10, 60), (50, 60)]);
         assert_eq!(stretches(Some(20)), [(10, 20), (50, 60)]);
+    }
+
+    #[test]
+    fn a_failover_ends_an_imports_stretch_that_no_notice_follows() {
+        let began =
+            RestoreNotice { is_finished: false, ..RestoreNotice::abandoned(KeyRange::USER) };
+        let mut manifest = Manifest::default();
+        add_in_order(&mut manifest, &[(Version(10), began)], [Version(20)].into_iter());
+        assert_eq!(manifest.locked[0].until, Some(Version(20)));
     }
 }
