@@ -26,6 +26,8 @@ pub struct Laggards {
 #[derive(Default)]
 struct Lateness {
     observed: Option<Instant>,
+    /// Whether commits waited for it in the last batch.
+    was_awaited: bool,
     /// Time late less time punctual, for each of [`LATENESS_TOLERATED`].
     balances: [Duration; 2],
 }
@@ -46,9 +48,12 @@ impl Laggards {
             let elapsed = now - log.observed.replace(now).unwrap_or(now);
             let elapsed = elapsed.min(self.batch_interval_max);
             let is_late = [time > limit && was_commit_late, time > limit];
+            // The pause before a first late batch is no time for which commits were late.
+            let was_awaited = std::mem::replace(&mut log.was_awaited, is_late[0]);
+            let late_for = [if was_awaited { elapsed } else { elapsed.min(time) }, elapsed];
             for (at, balance) in log.balances.iter_mut().enumerate() {
                 *balance = match is_late[at] {
-                    true => (*balance + elapsed).min(2 * LATENESS_TOLERATED[at]),
+                    true => (*balance + late_for[at]).min(2 * LATENESS_TOLERATED[at]),
                     false => balance.saturating_sub(elapsed),
                 };
             }
@@ -84,6 +89,18 @@ mod tests {
         assert_eq!(reported(3, "1"), Some((150, 1)));
         assert_eq!(reported(3, "1111111000"), Some((366, 1)));
         assert_eq!(reported(3, "11111000000"), None);
+    }
+
+    #[test]
+    fn the_pause_before_a_first_late_batch_does_not_count_as_late() {
+        let (logs, pause) = (["a", "b", "c"].map(Address::new), Duration::from_millis(250));
+        let mut laggards = Laggards::new(logs.iter(), pause);
+        let first_reported = (0..10).find(|&batch| {
+            let times = [2, 2, if batch == 0 { 2 } else { 30 }].map(Duration::from_millis);
+            laggards.observe(&Vec::from_iter(logs.iter().zip(times)), Instant(pause * batch));
+            !laggards.slow_logs().is_empty()
+        });
+        assert_eq!(first_reported, Some(7));
     }
 
     #[test]
