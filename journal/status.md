@@ -10,7 +10,7 @@ The ways to stay down are nearly untouched. No subject is done. [The known issue
 2. **Wrong answers remain**, mostly where a cursor or a bare version outlives its history: after [a rollback of all disks](bugs/cursor-survives-disk-rollback.md), [a restore between pages](bugs/sync-cursor-misses-restore.md), or [a switchover after a forced recovery](bugs/switchover-forgets-forced-recovery.md).
    Also [restore-exits-zero-without-restoring](bugs/restore-exits-zero-without-restoring.md), [import-lock-not-mirrored](bugs/import-lock-not-mirrored.md) and [forgotten-commit-lands-later](bugs/forgotten-commit-lands-later.md). `force-recover` can undo a revocation.
 3. **New bugs keep coming.** Three independent tests of 252a0406 found 17. In the worst, forked Rust workers lost acknowledged commits, which is fixed.
-   Four tests of the fixes found 22 more, some caused by the fixes. Of those, [destroy-breaks-released-programs](bugs/destroy-breaks-released-programs.md) and [unfinalized-sites](bugs/unfinalized-sites.md) are still in.
+   Five tests of the fixes found 24 more, some caused by the fixes. Of those, [destroy-breaks-released-programs](bugs/destroy-breaks-released-programs.md), [stray-view-strands-client](bugs/stray-view-strands-client.md) and [unfinalized-sites](bugs/unfinalized-sites.md) are still in.
 4. **Two tests pass by the luck of their seed.** `tenant_floods::beside_scans` fails on about a third of other seeds. Wide seed 24 failed when a hung disk's requests outlasted the test's allowance.
    Each passes since an unrelated change redrew it, and neither cause is fixed.
 5. **Many open bugs have no test that is expected to fail.** Their files say so.
@@ -33,6 +33,7 @@ The ways to stay down are nearly untouched. No subject is done. [The known issue
 
 - The new stories of the standby and of histories were never seen to fail without their fixes, and neither were a few tests of the C API, backups, clients and the command line.
 - No new mutant has been run. The suite checks only that they apply.
+- The reproducer of tenants on links of 450 ms could not tell after its fix: on a busy machine the whole cluster stalled, as 252a0406 did.
 - Two fixes for sites of mixed releases have reproducers, but no test in the suite.
 - What the fixes cost is not measured. With a witness, each read version and commit takes another round trip. Tenants are disconnected by an outage of about 2 s.
   An index without a version reads its whole store once in each process. An import costs a recovery. [The last measurements](status-at-252a0406.md) are of 252a0406.
@@ -52,13 +53,14 @@ The protocol is 12, and the suite upgrades a real build of 252a0406 to it under 
 | 31e00d03 | The minority's story fails on its vote | As strict, but it no longer misleads a node to itself |
 | 517aa0d6 | A primary that is cut off must stop at once | Acceptable: its time is tighter, but it no longer tests `--max-lag`, which two other stories do |
 | 54bfbb71 | The simulated store also gives wrong answers | As strict, but each older fault has a fifth of the draws, for a third |
-| ab59a753 | Mutants for removals and salvage | None |
-| cc4e13f4 | A new story's scan has a rate of 1.5 MB a second, for 0.3 | None |
-| 5723942a | An expected failure plays four seeds, for one | None |
+| ab59a753 | Mutants for removals and salvage | Acceptable: its story is stricter |
+| cc4e13f4 | A new story's scan has a rate of 1.5 MB a second, for 0.3 | **Weaker.** [The case that failed](bugs/low-rate-scan-stalls-tenant.md) must come back as an expected failure |
+| 5723942a | An expected failure plays four seeds, for one | As strict |
 
 ## What the code has passed
 
-4,700 fresh seeds passed at 10ead304, before the last fixes.
+No whole run of `.ci/run` has passed. The run at 4da16862 failed two tests, by [forced-flush-takes-last-room](bugs/forced-flush-takes-last-room.md) and [idle-pause-counts-as-late](bugs/idle-pause-counts-as-late.md), and passed all others. Both causes were then mended.
+4,700 more fresh seeds passed at 10ead304.
 
 ## Next
 

@@ -454,3 +454,8 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [shrunk-values-fill-disk](shrunk-values-fill-disk.md) | Commits can stay refused although half of each disk is garbage | open |
 | [snapshots-take-all-descriptors](snapshots-take-all-descriptors.md) | Readers of snapshots can use up the nodes' open files, which stops the cluster | open |
 | [undialling-proxies-blame-logs](undialling-proxies-blame-logs.md) | Proxies that cannot dial get sound logs blamed, and the cluster recovers every 2 s | open |
+| [failover-shows-half-import](failover-shows-half-import.md) | A standby's backup restored half-imported keys, if its store was down from before an import until after a failover within it | fixed |
+| [forced-flush-takes-last-room](forced-flush-takes-last-room.md) | A store that was behind with its flushes when the disk became short could fill it, and then not even write a clear | fixed |
+| [idle-pause-counts-as-late](idle-pause-counts-as-late.md) | After a large commit on a narrow network, a sound log was replaced as slow | partly fixed |
+| [low-rate-scan-stalls-tenant](low-rate-scan-stalls-tenant.md) | At 300 kB a second, one reply of a snapshot's scan holds up its tenant's transactions for over four seconds | open |
+| [stray-view-strands-client](stray-view-strands-client.md) | In a cluster with a standby, a client that first meets a node with another run's folder gets error 6000 even after that folder is emptied | open |

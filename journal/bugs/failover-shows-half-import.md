@@ -1,0 +1,11 @@
+# failover-shows-half-import
+
+**As it stands:** fixed. A standby's backup restored half-imported keys, if its store was down from before an import until after a failover within it.
+
+**Found by** an independent test of the backups' fixes.
+
+**Cause.** A failover ended a locked stretch only if a later notice followed. Otherwise the stretch ended at the last manifest's version, before it had begun.
+
+**Fix.** Every failover ends the stretches before it.
+
+**Test.** `a_failover_ends_an_imports_stretch_that_no_notice_follows`, which was not run without the fix.
