@@ -60,7 +60,7 @@ The protocol is 12, and the suite upgrades a real build of 252a0406 to it under 
 ## What the code has passed
 
 No whole run of `.ci/run` has passed. The run at 4da16862 failed two tests, by [forced-flush-takes-last-room](bugs/forced-flush-takes-last-room.md) and [idle-pause-counts-as-late](bugs/idle-pause-counts-as-late.md), and passed all others. Both causes were then mended.
-On the final code these passed: the lints, 795 of 797 stories, the tests of seeds with 3,200 fresh ones, and those of the documents and of the engine's disk faults.
+On the final code these passed: the lints, 795 of 797 stories, the tests of seeds with 3,200 fresh ones, those of the documents, the engine's own, and the unit tests of the server and of backups.
 Of the two longest stories only the failing seed was played again. The other tests were not rerun after the last three small fixes, and `scripts/rotate` has not run, though its scenario passed at 4da16862.
 4,700 more fresh seeds passed at 10ead304.
 
