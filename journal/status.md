@@ -32,6 +32,7 @@ The ways to stay down are nearly untouched. No subject is done. [The known issue
 ## Gaps in the evidence
 
 - The new stories of the standby and of histories were never seen to fail without their fixes, and neither were a few tests of the C API, backups, clients and the command line.
+- No independent test has tried the last three fixes, or those of byte order marks and line ends.
 - No new mutant has been run. The suite checks only that they apply.
 - The reproducer of tenants on links of 450 ms could not tell after its fix: on a busy machine the whole cluster stalled, as 252a0406 did.
 - Two fixes for sites of mixed releases have reproducers, but no test in the suite.
