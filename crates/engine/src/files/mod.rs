@@ -3,6 +3,8 @@
 //! The surface is small so that a faulty one in memory is cheap to write. A power cut may lose or tear
 //! whatever [`File::sync`] has not covered, and may undo any change of names that [`Folder::sync`] has not.
 
+#[cfg(feature = "folders")]
+pub(crate) mod descriptors;
 mod memory;
 #[cfg(feature = "folders")]
 mod pace;
@@ -38,6 +40,12 @@ pub trait Folder: Send + Sync {
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>>;
 
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>>;
+
+    /// Opens a file for reads at random, within the budget for descriptors. Before it loses its name, it must be
+    /// [pinned](File::pin) for whoever still reads it.
+    fn open_budgeted(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.open(name, Access::Read)
+    }
 
     /// Replaces `to` atomically, if it exists.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
@@ -111,7 +119,15 @@ pub trait File: Send + Sync {
         Ok(1)
     }
 
-    /// Only a file on a real disk has one. Any other is read without leaving the caller's thread.
+    /// See [`Folder::open_budgeted`].
+    fn pin(&self) {}
+
+    /// Any other file is read without leaving the caller's thread.
+    fn is_on_a_real_disk(&self) -> bool {
+        self.descriptor().is_some()
+    }
+
+    /// Only a file on a real disk can have one, which it then keeps.
     fn descriptor(&self) -> Option<BorrowedFd<'_>> {
         None
     }

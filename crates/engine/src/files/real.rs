@@ -10,6 +10,7 @@ use std::sync::Arc;
 use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags};
 use rustix::io::ReadWriteFlags;
 
+use super::descriptors::BudgetedFile;
 use super::{Access, BLOCK_BYTES, File, Folder};
 
 pub struct RealFolder(PathBuf);
@@ -32,6 +33,10 @@ impl Folder for RealFolder {
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
         let path = self.0.join(name);
         Ok(Arc::new(fs::File::options().read(true).write(access == Access::Write).open(path)?))
+    }
+
+    fn open_budgeted(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(BudgetedFile::open(self.0.join(name))?))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

@@ -182,6 +182,7 @@ impl ValueFiles {
     }
 
     pub fn remove_retired(&self, Retired { number, readers }: Retired) -> io::Result<Removed> {
+        readers.upgrade().inspect(|it| it.file.pin());
         Ok(Removed { readers, ..Removed::from(&*self.folder, &file_name(number))? })
     }
 
@@ -202,12 +203,19 @@ impl ValueFiles {
     }
 
     fn add(&self, number: FileNumber) -> io::Result<()> {
-        let file = self.folder.open(&file_name(number), Access::Read)?;
-        file.expect_random_reads();
+        let file = self.folder.open_budgeted(&file_name(number))?;
         file.set_direct(self.is_direct());
         let (read_alignment, cache) = (file.alignment() as u64, self.cache.clone());
         self.open.write().insert(number, Arc::new(ValueFile { file, read_alignment, cache }));
         Ok(())
+    }
+}
+
+/// A closed store may be moved or erased while its last reads are under way.
+impl Drop for ValueFiles {
+    fn drop(&mut self) {
+        let in_use = self.open.get_mut().values().filter(|it| Arc::strong_count(it) > 1);
+        in_use.for_each(|it| it.file.pin());
     }
 }
 

@@ -64,7 +64,7 @@ impl Reads {
         let mut reads = self.sorted();
         while let Some(mut wave) = reads.next_wave() {
             #[cfg(feature = "folders")]
-            if wave.extents.len() > 1 && reads.are_on_a_real_disk() {
+            if wave.extents.len() > 1 && wave.has_descriptors() {
                 wave = super::ring::read_blocking(wave)?;
             }
             wave.read_rest()?;
@@ -83,7 +83,7 @@ impl Reads {
 
 impl SortedReads {
     pub fn are_on_a_real_disk(&self) -> bool {
-        self.0.last().is_some_and(|read| read.file.file.descriptor().is_some())
+        self.0.last().is_some_and(|read| read.file.file.is_on_a_real_disk())
     }
 
     pub fn next_wave(&self) -> Option<Wave> {

@@ -46,7 +46,9 @@ impl Reader {
 
     async fn read(&self, mut wave: Wave) -> Result<Wave> {
         #[cfg(feature = "folders")]
-        if let Some(reactor) = self.reactor.get_or_init(super::reactor::Reactor::start) {
+        if wave.has_descriptors()
+            && let Some(reactor) = self.reactor.get_or_init(super::reactor::Reactor::start)
+        {
             wave = reactor.read(wave).await?;
         }
         if wave.is_read() {

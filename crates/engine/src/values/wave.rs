@@ -95,6 +95,12 @@ impl Wave {
         }
     }
 
+    /// Whether a ring can read it.
+    #[cfg(feature = "folders")]
+    pub fn has_descriptors(&self) -> bool {
+        self.extents.iter().all(|extent| extent.file.file.descriptor().is_some())
+    }
+
     pub fn is_read(&self) -> bool {
         self.extents.iter().all(|extent| extent.is_read)
     }

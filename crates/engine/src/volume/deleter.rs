@@ -12,7 +12,7 @@ use std::sync::{Arc, Weak};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use crate::files::File;
+use crate::files::{File, descriptors::open_files_limit};
 use crate::values::{Removed, ValueFile};
 
 const STEP_BYTES: u64 = 1 << 20;
@@ -20,6 +20,8 @@ const STEP_BYTES: u64 = 1 << 20;
 const REST_FACTOR: u32 = 3;
 /// Files beyond this many are freed at once.
 const FILES_WAITING_MAX: usize = 256;
+/// So are those beyond this fraction of the limit on open files.
+const OPEN_FILES_DIVISOR: usize = 16;
 /// A file that a reader still uses, or that has another link, is not waited for any longer.
 const DELETION_TIMEOUT: Duration = Duration::from_secs(2);
 const DELETION_POLL: Duration = Duration::from_millis(10);
@@ -38,7 +40,8 @@ struct Job {
 
 impl Deleter {
     pub fn start() -> io::Result<Self> {
-        let (jobs, waiting) = sync_channel::<Option<Job>>(FILES_WAITING_MAX);
+        let waiting_max = FILES_WAITING_MAX.min(open_files_limit() / OPEN_FILES_DIVISOR);
+        let (jobs, waiting) = sync_channel::<Option<Job>>(waiting_max);
         let is_closing = Arc::new(AtomicBool::new(false));
         let must_stop = is_closing.clone();
         let thread = std::thread::Builder::new().name("engine-delete".into()).spawn(move || {
