@@ -133,3 +133,11 @@ fn a_clear_frees_a_full_disk_that_one_large_write_has_filled() {
     let used = store.index.records.files.list().unwrap().values().sum::<u64>();
     assert!((9_000_000..10_500_000).contains(&used), "{used} bytes for 9 MB");
 }
+
+#[test]
+fn the_files_of_a_large_store_can_be_emptied_within_its_reserve() {
+    for disk_reserve_bytes in [64 << 20, 512 << 20] {
+        let budget = Budget { memory_bytes: 1 << 30, disk_reserve_bytes };
+        assert_eq!(budget.file_bytes(1 << 40), disk_reserve_bytes / 4);
+    }
+}

@@ -48,9 +48,10 @@ impl Budget {
         (live_bytes / 4).clamp(self.file_bytes(0), self.kept_bytes().min(256 * MIB) as u64)
     }
 
-    /// The length at which a value file is closed.
+    /// The length at which a value file is closed. On a full disk, the collector must find room for all that is live in one.
     pub fn file_bytes(self, live_bytes: u64) -> u64 {
-        (live_bytes / 128).clamp((self.memory_bytes / 4).min(16 * MIB) as u64, 256 * MIB as u64)
+        let wanted = (live_bytes / 128).min(self.disk_reserve_bytes / 4);
+        wanted.clamp((self.memory_bytes / 4).min(16 * MIB) as u64, 256 * MIB as u64)
     }
 
     /// The most bytes of values that are read through the kernel's cache: about the whole node's memory.

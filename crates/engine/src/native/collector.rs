@@ -11,6 +11,7 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::mpsc::Receiver;
 
+use super::census::Census;
 use super::change::Change;
 use super::flush::Merge;
 use super::index::Index;
@@ -19,6 +20,7 @@ use super::records::{Miss, Reach};
 use super::store::{Claim, Meanwhile, Store};
 use super::streams::{Stream, Synced};
 use super::upkeep::Upkeep;
+use super::usage::FileUsage;
 use super::writer::{Record, Writer};
 use crate::values::{FileNumber, Pointer, Reads};
 use crate::{Direction, KEY_END, Limit, Result, Rows};
@@ -38,6 +40,7 @@ const URGENT_DIVISOR: u64 = 48;
 pub struct Collector {
     claim: Claim,
     lap: Lap,
+    census: Option<Census>,
 }
 
 #[derive(Default)]
@@ -59,6 +62,10 @@ impl Lap {
     fn live_bytes(&self, writer: &Writer) -> u64 {
         self.victims.iter().filter_map(|it| writer.files.get(it)).map(|it| it.live_bytes).sum()
     }
+
+    fn bytes_to_move(&self, writer: &Writer) -> u64 {
+        self.victims.iter().filter_map(|it| Some(writer.files.get(it)?.bytes_to_move())).sum()
+    }
 }
 
 /// What a step has found in the victims.
@@ -74,12 +81,12 @@ struct Found {
 
 impl Collector {
     pub fn new(claim: Claim) -> Self {
-        Self { claim, lap: Lap::default() }
+        Self { claim, lap: Lap::default(), census: None }
     }
 
     /// Says whether a step was due.
     pub fn step(&mut self, store: &Store, meanwhile: Meanwhile) -> Result<bool> {
-        let Some(step_bytes) = self.prepare(store)? else { return Ok(false) };
+        let Some(step_bytes) = self.prepare(store)? else { return self.advance_census(store) };
         let (index, changes) = (&store.index, store.writer.lock().watch());
         let mut found = super::records::retry(|| self.search(index, step_bytes))?;
         let mut moved_bytes = found.reads.bytes() as u64;
@@ -102,6 +109,12 @@ impl Collector {
             upkeep.flush(&places, Merge::Whole, usize::MAX)?;
         }
         let mut writer = store.writer.lock();
+        for pointer in &found.pointers {
+            if let Some(file) = writer.files.get_mut(&pointer.file) {
+                let moved_bytes = pointer.record_bytes();
+                file.measured_bytes = file.measured_bytes.map(|it| it.saturating_sub(moved_bytes));
+            }
+        }
         // What has been moved is garbage too now, and goes with the victims.
         let live_bytes = self.lap.live_bytes(&writer);
         let died_bytes =
@@ -121,10 +134,21 @@ impl Collector {
         Ok(true)
     }
 
+    /// Does a step of a census while there is no lap, and says whether one was due.
+    fn advance_census(&mut self, store: &Store) -> Result<bool> {
+        if !self.lap.victims.is_empty() || !store.may_collect() {
+            return Ok(false);
+        }
+        let free_bytes = store.folder.free_bytes()?;
+        let begin = || Census::begin_if_due(&mut store.writer.lock(), free_bytes);
+        let Some(census) = self.census.take().or_else(begin) else { return Ok(false) };
+        self.census = census.step(store)?;
+        Ok(true)
+    }
+
     /// Begins a lap if one is due, and says how much its next step may move, if that is due.
     fn prepare(&mut self, store: &Store) -> Result<Option<usize>> {
-        let is_writable = |writer: &Writer| writer.has_checkpoint && writer.failure.is_none();
-        let may_collect = store.is_sound() && is_writable(&store.writer.lock());
+        let may_collect = store.may_collect();
         if may_collect && let Some(step_bytes) = self.step_within_room(store)? {
             let (free_bytes, writer) = (store.folder.free_bytes()?, store.writer.lock());
             // Merges and clears bring garbage in lumps, which are worked off over several writes.
@@ -143,6 +167,9 @@ impl Collector {
             let victims = writer.choose_victims(free_bytes);
             writer.streams.open.retain(|_, appender| !victims.contains(&appender.number));
             let bytes = victims.iter().map(|number| writer.files[number].bytes).sum::<u64>();
+            for (_, file) in writer.files.iter_mut().filter(|it| victims.contains(it.0)) {
+                file.measured_bytes = Some(file.bytes_to_move());
+            }
             self.lap.victims = victims;
             self.lap.last_live_bytes = self.lap.live_bytes(&writer);
             self.lap.garbage_share = bytes as f64 / self.lap.last_live_bytes.max(1) as f64 - 1.0;
@@ -155,7 +182,7 @@ impl Collector {
             return Ok(None);
         }
         let (free_bytes, writer) = (store.folder.free_bytes()?, store.writer.lock());
-        let to_move = self.lap.live_bytes(&writer);
+        let to_move = self.lap.bytes_to_move(&writer);
         if to_move == 0 {
             return Ok(None);
         }
@@ -222,6 +249,11 @@ impl Collector {
 }
 
 impl Store {
+    fn may_collect(&self) -> bool {
+        let writer = self.writer.lock();
+        self.is_sound() && writer.has_checkpoint && writer.failure.is_none()
+    }
+
     /// A purge has no debt that would grow, so a disk that is always slow would put it off for ever.
     pub fn is_collecting_urgent(&self) -> bool {
         let (free_bytes, writer) = (self.folder.free_bytes().unwrap_or(0), self.writer.lock());
@@ -234,13 +266,20 @@ impl Store {
 impl Writer {
     /// The garbage beyond what is tolerated.
     pub fn debt_bytes(&self) -> u64 {
-        self.garbage_beyond(GARBAGE_SHARE_MAX, self.budget.file_bytes(0))
+        self.garbage_beyond(GARBAGE_SHARE_MAX, self.budget.file_bytes(0), |it| it.live_bytes)
             .saturating_sub(self.collected_bytes)
     }
 
-    fn garbage_beyond(&self, share: f64, bytes_min: u64) -> u64 {
-        let (bytes, live) =
-            (self.files.values().map(|file| file.bytes).sum::<u64>(), self.live_bytes());
+    fn garbage_beyond(
+        &self,
+        share: f64,
+        bytes_min: u64,
+        live_in: impl Fn(&FileUsage) -> u64,
+    ) -> u64 {
+        let (bytes, live) = self
+            .files
+            .values()
+            .fold((0, 0), |(bytes, live), file| (bytes + file.bytes, live + live_in(file)));
         (bytes - live).saturating_sub(bytes_min.max((live as f64 * share) as u64))
     }
 
@@ -253,9 +292,11 @@ impl Writer {
 
     fn choose_victims(&self, free_bytes: u64) -> BTreeSet<FileNumber> {
         let debt_bytes = match self.is_short_of_room(free_bytes) {
-            true => {
-                self.garbage_beyond(GARBAGE_SHARE_MAX_WHEN_SHORT, self.budget.file_bytes(0) / 16)
-            }
+            true => self.garbage_beyond(
+                GARBAGE_SHARE_MAX_WHEN_SHORT,
+                self.budget.file_bytes(0) / 16,
+                FileUsage::bytes_to_move,
+            ),
             false => self.debt_bytes(),
         };
         // Each step pads what it has copied. A victim must have more garbage than that, or laps would never end.
@@ -268,15 +309,15 @@ impl Writer {
             debt_bytes > 0
                 && !self.streams.is_lent(number)
                 && (file.live_bytes > 0 || self.streams.is_growing(number))
-                && file.bytes - file.live_bytes
-                    > (file.bytes / 24).max(padding(number, file.live_bytes))
+                && file.bytes - file.bytes_to_move()
+                    > (file.bytes / 24).max(padding(number, file.bytes_to_move()))
         }));
         // Recent files are still dying by themselves, so they come last unless they are nearly dead.
         let recent = self.first_recent_file(free_bytes).unwrap_or(FileNumber::MAX);
         files.sort_by_key(|(number, file)| {
             (
-                **number >= recent && 4 * file.live_bytes > file.bytes,
-                file.live_bytes * 1024 / file.bytes,
+                **number >= recent && 4 * file.bytes_to_move() > file.bytes,
+                file.bytes_to_move() * 1024 / file.bytes,
             )
         });
         let (lap_bytes, mut moved_bytes, mut victims) =
@@ -289,8 +330,8 @@ impl Writer {
                     lap_bytes.min(free_bytes.saturating_sub(self.budget.disk_reserve_bytes) / 4)
                 }
             };
-            if moved_bytes + file.live_bytes <= room {
-                moved_bytes += file.live_bytes;
+            if moved_bytes + file.bytes_to_move() <= room {
+                moved_bytes += file.bytes_to_move();
                 victims.insert(*number);
             } else if !victims.is_empty() {
                 break;

@@ -8,7 +8,7 @@
 //!  threads ─▶ store ─▶ index ─▶ partition ─▶ layer (memory), run (disk) ─▶ leaf
 //!               ├────▶ streams (value files), journal, writer ─▶ change, usage
 //!               ├────▶ upkeep: which partitions to flush, load or page out ─▶ flush, checkpoint
-//!               └────▶ collector: empties files that are mostly garbage, or all of them in a purge
+//!               └────▶ collector: empties files that are mostly garbage, or all of them in a purge ─▶ census
 //! ```
 //!
 //! Only `threads`, `scrub` and `file_age` have threads or a clock, so the simulator runs all the rest. These rules make a crash safe:
@@ -25,6 +25,7 @@
 #[cfg(test)]
 mod bounds_tests;
 mod budget;
+mod census;
 mod change;
 mod checkpoint;
 mod collector;
@@ -33,6 +34,8 @@ mod conversion;
 #[cfg(feature = "rocksdb")]
 mod file_age;
 mod flush;
+#[cfg(test)]
+mod hidden_garbage_tests;
 mod index;
 mod journal;
 mod journal_extent;

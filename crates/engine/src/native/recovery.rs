@@ -206,6 +206,7 @@ impl Writer {
             streams: Streams::default(),
             collected_bytes: 0,
             earned_bytes: 0,
+            blind_changes: u64::MAX,
             dead_files: BTreeMap::new(),
             next_file,
             purge: None,

@@ -18,6 +18,16 @@ pub struct FileUsage {
     pub live_bytes: u64,
     /// Whether it has runs. Otherwise it has large values.
     pub has_runs: bool,
+    /// What a [census](super::census) has found to be live, less what the collector has moved since.
+    #[serde(skip)]
+    pub measured_bytes: Option<u64>,
+}
+
+impl FileUsage {
+    /// About how much the collector must copy to be rid of the file. It is zero only if the file can go as it is.
+    pub fn bytes_to_move(&self) -> u64 {
+        self.live_bytes.min(self.measured_bytes.map_or(u64::MAX, |it| it.max(1)))
+    }
 }
 
 /// Changes of the live bytes, by file.

@@ -39,6 +39,8 @@ pub struct Writer {
     pub collected_bytes: u64,
     /// How much the collector may copy before the next write, while its debt is small.
     pub earned_bytes: u64,
+    /// The rows and clears that paged-out partitions have been given since the last [census](super::census) began.
+    pub blind_changes: u64,
     /// Files that nothing needs, and their lengths. The next checkpoint gives them up.
     pub dead_files: BTreeMap<FileNumber, u64>,
     pub next_file: FileNumber,
@@ -111,6 +113,10 @@ impl Writer {
         rows: &[Row],
         clear: Option<Range<&[u8]>>,
     ) {
+        if !self.partition(place).is_resident {
+            let changes = if clear.is_some() { 1 } else { rows.len() as u64 };
+            self.blind_changes = self.blind_changes.saturating_add(changes);
+        }
         let cache = self.index.records.files.cache();
         let prepared = Prepared::new(&self.partition(place), rows, clear, cache);
         let Some(mut prepared) = prepared else { return };
