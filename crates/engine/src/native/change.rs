@@ -55,8 +55,8 @@ pub struct Unflushed {
     /// The first record of the journal that has changed it.
     pub since: Option<Sequence>,
     pub tally: Tally,
-    /// Whether it was given tombstones while it was paged out.
-    pub has_tombstones: bool,
+    /// How many tombstones it was given while it was paged out.
+    pub deleted_rows: u64,
 }
 
 /// A change of one partition, which is prepared while readers go on.
@@ -64,7 +64,7 @@ pub struct Prepared {
     edit: Edit,
     /// What it clears in the runs.
     hidden: Option<KeyRange>,
-    has_tombstones: bool,
+    deleted_rows: u64,
     pub tally: Tally,
 }
 
@@ -81,21 +81,22 @@ impl Prepared {
             tally.count(entry, -1);
             entry.pointer().inspect(|pointer| cache.remove(*pointer));
         };
-        let (edit, hidden, has_tombstones) = match clear.map(|it| overlap(it, partition.range())) {
+        let (edit, hidden, deleted_rows) = match clear.map(|it| overlap(it, partition.range())) {
             Some(clear) if clear.is_empty() => return None,
             Some(clear) => {
                 let edit = layer.clearing(clear.clone(), rows_in(rows, clear.clone()), on_dropped);
-                (edit, (!is_resident).then(|| clear.start.into()..clear.end.into()), false)
+                (edit, (!is_resident).then(|| clear.start.into()..clear.end.into()), 0)
             }
             None => {
                 let tombstones = if *is_resident { Tombstones::Drop } else { Tombstones::Keep };
                 let edit = layer.merging(rows, tombstones, on_dropped);
                 rows.iter().for_each(|row| tally.count(row.1, 1));
-                (edit, None, !is_resident && rows.iter().any(|row| row.1 == Entry::Deleted))
+                let deleted = rows.iter().filter(|row| !is_resident && row.1 == Entry::Deleted);
+                (edit, None, deleted.count() as u64)
             }
         };
         let is_needed = !edit.is_empty() || hidden.is_some();
-        is_needed.then_some(Self { edit, hidden, has_tombstones, tally })
+        is_needed.then_some(Self { edit, hidden, deleted_rows, tally })
     }
 
     /// Only moves pointers. The old leaves are freed with `self`.
@@ -104,7 +105,7 @@ impl Prepared {
         self.hidden.iter().for_each(|range| to.layer.add_clear(borrowed(range)));
         unflushed.tally.absorb(&self.tally, 1);
         unflushed.since.get_or_insert(sequence);
-        unflushed.has_tombstones |= self.has_tombstones;
+        unflushed.deleted_rows += self.deleted_rows;
     }
 }
 

@@ -51,3 +51,41 @@ fn a_full_disk_is_freed_of_large_values_that_small_ones_have_replaced() {
     assert!(used < data / 4 * 5, "{used} bytes for {data}");
     assert!(scan(&store, Direction::Forward) == before);
 }
+
+/// What a scan of all keys has to read.
+fn paged_out_bytes(store: &Store) -> usize {
+    store.writer.lock().memory.paged_out
+}
+
+/// The second half of the rows stays, so that the store does not fit in memory.
+fn half_emptied(empty: impl Fn(&Store)) -> Store {
+    let store = Store::open(setting(&Arc::default(), BUDGET), None).unwrap();
+    fill(&store, |_| 230);
+    empty(&store);
+    while store.tend(&|| {}) {}
+    store
+}
+
+#[test]
+fn rows_that_were_deleted_one_by_one_leave_nothing_for_scans_to_skip() {
+    let store = half_emptied(|store| write(store, 0..ROWS / 2, |_| None));
+    assert!(paged_out_bytes(&store) < 7 << 20, "{} bytes", paged_out_bytes(&store));
+}
+
+#[test]
+fn rows_under_many_small_clears_are_skipped_only_once_and_never_on_the_event_loop() {
+    for direction in [Direction::Forward, Direction::Reverse] {
+        let store = half_emptied(|store| {
+            let clear = |first| key(first)..[key(first + 9), vec![0]].concat();
+            let clears = (0..ROWS / 2).step_by(10).map(clear).collect();
+            store.write(&SimpleBatch { clears, ..SimpleBatch::default() }, &[]).unwrap();
+        });
+        store.index.records.files.cache().set_capacity(64 << 20);
+        assert_eq!(scan(&store, direction).len(), ROWS as usize / 2);
+        let (first, end) = (key(0), key(ROWS / 2));
+        let inline = store.index.scan_cached(&first..&end, direction, |_, _| unreachable!());
+        assert_eq!(inline, crate::Cached::Cold);
+        while store.tend(&|| {}) {}
+        assert!(paged_out_bytes(&store) < 7 << 20, "{} bytes", paged_out_bytes(&store));
+    }
+}

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 
+use super::layer::KeyRange;
 use super::leaf::Entry;
 use super::partition::Partition;
 use super::records::{Attempt, Miss, Reach, Records};
@@ -29,9 +30,15 @@ pub trait Query: Send + Sync + 'static {
     fn fill(answer: &mut Self::Answer, slot: usize, value: &[u8]);
 }
 
+type AfterSparse<'a> = &'a mut dyn FnMut(Range<&[u8]>) -> ControlFlow<()>;
+
 pub struct Get(pub Vec<Vec<u8>>);
 
 pub struct Scan(pub Range<Vec<u8>>, pub Direction, pub Limit);
+
+/// A scan up to the end of its first sparse partition, so that deleted rows cannot keep a thread for long. It gives
+/// the keys that are left too.
+pub struct ScanStep(pub Scan);
 
 /// A search on the event loop gives way to a thread once it has gathered this much.
 const INLINE_BYTES_MAX: usize = 256 << 10;
@@ -62,13 +69,17 @@ impl Query for Get {
     }
 }
 
-impl Query for Scan {
-    type Answer = Rows;
-
-    fn search(&self, index: &Index, reach: Reach) -> Attempt<(Rows, Reads)> {
+impl Scan {
+    /// Stops after a sparse partition if `after_sparse`, which is shown the keys that are left, breaks.
+    fn gather(
+        &self,
+        index: &Index,
+        reach: Reach,
+        after_sparse: AfterSparse,
+    ) -> Attempt<(Rows, Reads)> {
         let &Self(ref range, direction, limit) = self;
         let (mut rows, mut reads, mut outcome) = (Rows::default(), Reads::default(), Ok(()));
-        index.scan(&range.start..&range.end, direction, reach, |key, entry| {
+        index.scan(&range.start..&range.end, direction, reach, after_sparse, |key, entry| {
             let flow = index
                 .cached_value(entry, |value| rows.push(key, value, limit))
                 .unwrap_or_else(|pointer| {
@@ -82,6 +93,35 @@ impl Query for Scan {
             if outcome.is_ok() { flow } else { ControlFlow::Break(()) }
         })?;
         outcome.map(|()| (rows, reads))
+    }
+}
+
+impl Query for ScanStep {
+    type Answer = (Rows, Option<KeyRange>);
+
+    fn search(&self, index: &Index, reach: Reach) -> Attempt<(Self::Answer, Reads)> {
+        let mut left = None;
+        let (rows, reads) = self.0.gather(index, reach, &mut |rest| {
+            left = Some(rest.start.into()..rest.end.into());
+            ControlFlow::Break(())
+        })?;
+        Ok(((rows, left), reads))
+    }
+
+    fn bytes((rows, _): &Self::Answer) -> usize {
+        Scan::bytes(rows)
+    }
+
+    fn fill((rows, _): &mut Self::Answer, slot: usize, value: &[u8]) {
+        Scan::fill(rows, slot, value);
+    }
+}
+
+impl Query for Scan {
+    type Answer = Rows;
+
+    fn search(&self, index: &Index, reach: Reach) -> Attempt<(Rows, Reads)> {
+        self.gather(index, reach, &mut go_on)
     }
 
     fn bytes(rows: &Rows) -> usize {
@@ -108,14 +148,16 @@ impl Index {
     /// A scan that takes no value from the cache, and reads the runs under its rows too.
     pub fn scan_stored(&self, Scan(range, direction, limit): &Scan) -> Attempt<Rows> {
         let (mut rows, mut reads, mut outcome) = (Rows::default(), Reads::default(), Ok(()));
-        self.scan(&range.start..&range.end, *direction, Reach::Bulk, |key, entry| match entry {
-            Entry::Deleted => unreachable!("a scan meets no tombstone"),
-            Entry::Inline(value) => rows.push(key, value, *limit),
-            Entry::Pointer(pointer) => {
-                if outcome.is_ok() {
-                    outcome = self.records.want(&mut reads, rows.len(), key, pointer);
+        self.scan(&range.start..&range.end, *direction, Reach::Bulk, &mut go_on, |key, entry| {
+            match entry {
+                Entry::Deleted => unreachable!("a scan meets no tombstone"),
+                Entry::Inline(value) => rows.push(key, value, *limit),
+                Entry::Pointer(pointer) => {
+                    if outcome.is_ok() {
+                        outcome = self.records.want(&mut reads, rows.len(), key, pointer);
+                    }
+                    rows.push_blank(key, pointer.bytes, *limit)
                 }
-                rows.push_blank(key, pointer.bytes, *limit)
             }
         })?;
         outcome?;
@@ -151,7 +193,7 @@ impl Index {
         mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) -> Cached<()> {
         let mut is_cold = false;
-        let scanned = self.scan(range, direction, Reach::Cache, |key, entry| {
+        let scanned = self.scan(range, direction, Reach::Cache, &mut go_on, |key, entry| {
             let flow = self.cached_value(entry, |value| visit(key, value));
             is_cold = flow.is_err();
             flow.map_or(ControlFlow::Break(()), |flow| flow.expect("a scan meets no tombstone"))
@@ -209,16 +251,19 @@ impl Index {
         range: Range<&[u8]>,
         direction: Direction,
         reach: Reach,
+        after_sparse: AfterSparse,
         mut visit: impl FnMut(&[u8], Entry) -> ControlFlow<()>,
     ) -> Attempt<()> {
-        let mut last: Option<Arc<Partition>> = None;
+        let (mut last, mut was_sparse) = (None::<Arc<Partition>>, false);
         loop {
             let rest = match (&last, direction) {
                 (None, _) => range.clone(),
                 (Some(last), Direction::Forward) => &last.range.end[..]..range.end,
                 (Some(last), Direction::Reverse) => range.start..&last.range.start[..],
             };
-            if rest.is_empty() {
+            if was_sparse && reach == Reach::Cache && !rest.is_empty() {
+                return Err(Miss::Cold);
+            } else if rest.is_empty() || (was_sparse && after_sparse(rest.clone()).is_break()) {
                 return Ok(());
             }
             let partition = match direction {
@@ -230,12 +275,22 @@ impl Index {
                 }
             };
             partition.warm(GETS_IN_A_SCAN);
-            if partition.scan(rest, direction, &self.records, reach, &mut visit)?.is_break() {
+            let mut rows = 0;
+            let count = &mut |key: &[u8], entry: Entry| {
+                rows += 1;
+                visit(key, entry)
+            };
+            if partition.scan(rest.clone(), direction, &self.records, reach, count)?.is_break() {
                 return Ok(());
             }
+            was_sparse = partition.note_scan(rest, rows);
             last = Some(partition);
         }
     }
+}
+
+fn go_on(_: Range<&[u8]>) -> ControlFlow<()> {
+    ControlFlow::Continue(())
 }
 
 fn place_of(partitions: &[Arc<Partition>], key: &[u8]) -> usize {

@@ -5,7 +5,7 @@
 
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use super::layer::{KeyRange, Layer, borrowed, covers, overlap};
 use super::leaf::{self, Decoded, Entry, Tombstones};
@@ -16,6 +16,8 @@ use crate::Direction;
 
 /// A scan in reverse, or over the old index, merges a window of leaves at a time. The window grows fourfold, up to this.
 const WINDOW_LEAVES_MAX: usize = 256;
+/// A partition is sparse if under this fraction of the rows in its runs are live.
+const SPARSE_DIVISOR: u64 = 4;
 
 #[derive(Clone)]
 pub struct Partition {
@@ -26,12 +28,15 @@ pub struct Partition {
     pub runs: Vec<Run>,
     /// Recent reads, which decide what is resident.
     pub heat: Arc<AtomicU64>,
+    /// Whether a scan has found most rows of its runs to be dead. Upkeep then merges them away.
+    pub is_sparse: Arc<AtomicBool>,
 }
 
 impl Partition {
     pub fn new(range: KeyRange, runs: Vec<Run>) -> Self {
         let layer = Layer::new(borrowed(&range));
-        Self { range, layer, is_resident: runs.is_empty(), runs, heat: Arc::default() }
+        let (heat, is_sparse) = Default::default();
+        Self { range, layer, is_resident: runs.is_empty(), runs, heat, is_sparse }
     }
 
     pub fn range(&self) -> Range<&[u8]> {
@@ -124,6 +129,18 @@ impl Partition {
         self.directories(0, records, Reach::Bulk)?.iter().try_for_each(|record| {
             records.pages(&Directory::new(record).leaves_in(range.clone()), Reach::Bulk).map(drop)
         })
+    }
+
+    /// Takes note that a scan of `range` has found so many `rows` here, and says whether most of its work was wasted.
+    #[inline]
+    pub fn note_scan(&self, range: Range<&[u8]>, rows: u64) -> bool {
+        let is_sparse = !self.is_resident
+            && overlap(range, self.range()) == self.range()
+            && SPARSE_DIVISOR * rows < self.runs.iter().map(|run| run.rows).sum();
+        if is_sparse {
+            self.is_sparse.store(true, Relaxed);
+        }
+        is_sparse
     }
 
     /// Counts so many reads. Racing readers may lose a count, which is cheaper than an atomic addition.

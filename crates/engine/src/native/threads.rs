@@ -17,7 +17,7 @@ use tokio::sync::Semaphore;
 use super::budget::Budget;
 use super::conversion;
 use super::file_age;
-use super::index::{Get, Query, Scan};
+use super::index::{Get, Query, Scan, ScanStep};
 use super::records::{Diagnose, Reach};
 use super::scrub::{self, Scrubber};
 use super::snapshot_folders::SnapshotFolders;
@@ -220,7 +220,20 @@ impl Engine for NativeEngine {
     }
 
     fn scan(&self, range: Range<&[u8]>, direction: Direction, limit: Limit) -> Pending<Rows> {
-        self.read(&self.readers, Scan(range.start.into()..range.end.into(), direction, limit))
+        let engine = self.clone();
+        let step = move |range, limit| {
+            engine.read(&engine.readers, ScanStep(Scan(range, direction, limit)))
+        };
+        let first = step(range.start.into()..range.end.into(), limit);
+        Box::pin(async move {
+            let (mut rows, mut left) = first.await?;
+            while let Some(range) = left {
+                let more;
+                (more, left) = step(range, rows.rest_of(limit)).await?;
+                more.iter().for_each(|(key, value)| _ = rows.push(key, value, limit));
+            }
+            Ok(rows)
+        })
     }
 
     fn scan_stored(

@@ -29,6 +29,8 @@ const IDLE_STEPS_WITH_SPARES: u32 = 16;
 const CONVERSION_STEPS_IN_A_CHECKPOINT: u32 = 16;
 /// While upkeep is behind the writes, so many steps share a sync.
 const STEPS_IN_A_HURRY: usize = 4;
+/// A scan skips so many rows at little cost, so they are not worth a merge.
+const DELETED_ROWS_MIN: u64 = 64;
 
 /// What upkeep remembers between its steps.
 #[derive(Default)]
@@ -352,10 +354,14 @@ impl<'a> Upkeep<'a> {
             } else if clears.first() == Some(&it.range) {
                 layer_bytes
             } else {
-                let has_deletes = unflushed.has_tombstones
-                    || !clears.is_empty()
-                    || it.runs.iter().any(|run| run.deleted_rows > 0);
-                (is_short && has_deletes).then(|| it.run_bytes() + layer_bytes)?
+                let deleted_rows = unflushed.deleted_rows
+                    + it.runs.iter().map(|run| run.deleted_rows).sum::<u64>();
+                let has_deletes = deleted_rows > 0 || !clears.is_empty();
+                let is_half_deleted = !it.needs_old_index()
+                    && deleted_rows > DELETED_ROWS_MIN.max(it.runs[0].rows / 2);
+                let is_due =
+                    is_half_deleted || it.is_sparse.load(Relaxed) || (is_short && has_deletes);
+                is_due.then(|| it.run_bytes() + layer_bytes)?
             };
             (2 * left_bytes <= free_bytes).then_some(left_bytes)
         });
