@@ -66,3 +66,26 @@ fn a_purge_leaves_no_cleared_value_in_any_file_and_loses_no_row() {
         assert!(all(&engine).iter().eq(before.iter()));
     }
 }
+
+/// Its files are new, as after a copy, or where the file system keeps no time of birth.
+#[test]
+fn a_store_that_was_last_written_long_ago_is_purged_when_it_starts() {
+    const DAY: Duration = Duration::from_hours(24);
+    let folder = tempfile::tempdir().unwrap();
+    let engine = NativeEngine::new(folder.path(), 64 << 20, 0).purging_after(DAY);
+    let store = folder.path().join("live");
+    block_on(engine.open()).unwrap();
+    for word in [SECRET, b"x"] {
+        let batch = SimpleBatch { clears: Vec::new(), rows: [row(0, word), row(1, word)].into() };
+        block_on(engine.write(std::sync::Arc::new(batch), Vec::new())).unwrap();
+    }
+    block_on(engine.make_durable()).and_then(|()| block_on(engine.close())).unwrap();
+    for file in fs::read_dir(&store).unwrap() {
+        let file = fs::File::open(file.unwrap().path()).unwrap();
+        file.set_modified(file.metadata().unwrap().modified().unwrap() - 2 * DAY).unwrap();
+    }
+    assert!(may_have_secret(&store));
+    block_on(engine.open()).unwrap();
+    let mut waits = (0..500).map(|_| sleep(Duration::from_millis(100)));
+    assert!(waits.any(|()| !may_have_secret(&store)), "the values have stayed");
+}

@@ -36,9 +36,13 @@ const LAP_DIVISOR: u64 = 48;
 const LUMP_DIVISOR: u64 = 24;
 /// With a debt of this fraction, the collector no longer gives way to other users of the disk.
 const URGENT_DIVISOR: u64 = 48;
+/// A purge rests only after steps of this much together, so that a store with little memory is no slower at it.
+const PURGE_BYTES_BETWEEN_RESTS: usize = 4 << 20;
 
 pub struct Collector {
     claim: Claim,
+    /// The most that the steps since the last rest have moved.
+    unrested_bytes: usize,
     lap: Lap,
     census: Option<Census>,
 }
@@ -81,7 +85,7 @@ struct Found {
 
 impl Collector {
     pub fn new(claim: Claim) -> Self {
-        Self { claim, lap: Lap::default(), census: None }
+        Self { claim, unrested_bytes: 0, lap: Lap::default(), census: None }
     }
 
     /// Says whether a step was due.
@@ -155,7 +159,11 @@ impl Collector {
             let tolerated =
                 if writer.earned_bytes == 0 { writer.live_bytes() / LUMP_DIVISOR } else { 0 };
             let may_rest = writer.debt_bytes() <= tolerated && !writer.is_short_of_room(free_bytes);
-            self.lap.has_rested = may_rest && !self.lap.has_rested;
+            let is_rest_due =
+                writer.purge.is_none() || self.unrested_bytes >= PURGE_BYTES_BETWEEN_RESTS;
+            self.lap.has_rested = may_rest && is_rest_due && !self.lap.has_rested;
+            self.unrested_bytes =
+                if self.lap.has_rested { 0 } else { self.unrested_bytes + step_bytes };
             return Ok((!self.lap.has_rested).then_some(step_bytes));
         }
         // A lap is given up if its victims have died by themselves, or others have taken its room.
@@ -339,6 +347,10 @@ impl Writer {
         }
         if !self.is_short_of_room(free_bytes) {
             self.add_stale_victims(&mut victims, lap_bytes.min(free_bytes / 8));
+        } else if victims.is_empty() {
+            // A purge must not be the reason why commits are refused.
+            let room = free_bytes.saturating_sub(self.budget.disk_reserve_bytes);
+            victims.extend(self.stale_files().find(|(_, bytes)| *bytes <= room).map(|it| it.0));
         }
         victims
     }
