@@ -52,13 +52,7 @@ fn a_purge_leaves_no_cleared_value_in_any_file_and_loses_no_row() {
         let purging = NativeEngine::new(folder.path(), memory_bytes, 0)
             .purging_after(Duration::from_millis(500));
         block_on(purging.open()).unwrap();
-        // Each write lets the collector take another of its tiny steps.
-        let nudge = |_| {
-            let nothing = SimpleBatch { clears: Vec::new(), rows: Default::default() };
-            block_on(purging.write(std::sync::Arc::new(nothing), Vec::new())).unwrap();
-            sleep(Duration::from_millis(5));
-        };
-        let mut waits = (0..1000).map(|_| (0..20).for_each(nudge));
+        let mut waits = (0..1200).map(|_| sleep(Duration::from_millis(100)));
         assert!(waits.any(|()| !may_have_secret(&store)), "the values have stayed");
         block_on(purging.close()).unwrap();
         assert!(!may_have_secret(&store));
