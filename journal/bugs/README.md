@@ -290,7 +290,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [empty-prefix-grants-all](empty-prefix-grants-all.md) | `tenant set --write ''`, as from an unset variable, granted every key | fixed |
 | [ended-snapshot-handed-out](ended-snapshot-handed-out.md) | `create_snapshot` could return a snapshot that had already ended, with a life of a day in its record | fixed |
 | [exclude-forgets-snapshot](exclude-forgets-snapshot.md) | A restart made a machine with a snapshot safe to remove | fixed |
-| [large-write-blocks-collector](large-write-blocks-collector.md) | A clear could leave a full disk full | partly fixed |
+| [large-write-blocks-collector](large-write-blocks-collector.md) | A clear could leave a full disk full | fixed |
 | [log-level-silences-node](log-level-silences-node.md) | `LEDGERLINE_LOG=warning` turned the log off | fixed |
 | [new-owner-reads-prefix-past](new-owner-reads-prefix-past.md) | A prefix's new owner could read what the earlier one had cleared, by a feed, a snapshot or an old read version | fixed |
 | [pause-makes-keeper-safe](pause-makes-keeper-safe.md) | A pause of seconds made a machine with the only copy of some rows safe to remove | fixed |
@@ -445,14 +445,14 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [unfinalized-sites](unfinalized-sites.md) | Four things fail between upgrading a site and finalizing both | open |
 | [until-moves-hold-past-reader](until-moves-hold-past-reader.md) | A job that reads `changes --hold --until` and dies can lose what it had buffered | open |
 | [upgrade-stops-standby](upgrade-stops-standby.md) | A standby whose sequencer ran the new release, the old and the new again said falsely that the primary had lost commits | fixed |
-| [deleted-rows-stall-scans](deleted-rows-stall-scans.md) | Scans of a range whose rows were all deleted held up other clients for 40 s | open |
+| [deleted-rows-stall-scans](deleted-rows-stall-scans.md) | Scans of a range whose rows were all deleted held up other clients for 40 s | fixed |
 | [handshakes-feed-recoveries](handshakes-feed-recoveries.md) | With TLS, many clients that start at once cause recoveries in a sound cluster | open |
 | [overload-looks-like-broken-link](overload-looks-like-broken-link.md) | A link that loses one SYN is taken for broken, which costs a recovery | open |
 | [proxy-deaf-to-large-packets](proxy-deaf-to-large-packets.md) | A wrong MTU on one proxy's machine stops commits, while `status` is healthy | open |
 | [redials-keep-cluster-down](redials-keep-cluster-down.md) | After a restart with TLS, the handshakes of 2,000 clients keep the nodes too busy to serve | open |
 | [restore-ends-open-feed](restore-ends-open-feed.md) | A feed that is open, without a hold, during a restore of all keys may never resume | open |
-| [shrunk-values-fill-disk](shrunk-values-fill-disk.md) | Commits can stay refused although half of each disk is garbage | open |
-| [snapshots-take-all-descriptors](snapshots-take-all-descriptors.md) | Readers of snapshots can use up the nodes' open files, which stops the cluster | open |
+| [shrunk-values-fill-disk](shrunk-values-fill-disk.md) | Commits can stay refused although half of each disk is garbage | fixed |
+| [snapshots-take-all-descriptors](snapshots-take-all-descriptors.md) | Readers of snapshots can use up the nodes' open files, which stops the cluster | fixed |
 | [undialling-proxies-blame-logs](undialling-proxies-blame-logs.md) | Proxies that cannot dial get sound logs blamed, and the cluster recovers every 2 s | open |
 | [failover-shows-half-import](failover-shows-half-import.md) | A standby's backup restored half-imported keys, if its store was down from before an import until after a failover within it | fixed |
 | [forced-flush-takes-last-room](forced-flush-takes-last-room.md) | A store that was behind with its flushes when the disk became short could fill it, and then not even write a clear | fixed |
