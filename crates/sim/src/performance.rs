@@ -48,6 +48,7 @@ const CPU: CpuCosts = CpuCosts {
     receive: Duration::from_micros(3),
     sent_kilobyte: Duration::from_nanos(400),
     received_kilobyte: Duration::from_micros(1),
+    shows_on_clock: false,
 };
 /// For the processes that do more with bytes than pass them on.
 const RESOLVER_CPU: CpuCosts = CpuCosts { received_kilobyte: Duration::from_micros(6), ..CPU };

@@ -269,6 +269,7 @@ impl Hardware {
                 receive: micros(3),
                 sent_kilobyte: micros(1),
                 received_kilobyte: micros(10),
+                shows_on_clock: false,
             };
             self.costs = Some(Costs { cpu, bytes_per_second: rng.magnitude(2e6, 1e9) as u64 });
         }

@@ -19,6 +19,8 @@ pub struct CpuCosts {
     pub receive: Duration,
     pub sent_kilobyte: Duration,
     pub received_kilobyte: Duration,
+    /// The process's clock shows the work of a poll as it is done, so that the process can time it.
+    pub shows_on_clock: bool,
 }
 
 /// Totals since a process started.
@@ -118,6 +120,11 @@ impl Core {
         (*count, *total) = (*count + 1, *total + bytes as u64);
         self.spend(each + kilobyte * bytes as u32 / 1000);
         self.busy_until
+    }
+
+    /// The time as the task that is running sees it.
+    pub fn time_within_poll(&self, now: Duration) -> Duration {
+        if self.costs.shows_on_clock { now.max(self.busy_until) } else { now }
     }
 
     fn spend(&mut self, time: Duration) {

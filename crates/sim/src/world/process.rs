@@ -225,7 +225,9 @@ impl Process {
     }
 
     pub(super) fn read_clock(&self) -> Duration {
-        self.0.state.lock().clock.read(self.0.timeline.now())
+        let (state, now) = (self.0.state.lock(), self.0.timeline.now());
+        let core = state.core.as_ref().filter(|_| self.1 != Thread::Side);
+        state.clock.read(core.map_or(now, |core| core.time_within_poll(now)))
     }
 
     pub(super) fn time_of_day(&self) -> Duration {

@@ -304,6 +304,7 @@ fn a_hot_key_keeps_half_of_its_commits_when_other_work_fills_a_slow_client() {
         receive: Duration::from_micros(3) * slowness,
         sent_kilobyte: Duration::from_micros(20) * slowness,
         received_kilobyte: Duration::from_micros(20) * slowness,
+        shows_on_clock: false,
     };
     let mut scenario = Scenario::calm(3);
     scenario.hardware.costs = Some(Costs { cpu: costs(1), bytes_per_second: 1_250_000_000 });

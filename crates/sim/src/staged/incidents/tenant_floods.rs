@@ -77,6 +77,7 @@ fn check(flood: Flood, demands_tail: bool) {
     let cpu = CpuCosts {
         received_kilobyte: kilobyte,
         sent_kilobyte: kilobyte / 4,
+        shows_on_clock: true,
         ..CpuCosts::default()
     };
     scenario.hardware.costs = Some(Costs { cpu, bytes_per_second: 1_250_000_000 });
