@@ -208,13 +208,18 @@ fn a_selector_that_is_dropped_does_not_get_a_commit_denied() {
 
 #[test]
 fn a_tenants_transactions_begin_while_it_scans_a_snapshot_at_its_rate() {
-    stage(Scenario::calm(3), async |cluster, story| {
-        for part in 0..150 {
+    scan_beside_gets(150, 1_500_000);
+    scan_beside_gets(50, 300_000);
+}
+
+fn scan_beside_gets(rows: usize, rate: u64) {
+    stage(Scenario::calm(3), async move |cluster, story| {
+        for part in 0..rows {
             write(&story.operator.database, |tx| tx.set(format!("m/{part}"), [7; 90_000]))
                 .await
                 .unwrap();
         }
-        set_tenant(story, "own", &Tenant { rate: Some(1_500_000), ..writer_of("m/") }).await;
+        set_tenant(story, "own", &Tenant { rate: Some(rate), ..writer_of("m/") }).await;
         let (scanner, other) = (connect(cluster, "own"), connect(cluster, "own"));
         let snapshot = scanner.take_snapshot(KeyRange::prefix(b"m/")).await.unwrap();
         let get = async {
@@ -229,7 +234,7 @@ fn a_tenants_transactions_begin_while_it_scans_a_snapshot_at_its_rate() {
             }
         };
         let scanned = race(snapshot.begin().get_range(KeyRange::prefix(b"m/")), get).await;
-        assert_eq!(scanned.unwrap().rows.len(), 150);
+        assert_eq!(scanned.unwrap().rows.len(), rows);
     });
 }
 
