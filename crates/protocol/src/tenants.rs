@@ -125,6 +125,8 @@ pub struct Rights {
     pub readable: KeySet,
     pub writable: KeySet,
     pub share: u32,
+    /// For one reply to a scan. Its tenant waits while that is paid off at the rate.
+    pub scan_bytes_max: u32,
     starts: Starts,
     /// From this version on, all of `readable` may be read.
     pub last_start: Version,
@@ -136,6 +138,10 @@ impl Rights {
         Self {
             name: name.into(),
             share: tenant.share,
+            scan_bytes_max: tenant
+                .rate
+                .and_then(|rate| rate.div_ceil(4).try_into().ok())
+                .unwrap_or(u32::MAX),
             readable: KeySet::readable(tenant.prefixes()),
             writable: KeySet::of_prefixes(tenant.write.iter().map(|it| &it[..])),
             starts: Starts::new(),

@@ -86,27 +86,44 @@ checked! {
     GetMetrics: |_, rights| Err(format!("the tenant `{}` may not read metrics", rights.name));
     Get: |get, rights| rights.check_read(ConflictRange::Key(&get.key)),
         predates: rights.start_after(get.version, [ConflictRange::Key(&get.key)]);
-    Scan: |scan, rights| check_scan(scan, rights), predates: scan_predates(scan, rights);
-    ReadSnapshot: |read, rights| check_snapshot(&read.scan, rights);
     Measure: |ask, rights| ask.ranges.iter().try_for_each(|it| rights.check_read(keys_of(it)));
     // A turn holds up the range's writers.
     AwaitTurn: |ask, rights| ask.ranges.iter().try_for_each(|it| rights.check_write(keys_of(it)));
 }
 
-fn check_scan(Scan { range, .. }: &Scan, rights: &Rights) -> Result<(), String> {
-    if tenants::is_filtered(range) { Ok(()) } else { rights.check_read(keys_of(range)) }
+impl Scoped for Scan {
+    fn confine(self, rights: &Rights) -> Result<Self, String> {
+        if tenants::is_filtered(&self.range) {
+            return Ok(self);
+        }
+        rights.check_read(keys_of(&self.range))?;
+        Ok(Self { bytes_max: self.bytes_max.min(rights.scan_bytes_max), ..self })
+    }
+
+    fn predates(&self, rights: &Rights) -> Option<Self::Reply> {
+        let is_older = !tenants::is_filtered(&self.range)
+            && rights.start_after(self.version, [keys_of(&self.range)]);
+        is_older.then_some(Err(ReadError::TooOld))
+    }
+
+    fn redact(_: &Self::Reply, _: &Rights) -> Option<Self::Reply> {
+        None
+    }
 }
 
-fn scan_predates(Scan { range, version, .. }: &Scan, rights: &Rights) -> bool {
-    !tenants::is_filtered(range) && rights.start_after(*version, [keys_of(range)])
-}
+impl Scoped for ReadSnapshot {
+    fn confine(self, rights: &Rights) -> Result<Self, String> {
+        let (scan, name) = (self.scan.confine(rights)?, &rights.name);
+        match scan.predates(rights) {
+            Some(_) => {
+                Err(format!("the snapshot is older than the right of `{name}` to those keys"))
+            }
+            None => Ok(Self { scan, ..self }),
+        }
+    }
 
-fn check_snapshot(scan: &Scan, rights: &Rights) -> Result<(), String> {
-    check_scan(scan, rights)?;
-    let name = &rights.name;
-    match scan_predates(scan, rights) {
-        true => Err(format!("the snapshot is older than the right of `{name}` to those keys")),
-        false => Ok(()),
+    fn redact(_: &Self::Reply, _: &Rights) -> Option<Self::Reply> {
+        None
     }
 }
 
