@@ -17,7 +17,7 @@ use ledgerline_protocol::{
 use ledgerline_rpc::{Responder, RpcError};
 use ledgerline_runtime::yield_now;
 
-use super::state::Node;
+use super::{runs::first_team, state::Node};
 use crate::{advice, host::Host};
 
 const TIMEOUT: Duration = Duration::from_millis(700);
@@ -82,6 +82,15 @@ impl Node {
         status
     }
 
+    async fn unanswering<'a>(&self, processes: &'a [Process]) -> Vec<&'a Process> {
+        let Host { runtime, rpc, .. } = &*self.host;
+        let ping = async |it: &'a Process| {
+            (runtime.timeout(TIMEOUT, rpc.peer(&it.address).ping()).await != Ok(Ok(())))
+                .then_some(it)
+        };
+        join_all(processes.iter().map(ping)).await.into_iter().flatten().collect()
+    }
+
     /// Asks the coordinators why there is no controller.
     async fn diagnose(&self, cluster_state: Arc<ClusterState>, status: &mut Status) {
         let inspect = self.host.ask_coordinator(cluster_state.clone(), Question::Inspect);
@@ -99,7 +108,7 @@ impl Node {
         status.available = is_serving;
         let mut voteless = Vec::new();
         let (mut voters, mut refusal, misdials) = (0, None, rpc.misdials());
-        let mut in_other_runs = Vec::new();
+        let (mut in_other_runs, mut latest) = (Vec::new(), cluster_state.clone());
         let (mut silent, mut blank) = (Vec::<&Process>::new(), Vec::new());
         let (mut mute, mut absent, mut foreign) = (Vec::new(), Vec::new(), Vec::new());
         for (member, (reply, pong, is_listening)) in members.iter().zip(replies) {
@@ -113,6 +122,7 @@ impl Node {
                         || self.host.descent(&it) != Descent::Direct =>
                 {
                     in_other_runs.push(&member.address);
+                    latest = std::cmp::max_by_key(it, latest, |it| it.revision);
                 }
                 Ok(Ok(_)) => voters += 1,
                 Ok(Err(error @ RpcError::Refused(_))) => {
@@ -151,8 +161,21 @@ impl Node {
                 }
             }
         } else if voters < needed && !in_other_runs.is_empty() {
+            // A machine that has not answered may yet vouch for the later run.
+            let mut awaited = self.unanswering(first_team(&latest)).await;
+            awaited.retain(|log| silent.iter().all(|it| it.address != log.address));
+            awaited.extend(&silent);
             let is_stray = in_other_runs.len() >= cluster_state.coordinators.majority();
-            advice::on_other_run(if is_stray { vec![self.host.address()] } else { in_other_runs })
+            let strays = if is_stray { vec![self.host.address()] } else { in_other_runs };
+            match awaited.is_empty() {
+                true => advice::on_other_run(strays),
+                false => format!(
+                    "machines that can tell which disks are the newest. {}. If that does not help, it \
+                     waits for {}",
+                    advice::start_or_declare_lost(&awaited),
+                    advice::on_other_run(strays)
+                ),
+            }
         } else if voters < needed && !mute.is_empty() {
             advice::on_mute_coordinators(&mute, &silent)
         } else if voters < needed && !foreign.is_empty() {

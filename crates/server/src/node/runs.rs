@@ -112,6 +112,6 @@ impl Node {
     }
 }
 
-fn first_team(cluster_state: &ClusterState) -> &[Process] {
+pub(super) fn first_team(cluster_state: &ClusterState) -> &[Process] {
     cluster_state.generation.as_ref().map_or(&[], |generation| &generation.logs.teams[0])
 }

@@ -5,13 +5,17 @@ use std::rc::Rc;
 use ledgerline_client::{Database, Error, Transaction, admin};
 use ledgerline_protocol::status::NodeClass;
 
-use super::{SECOND, application, last_copies::with_owners_and_spares, margins::stage_at_length};
+use super::{
+    SECOND, application, last_copies::with_owners_and_spares, margins::stage_at_length,
+    power_cuts::move_disk,
+};
 use crate::{
-    cluster::{Cluster, Node},
+    cluster::{Cluster, Machine, Node},
     probes,
     scenario::Scenario,
     staged::inspect::{controller, links_between, machine_at, view},
     story::Story,
+    untested,
     world::DiskImage,
 };
 
@@ -268,4 +272,32 @@ fn a_commit_outlives_old_disks_on_all_its_logs() {
         let read = story.within(10 * SECOND, "serve", database.run(|tx| tx.get("k"))).await;
         assert_ne!(read, Ok(Ok(None)), "a confirmed commit is gone");
     });
+}
+
+/// One disk has missed the present run, and of the two that know of it, one is gone or has moved.
+#[test]
+fn status_first_names_a_silent_machine_that_could_vouch_for_a_run() {
+    for has_moved in [false, true] {
+        stage_at_length(Scenario::calm(3), async move |cluster, story| {
+            let [mut old, mut present] = run_a_copy(cluster, 1).await;
+            present[0] = old.remove(0);
+            restart_all_with(cluster, &present);
+            let silent = cluster.machines().remove(2);
+            cluster.cut_power(&silent);
+            match has_moved {
+                true => cluster.restore_power(&move_disk(cluster, &silent)),
+                false => _ = cluster.add_machine(&[NodeClass::Any]),
+            }
+            cluster.sleep(10 * SECOND).await;
+            let said = waiting_for(cluster, story).await;
+            let first = said.split("another run").next().unwrap();
+            assert!(
+                first.contains(silent.name.as_str()) && first.contains("declare-lost"),
+                "{said}"
+            );
+            let rpc = story.operator.database.rpc();
+            untested::declare_lost(rpc, &cluster.file(), silent.name.clone()).await.unwrap();
+            expect(cluster, story, "undone").await;
+        });
+    }
 }
