@@ -403,6 +403,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [import-lock-not-mirrored](import-lock-not-mirrored.md) | Local reads at a standby see keys half imported, and so do all reads after a failover during an import | open |
 | [over-size-cannot-clear](over-size-cannot-clear.md) | A tenant over its size could not clear for minutes after a large commit | fixed |
 | [rate-expires-snapshot](rate-expires-snapshot.md) | A tenant's long scan stopped all its transactions, and ended its own snapshot | fixed |
+| [old-disk-blamed-for-silent-machine](old-disk-blamed-for-silent-machine.md) | With one old disk and one machine gone, `status` called a folder one of another run, and never named the machine | fixed |
 | [approximate-size-misleads](approximate-size-misleads.md) | A loader that commits at an approximate size of 5 MB, half of the limit, got 2101 | fixed |
 | [c-api-system-keys-read-empty](c-api-system-keys-read-empty.md) | FoundationDB's configuration, coordinators and time keeper read as empty, with no error | fixed |
 | [denied-probe-taken-for-answer](denied-probe-taken-for-answer.md) | `\xff\xff/status/json` told a tenant that no coordinator could be reached | fixed |
@@ -457,5 +458,5 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [failover-shows-half-import](failover-shows-half-import.md) | A standby's backup restored half-imported keys, if its store was down from before an import until after a failover within it | fixed |
 | [forced-flush-takes-last-room](forced-flush-takes-last-room.md) | A store that was behind with its flushes when the disk became short could fill it, and then not even write a clear | fixed |
 | [idle-pause-counts-as-late](idle-pause-counts-as-late.md) | After a large commit on a narrow network, a sound log was replaced as slow | partly fixed |
-| [low-rate-scan-stalls-tenant](low-rate-scan-stalls-tenant.md) | At 300 kB a second, one reply of a snapshot's scan holds up its tenant's transactions for over four seconds | open |
+| [low-rate-scan-stalls-tenant](low-rate-scan-stalls-tenant.md) | At 300 kB a second, one reply of a snapshot's scan held up its tenant's transactions for over four seconds | fixed |
 | [stray-view-strands-client](stray-view-strands-client.md) | In a cluster with a standby, a client that first meets a node with another run's folder gets error 6000 even after that folder is emptied | open |

@@ -1,7 +1,11 @@
 # low-rate-scan-stalls-tenant
 
-**As it stands:** open. At 300 kB a second, one reply of a snapshot's scan holds up its tenant's transactions for over four seconds.
+**As it stands:** fixed. At 300 kB a second, one reply of a snapshot's scan held up its tenant's transactions for over four seconds.
 
-**Found by** the first form of the story of [rate-expires-snapshot](rate-expires-snapshot.md). cc4e13f4 raised its rate, so no test shows it now.
+**Found by** the first form of the story of [rate-expires-snapshot](rate-expires-snapshot.md).
 
-**Cause.** A reply's size does not depend on the rate, so one alone is a debt of seconds.
+**Cause.** A reply's size did not depend on the rate, so one alone was a debt of seconds.
+
+**Fix.** Where a scan is confined to its tenant's rights, its reply is limited to a quarter of a second at the rate. One row can still be larger.
+
+**Test.** `a_tenants_transactions_begin_while_it_scans_a_snapshot_at_its_rate` has that rate again, and failed without the fix.

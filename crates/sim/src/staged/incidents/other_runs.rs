@@ -10,7 +10,7 @@ use super::{
     power_cuts::move_disk,
 };
 use crate::{
-    cluster::{Cluster, Machine, Node},
+    cluster::{Cluster, Node},
     probes,
     scenario::Scenario,
     staged::inspect::{controller, links_between, machine_at, view},
