@@ -6,6 +6,6 @@
 
 **Cause.** It did not believe a first view of [a run](../runs.md) that no controller had confirmed, and only a view names the other site.
 
-**Fix.** It believes such a view if the site has a peer, as 252a0406 did. If that view is a copy's, the client is refused later.
+**Fix.** It watches the other site that such a view names. At first it believed the whole view, which [stranded clients](stray-view-strands-client.md).
 
 **Test.** `a_new_client_follows_a_failover_from_a_primary_that_has_not_recovered_from_its_second_power_cut`.

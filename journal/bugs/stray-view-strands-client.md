@@ -1,7 +1,11 @@
 # stray-view-strands-client
 
-**As it stands:** open. In a cluster with a standby, a client that first meets a node with another run's folder gets error 6000 even after that folder is emptied.
+**As it stands:** fixed. In a cluster with a standby, a client that first met a node with another run's folder got error 6000 even after that folder was emptied.
 
-**Found by** an independent test of the clients' fixes. It has no test in the suite yet.
+**Found by** an independent test of the clients' fixes.
 
-**Cause.** The fix of [new-client-misses-failover](new-client-misses-failover.md), which was worse, believes a first view without a controller if it names another site. It should learn only that site from it.
+**Cause.** The fix of [new-client-misses-failover](new-client-misses-failover.md) believed a first view without a controller if it named another site.
+
+**Fix.** Such a view is not believed. Until the client has one that is, it only watches the other site that this one names.
+
+**Test.** `a_client_that_first_meets_a_copys_folder_goes_on_in_a_cluster_with_a_standby`.

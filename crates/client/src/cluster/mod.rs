@@ -166,7 +166,7 @@ impl Cluster {
         while !self.seeds.lock().is_empty() {
             let views = ViewFollower::new(&self.rpc, &self.seeds, &self.view, &self.pipeline);
             let follow = views.run().then(|()| std::future::pending());
-            let (site, view) = race(follow, self.other_site.watch()).await;
+            let (site, view) = race(follow, self.other_site.watch(&views.hearsay)).await;
             probe("client: followed the primary to the other site");
             if self.pipeline.predates_sites() {
                 self.other_site.on_leaving_first_history();

@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
 use ledgerline_protocol::{
     Version, Versionstamp, View,
     messages::{proxy::Priority, standby::Progress},
@@ -96,16 +97,25 @@ impl OtherSite {
         self.stays || view.cluster_state.configuration.site.as_deref().is_none_or(Site::is_primary)
     }
 
-    /// Ends with the other site and its view, once the client should go there.
-    pub async fn watch(&self) -> (Remote, View) {
+    /// Ends with the other site and its view, once the client should go there. Until the client has a view,
+    /// it learns of that site from `hearsay`.
+    pub async fn watch(&self, hearsay: &Signal<Option<Arc<View>>>) -> (Remote, View) {
+        let believed = self.view.wait_until(Option::is_some).map(|()| None);
+        match race(believed, Box::pin(self.watch_peer_in(hearsay)).map(Some)).await {
+            Some(primary) => primary,
+            None => self.watch_peer_in(&self.view).await,
+        }
+    }
+
+    async fn watch_peer_in(&self, own: &Signal<Option<Arc<View>>>) -> (Remote, View) {
         let peer_in = |view: &Option<Arc<View>>| site_in(view)?.peer.clone();
         loop {
-            let peer = self.view.wait_for(peer_in).await;
+            let peer = own.wait_for(peer_in).await;
             let replaced = async {
-                self.view.wait_until(|view| peer_in(view).as_ref() != Some(&peer)).await;
+                own.wait_until(|view| peer_in(view).as_ref() != Some(&peer)).await;
                 None
             };
-            let watch = race(async { Some(self.until_primary(&peer).await) }, async {
+            let watch = race(async { Some(self.until_primary(own, &peer).await) }, async {
                 match self.follow_progress(&peer).await {}
             });
             if let Some(view) = race(replaced, Box::pin(watch)).await {
@@ -114,7 +124,7 @@ impl OtherSite {
         }
     }
 
-    async fn until_primary(&self, peer: &Remote) -> View {
+    async fn until_primary(&self, own: &Signal<Option<Arc<View>>>, peer: &Remote) -> View {
         if self.stays {
             return std::future::pending().await;
         }
@@ -129,7 +139,7 @@ impl OtherSite {
             });
             let is_primary = |theirs: &View| {
                 let theirs = theirs.cluster_state.site();
-                self.view.read(|own| site_in(own).zip(theirs).is_some_and(|(a, b)| a.yields_to(b)))
+                own.read(|own| site_in(own).zip(theirs).is_some_and(|(a, b)| a.yields_to(b)))
             };
             // The coordinators are replaced when they fail, and the addresses in the record are not.
             let seeds_in = |theirs: &View| {

@@ -35,6 +35,8 @@ pub(super) struct ViewFollower<'a> {
     /// Is told when the cluster refuses this client.
     pipeline: &'a Pipeline,
     sources: Mutex<Sources>,
+    /// The newest view that was not believed. It still names the other site, which may have taken over.
+    pub hearsay: Signal<Option<Arc<View>>>,
 }
 
 impl<'a> ViewFollower<'a> {
@@ -44,7 +46,7 @@ impl<'a> ViewFollower<'a> {
         view: &'a Signal<Option<Arc<View>>>,
         pipeline: &'a Pipeline,
     ) -> Self {
-        Self { rpc, seeds, view, pipeline, sources: Mutex::default() }
+        Self { rpc, seeds, view, pipeline, sources: Mutex::default(), hearsay: Signal::default() }
     }
 
     fn runtime(&self) -> &Runtime {
@@ -187,8 +189,6 @@ impl<'a> ViewFollower<'a> {
         let own = self.view.get().filter(|own| own.cluster_state.founding.id == theirs.founding.id);
         let descent = match own {
             Some(own) => own.cluster_state.descent(theirs),
-            // Only a view names the other site, which may have taken over from this one.
-            None if theirs.site().is_some_and(|site| site.peer.is_some()) => Descent::Direct,
             None => theirs.run().map_or(Descent::Direct, |_| Descent::Unproven),
         };
         if descent == Descent::Diverged && view.controller.is_some() {
@@ -197,6 +197,9 @@ impl<'a> ViewFollower<'a> {
         let is_believed = descent == Descent::Direct || view.controller.is_some();
         if descent == Descent::Unproven {
             self.sources.lock().unproven = (!is_believed).then(|| view.clone());
+        }
+        if !is_believed && self.hearsay.read(|newest| is_newer(Some(view), newest.as_ref())) {
+            self.hearsay.set(Some(view.clone()));
         }
         Ok(is_believed)
     }

@@ -7,7 +7,7 @@ use ledgerline_protocol::status::NodeClass;
 
 use super::{
     SECOND, application, last_copies::with_owners_and_spares, margins::stage_at_length,
-    power_cuts::move_disk,
+    power_cuts::move_disk, standby::sites::Sites,
 };
 use crate::{
     cluster::{Cluster, Node},
@@ -86,6 +86,28 @@ fn a_folder_from_a_copy_that_has_run_is_refused_and_stops_nobody() {
             story.start_afresh().heal().await.unwrap();
         });
     }
+}
+
+#[test]
+fn a_client_that_first_meets_a_copys_folder_goes_on_in_a_cluster_with_a_standby() {
+    stage_at_length(Scenario::calm(5), async |cluster, story| {
+        let sites = Sites::start(cluster, false).await;
+        sites.attach(1).await;
+        sites.cut_power(1);
+        let [original, copy] = run_a_copy(cluster, 1).await;
+        restart_all_with(cluster, &original);
+        set(&application(cluster), "last").await;
+        let (nodes, own) = (cluster.nodes(), images(cluster));
+        nodes[1..].iter().for_each(|node| cluster.take_down(node));
+        restart_with(cluster, &nodes[0], &copy[0]);
+        let database = application(cluster);
+        cluster.sleep(3 * SECOND).await;
+        restart_with(cluster, &nodes[0], &own[0]);
+        nodes[1..].iter().for_each(|node| cluster.bring_up(node));
+        expect(cluster, story, "last").await;
+        let read = story.within(20 * SECOND, "answer", database.run(|tx| tx.get("k"))).await;
+        assert_eq!(read.unwrap().unwrap().unwrap(), "last");
+    });
 }
 
 /// The original has had no recovery since the copy, so only its logs show that it has gone another way.
