@@ -1,7 +1,14 @@
 # forgotten-commit-lands-later
 
-**As it stands:** open. A commit with a read version 1.5 s ahead, and delayed packets, ended as unknown, read as absent, and then landed.
+**As it stands:** fixed. A commit with a read version 1.5 s ahead, and delayed packets, ended as unknown, read as absent, and then landed.
 
-**Found by** an independent record of requests under faults, at 252a0406. It has no test in the suite yet.
+**Found by** an independent record of requests under faults, at 252a0406.
 
-**Cause,** by reading. The fence lies below the attempt's read version, so it stops nothing, and the proxy calls the attempt forgotten. No retry loop repeats such a commit any more.
+**Cause,** by reading. The fence lies below the attempt's read version, so it stops nothing, and the proxy calls the attempt forgotten.
+
+**Fix.** No fence can stop an attempt whose read version may be any distance ahead. So the client sends a commit with a read version that its caller has set only once it knows that the cluster has reached that.
+Otherwise the commit fails with `FutureVersion`, as it would at a resolver. Clients of protocol 11 still send it.
+
+**Test.** `a_commit_whose_read_version_is_still_to_come_is_never_sent`.
+
+**Cost.** One read version for such a commit, unless the client has heard of one as high within the last second.

@@ -35,7 +35,7 @@ impl EarlyReads {
         }
     }
 
-    fn base(&self, now: Instant) -> Option<Version> {
+    pub fn base(&self, now: Instant) -> Option<Version> {
         self.base.filter(|&(_, heard)| now < heard + BASE_AGE_MAX).map(|(version, _)| version)
     }
 

@@ -18,7 +18,7 @@ use super::{
     writes::Writes,
 };
 use crate::{
-    Error, ErrorKind, Key, KeyRange, Options, Result, Value, Version, Versionstamp,
+    Error, ErrorKind, Key, KeyRange, KeySelector, Options, Result, Value, Version, Versionstamp,
     cluster::{Cluster, ReadVersion, TurnWait},
     error::Rejection,
     snapshot::Source,
@@ -41,7 +41,7 @@ pub(super) struct Attempt {
     read_count: usize,
     /// All that each range read in flight may come to depend on. A commit counts these as read
     /// instead of waiting for them, since their caller may never poll them again.
-    pub unfinished_reads: Slab<KeyRange>,
+    pub unfinished_reads: Slab<(KeyRange, Option<Box<Selectors>>)>,
     pub cache: ReadCache,
     pub writes: Writes,
     pub serials_taken: u64,
@@ -62,6 +62,20 @@ pub(super) enum Phase {
         outcome: Option<Result<Option<Versionstamp>, Rejection>>,
     },
 }
+
+/// What it takes to resolve the selectors of an unfinished read without its future.
+#[derive(Clone)]
+pub(super) struct Selectors {
+    /// One that picks a key, or the two bounds of a range.
+    pub all: Vec<KeySelector>,
+    /// These three are as in the read's view.
+    pub overlay: Option<Overlay>,
+    pub revision: u64,
+    pub end: Key,
+}
+
+/// A commit's reads without its unfinished selectors, and those selectors.
+pub(super) struct UnresolvedReads(pub ConflictRangesBuilder, pub Vec<Selectors>);
 
 pub(super) struct UnarmedWatch {
     pub key: Key,
@@ -154,10 +168,21 @@ impl Attempt {
     }
 
     /// The reads keep their entries, since they may yet finish if the commit is not sent.
-    pub fn note_unfinished_reads(&mut self) {
+    pub fn note_unfinished_reads(&mut self) -> Option<Box<UnresolvedReads>> {
         let unfinished = std::mem::take(&mut self.unfinished_reads);
-        unfinished.iter().for_each(|(_, range)| self.note_range_read(range, None));
+        let mut unresolved = None;
+        for (_, (reach, _)) in unfinished.iter().filter(|(_, read)| read.1.is_none()) {
+            self.note_range_read(reach, None);
+        }
+        for (_, (reach, selectors)) in &unfinished {
+            if let Some(selectors) = selectors.as_deref() {
+                let others = || Box::new(UnresolvedReads(self.reads.clone(), Vec::new()));
+                unresolved.get_or_insert_with(others).1.push(selectors.clone());
+                self.note_range_read(reach, None);
+            }
+        }
         self.unfinished_reads = unfinished;
+        unresolved
     }
 
     pub fn take_reads(&mut self) -> ConflictRanges {

@@ -15,9 +15,9 @@ use ledgerline_protocol::{
 
 use super::{
     Transaction,
-    attempt::{Attempt, Phase, UnarmedWatch},
+    attempt::{Attempt, Phase, UnarmedWatch, UnresolvedReads},
     overlay::Effect,
-    reads::value_of,
+    reads::{exact_reads, value_of},
     state::CallContext,
     writes::check_key,
 };
@@ -37,6 +37,7 @@ struct Sealed {
     reads: ConflictRanges,
     writes: ConflictRanges,
     mutations: Mutations,
+    selectors: Option<Box<UnresolvedReads>>,
     watches: Vec<UnarmedWatch>,
 }
 
@@ -123,7 +124,7 @@ impl Transaction {
 /// Closes the attempt to further operations. `None` if that is all that its commit takes.
 fn seal(context: CallContext, attempt: &mut Attempt, options: &Options) -> Result<Option<Sealed>> {
     let is_read_only = attempt.writes.bytes() == 0;
-    attempt.note_unfinished_reads();
+    let selectors = attempt.note_unfinished_reads();
     if !is_read_only {
         if options.read_only || attempt.is_at_snapshot() {
             return Err(Error::ReadOnly);
@@ -147,13 +148,24 @@ fn seal(context: CallContext, attempt: &mut Attempt, options: &Options) -> Resul
         reads,
         writes,
         mutations,
+        selectors,
         watches,
     }))
 }
 
 impl Sealed {
     async fn commit(self) -> Result<Option<Versionstamp>> {
-        let Self { context, priority, tag, version, reads, writes, mutations, watches } = self;
+        let Self {
+            context,
+            priority,
+            tag,
+            version,
+            mut reads,
+            mut writes,
+            mut mutations,
+            mut selectors,
+            watches,
+        } = self;
         let (mut is_sent, mut watched) = (false, None);
         let outcome = context
             .in_time(
@@ -164,32 +176,53 @@ impl Sealed {
                         let values = Box::pin(watched_values(&context, &version, &watches));
                         watched = Some((read_version, values.await?));
                     }
+                    let has_writes = !(mutations.is_empty() && writes.is_empty());
+                    // No fence could stop an attempt whose caller has set a read version that is still to come.
+                    if has_writes && context.source.is_some() {
+                        let read_versions = &context.cluster().read_versions;
+                        if !Box::pin(read_versions.has_reached(read_version, priority)).await? {
+                            return Err(Error::FutureVersion);
+                        }
+                    }
                     // An attempt that was abandoned meanwhile must not land behind its successor's back.
                     context.with_attempt(|it| it.check_history(context.cluster()))??;
-                    if mutations.is_empty() && writes.is_empty() {
+                    if !has_writes {
                         return Ok(Ok(None));
                     }
-                    let build = |ordinal, id| {
-                        is_sent = true;
-                        Commit {
-                            ordinal,
-                            priority,
-                            holds_turn: version.holds_turn(),
-                            tag,
-                            id,
-                            read_version,
-                            reads,
-                            writes,
-                            mutations,
-                        }
-                    };
                     let other_site = &context.cluster().other_site;
                     let waits = other_site.do_commits_wait();
                     other_site.check_still_dropped(&context.shared.state.lock().failovers)?;
                     if waits {
                         Box::pin(other_site.primary_with_standby()).await?;
                     }
-                    let outcome = match context.cluster().commits.commit(build).await {
+                    let outcome = loop {
+                        let spare =
+                            selectors.take().map(|it| (it, writes.clone(), mutations.clone()));
+                        let build = |ordinal, id| {
+                            is_sent = true;
+                            Commit {
+                                ordinal,
+                                priority,
+                                holds_turn: version.holds_turn(),
+                                tag,
+                                id,
+                                read_version,
+                                reads,
+                                writes,
+                                mutations,
+                            }
+                        };
+                        match (context.cluster().commits.commit(build).await, spare) {
+                            (Err(Rejection { error: Error::Denied(_), .. }), Some(spare)) => {
+                                reads = Box::pin(exact_reads(&context, &version, *spare.0)).await?;
+                                (writes, mutations) = (spare.1, spare.2);
+                                context
+                                    .with_attempt(|it| it.check_history(context.cluster()))??;
+                            }
+                            (outcome, _) => break outcome,
+                        }
+                    };
+                    let outcome = match outcome {
                         Ok(stamp) if waits => Box::pin(other_site.settle(stamp)).await,
                         outcome => outcome,
                     };

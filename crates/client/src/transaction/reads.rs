@@ -10,12 +10,14 @@ use futures::{
     future::{Either, ready},
     stream::{self, BoxStream},
 };
-use ledgerline_protocol::{ConflictRange, METADATA_VERSION_KEY, messages::storage::Cut};
+use ledgerline_protocol::{
+    ConflictRange, ConflictRanges, METADATA_VERSION_KEY, messages::storage::Cut,
+};
 use smallvec::SmallVec;
 
 use super::{
     Transaction,
-    attempt::Attempt,
+    attempt::{Attempt, Selectors, UnresolvedReads},
     cursor::{Cursor, ReadView, pivot},
     overlay::{Effect, Overlay},
     state::CallContext,
@@ -81,7 +83,7 @@ impl Transaction {
         self.operate(|context, attempt, options| {
             let reach = reach([&selector], options)?;
             let mut read = self.range_read(context, reach, attempt, options);
-            read.is_open_ended = true;
+            read.note_selectors(attempt, vec![selector.clone()]);
             Ok(async move {
                 let selecting = read.view.select(&read.context, &selector);
                 let key =
@@ -100,7 +102,9 @@ impl Transaction {
         self.operate(|context, attempt, options| {
             let mut read =
                 self.range_read(context, reach_of_scan(&scan, options)?, attempt, options);
-            read.is_open_ended = scan.begin.offset != 1 || scan.end.offset != 1;
+            if scan.begin.offset != 1 || scan.end.offset != 1 {
+                read.note_selectors(attempt, vec![scan.begin.clone(), scan.end.clone()]);
+            }
             Ok(async move { read.next_page(&scan, None).await })
         })
     }
@@ -234,7 +238,7 @@ impl Transaction {
                 end: Key::from_static(options.read_end()),
             },
             conflicts: !self.is_snapshot,
-            unfinished: (!self.is_snapshot).then(|| attempt.unfinished_reads.insert(reach)),
+            unfinished: (!self.is_snapshot).then(|| attempt.unfinished_reads.insert((reach, None))),
             is_open_ended: false,
             seen: SmallVec::new(),
         }
@@ -289,6 +293,15 @@ struct RangeRead {
 }
 
 impl RangeRead {
+    fn note_selectors(&mut self, attempt: &mut Attempt, all: Vec<KeySelector>) {
+        self.is_open_ended = true;
+        if let Some(entry) = self.unfinished {
+            let (overlay, end) = (self.view.overlay.clone(), self.view.end.clone());
+            let selectors = Selectors { all, overlay, revision: self.view.revision, end };
+            attempt.unfinished_reads[entry].1 = Some(selectors.into());
+        }
+    }
+
     /// A stream passes its cursor, which is `None` before the first page.
     async fn next_page(
         &mut self,
@@ -369,6 +382,31 @@ impl Drop for RangeRead {
             _ = self.context.with_attempt(|attempt| attempt.unfinished_reads.remove(entry));
         }
     }
+}
+
+/// A commit's reads, with what its unfinished selectors do depend on in place of all that they might. A tenant is
+/// denied the latter.
+pub(super) async fn exact_reads(
+    context: &CallContext,
+    version: &ReadVersion,
+    UnresolvedReads(mut reads, selectors): UnresolvedReads,
+) -> Result<ConflictRanges> {
+    for Selectors { all, overlay, revision, end } in selectors {
+        let view = ReadView { version: Some(version.clone()), overlay, revision, end };
+        let mut seen = SmallVec::new();
+        let last = match &all[..] {
+            [begin, end] => {
+                let begin = bound(&view, context, begin, &mut seen).await?;
+                KeyRange::new(begin, bound(&view, context, end, &mut seen).await?)
+            }
+            key => view.select(context, &key[0]).await?.1,
+        };
+        let ranges = seen.iter().chain([&last]);
+        ranges
+            .filter_map(|it| ConflictRange::between(&it.begin, &it.end))
+            .for_each(|it| reads.push(it));
+    }
+    Ok(reads.finish().ordered_if_many())
 }
 
 /// The key at which a selector makes a range begin or end.

@@ -207,6 +207,27 @@ fn a_selector_that_is_dropped_does_not_get_a_commit_denied() {
 }
 
 #[test]
+fn a_selector_that_is_unfinished_at_the_commit_conflicts_with_just_what_it_reads() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        set_tenant(story, "own", &writer_of("m/")).await;
+        let own = connect(cluster, "own");
+        write(&own, |tx| tx.set("m/c", "")).await.unwrap();
+        for (rival, commits) in [("m/d", true), ("m/b", false)] {
+            let tx = own.begin();
+            tx.read_version().await.unwrap();
+            let first = tx.get_key(KeySelector::first_greater_than("m/"));
+            write(&own, |tx| tx.set(rival, "")).await.unwrap();
+            tx.set("m/x", "");
+            match tx.commit().await {
+                Ok(_) if commits => assert_eq!(first.await.unwrap(), "m/c"),
+                Err(Error::Conflict(_)) if !commits => {}
+                outcome => panic!("beside a write of {rival}: {outcome:?}"),
+            }
+        }
+    });
+}
+
+#[test]
 fn a_tenants_transactions_begin_while_it_scans_a_snapshot_at_its_rate() {
     scan_beside_gets(150, 1_500_000);
     scan_beside_gets(50, 300_000);
