@@ -35,7 +35,7 @@ pub struct FollowChanges {
     /// Begin with the first commit after this position. A bare version is taken to be this cluster's [default: the present]
     #[arg(long, value_name = "POSITION")]
     after: Option<Position>,
-    /// End once all commits up to this version are printed
+    /// End once all commits up to this version are printed. A hold then stays at --after, until the next run moves it
     #[arg(long, value_name = "VERSION")]
     until: Option<u64>,
     /// Have the cluster keep what has not been read, for up to an hour, under this name. If the hold exists, --after is needed
@@ -88,13 +88,14 @@ impl FollowChanges {
         }
         let until = Version(self.until.unwrap_or(u64::MAX));
         let mut feed = self.open(&database, range).await?;
-        let mut position = feed.position().await?;
-        let mut out = FeedOutput::new(position);
+        let start = feed.position().await?;
+        let (mut out, mut position) = (FeedOutput::new(start), start);
+        let mut is_done = start.version() >= until;
         let (mut last_checkpoint, mut has_news) = (None::<Instant>, false);
         loop {
             let through = position.version();
-            let is_due = through >= until
-                || last_checkpoint.is_none_or(|last| last.elapsed() >= CHECKPOINT_EVERY);
+            let is_due =
+                is_done || last_checkpoint.is_none_or(|last| last.elapsed() >= CHECKPOINT_EVERY);
             if is_due || has_news {
                 out.print(json!({"position": position.to_string(), "through": through}))?;
                 out.flush()?;
@@ -102,12 +103,13 @@ impl FollowChanges {
             if is_due {
                 last_checkpoint = Some(Instant::now());
                 if let Some(name) = &self.hold {
-                    let is_all_read = through >= until && out.drain().await?;
-                    let handled = if is_all_read { position } else { out.checkpoint(position)? };
+                    // A job may keep all that it reads in memory until the command has ended.
+                    let handled =
+                        if self.until.is_some() { start } else { out.checkpoint(position)? };
                     database.hold_changes(name, handled).await?;
                 }
             }
-            if through >= until {
+            if is_done {
                 return Ok(());
             }
             let Changes { commits, through: reached, .. } = feed.next().await?;
@@ -119,8 +121,18 @@ impl FollowChanges {
             has_news = !commits.is_empty();
             position = match reached <= until {
                 true => feed.position().await?,
-                false => database.position_at(until).await?,
+                false => match database.position_at(until).await {
+                    // A recovery has leapt over that version.
+                    Err(ChangeFeedError::TooFarBehind(_)) => {
+                        match commits.iter().rfind(|commit| commit.version <= until) {
+                            Some(last) => database.position_at(last.version).await?,
+                            None => position,
+                        }
+                    }
+                    outcome => outcome?,
+                },
             };
+            is_done = reached >= until;
         }
     }
 }

@@ -7,15 +7,11 @@
 use std::{
     collections::VecDeque,
     io::{self, BufWriter, Stdout, Write},
-    time::{Duration, Instant},
 };
 
 use ledgerline_client::Position;
 use rustix::fs::{FileType, fstat};
 use serde_json::Value;
-
-const DRAIN_WAIT_MAX: Duration = Duration::from_secs(5);
-const DRAIN_POLL_EVERY: Duration = Duration::from_millis(10);
 
 pub struct FeedOutput {
     out: BufWriter<Stdout>,
@@ -55,16 +51,6 @@ impl FeedOutput {
             self.bytes_taken = bytes_taken;
         }
         Ok(self.handled)
-    }
-
-    /// Waits a little, and says whether the reader has taken everything.
-    pub async fn drain(&mut self) -> io::Result<bool> {
-        self.flush()?;
-        let began = Instant::now();
-        while bytes_unread()? > 0 && began.elapsed() < DRAIN_WAIT_MAX {
-            tokio::time::sleep(DRAIN_POLL_EVERY).await;
-        }
-        Ok(bytes_unread()? == 0)
     }
 }
 
