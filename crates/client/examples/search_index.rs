@@ -14,23 +14,28 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use ledgerline_client::{
-    ChangeFeedError, Database, KeyRange, Mutation, MutationKind, Position, Scan, Transaction,
+    ChangeFeedError, Database, Key, KeyRange, Mutation, MutationKind, Position, Scan, Transaction,
     key_after,
 };
 use ledgerline_protocol::limits::KEY_BYTES_MAX;
+use ring::digest::{SHA256, digest};
 
 const NOTES: KeyRange = KeyRange::of_static(b"notes/", b"notes0");
-/// `search/word/WORD/NOTE` is the index, and `search/text/NOTE` is what it was made from.
+/// `search/word/WORD/NAME` is the index, and `search/text/NOTE` is what it was made from. A note's name
+/// is its key, or if that is long, a hash for which `search/key/NAME` has the key.
 const WORD: &[u8] = b"search/word/";
 const TEXT: &[u8] = b"search/text/";
-const POSITION: &[u8] = b"search/position";
+const KEY: &[u8] = b"search/key/";
+const POSITION: &[u8] = b"search/feed";
 const HOLD: &str = "search-index";
 const WORD_BYTES_MAX: usize = 100;
 /// A transaction takes no more notes once it has so many, or is so large.
 const STEP_NOTES: usize = 100;
 const STEP_BYTES: usize = 500_000;
 /// Replacing one note's entries must fit in a transaction, each with its conflict range.
-const NOTE_ENTRY_BYTES_MAX: usize = 2_000_000;
+const NAME_BYTES_MAX: usize = 48;
+/// The key of a text has no more of its note's key than this. The name then stands for the rest.
+const STEM_BYTES: usize = KEY_BYTES_MAX - TEXT.len() - NAME_BYTES_MAX;
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
@@ -104,9 +109,8 @@ async fn apply(tx: &Transaction, change: Mutation<'_>) -> ledgerline_client::Res
         MutationKind::Set => index(tx, key, Some(operand)).await?,
         MutationKind::Clear => index(tx, key, None).await?,
         MutationKind::ClearRange => {
-            let texts = Scan::new([TEXT, key].concat(), [TEXT, operand].concat());
-            if let Some((text, _)) = tx.get_range(texts.limit(1)).await?.rows.pop() {
-                index(tx, &text[TEXT.len()..], None).await?;
+            if let Some(note) = first_indexed(tx, key, operand).await? {
+                index(tx, &note, None).await?;
                 return Ok(false);
             }
         }
@@ -116,25 +120,58 @@ async fn apply(tx: &Transaction, change: Mutation<'_>) -> ledgerline_client::Res
     Ok(true)
 }
 
+async fn first_indexed(
+    tx: &Transaction,
+    begin: &[u8],
+    end: &[u8],
+) -> ledgerline_client::Result<Option<Key>> {
+    let mut from = Key::from([TEXT, stem(begin)].concat());
+    let to = [TEXT, stem(end), if end.len() > STEM_BYTES { b"\xff" } else { b"" }].concat();
+    while let Some((text, _)) = tx.get_range(Scan::new(from, to.clone()).limit(1)).await?.rows.pop()
+    {
+        let note = match text.get(TEXT.len() + STEM_BYTES..) {
+            Some(name @ [_, ..]) => tx.get([KEY, name].concat()).await?.unwrap_or_default(),
+            _ => text.slice(TEXT.len()..),
+        };
+        if (begin..end).contains(&&note[..]) {
+            return Ok(Some(note));
+        }
+        from = key_after(&text);
+    }
+    Ok(None)
+}
+
+fn stem(note: &[u8]) -> &[u8] {
+    &note[..note.len().min(STEM_BYTES)]
+}
+
+fn name(note: &[u8]) -> Vec<u8> {
+    if note.len() <= NAME_BYTES_MAX {
+        return note.into();
+    }
+    let hash = digest(&SHA256, note);
+    let digits = hash.as_ref()[..20].iter().map(|byte| format!("{byte:02x}"));
+    format!("#{}", String::from_iter(digits)).into()
+}
+
 async fn index(
     tx: &Transaction,
     note: &[u8],
     text: Option<&[u8]>,
 ) -> ledgerline_client::Result<()> {
-    let text_key = [TEXT, note].concat();
-    let entry = |word: &[u8]| [WORD, word, b"/", note].concat();
+    let name = &name(note)[..];
+    let text_key = [TEXT, stem(note), if note.len() > STEM_BYTES { name } else { b"" }].concat();
+    let entry = |word: &[u8]| [WORD, word, b"/", name].concat();
     words(&tx.get(&text_key).await?.unwrap_or_default())
         .iter()
         .for_each(|old| tx.clear(entry(old)));
     tx.clear(&text_key);
+    tx.clear([KEY, name].concat());
     let Some(text) = text else { return Ok(()) };
-    let (words, overhead) = (words(text), entry(b"").len());
-    let entry_bytes: usize = words.iter().map(|word| overhead + word.len()).sum();
-    if overhead + WORD_BYTES_MAX > KEY_BYTES_MAX || entry_bytes > NOTE_ENTRY_BYTES_MAX {
-        eprintln!("too large for the index, and left out: {}", note.escape_ascii());
-        return Ok(());
+    if name != note {
+        tx.set([KEY, name].concat(), note);
     }
-    words.iter().for_each(|new| tx.set(entry(new), ""));
+    words(text).iter().for_each(|new| tx.set(entry(new), ""));
     tx.set(text_key, text);
     Ok(())
 }
