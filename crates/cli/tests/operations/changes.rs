@@ -66,7 +66,7 @@ async fn a_feed_has_every_commit_once_although_nodes_die_and_can_be_resumed() {
 }
 
 #[tokio::test]
-async fn a_run_that_ends_at_a_version_moves_its_hold_there_and_refuses_a_later_start() {
+async fn a_run_that_ends_at_a_version_holds_what_it_has_printed_and_refuses_a_later_start() {
     let fixture = Fixture::start(|_| {}).await;
     let database = &fixture.cluster.database().with_options(Options::system());
     let present = async || eventually(database.run(|tx| tx.read_version())).await.unwrap();
@@ -78,6 +78,9 @@ async fn a_run_that_ends_at_a_version_moves_its_hold_there_and_refuses_a_later_s
         fixture.run(&["changes", "--hold", "job", "--after", after, "--until", &until]).await
     };
     run(&after).await.output();
+    let held = hold_of_job(database).await.version;
+    assert_eq!(held.to_string(), after, "the hold has passed what its reader may not have saved");
+    run(&until.to_string()).await.output();
     assert_eq!(hold_of_job(database).await, Hold { version: until, broken: None });
     run(&until.plus(1 << 40).to_string()).await.fails_with(&["too far behind"]);
 }
@@ -178,12 +181,21 @@ async fn the_example_gets_past_large_commits_and_long_keys() {
 
     // The entries of these notes take 16 MB.
     let words = &Vec::from_iter((0..200).map(|word| word.to_string())).join(" ");
+    let longest = |note: u8| format!("notes/{note:09990}");
     let fill = database.run(|tx| async move {
         (0..80).for_each(|note| tx.set(format!("notes/{note:01000}"), words));
-        tx.set(format!("notes/{:09990}", 0), "unindexable");
+        tx.set(longest(0), "long");
+        tx.set(longest(1), Vec::from_iter((0..20_000).map(|it| format!("{it:x}"))).join(" "));
         Ok(())
     });
     eventually(fill).await.unwrap();
+    let clear_others = database.run(|tx| async move {
+        tx.clear_range("notes/", longest(0));
+        tx.clear_range(longest(1), "notes0");
+        Ok(())
+    });
+    eventually(clear_others).await.unwrap();
+    index_becomes(database, &["long/#58b77e6e4a3aabebf41b781225ddc8bb29ccfa7b"]).await;
     fixture.shell("clearrange notes/ notes0; set notes/b last").await.output();
     index_becomes(database, &["last/notes/b"]).await;
 }
