@@ -286,7 +286,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [check-misses-journal-damage](check-misses-journal-damage.md) | `check` passed each of three stores with a damaged journal, and after a restart no row could be read | fixed |
 | [declaration-known-to-one](declaration-known-to-one.md) | Of three machines that were all up, none became controller, for good | fixed |
 | [dev-drops-tls](dev-drops-tls.md) | `dev` without `--tls`, on a folder that was made with it, silently opened the data to all | fixed |
-| [dropped-selector-denies-commit](dropped-selector-denies-commit.md) | A tenant that dropped the future of a `get_key` had its commit denied | partly fixed |
+| [dropped-selector-denies-commit](dropped-selector-denies-commit.md) | A tenant that dropped the future of a `get_key` had its commit denied | fixed |
 | [empty-prefix-grants-all](empty-prefix-grants-all.md) | `tenant set --write ''`, as from an unset variable, granted every key | fixed |
 | [ended-snapshot-handed-out](ended-snapshot-handed-out.md) | `create_snapshot` could return a snapshot that had already ended, with a life of a day in its record | fixed |
 | [exclude-forgets-snapshot](exclude-forgets-snapshot.md) | A restart made a machine with a snapshot safe to remove | fixed |
@@ -350,17 +350,17 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [anyhow-body-is-not-retried](anyhow-body-is-not-retried.md) | A retryable error from a layer ended `try_run` if the body returned `anyhow::Error` | fixed |
 | [cancelled-feed-stays-at-cut-off-node](cancelled-feed-stays-at-cut-off-node.md) | A reader that cancelled `next` within a second never left a silent node | fixed |
 | [changes-hold-outruns-reader](changes-hold-outruns-reader.md) | The hold of `changes --hold` went on while its reader hung behind a pipe | fixed |
-| [cursor-survives-disk-rollback](cursor-survives-disk-rollback.md) | After all disks are put back, or in a clone, a device can go on from a cursor of the other history | open |
+| [cursor-survives-disk-rollback](cursor-survives-disk-rollback.md) | After all disks are put back, or in a clone, a device can go on from a cursor of the other history | fixed |
 | [cursor-survives-failover](cursor-survives-failover.md) | A device went on from a cursor that a failover had dropped, and a query missed a record | fixed |
 | [detached-site-deposed-later](detached-site-deposed-later.md) | A detached standby had become a cluster of its own | fixed |
 | [dropped-commit-resolved-as-committed](dropped-commit-resolved-as-committed.md) | A site that had rejoined and become the primary again found a dropped commit in its old logs, and acknowledged it | fixed |
 | [early-client-hangs-after-attach](early-client-hangs-after-attach.md) | A client of the new cluster took the primary's generation for an old one, and got no more answers | fixed |
 | [failover-drops-while-primary-answers](failover-drops-while-primary-answers.md) | A failover had a running primary hand over, and then dropped its last commits | fixed |
 | [failover-misses-leapt-versions](failover-misses-leapt-versions.md) | A primary had leapt beyond the versions that a failover named as dropped, so a lost commit was reported to be at both sites | fixed |
-| [feed-bare-version-other-history](feed-bare-version-other-history.md) | A feed that goes on from a bare version can join two histories | open |
+| [feed-bare-version-other-history](feed-bare-version-other-history.md) | A feed that goes on from a bare version can join two histories | fixed |
 | [forced-failover-serves-nobody](forced-failover-serves-nobody.md) | After `failover --force` past a lost witness, the new primary served nobody, and `status` called it healthy | fixed |
 | [full-standby-never-recovers](full-standby-never-recovers.md) | A standby whose disks were at their reserve moved no shard to new nodes, and took no clear | fixed |
-| [half-imported-store-answers](half-imported-store-answers.md) | After a killed import, syncs and queries left out records that the store had | partly fixed |
+| [half-imported-store-answers](half-imported-store-answers.md) | After a killed import, syncs and queries left out records that the store had | fixed |
 | [late-create-revives-snapshots](late-create-revives-snapshots.md) | A node that woke from a pause made snapshots again that had been read and deleted | fixed |
 | [late-release-removes-new-hold](late-release-removes-new-hold.md) | A node that woke from a pause carried out an old release, and so removed a newer hold | fixed |
 | [long-tag-outlives-program](long-tag-outlives-program.md) | A program that used the tag `ledgerline:long` left its snapshot behind for a minute | fixed |
@@ -386,7 +386,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [switchover-forgets-commit](switchover-forgets-commit.md) | A commit in doubt from before a standby was seeded had an unknown outcome after a switchover, seconds later | fixed |
 | [switchover-leaves-no-hold](switchover-leaves-no-hold.md) | An old primary that went down right after a switchover had to be seeded again after 80 s | fixed |
 | [switchover-trusts-stale-lag](switchover-trusts-stale-lag.md) | A switchover just after the link had failed stopped the primary, and no site served | fixed |
-| [sync-cursor-misses-restore](sync-cursor-misses-restore.md) | The guide's example missed a record if a restore came between two pages of a sync | partly fixed |
+| [sync-cursor-misses-restore](sync-cursor-misses-restore.md) | The guide's example missed a record if a restore came between two pages of a sync | fixed |
 | [system-priority-passes-witness](system-priority-passes-witness.md) | Without TLS, a replaced primary gave stale reads to any client with the system priority, without end | fixed |
 | [tenant-misses-restore-notice](tenant-misses-restore-notice.md) | A running tenant never heard of an import into keys that it was granted afterwards | fixed |
 | [transaction-spans-attach](transaction-spans-attach.md) | A transaction read at an empty cluster, which was then attached, and committed at the primary | fixed |
@@ -415,7 +415,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [shell-line-ends](shell-line-ends.md) | The shell took a lone carriage return for a space, and refused a script with a byte order mark | fixed |
 | [write-during-on-error-survives](write-during-on-error-survives.md) | A write between the call of `on_error` and its end became part of the retry | fixed |
 | [bad-length-wedges-connection](bad-length-wedges-connection.md) | Without TLS, a few flipped bits left a cluster unavailable for over a minute after its network was mended | open |
-| [forgotten-commit-lands-later](forgotten-commit-lands-later.md) | A commit with a read version 1.5 s ahead, and delayed packets, ended as unknown, read as absent, and then landed | open |
+| [forgotten-commit-lands-later](forgotten-commit-lands-later.md) | A commit with a read version 1.5 s ahead, and delayed packets, ended as unknown, read as absent, and then landed | fixed |
 | [rebooted-machine-stays-empty](rebooted-machine-stays-empty.md) | A machine that returned during its repair got no data for ten minutes | open |
 | [short-restart-moves-all-data](short-restart-moves-all-data.md) | A node that was back after 17 of its 20 s lost all its shards while it caught up | open |
 | [available-without-a-copy](available-without-a-copy.md) | Without a controller, a node called the cluster available although all owners of a shard were down | fixed |
@@ -437,14 +437,14 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [log-copy-slows-two-logs](log-copy-slows-two-logs.md) | On a narrow network, copying a retired log could get two sound logs replaced as slow | fixed |
 | [short-queues-break-a-link](short-queues-break-a-link.md) | Beside overloaded resolvers, a sound link was taken for broken on one seed in 400 | partly fixed |
 | [backup-hides-commits-after-failover](backup-hides-commits-after-failover.md) | After a failover during an import, the standby's backup could restore none of the rows that were committed before the next import | fixed |
-| [destroy-breaks-released-programs](destroy-breaks-released-programs.md) | A scan that covers a store fails as unreadable in the transaction that destroys it, and the `audit` of 252a0406 calls a destroyed store inconsistent | open |
+| [destroy-breaks-released-programs](destroy-breaks-released-programs.md) | A scan that covers a store fails as unreadable in the transaction that destroys it, and the `audit` of 252a0406 calls a destroyed store inconsistent | fixed |
 | [mixed-primary-serves-stale](mixed-primary-serves-stale.md) | A half-upgraded primary gave stale reads after a failover that its witness had allowed | fixed |
 | [new-client-misses-failover](new-client-misses-failover.md) | A new client never found the new primary, if the old one had come back from a power cut without a controller | fixed |
 | [restore-exits-zero-without-restoring](restore-exits-zero-without-restoring.md) | After an interrupted `restore --overwrite`, the next only reports the first one's end and succeeds, even if the keys have been cleared and the backup has moved on | open |
 | [standby-backup-refuses-listed-version](standby-backup-refuses-listed-version.md) | If a standby's snapshot falls within an unfinished import, `restore` refuses versions that `verify` lists | open |
-| [switchover-forgets-forced-recovery](switchover-forgets-forced-recovery.md) | After `force-recover` and a later switchover, a sync cursor from the dropped history is accepted | open |
+| [switchover-forgets-forced-recovery](switchover-forgets-forced-recovery.md) | After `force-recover` and a later switchover, a sync cursor from the dropped history is accepted | fixed |
 | [unfinalized-sites](unfinalized-sites.md) | Four things fail between upgrading a site and finalizing both | open |
-| [until-moves-hold-past-reader](until-moves-hold-past-reader.md) | A job that reads `changes --hold --until` and dies can lose what it had buffered | open |
+| [until-moves-hold-past-reader](until-moves-hold-past-reader.md) | A job that reads `changes --hold --until` and dies can lose what it had buffered | fixed |
 | [upgrade-stops-standby](upgrade-stops-standby.md) | A standby whose sequencer ran the new release, the old and the new again said falsely that the primary had lost commits | fixed |
 | [deleted-rows-stall-scans](deleted-rows-stall-scans.md) | Scans of a range whose rows were all deleted held up other clients for 40 s | fixed |
 | [handshakes-feed-recoveries](handshakes-feed-recoveries.md) | With TLS, many clients that start at once cause recoveries in a sound cluster | open |
@@ -459,4 +459,4 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [forced-flush-takes-last-room](forced-flush-takes-last-room.md) | A store that was behind with its flushes when the disk became short could fill it, and then not even write a clear | fixed |
 | [idle-pause-counts-as-late](idle-pause-counts-as-late.md) | After a large commit on a narrow network, a sound log was replaced as slow | partly fixed |
 | [low-rate-scan-stalls-tenant](low-rate-scan-stalls-tenant.md) | At 300 kB a second, one reply of a snapshot's scan held up its tenant's transactions for over four seconds | fixed |
-| [stray-view-strands-client](stray-view-strands-client.md) | In a cluster with a standby, a client that first meets a node with another run's folder gets error 6000 even after that folder is emptied | open |
+| [stray-view-strands-client](stray-view-strands-client.md) | In a cluster with a standby, a client that first meets a node with another run's folder gets error 6000 even after that folder is emptied | fixed |

@@ -1,6 +1,6 @@
 # cursor-survives-failover
 
-**As it stands:** partly fixed. A device went on from a cursor that a failover had dropped, and a query missed a record.
+**As it stands:** fixed. A device went on from a cursor that a failover had dropped, and a query missed a record.
 
 **Found by** an independent test of clients and layers.
 
@@ -26,4 +26,4 @@
 **What an independent test of the fix found.**
 
 - A standby that had been forced, seeded again and made the primary refused good cursors for ever. A forced recovery now counts only if the site was not seeded after it: `a_forced_recovery_drops_nothing_of_a_history_that_was_seeded_afterwards`.
-- Still open, with no test: only the forced site knows of its forced recovery. After a switchover, the other site accepts a cursor that it dropped, unless the cursor's record is missing or older.
+- Only the forced site knew of its forced recovery: see [switchover-forgets-forced-recovery](switchover-forgets-forced-recovery.md).

@@ -1,6 +1,6 @@
 # half-imported-store-answers
 
-**As it stands:** partly fixed. After a killed import, syncs and queries left out records that the store had.
+**As it stands:** fixed. After a killed import, syncs and queries left out records that the store had.
 
 **Found by** an independent test of clients and layers.
 
@@ -14,6 +14,8 @@
 
 **Cost.** A client that only queries now reads the notices too, twice a second. In an abandoned range, each call makes five more reads.
 
-**What is left.** A store that has lost its whole change log passes again once both its first and its last record have been saved anew.
+**The second fix.** A store that had lost its whole change log passed again once its first and its last record had been saved anew. Such a save does not even bring back the record's lost entries.
+So a client now reads all of such a store once, unless it was destroyed after the mishap (`layers/src/records/wholeness.rs`). Every record must be newer, and the indexes must have exactly the entries that the records list.
+That pass is also the cost, for each new store in an abandoned range. Later calls make two reads. The test is `saving_records_anew_does_not_make_a_half_written_store_pass`.
 
 An independent test of the fix found that a finished import of one part of a store hid an abandoned import of the rest. Each part is now judged by its own notices: `a_finished_import_of_one_part_hides_no_abandoned_import_of_another`.

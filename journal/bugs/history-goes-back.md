@@ -27,6 +27,7 @@ In 2 of its first 900 runs it also found that the dropped history's last window,
 
 **The limit.** If the dropped history had leapt by over nine years, in an import or a restore, and no backup saw it, its versions are above the new ones. A feed refuses them as still to come, but versionstamps are lower than those that were dropped.
 No system could avoid that and allow such leaps. Take two runs that differ only in how far the lost machines leapt. The disks that are left are the same, so the recovery picks the same version, and one of the runs can have passed it.
+`a_forced_recovery_passes_a_dropped_history_that_had_leapt` shows it, and is expected to fail.
 `history choose` does see the other history's nodes, and leaps past the version at which their last generation opened.
 
 **Cost.** No format or message changes. A controller of 3cd6cf4 does not leap, so run `force-recover` with all nodes on this release. After some twenty forced recoveries, versions pass 2^53, beyond which JavaScript rounds them.

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use ledgerline_protocol::{KeyRange, Version};
+use ledgerline_protocol::{Gap, KeyRange, Version};
 use parking_lot::Mutex;
+
+const GAP_PREFIX: &[u8] = b"\xff/gap/";
 
 /// What restores have done to a range since some version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -12,7 +14,7 @@ pub enum Continuity {
     Unbroken,
     /// A restore has put the range back to that version or a later one.
     Restored,
-    /// That version is not in the range's history: a restore, a failover or a forced recovery has undone it,
+    /// That version is not in the range's history: a restore has undone it, it lies in a [`Gap`],
     /// or the cluster has not reached it.
     Rewound,
     /// A restore of the range has begun and not ended, so the range holds a mixture of versions.
@@ -37,6 +39,20 @@ impl RestoreNotice {
     pub fn abandoned(range: KeyRange) -> Self {
         Self { range, version: Version(0), is_finished: true, is_foreign: true }
     }
+
+    /// Its range is empty, so that it means nothing to protocol 11, and the range's bounds hold the gap's end.
+    pub fn of_gap(Gap { kept, resumed }: Gap) -> Self {
+        let bound = [GAP_PREFIX, &resumed.0.to_be_bytes()].concat();
+        Self { version: kept, ..Self::abandoned(KeyRange::new(bound.clone(), bound)) }
+    }
+
+    /// The gap that it tells of, if it tells of no keys.
+    pub fn gap(&self) -> Option<Gap> {
+        let resumed = Version(u64::from_be_bytes(
+            self.range.begin.strip_prefix(GAP_PREFIX)?.try_into().ok()?,
+        ));
+        (self.range.begin == self.range.end).then_some(Gap { kept: self.version, resumed })
+    }
 }
 
 /// One client's copy of the notices.
@@ -58,15 +74,26 @@ impl Known {
         self.readable.as_ref().is_none_or(|ranges| ranges.iter().any(|it| it.intersects(range)))
     }
 
+    pub fn last_notice(&self, range: &KeyRange, at: Version) -> Option<Version> {
+        let mut notices = self.notices.iter();
+        notices
+            .rfind(|(committed, it)| *committed <= at && it.range.intersects(range))
+            .map(|it| it.0)
+    }
+
     /// The worst that has happened to any part of `range`. A notice says nothing of the keys beside its own.
     pub fn continuity(&self, range: &KeyRange, since: Version, at: Version) -> Continuity {
         let bounds = self.notices.iter().flat_map(|(_, it)| [&it.range.begin, &it.range.end]);
         let starts =
             BTreeSet::from_iter(bounds.filter(|key| range.contains(key)).chain([&range.begin]));
         let parts = starts.into_iter().map(|key| self.continuity_of_key(key, since, at));
-        parts
-            .max_by_key(|it| (*it == Continuity::Restoring, *it as u8))
-            .expect("a range has a start")
+        let worst = parts.max_by_key(|it| (*it == Continuity::Restoring, *it as u8));
+        let is_dropped =
+            self.notices.iter().filter_map(|it| it.1.gap()).any(|it| it.contains(since));
+        match worst.expect("a range has a start") {
+            Continuity::Unbroken if is_dropped => Continuity::Rewound,
+            worst => worst,
+        }
     }
 
     fn continuity_of_key(&self, key: &[u8], since: Version, at: Version) -> Continuity {

@@ -11,11 +11,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use ledgerline_protocol::{
-    ClusterState, codec, key_after,
-    limits::VERSIONS_PER_SECOND,
-    lineage::{Branch, BranchKind, BranchPoint},
-    site::LEAP_MIN,
-    tenants::RESTORE_NOTICES,
+    ClusterState, codec, key_after, limits::VERSIONS_PER_SECOND, tenants::RESTORE_NOTICES,
 };
 
 use crate::{
@@ -87,6 +83,17 @@ impl Restores {
         at: Version,
         read: impl Fn(KeyRange) -> F,
     ) -> Result<Continuity, E> {
+        Ok(self.history(range, since, at, read).await?.0)
+    }
+
+    /// Likewise, with the version of the last notice about `range`.
+    pub async fn history<E: From<Error>, F: Future<Output = Result<Vec<(Key, Value)>, E>>>(
+        &self,
+        range: &KeyRange,
+        since: Version,
+        at: Version,
+        read: impl Fn(KeyRange) -> F,
+    ) -> Result<(Continuity, Option<Version>), E> {
         let mut has_read = false;
         loop {
             let after = {
@@ -96,7 +103,9 @@ impl Restores {
                     continuity => (at < through.plus(Self::LEASE_VERSIONS)).then_some(continuity),
                 };
                 match known.through.and_then(is_fresh) {
-                    Some(continuity) if known.is_readable(range) => return Ok(continuity),
+                    Some(continuity) if known.is_readable(range) => {
+                        return Ok((continuity, known.last_notice(range, at)));
+                    }
                     Some(_) if has_read => {
                         return Err(
                             Error::Denied(format!("this tenant may not read {range}")).into()
@@ -139,32 +148,29 @@ impl Restores {
     /// Forgets the notices if they were read in a history that has been dropped.
     fn forget_dropped(&self, cluster_state: &ClusterState) {
         let known = &mut *self.0.lock();
-        if known.through.is_some_and(|through| has_dropped(cluster_state, through)) {
+        if known.through.is_some_and(|through| cluster_state.has_dropped(through)) {
             *known = Known::default();
         }
     }
-}
-
-/// Whether a failover or a forced recovery has dropped `version`. Both leap over the versions that they drop.
-fn has_dropped(cluster_state: &ClusterState, version: Version) -> bool {
-    let site = cluster_state.site();
-    let seeded_at = site.and_then(|site| site.exact_from);
-    site.is_some_and(|site| site.has_dropped(version))
-        || cluster_state.founding.branches.iter().any(|it| skips(it, seeded_at, version))
-}
-
-/// A site that was seeded after its forced recovery has the other site's history, which has dropped nothing.
-fn skips(branch: &Branch, seeded_at: Option<Version>, version: Version) -> bool {
-    let BranchPoint::At(kept) = branch.point else { return false };
-    branch.kind != BranchKind::Beside
-        && seeded_at <= Some(kept.version)
-        && (1..LEAP_MIN).contains(&version.since(kept.version))
 }
 
 impl Transaction {
     /// Whether `range` has come from `since` to this transaction's read version by ordinary commits alone.
     /// It seldom takes a request, and never conflicts.
     pub async fn continuity(&self, range: &KeyRange, since: Version) -> Result<Continuity> {
+        Ok(self.history(range, since).await?.0)
+    }
+
+    /// The version at which a restore, an import or a write-off last touched `range`.
+    pub async fn restored_at(&self, range: &KeyRange) -> Result<Option<Version>> {
+        Ok(self.history(range, Version(0)).await?.1)
+    }
+
+    async fn history(
+        &self,
+        range: &KeyRange,
+        since: Version,
+    ) -> Result<(Continuity, Option<Version>)> {
         let (at, connection) = (self.read_version().await?, self.connection());
         let read = |notices| async move {
             let options = Options { system_keys: SystemKeys::Read, ..self.options() };
@@ -178,29 +184,11 @@ impl Transaction {
             .wait_for(|view| Some(view.as_ref()?.cluster_state.clone()))
             .await;
         connection.restores.forget_dropped(&cluster_state);
+        let mut history = connection.restores.history(range, since, at, read).await?;
         // Restored rows may have the stamps of any history, so then only the notices count.
-        Ok(match connection.restores.continuity(range, since, at, read).await? {
-            Continuity::Unbroken if since > at || has_dropped(&cluster_state, since) => {
-                Continuity::Rewound
-            }
-            continuity => continuity,
-        })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use ledgerline_protocol::BatchId;
-
-    use super::*;
-
-    #[test]
-    fn a_forced_recovery_drops_nothing_of_a_history_that_was_seeded_afterwards() {
-        let point = BranchPoint::At(BatchId { version: Version(10), ..BatchId::ORIGIN });
-        let (parent, revision, overruled) = Default::default();
-        let branch = Branch { parent, revision, kind: BranchKind::Replacing, point, overruled };
-        let is_dropped =
-            |seeded_at: Option<u64>| skips(&branch, seeded_at.map(Version), Version(15));
-        assert_eq!([None, Some(5), Some(20)].map(is_dropped), [true, true, false]);
+        if history.0 == Continuity::Unbroken && (since > at || cluster_state.has_dropped(since)) {
+            history.0 = Continuity::Rewound;
+        }
+        Ok(history)
     }
 }

@@ -49,7 +49,13 @@ impl Transaction for client::Transaction {
     }
 
     fn index_checks(&self) -> Arc<IndexChecks> {
-        self.layer_cache()
+        let checks = self.layer_cache::<IndexChecks>();
+        checks.client.get_or_init(|| self.client_id());
+        checks
+    }
+
+    async fn restored_at(&self, range: &KeyRange) -> Result<Option<Version>> {
+        Ok(self.restored_at(range).await?)
     }
 
     fn set(&self, key: Vec<u8>, value: Vec<u8>) {
@@ -74,6 +80,10 @@ impl Transaction for client::Transaction {
 
     fn set_versionstamped_value(&self, key: Vec<u8>, value: Vec<u8>) {
         self.set_versionstamped_value(key, value);
+    }
+
+    fn set_versionstamped_value_unseen(&self, key: Vec<u8>, value: Vec<u8>) {
+        self.set_versionstamped_value_unseen(key, value);
     }
 
     fn next_serial(&self) -> u64 {

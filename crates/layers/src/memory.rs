@@ -67,6 +67,8 @@ struct Attempt {
     read_version: Option<Version>,
     reads: Vec<KeyRange>,
     writes: Vec<Write>,
+    /// The places of the writes that no read sees.
+    unseen: Vec<usize>,
     write_conflicts: Vec<Bytes>,
     serials_taken: u64,
 }
@@ -183,8 +185,9 @@ struct OwnWrites {
 impl OwnWrites {
     fn within(range: &KeyRange, attempt: &Attempt) -> Self {
         let (mut own, lowest) = (Self::default(), attempt.read_version.map(|read| read.plus(1)));
-        for write in &attempt.writes {
+        for (place, write) in attempt.writes.iter().enumerate() {
             match write.0 {
+                _ if attempt.unseen.contains(&place) => continue,
                 MutationKind::SetVersionstampedKey => {
                     let [first, last] = [lowest.unwrap_or_default(), Version(u64::MAX)]
                         .map(|version| extent(&stamped(write, version)));
@@ -290,6 +293,12 @@ impl Transaction for MemoryTransaction {
 
     fn set_versionstamped_value(&self, key: Vec<u8>, value: Vec<u8>) {
         self.write(MutationKind::SetVersionstampedValue, key, value);
+    }
+
+    fn set_versionstamped_value_unseen(&self, key: Vec<u8>, value: Vec<u8>) {
+        let attempt = &mut *self.attempt.lock();
+        attempt.unseen.push(attempt.writes.len());
+        attempt.writes.push((MutationKind::SetVersionstampedValue, key.into(), value.into()));
     }
 
     fn next_serial(&self) -> u64 {

@@ -174,6 +174,10 @@ pub trait Transaction {
     ) -> impl Future<Output = Result<Continuity>> {
         std::future::ready(Ok(Continuity::Unbroken))
     }
+    /// The version at which a restore, an import or a write-off last touched `range`.
+    fn restored_at(&self, _: &KeyRange) -> impl Future<Output = Result<Option<Version>>> {
+        std::future::ready(Ok(None))
+    }
     /// The same for all of one client's transactions. With the default, each query checks anew.
     fn index_checks(&self) -> Arc<IndexChecks> {
         Arc::default()
@@ -188,6 +192,10 @@ pub trait Transaction {
     fn set_versionstamped_key(&self, key: Vec<u8>, value: Vec<u8>);
     /// The last four bytes of `value` say where in the rest of it the versionstamp goes.
     fn set_versionstamped_value(&self, key: Vec<u8>, value: Vec<u8>);
+    /// Likewise, and where the store allows, this transaction's reads pass over the write.
+    fn set_versionstamped_value_unseen(&self, key: Vec<u8>, value: Vec<u8>) {
+        self.set_versionstamped_value(key, value);
+    }
     /// 0, 1, 2 and so on, to tell apart the keys that will get this commit's versionstamp.
     fn next_serial(&self) -> u64;
     /// Conflicts with writers of `key`, as if it had been read.

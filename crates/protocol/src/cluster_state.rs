@@ -1,5 +1,6 @@
 //! The small cluster state that the coordinators keep, and the view of it that everybody follows.
 
+mod gaps;
 mod packed;
 mod runs;
 
@@ -11,7 +12,10 @@ use std::{
 
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
-pub use self::runs::{Descent, Run, StateId};
+pub use self::{
+    gaps::Gap,
+    runs::{Descent, Run, StateId},
+};
 use crate::{
     Address, BatchId, BatchNumber, BootId, Founding, Key, Machine, NodeId, Process,
     ProtocolVersion, Version, Zone,

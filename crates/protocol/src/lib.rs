@@ -33,8 +33,8 @@ pub mod tenants;
 
 pub use cluster_file::{ClusterFile, ClusterFileError};
 pub use cluster_state::{
-    Ballot, ClusterState, Configuration, Coordinators, Descent, Generation, GenerationId, LogSet,
-    LogTeam, ResolverPartition, Run, StateId, View,
+    Ballot, ClusterState, Configuration, Coordinators, Descent, Gap, Generation, GenerationId,
+    LogSet, LogTeam, ResolverPartition, Run, StateId, View,
 };
 pub use conflict::{ConflictRange, ConflictRanges, ConflictRangesBuilder};
 pub use failure_domain::{FailureDomain, spread};

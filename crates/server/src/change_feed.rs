@@ -163,9 +163,10 @@ impl ChangeFeeds {
                 return Err(TooFarBehind);
             }
         }
-        self.check_seeded(after)?;
+        self.check_history(after)?;
         let open = async || CommitReader::after(&self.host, self.rpc.clone(), after, &range).await;
         let reader = race(persist(open), self.give_up_if_lost(feed, after)).await?;
+        self.check_history(after)?;
         let mut reader = reader.sharing(&self.fetching);
         if feed.send(&Ok(self.stretch(Vec::new(), after))).await.is_err() {
             return Ok(());
@@ -188,7 +189,7 @@ impl ChangeFeeds {
             let next = race(next, keep_client);
             let Committed { version, mutations } =
                 race(next, self.give_up_if_lost(feed, sent)).await?;
-            self.check_seeded(sent)?;
+            self.check_history(sent)?;
             self.host.until_within_limit(version).await;
             let is_empty = mutations.is_empty();
             commits.extend(
@@ -234,13 +235,11 @@ impl ChangeFeeds {
     }
 
     /// Until a standby is seeded, its logs have rows that nobody committed, and lack earlier commits.
-    /// Nor do they lead on from a version that a failover has dropped.
-    fn check_seeded(&self, after: Version) -> Result<(), TooFarBehind> {
-        self.host
-            .site()
-            .is_none_or(|it| it.is_exact_at(after) && !it.has_dropped(after))
-            .then_some(())
-            .ok_or(TooFarBehind)
+    /// Nor do any logs lead on from a version of another history.
+    fn check_history(&self, after: Version) -> Result<(), TooFarBehind> {
+        let is_dropped = self.host.cluster_state().is_some_and(|it| it.has_dropped(after));
+        let is_exact = self.host.site().is_none_or(|it| it.is_exact_at(after));
+        (is_exact && !is_dropped).then_some(()).ok_or(TooFarBehind)
     }
 
     /// Runs while a feed that has been sent everything `through` some version waits for the logs.

@@ -203,6 +203,10 @@ impl<T: Transaction> Transaction for Traced<'_, T> {
         self.inner.continuity(range, since)
     }
 
+    fn restored_at(&self, range: &KeyRange) -> impl Future<Output = Result<Option<Version>>> {
+        self.inner.restored_at(range)
+    }
+
     fn index_checks(&self) -> Arc<IndexChecks> {
         self.inner.index_checks()
     }

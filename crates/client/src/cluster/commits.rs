@@ -35,7 +35,7 @@ type Outcome = Result<Versionstamp, Rejection>;
 
 pub(crate) struct Commits {
     pipeline: Pipeline,
-    client: u64,
+    pub client: u64,
     /// The attempts in doubt that no proxy has been asked about yet.
     unasked: Signal<Vec<CommitInDoubt>>,
 }

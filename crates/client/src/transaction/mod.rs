@@ -122,6 +122,20 @@ impl Transaction {
         self.atomic(MutationKind::SetVersionstampedValue, key, value);
     }
 
+    /// Like [`Self::set_versionstamped_value`], for a layer's own key. This attempt's reads do not see the
+    /// write, and so a scan across it does not fail.
+    #[doc(hidden)]
+    pub fn set_versionstamped_value_unseen(&self, key: Vec<u8>, value: Vec<u8>) {
+        self.state().attempt.writes.unseen.insert(key.clone());
+        self.set_versionstamped_value(key, value);
+    }
+
+    /// A random number that all of one client's transactions share.
+    #[doc(hidden)]
+    pub fn client_id(&self) -> u64 {
+        self.shared.cluster().commits.client
+    }
+
     /// 0, 1, 2 and so on, anew in each attempt. All of a commit's keys get the same versionstamp,
     /// so put this after it to keep them apart and in order.
     pub fn next_serial(&self) -> u64 {

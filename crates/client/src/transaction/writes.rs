@@ -42,6 +42,8 @@ pub(super) struct Writes {
     indexed_with: Option<StampedKeys>,
     /// Rises whenever a read may see other rows than before.
     revision: u64,
+    /// The keys whose versionstamped values no read sees.
+    pub unseen: BTreeSet<Vec<u8>>,
 }
 
 impl Writes {
@@ -119,7 +121,11 @@ impl Writes {
         }
         let overlay = self.overlay.get_or_insert_default();
         for mutation in self.mutations.iter_from(self.indexed_bytes) {
-            overlay.apply(mutation, stamped);
+            if mutation.kind != MutationKind::SetVersionstampedValue
+                || !self.unseen.contains(mutation.key)
+            {
+                overlay.apply(mutation, stamped);
+            }
             if mutation.kind == MutationKind::SetVersionstampedKey {
                 self.indexed_with = Some(stamped);
             }

@@ -3,13 +3,10 @@
 use std::collections::BTreeMap;
 
 use super::{
-    COUNTERS, DESTROYED, Entries, HEADER, Head, RECORDS, RECOUNT, Record, RecordId, RecordStore,
-    Slot, Stored, Usage, index_state::VERSION_COUNTERS,
+    COUNTERS, Entries, HEADER, Head, MARKS, RECORDS, RECOUNT, Record, RecordId, RecordStore, Slot,
+    Stored, Usage, index_state::VERSION_COUNTERS,
 };
 use crate::{Error, Result, Row, Scan, Transaction, ensure, range_of, tuple};
-
-/// An unfinished `reindex` of protocol 11 has left rows here, which mean nothing.
-const BUILD_MARKS: u16 = 4;
 
 type Part = (RecordId, usize);
 
@@ -19,12 +16,12 @@ impl<R: Record> RecordStore<R> {
     /// change and counter, and nothing more.
     pub async fn audit(&self, transaction: &impl Transaction) -> Result<Vec<Slot<R>>> {
         let rows = transaction.scan(Scan::of(range_of(&self.space))).await?;
-        let [parts, marks @ ..] = [RECORDS, HEADER, RECOUNT, DESTROYED].map(|it| self.key(&it));
+        let [parts, marks @ ..] = [RECORDS, HEADER, RECOUNT].map(|it| self.key(&it));
         let versions = self.key(&(COUNTERS, VERSION_COUNTERS));
-        let building = self.key(&(COUNTERS, BUILD_MARKS));
+        let ignored = self.key(&MARKS);
         let (parts, derived): (Vec<_>, Vec<_>) = rows
             .into_iter()
-            .filter(|(key, _)| marks.iter().all(|mark| key != mark) && !key.starts_with(&building))
+            .filter(|(key, _)| marks.iter().all(|mark| key != mark) && !key.starts_with(&ignored))
             .partition(|(key, _)| key.starts_with(&parts));
         let (slots, leftover) = self.slots(&parts)?;
         if let Some((id, number)) = leftover {

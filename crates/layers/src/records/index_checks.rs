@@ -1,7 +1,14 @@
 //! One client's memory of how far its queries have compared each index with the records.
+#![allow(clippy::disallowed_types, reason = "no two clients may have the same number")]
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{
+    cmp::Reverse,
+    collections::BTreeMap,
+    hash::{BuildHasher, RandomState},
+    sync::OnceLock,
+};
 
+use bytes::Bytes;
 use ledgerline_protocol::Version;
 use parking_lot::Mutex;
 
@@ -14,10 +21,21 @@ const CHECKS_PER_INDEX_MAX: usize = 6;
 
 /// How far one client's queries have compared each index with its records.
 #[derive(Default)]
-pub struct IndexChecks(Mutex<BTreeMap<Subject, Vec<Check>>>);
+pub struct IndexChecks {
+    indexes: Mutex<BTreeMap<Subject, Vec<Check>>>,
+    /// For stores in abandoned ranges: from some read version on, all rows below a key are sound.
+    sound_below: Mutex<BTreeMap<AbandonedStore, (Version, Bytes)>>,
+    definitions: Mutex<Vec<Definitions>>,
+    /// A random number, which the store may supply.
+    pub(crate) client: OnceLock<u64>,
+}
 
-/// An index's prefix, its version, and the addresses of the functions that define it.
-pub(super) type Subject = (Vec<u8>, Option<IndexVersion>, [usize; 2]);
+/// The addresses of the functions that define a type of record's indexes.
+pub(super) type Definitions = [usize; 2];
+/// An index's prefix, its version, and its definition.
+pub(super) type Subject = (Vec<u8>, Option<IndexVersion>, Definitions);
+/// A store's prefix, and the version of the last notice about its range.
+pub(super) type AbandonedStore = (Vec<u8>, Option<Version>);
 
 /// From `read_version` on, every record whose latest change is at or before `through` has the entries
 /// that it calls for, except perhaps the `hidden` ones.
@@ -36,18 +54,43 @@ impl Check {
 }
 
 impl IndexChecks {
+    /// A number that only this client's records with these `definitions` have.
+    pub(super) fn writer(&self, definitions: Definitions) -> u64 {
+        let mut known = self.definitions.lock();
+        let place = known.iter().position(|it| *it == definitions).unwrap_or_else(|| {
+            known.push(definitions);
+            known.len() - 1
+        });
+        let client = self.client.get_or_init(|| RandomState::new().hash_one(std::process::id()));
+        client.wrapping_add(place as u64)
+    }
+
+    pub(super) fn sound_below(&self, store: &AbandonedStore, at: Version) -> Option<Bytes> {
+        self.sound_below.lock().get(store).filter(|it| it.0 <= at).map(|it| it.1.clone())
+    }
+
+    pub(super) fn remember_sound(&self, store: &AbandonedStore, at: Version, below: Bytes) {
+        let mut all = self.sound_below.lock();
+        if all.len() >= INDEXES_MAX {
+            all.clear();
+        }
+        if all.get(store).is_none_or(|known| known.1 < below) {
+            all.insert(store.clone(), (at, below));
+        }
+    }
+
     /// The furthest check that holds at the read version `at`.
     pub(super) fn recall(&self, subject: &Subject, at: Version) -> Option<Check> {
-        self.0.lock().get(subject)?.iter().rfind(|check| check.read_version <= at).cloned()
+        self.indexes.lock().get(subject)?.iter().rfind(|check| check.read_version <= at).cloned()
     }
 
     pub(super) fn forget(&self, subject: &Subject) {
-        self.0.lock().remove(subject);
+        self.indexes.lock().remove(subject);
     }
 
     /// Each list stays in order of both read version and progress.
     pub(super) fn remember(&self, subject: &Subject, new: Check) {
-        let mut all = self.0.lock();
+        let mut all = self.indexes.lock();
         if all.len() >= INDEXES_MAX && !all.contains_key(subject) {
             all.clear();
         }

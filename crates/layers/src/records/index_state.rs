@@ -16,10 +16,10 @@ use futures::future::{try_join, try_join_all};
 use ledgerline_protocol::{KeyRange, Version, key_after};
 
 use super::{
-    CHANGES, COUNTERS, Change, Cursor, INDEXES, IndexId, IndexVersion, RECORDS, Record, RecordId,
-    RecordStore, Slot, Usage, WRITERS, decode_counter,
+    CHANGES, COUNTERS, Change, Cursor, INDEXES, IndexId, IndexVersion, MARKS, RECORDS, Record,
+    RecordId, RecordStore, Slot, Usage, WRITERS, decode_counter,
     entries::{Entries, Entry, IndexVersions},
-    index_checks::{Check, Subject},
+    index_checks::{Check, Definitions, Subject},
 };
 use crate::{Continuity, Epoch, Error, Result, Scan, Transaction, range_of, tuple};
 
@@ -50,30 +50,39 @@ impl<R: Record> RecordStore<R> {
         index.ok_or_else(|| Error::Refused(format!("{range} is not within one index of the store")))
     }
 
-    /// A save writes the key of all its release's `versions`. Keys of releases that differ only in later indexes
-    /// share a prefix.
-    pub(super) fn writers_key(&self, versions: &[(IndexId, IndexVersion)]) -> Vec<u8> {
+    /// Releases that differ only in later indexes than `versions` share this prefix.
+    fn writers_prefix(&self, versions: &[(IndexId, IndexVersion)]) -> Vec<u8> {
         let mut key = self.key(&WRITERS);
         versions.iter().for_each(|version| _ = tuple::pack_into(version, &mut key));
         key
     }
 
-    /// A release that lacks this version of `index` writes nothing where a query reads. So the query conflicts with
-    /// the saves of every release that differs in this index or an earlier one.
-    fn conflict_with_other_releases(&self, tx: &impl Transaction, index: IndexId) {
-        let mut versions = IndexVersions::declared::<R>().0;
-        versions.retain(|version| version.0 <= index);
-        let [all, alike] = [&[], &versions[..]].map(|it| KeyRange::prefix(&self.writers_key(it)));
+    /// Each save writes this key, which names all its release's versions, and then its client and definitions.
+    pub(super) fn own_writer_key(&self, tx: &impl Transaction) -> Vec<u8> {
+        let mut key = self.writers_prefix(&IndexVersions::declared::<R>().0);
+        // No version begins with this byte.
+        key.push(0);
+        key.extend(tx.index_checks().writer(definitions::<R>()).to_be_bytes());
+        key
+    }
+
+    /// A release with other definitions writes nothing where a query reads. So the query conflicts with every save
+    /// whose writer's key lacks the prefix `alike`.
+    fn conflict_with_writers_unlike(&self, tx: &impl Transaction, alike: &[u8]) {
+        let [all, alike] = [&self.key(&WRITERS)[..], alike].map(KeyRange::prefix);
         tx.add_read_conflict_range(KeyRange::new(all.begin, alike.begin));
         tx.add_read_conflict_range(KeyRange::new(alike.end, all.end));
     }
 
-    /// It conflicts with no writer of the same release.
+    /// It conflicts with no writer that is known to have the same index. Without a version, that is only this client.
     pub(super) async fn check_built(&self, tx: &impl Transaction, index: IndexId) -> Result<()> {
         let Some(&(_, version)) = R::INDEX_VERSIONS.iter().find(|it| it.0 == index) else {
+            self.conflict_with_writers_unlike(tx, &self.own_writer_key(tx));
             return Box::pin(self.compare(tx, index, None, self.counters(tx))).await;
         };
-        self.conflict_with_other_releases(tx, index);
+        let mut versions = IndexVersions::declared::<R>().0;
+        versions.retain(|version| version.0 <= index);
+        self.conflict_with_writers_unlike(tx, &self.writers_prefix(&versions));
         let counters = self.counters(tx).await?;
         let built = decode_counter(counters.rows.get(&self.version_counter((index, version))[..]))?;
         if built == counters.records {
@@ -86,7 +95,7 @@ impl<R: Record> RecordStore<R> {
     }
 
     async fn counters(&self, tx: &impl Transaction) -> Result<Counters> {
-        let scan = Scan::of(range_of(&self.space.subspace(&COUNTERS))).snapshot();
+        let scan = Scan::of(KeyRange::new(self.key(&COUNTERS), self.key(&MARKS))).snapshot();
         let rows = BTreeMap::from_iter(tx.scan(scan).await?);
         let count = |(counter, _)| decode_counter(rows.get(&self.key(&(COUNTERS, counter))[..]));
         let [records, bytes, _] = Usage::default().counters().map(count);
@@ -104,7 +113,7 @@ impl<R: Record> RecordStore<R> {
         version: Option<IndexVersion>,
         counters: impl Future<Output = Result<Counters>>,
     ) -> Result<()> {
-        let functions = [R::index as *const () as usize, R::decode as *const () as usize];
+        let functions = definitions::<R>();
         let (subject, epoch) = (&(self.key(&(INDEXES, index)), version, functions), tx.epoch());
         let (counters, (earlier, mut page)) =
             try_join(counters, self.first_page(tx, subject)).await?;
@@ -191,7 +200,7 @@ impl<R: Record> RecordStore<R> {
     }
 
     /// Changes up to the read version, `at`, beyond which this transaction's own lie.
-    async fn others_changes(
+    pub(super) async fn others_changes(
         &self,
         tx: &impl Transaction,
         after: Option<Cursor>,
@@ -224,6 +233,19 @@ impl<R: Record> RecordStore<R> {
         Ok(self.slots(&tx.scan(rows).await?)?.0.pop())
     }
 
+    pub(super) async fn has_entries(
+        &self,
+        tx: &impl Transaction,
+        id: RecordId,
+        entries: &[&Entry],
+    ) -> Result<bool> {
+        let keys = Vec::from_iter(entries.iter().map(|it| self.entry_key(id, it)));
+        let lookups = Vec::from_iter(
+            keys.iter().map(|key| tx.scan(Scan::of(KeyRange::single(key)).snapshot())),
+        );
+        Ok(try_join_all(lookups).await?.iter().all(|rows| !rows.is_empty()))
+    }
+
     /// Fails if the record has other entries in `index` than it calls for. Of one without a list, only
     /// missing entries are noticed.
     async fn check_slot(
@@ -237,16 +259,19 @@ impl<R: Record> RecordStore<R> {
         let is_current = match slot.stored.entries()? {
             Some(listed) => listed.0.iter().filter(is_in_index).eq(due.iter().filter(is_in_index)),
             None => {
-                let keys = due.iter().filter(is_in_index).map(|it| self.entry_key(slot.id, it));
-                let lookups = Vec::from_iter(
-                    keys.map(|key| tx.scan(Scan::of(KeyRange::single(&key)).snapshot())),
-                );
-                try_join_all(lookups).await?.iter().all(|rows| !rows.is_empty())
+                let due = Vec::from_iter(due.iter().filter(is_in_index));
+                self.has_entries(tx, slot.id, &due).await?
             }
         };
         let outdated = || format!("record {} was saved under other definitions", slot.id);
         is_current.then_some(()).ok_or_else(|| not_built(index, outdated()))
     }
+}
+
+/// Each inlined copy could name other copies of the functions.
+#[inline(never)]
+fn definitions<R: Record>() -> Definitions {
+    [R::index as *const () as usize, R::decode as *const () as usize]
 }
 
 /// The index of a packed `(index, value)`.

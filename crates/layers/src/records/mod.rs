@@ -9,9 +9,9 @@
 //! (CHANGES, stamp, id)       (revision, deleted); only each record's latest change is kept
 //! (COUNTERS, counter)        changed by atomic add, so writers of different records never conflict
 //! (COUNTERS, 3, index, version)  how many records were saved with that version of the index
+//! (COUNTERS, 4, "destroyed") the stamp of the last `destroy`
 //! (RECOUNT)                  a mark, while `recount` runs
-//! (DESTROYED)                the stamp of the last `destroy`
-//! (WRITERS, index, version, ..)  no row: only for conflicts between releases
+//! (WRITERS, index, version, .., writer)  no row: only for conflicts between releases
 //! ```
 //!
 //! A deleted record leaves its first row behind, so that devices that sync later learn of it.
@@ -23,8 +23,10 @@ mod index_checks;
 mod index_state;
 mod progress;
 mod recount;
+mod restore_tag;
 mod slot;
 mod sync;
+mod wholeness;
 mod write;
 
 use std::marker::PhantomData;
@@ -52,8 +54,10 @@ const INDEXES: u16 = 2;
 const CHANGES: u16 = 3;
 const COUNTERS: u16 = 4;
 const RECOUNT: u16 = 5;
-const DESTROYED: u16 = 6;
 const WRITERS: u16 = 7;
+/// The audit of protocol 11 passes over these keys, where its unfinished `reindex` leaves rows.
+const MARKS: (u16, u16) = (COUNTERS, 4);
+const DESTROYED: (u16, u16, &str) = (MARKS.0, MARKS.1, "destroyed");
 
 /// The template of a value that is only its commit's stamp.
 const BARE_STAMP: [u8; Versionstamp::BYTES + 4] = [0; _];

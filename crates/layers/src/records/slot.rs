@@ -42,7 +42,7 @@ pub(super) struct Stored {
 /// as one number. So they refuse a record that has a list, and cannot leave its entries behind.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Head {
-    stamp: Versionstamp,
+    pub stamp: Versionstamp,
     revision: u64,
     length: Option<usize>,
     list_length: Option<usize>,

@@ -1,34 +1,66 @@
 //! Reading the change log for a device.
 
-use futures::future::try_join3;
+use futures::future::{join, try_join3};
 use ledgerline_protocol::{KeyRange, Version, key_after};
 
-use super::{CHANGES, Change, Cursor, Record, RecordStore};
-use crate::{Result, Scan, Transaction, tuple};
+use super::{CHANGES, Change, Cursor, Record, RecordStore, restore_tag::RestoreTag};
+use crate::{Error, Result, Scan, Transaction, range_of, tuple};
 
 impl<R: Record> RecordStore<R> {
     /// The records that have changed since `cursor`, in the order of their latest commits. Fails with
     /// [`SyncAfresh`](crate::Error::SyncAfresh) if the store's history no longer passes through the cursor.
-    /// A device should go on with [`Self::changes_since`].
+    ///
+    /// The [`at`](Change::at) of a restored change also tells of that restore, and so is a little below the
+    /// record's own stamp. Go on from it as it is.
     pub async fn changes(
         &self,
         transaction: &impl Transaction,
         cursor: Option<Cursor>,
         limit: usize,
     ) -> Result<Vec<Change>> {
-        self.scan_changes(transaction, |scan| scan, (cursor, None), limit).await
+        self.sync(transaction, cursor, None, limit).await
     }
 
-    /// Like [`Self::changes`], for a device that also keeps the read version of its last sync. It
-    /// fails after any restore since then. A cursor alone cannot show that its page was cut short
-    /// before a later change of a record, which a restore has put back behind the cursor.
+    /// Like [`Self::changes`], for a device that also keeps the read version of its last sync. With that, it
+    /// may go on from any cursor up to which it has the changes, such as a [`Cursor::through`] among restored ones.
     pub async fn changes_since(
         &self,
         transaction: &impl Transaction,
         (cursor, synced_at): (Cursor, Version),
         limit: usize,
     ) -> Result<Vec<Change>> {
-        self.scan_changes(transaction, |scan| scan, (Some(cursor), Some(synced_at)), limit).await
+        self.sync(transaction, Some(cursor), Some(synced_at), limit).await
+    }
+
+    /// Among restored changes, a device must show that it has synced since the restore: by `synced_at`, or by the tag.
+    async fn sync(
+        &self,
+        tx: &impl Transaction,
+        cursor: Option<Cursor>,
+        synced_at: Option<Version>,
+        limit: usize,
+    ) -> Result<Vec<Change>> {
+        let page_after = |cursor| self.scan_changes(tx, |scan| scan, (cursor, synced_at), limit);
+        let store = range_of(&self.space);
+        let (mut page, restored_at) = join(page_after(cursor), tx.restored_at(&store)).await;
+        let (Some(tag), Ok(_) | Err(Error::SyncAfresh)) = (restored_at?.map(RestoreTag), &page)
+        else {
+            return page;
+        };
+        if let Some(cursor) = cursor.filter(|&cursor| tag.applies_to(cursor)) {
+            let untagged = tag.taken_off(cursor);
+            if Box::pin(self.stamp_of(tx, cursor.id)).await? == Some(untagged.stamp) {
+                page = Box::pin(page_after(Some(untagged))).await;
+            } else if synced_at.is_none() {
+                return Err(Error::SyncAfresh);
+            }
+        }
+        let mut page = page?;
+        if synced_at.is_none() && cursor.is_none_or(|it| it != Cursor::through(it.stamp.version)) {
+            let restored = page.iter_mut().filter(|change| tag.applies_to(change.at));
+            restored.for_each(|change| change.at = tag.put_on(change.at));
+        }
+        Ok(page)
     }
 
     pub(super) async fn scan_changes(

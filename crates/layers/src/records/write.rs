@@ -128,7 +128,7 @@ impl<R: Record> RecordStore<R> {
             // From now on, what a save has read of the store no longer counts.
             claims.insert(self.space.bytes().into());
             transaction.clear_range(everything);
-            transaction.set_versionstamped_value(self.key(&DESTROYED), BARE_STAMP.into());
+            transaction.set_versionstamped_value_unseen(self.key(&DESTROYED), BARE_STAMP.into());
         });
     }
 
@@ -252,8 +252,7 @@ impl<R: Record> RecordStore<R> {
         // Before the writes, or the client would search those for each key.
         ids.iter().for_each(|&id| transaction.add_read_conflict_key(&self.part_key(id, 0)));
         if changes.iter().any(|change| change.length.is_some()) {
-            transaction
-                .add_write_conflict_key(&self.writers_key(&IndexVersions::declared::<R>().0));
+            transaction.add_write_conflict_key(&self.own_writer_key(transaction));
         }
         let (is_destroyed, mut growth) = (self.is_destroyed(claims), Usage::default());
         let mut version_growth = BTreeMap::<_, i64>::new();
@@ -338,7 +337,7 @@ impl<R: Record> RecordStore<R> {
     }
 
     /// The record that a key of an index belongs to, and its packed `(index, value)`.
-    fn decode_entry<'a>(&self, key: &'a [u8]) -> Result<(RecordId, &'a [u8])> {
+    pub(super) fn decode_entry<'a>(&self, key: &'a [u8]) -> Result<(RecordId, &'a [u8])> {
         let packed = &key[self.space.bytes().len()..];
         match packed_elements(packed).as_deref() {
             Some([indexes, _, .., id]) => {

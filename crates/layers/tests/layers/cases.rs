@@ -252,11 +252,25 @@ fn no_cursor_outlives_the_records_that_its_device_has() {
 }
 
 #[test]
+fn a_destroyed_store_looks_as_programs_of_the_last_release_expect() {
+    run(async |store| {
+        let (texts, tx) = (Texts::with(&store, &["a"]).await, begin(&store));
+        let all = || Scan::of(KeyRange::prefix(space().bytes()));
+        texts.1.destroy(&tx);
+        assert_eq!(tx.scan(all()).await.unwrap(), []);
+        tx.commit().await.unwrap();
+        // The audit of protocol 11 passes over these keys.
+        let rows = begin(&store).scan(all()).await.unwrap();
+        assert!(rows.iter().all(|(key, _)| key.starts_with(&space().pack(&(4, 4)))), "{rows:?}");
+    });
+}
+
+#[test]
 fn the_audit_notices_any_row_that_is_missing_changed_or_extra() {
     run(async |store| {
         let texts = Texts::with(&store, &["a b", &" ".repeat(25_000), "c"]).await;
         // No record calls for the stamp that `destroy` leaves.
-        let derived = Scan::of(KeyRange::new(space().pack(&0), space().pack(&6)));
+        let derived = Scan::of(KeyRange::new(space().pack(&0), space().pack(&(4, 4))));
         for (key, value) in begin(&store).scan(derived).await.unwrap() {
             let longer = |bytes: &[u8]| [bytes, &[0x14]].concat();
             for damage in ["missing", "changed", "extra"] {
@@ -652,9 +666,7 @@ fn a_query_conflicts_with_a_save_by_a_release_that_lacks_its_index() {
     });
 }
 
-// Known issue: query-misses-concurrent-save
 #[test]
-#[should_panic(expected = "a commit rests on a query that has missed a record")]
 fn a_query_on_an_index_without_a_version_conflicts_with_a_release_that_lacks_it() {
     run(async |store| query_beside_a_save::<1, 2>(&store).await);
 }

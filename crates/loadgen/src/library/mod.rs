@@ -147,6 +147,19 @@ macro_rules! call {
 }
 
 impl ForeignTransaction {
+    async fn history(
+        &self,
+        range: &KeyRange,
+        since: Version,
+    ) -> Result<(Continuity, Option<Version>)> {
+        let read = |notices| async move {
+            let option = api::OPTION_READ_SYSTEM_KEYS;
+            self.api.check(call!(self.transaction_set_option(; option, ptr::null(), 0)))?;
+            self.scan(Scan::of(notices).snapshot()).await
+        };
+        self.restores.history(range, since, self.read_version().await?, read).await
+    }
+
     fn pending(&self, future: Handle) -> Pending {
         unsafe { Pending::new(self.api, COMPLETIONS.with(|it| *it), future) }
     }
@@ -283,12 +296,11 @@ impl Transaction for ForeignTransaction {
     }
 
     async fn continuity(&self, range: &KeyRange, since: Version) -> Result<Continuity> {
-        let read = |notices| async move {
-            let option = api::OPTION_READ_SYSTEM_KEYS;
-            self.api.check(call!(self.transaction_set_option(; option, ptr::null(), 0)))?;
-            self.scan(Scan::of(notices).snapshot()).await
-        };
-        self.restores.continuity(range, since, self.read_version().await?, read).await
+        Ok(self.history(range, since).await?.0)
+    }
+
+    async fn restored_at(&self, range: &KeyRange) -> Result<Option<Version>> {
+        Ok(self.history(range, Version(0)).await?.1)
     }
 
     fn index_checks(&self) -> Arc<IndexChecks> {

@@ -60,9 +60,13 @@ impl ClusterState {
         self.runs.iter().any(|it| it.first_generation == run)
     }
 
-    /// Does nothing while the release before may have to read the cluster state.
+    /// False while the release before may have to read the cluster state.
+    pub fn records_runs(&self) -> bool {
+        self.cluster_version >= RECORDED_SINCE
+    }
+
     pub fn begin_run(&mut self, run: Run) {
-        if self.cluster_version >= RECORDED_SINCE {
+        if self.records_runs() {
             self.runs.push(run);
             self.runs.drain(..self.runs.len().saturating_sub(RUNS_MAX));
         }

@@ -6,7 +6,7 @@
 //! Any client can write holds, so how far the logs are trimmed never waits for a commit that such a
 //! write could abort.
 //!
-//! The same review ends the snapshots whose time is up.
+//! The same review ends the snapshots whose time is up. It first records any gap in the versions, which trimming would hide.
 
 use std::{cell::RefCell, time::Duration};
 
@@ -22,6 +22,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::probe;
 
+use super::gaps::RecordedGaps;
 use crate::{cursor::Leaps, host::Host, settings::HOLD_DISK_RESERVES_MIN, snapshot_records};
 
 const INTERVAL_MAX: Duration = Duration::from_secs(1);
@@ -39,12 +40,19 @@ pub struct Holds {
     /// The oldest hold that counts, if there is one. `None` until the first review.
     oldest: RefCell<Option<Option<NamedHold>>>,
     snapshots: RefCell<Vec<ListedSnapshot>>,
+    gaps: RecordedGaps,
 }
 
 impl Holds {
     pub fn new(database: &Database) -> Self {
-        let (shortage, oldest, snapshots) = Default::default();
-        Self { database: database.with_options(Options::system()), shortage, oldest, snapshots }
+        let (shortage, oldest, snapshots, gaps) = Default::default();
+        Self {
+            database: database.with_options(Options::system()),
+            shortage,
+            oldest,
+            snapshots,
+            gaps,
+        }
     }
 
     pub fn snapshots(&self) -> Vec<ListedSnapshot> {
@@ -104,6 +112,7 @@ impl Holds {
             Ok((tx.read_version().await?, leaps, holds.rows))
         };
         let (present, leaps, rows) = self.database.run(read).await?;
+        self.gaps.update(host, &self.database).await?;
         let judge = async |(key, value): &(Key, Key)| {
             let mut version = unbroken(value)?;
             if self.reason_to_break(host, &leaps, version).is_some() {

@@ -12,6 +12,7 @@
 //! carries on. [`plan`] makes every decision, [`store`] commits them, and this file runs the loops
 //! that feed them.
 
+mod gaps;
 mod holds;
 pub(crate) mod plan;
 mod store;

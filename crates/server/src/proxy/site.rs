@@ -28,9 +28,15 @@ pub(super) fn needs_primary(mutations: &Mutations, conflicts: [&ConflictRanges; 
 }
 
 impl Proxy {
-    /// Whether a client that knows generation `ordinal` has yet to hear of the site's role.
+    /// Whether a client that knows generation `ordinal` has yet to hear of the site's role, or of the versions
+    /// that the present run has leapt over.
     pub(super) fn predates_role(&self, ordinal: u64) -> bool {
         self.site.as_ref().is_some_and(|site| ordinal < site.first_ordinal)
+            || self
+                .host
+                .cluster_state()
+                .and_then(|it| it.run())
+                .is_some_and(|it| ordinal < it.ordinal)
     }
 
     /// Asks now for a [confirmation](crate::site_fence), unless the site needs none.

@@ -47,7 +47,10 @@ async fn notices(tx: &Transaction, scan: &Scan, rights: &Rights) -> Result<Rows>
     let stored = read(tx, scan.range.clone(), scan.reverse, usize::MAX).await?;
     let narrowed = stored.into_iter().filter_map(|(key, value)| {
         let (committed, notice) = RestoreNotice::decode((key.clone(), value))?;
-        let notice = RestoreNotice { range: rights.readable.narrow(&notice.range)?, ..notice };
+        let notice = match notice.gap() {
+            Some(_) => notice,
+            None => RestoreNotice { range: rights.readable.narrow(&notice.range)?, ..notice },
+        };
         (committed <= scan.version).then(|| (key, notice.encode().into()))
     });
     let is_asked = !scan.reverse && scan.range.end == key_after(RestoreNotice::READABLE_KEY);

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use ledgerline_client::{
-    Database, KeyRange, Options, RestoreNotice, Tenant, Transaction, admin::WriteOff,
+    Database, KeyRange, Options, RestoreNotice, Tenant, Transaction, Version, admin::WriteOff,
 };
 use ledgerline_layers::{Error, tuple::Subspace};
 use ledgerline_protocol::Trust;
@@ -18,6 +18,7 @@ use crate::{
     cluster::{Cluster, Machine},
     scenario::Scenario,
     staged::foundings::{cluster_state, erase, force_recovery, on_seeds},
+    story::Story,
     untested::CarryOut,
 };
 
@@ -50,12 +51,17 @@ fn a_failover_ends_just_the_cursors_that_it_drops() {
     });
 }
 
-/// Puts every disk back to before a device's sync, and erases those of some machines.
-async fn undo_a_sync(cluster: &Rc<Cluster>, erased: &[Rc<Machine>]) -> Device {
+/// Puts every disk back to before a device's sync `above` some version, and erases those of some machines.
+async fn undo_a_sync(cluster: &Rc<Cluster>, erased: &[Rc<Machine>], above: Version) -> Device {
     let machines = cluster.machines();
     machines.iter().for_each(|machine| cluster.cut_power(machine));
     let images = Vec::from_iter(machines.iter().map(|it| it.nodes[0].drive.borrow().image()));
     machines.iter().for_each(|machine| cluster.restore_power(machine));
+    if above > Version(0) {
+        let operator =
+            cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Operator);
+        operator.with_options(Options::system()).advance_version_past(above).await.unwrap();
+    }
     let device = Device::after_saving(&application(cluster), 2).await;
     for (machine, image) in machines.iter().zip(&images) {
         cluster.cut_power(machine);
@@ -67,39 +73,84 @@ async fn undo_a_sync(cluster: &Rc<Cluster>, erased: &[Rc<Machine>]) -> Device {
     device
 }
 
+/// Returns a device whose sync the forced recovery keeps, and one whose sync it drops.
+async fn force_between_syncs(cluster: &Rc<Cluster>, story: &Story, above: Version) -> [Device; 2] {
+    let kept = Device::after_saving(&application(cluster), 1).await;
+    cluster.sleep(SECOND).await;
+    // The first two have a store and a log between them.
+    let (state, mut machines) = (cluster_state(&story.operator.database), cluster.machines());
+    let logs = &state.generation.as_ref().unwrap().logs.teams[0];
+    machines.sort_by_key(|it| state.founders.iter().all(|founder| founder.machine != it.name));
+    machines[1..].sort_by_key(|it| logs.iter().all(|log| log.machine != it.name));
+    let dropped = undo_a_sync(cluster, &machines[2..], above).await;
+    force_recovery(cluster).await;
+    [kept, dropped]
+}
+
+// Known issue: history-goes-back. No disk that is left has a trace of the leap.
+#[test]
+#[should_panic(expected = "the versions have gone back")]
+fn a_forced_recovery_passes_a_dropped_history_that_had_leapt() {
+    on_seeds(1, Scenario::calm(5), async |cluster, story| {
+        let [_, Device(dropped)] = force_between_syncs(cluster, story, Version(1 << 55)).await;
+        let Device(new) = Device::after_saving(&application(cluster), 3).await;
+        assert!(new > dropped, "the versions have gone back");
+    });
+}
+
 #[test]
 fn a_forced_recovery_ends_just_the_cursors_that_it_drops() {
     on_seeds(1, Scenario::calm(5), async |cluster, story| {
-        let kept = Device::after_saving(&application(cluster), 1).await;
-        cluster.sleep(SECOND).await;
-        // The first two have a store and a log between them.
-        let (state, mut machines) = (cluster_state(&story.operator.database), cluster.machines());
-        let logs = &state.generation.as_ref().unwrap().logs.teams[0];
-        machines.sort_by_key(|it| state.founders.iter().all(|founder| founder.machine != it.name));
-        machines[1..].sort_by_key(|it| logs.iter().all(|log| log.machine != it.name));
-        let dropped = undo_a_sync(cluster, &machines[2..]).await;
-        force_recovery(cluster).await;
+        let [kept, dropped] = force_between_syncs(cluster, story, Version(0)).await;
         let database = &application(cluster);
         dropped.assert_is_refused(database).await;
         assert_eq!(kept.sync(database).await.unwrap(), []);
     });
 }
 
-// Known issue: cursor-survives-disk-rollback
 #[test]
-#[should_panic(expected = "an undone cursor has got")]
-fn disks_that_are_all_put_back_end_the_cursors_that_they_undo() {
-    on_seeds(1, Scenario::calm(3), async |cluster, _| {
-        undo_a_sync(cluster, &[]).await.assert_is_refused(&application(cluster)).await;
+fn the_other_site_refuses_a_cursor_that_a_forced_recovery_has_dropped() {
+    on_seeds(1, Scenario::calm(5), async |cluster, story| {
+        let [kept, dropped] = force_between_syncs(cluster, story, Version(0)).await;
+        let sites = Sites::start(cluster, false).await;
+        sites.attach(1).await;
+        let admin = sites.admin(1);
+        sites.persist(async || admin.switch_over().await).await;
+        let database = &sites.application(1);
+        dropped.assert_is_refused(database).await;
+        assert_eq!(kept.sync(database).await.unwrap(), []);
     });
 }
 
-// Known issue: feed-bare-version-other-history
 #[test]
-#[should_panic(expected = "a feed goes on from an undone version")]
+fn a_tenants_undone_cursor_is_refused_long_after_the_logs_are_trimmed() {
+    on_seeds(1, Scenario::calm(3), async |cluster, story| {
+        let tenant = Tenant { write: vec![PREFIX.into()], ..Tenant::default() };
+        story.operator.database.set_tenant("own", &tenant).await.unwrap();
+        let kept = Device::after_saving(&application(cluster), 1).await;
+        let undone = undo_a_sync(cluster, &[], Version(0)).await;
+        cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
+        cluster.machines().iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(90 * SECOND).await;
+        let machine = cluster.network.add_machine_of("own", "no secret");
+        let own = &cluster.connect(&cluster.director, machine, Trust::Client);
+        undone.assert_is_refused(own).await;
+        assert_eq!(kept.sync(own).await.unwrap(), []);
+        assert_eq!(cluster_state(own).retired, []);
+    });
+}
+
+#[test]
+fn disks_that_are_all_put_back_end_the_cursors_that_they_undo() {
+    on_seeds(1, Scenario::calm(3), async |cluster, _| {
+        undo_a_sync(cluster, &[], Version(0)).await.assert_is_refused(&application(cluster)).await;
+    });
+}
+
+#[test]
 fn a_feed_refuses_a_bare_version_that_was_undone() {
     on_seeds(1, Scenario::calm(3), async |cluster, _| {
-        let Device(undone) = undo_a_sync(cluster, &[]).await;
+        let Device(undone) = undo_a_sync(cluster, &[], Version(0)).await;
         let outcome = application(cluster).changes(KeyRange::USER, undone).next().await;
         assert!(outcome.is_err(), "a feed goes on from an undone version");
     });
@@ -139,6 +190,36 @@ fn a_store_that_has_only_its_records_answers_no_query_and_no_sync() {
     });
 }
 
+/// A save writes only the entries that its record did not list, so it does not bring back lost ones.
+#[test]
+fn saving_records_anew_does_not_make_a_half_written_store_pass() {
+    stage(Scenario::calm(3), async |_, story| {
+        let (database, space) = (&story.operator.database, Subspace::from_bytes(PREFIX));
+        let notes = notes(database);
+        notes.save_many(0..500, "milk").await;
+        let tx = database.begin();
+        tx.clear_range(space.pack(&2), space.range().1);
+        tx.commit().await.unwrap();
+        announce(database, RestoreNotice::abandoned(KeyRange::USER)).await;
+        let query = async |tx| notes.1.entries::<String>(&tx, notes.1.index_equal(0, "milk")).await;
+        for saved in [[0..400, 499..500], [400..450, 450..499]] {
+            for ids in saved {
+                notes.save_many(ids, "milk").await;
+            }
+            let found = query(database.begin()).await;
+            assert!(matches!(found, Err(Error::Refused(_))), "{found:?}");
+        }
+
+        let tx = database.begin();
+        tx.clear_range(space.range().0, space.range().1);
+        tx.commit().await.unwrap();
+        notes.save_many(0..500, "milk").await;
+        let tx = database.begin();
+        notes.1.delete(&tx, 7).await.unwrap();
+        assert_eq!(query(tx).await.unwrap().len(), 499, "a new store in an abandoned range");
+    });
+}
+
 #[test]
 fn a_tenant_hears_of_a_restore_from_before_it_was_granted_the_keys() {
     stage(Scenario::calm(3), async |cluster, story| {
@@ -168,9 +249,7 @@ fn a_tenant_hears_of_a_restore_from_before_it_was_granted_the_keys() {
     });
 }
 
-// Known issue: sync-cursor-misses-restore
 #[test]
-#[should_panic(expected = "the second page lacks a record")]
 fn a_cursor_alone_notices_a_restore_between_two_pages() {
     stage(Scenario::calm(3), async |_, story| {
         let (database, range) = (&story.operator.database, KeyRange::prefix(PREFIX));
@@ -190,5 +269,16 @@ fn a_cursor_alone_notices_a_restore_between_two_pages() {
         announce(database, RestoreNotice { version, ..RestoreNotice::abandoned(range) }).await;
         let second = notes.1.changes(&database.begin(), Some(first), 1).await;
         assert!(!second.is_ok_and(|page| page.is_empty()), "the second page lacks a record");
+
+        let mut cursor = None;
+        for ids in [&[1][..], &[2], &[]] {
+            let page = notes.1.changes(&database.begin(), cursor, 1).await.unwrap();
+            assert_eq!(Vec::from_iter(page.iter().map(|it| it.at.id)), ids, "a sync afresh");
+            cursor = page.last().map(|change| change.at).or(cursor);
+        }
+        let again = RestoreNotice { version, ..RestoreNotice::abandoned(KeyRange::USER) };
+        announce(database, again).await;
+        let outcome = notes.1.changes(&database.begin(), cursor, 1).await;
+        assert!(matches!(outcome, Err(Error::SyncAfresh)), "after a second restore: {outcome:?}");
     });
 }
