@@ -8,6 +8,8 @@
 //! - A new cluster's versions begin at twice the time of day. Versions rise no faster than time, so
 //!   an earlier cluster's are lower by at least its age, even if it still runs.
 //! - A forced recovery leaps over those that the dropped history can have used.
+//! - A recovery that rests on disks cannot tell whether those were put back. So it leaps to twice the
+//!   time of day again, which no history that began earlier from the same disks has reached.
 //!
 //! A version of another history then lies where this one has none: before its first batch, within
 //! such a leap, or, if a clock was wrong or the other history has leapt further, in the future.
@@ -22,6 +24,8 @@ use ledgerline_protocol::{
 pub const VERSION_EPOCH: Duration = Duration::from_secs(1_735_689_600);
 /// Nearly nine years of versions.
 pub const FORCED_LEAP_MIN: u64 = ledgerline_protocol::site::LEAP_MIN;
+/// Versions that are ahead of the time of day are brought into step with it modulo this, of about two years.
+const RUN_LEAP_MAX: u64 = 1 << 46;
 
 /// The least version of a new cluster's first batch.
 pub fn first_version(unix_time: Duration) -> Version {
@@ -34,6 +38,13 @@ pub fn first_version(unix_time: Duration) -> Version {
 pub fn leap_after(end: BatchId, founding: &Founding) -> BatchId {
     let leap = FORCED_LEAP_MIN + founding.id.0 % FORCED_LEAP_MIN;
     BatchId { number: end.number.next(), version: end.version.plus(leap).plus(founding.extra_leap) }
+}
+
+/// The empty batch that follows `end` at the start of a run, unless the versions have no room for that.
+pub fn leap_into_run(end: BatchId, unix_time: Duration) -> Option<BatchId> {
+    let behind = first_version(unix_time).0.wrapping_sub(end.version.0) % RUN_LEAP_MAX;
+    let leap = BatchId { number: end.number.next(), version: end.version.plus(behind.max(1)) };
+    (end != BatchId::ORIGIN && leap.version < AdvanceVersion::MAX).then_some(leap)
 }
 
 /// Whether some store may be of a history that a forced recovery has dropped.

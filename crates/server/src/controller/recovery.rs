@@ -226,6 +226,12 @@ impl Controller {
         let leap = is_forced.then(|| history::leap_after(ending.end(), founding));
         let leap = leap
             .or(failover.map(|version| BatchId { number: ending.end().number.next(), version }));
+        // A standby's versions are its primary's.
+        let may_reuse_versions = ending.rests_on_disks
+            && cluster_state.records_runs()
+            && site.as_ref().or(cluster_state.site()).is_none_or(|site| site.is_primary());
+        let into_run = || history::leap_into_run(ending.end(), self.host.runtime.unix_time());
+        let leap = leap.or(may_reuse_versions.then(into_run).flatten());
         let logs = LogSet {
             generation: id,
             predecessor: old.map(|old| old.generation),
