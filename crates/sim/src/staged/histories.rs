@@ -243,8 +243,14 @@ async fn assert_tells_apart(database: &Database, shared: Position, other: Positi
         database.runtime().sleep(SECOND).await;
     }
     let first = async |after| database.changes(KeyRange::USER, after).next().await.map(drop);
-    assert_eq!(first(other.version().into()).await, Ok(()), "the version is not within reach");
-    assert_eq!(first(other).await, Err(ChangeFeedError::TooFarBehind(other.version())));
+    database.runtime().sleep(SECOND).await;
+    let reached = present(database).await;
+    assert_eq!(first(reached.into()).await, Ok(()), "the version is not within reach");
+    // As if the other history had gone on as far.
+    let later = other.to_string().replace(&other.version().to_string(), &reached.to_string());
+    for other in [other, other.version().into(), later.parse().unwrap()] {
+        assert_eq!(first(other).await, Err(ChangeFeedError::TooFarBehind(other.version())));
+    }
     assert_eq!(first(shared).await, Ok(()));
 }
 
