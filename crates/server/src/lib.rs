@@ -46,7 +46,7 @@ mod watchdog_state;
 
 pub use controller::pipeline_nodes_wanted;
 pub use cursor::Leaps;
-pub use history::VERSION_EPOCH;
+pub use history::{VERSION_EPOCH, first_version};
 pub use metrics::COMMIT_STEPS;
 use metrics::{Histogram, Metrics};
 pub use node::{Exit, Hardware, NodeError, NodeHandle, NodeOptions, Observation, run};

@@ -17,6 +17,11 @@ fn a_primary_whose_disks_went_back_is_found_out_although_it_uses_the_standbys_ve
     stage(scenario(), async |cluster, _| {
         let sites = Sites::start(cluster, false).await;
         sites.attach(1).await;
+        // The versions are then where the restart will leap to, as if the clocks had gone back with the disks.
+        let early = sites.local(0, Trust::Operator);
+        let restart = early.runtime().unix_time() + 23 * SECOND;
+        early.advance_version_past(ledgerline_server::first_version(restart)).await.unwrap();
+        sites.sleep(2 * SECOND).await;
         let images = Vec::from_iter(cluster.nodes().iter().map(|it| it.drive.borrow().image()));
         sites.sleep(20 * SECOND).await;
         let before = sites.application(0);
