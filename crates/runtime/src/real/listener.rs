@@ -4,7 +4,7 @@
 //! answer for the price of sending a few hundred bytes. So handshakes have a thread of their own,
 //! which yields to the node's, and connections that are already open never notice them.
 //!
-//! Strangers get a few seconds, a few kilobytes, and a place in their own address's line. The lines take turns to
+//! Strangers get a few seconds, a few kilobytes, and a place in their own address's line. The lines take [`Turns`] to
 //! begin a handshake. When they are full, a newcomer pushes out the oldest of the longest. So no
 //! number of strangers can use up a node's memory or descriptors, and those at one address keep out
 //! no other.
@@ -24,12 +24,13 @@ use ledgerline_protocol::{Trust, metrics::ClientName};
 use rustix::process::{Resource, getrlimit};
 use tokio::{
     net::{TcpSocket, TcpStream},
-    sync::{Mutex, mpsc},
+    sync::mpsc,
     task::AbortHandle,
 };
 use tokio_rustls::TlsStream;
 
 use super::{
+    handshake_turns::Turns,
     stream::Stream,
     tcp::exchange_openings,
     tls::{Tls, public_key, tenant_of},
@@ -71,7 +72,7 @@ struct Unidentified {
 struct Line {
     /// The latest handshakes, finished or not, oldest first.
     handshakes: VecDeque<AbortHandle>,
-    turn: Arc<Mutex<()>>,
+    turns: Arc<Turns>,
 }
 
 impl TcpListener {
@@ -166,7 +167,7 @@ async fn admit(
             }
         };
         let (line, admitted) = (unidentified.make_room(peer.ip()), admitted.clone());
-        let handshake = handshake(stream, tls.clone(), line.turn.clone());
+        let handshake = handshake(stream, tls.clone(), line.turns.clone());
         let task = tokio::spawn(async move {
             let outcome = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await;
             match outcome.unwrap_or_else(|late| Err(late.into())) {
@@ -181,16 +182,11 @@ async fn admit(
 async fn handshake(
     mut stream: TcpStream,
     tls: Option<Tls>,
-    turn: Arc<Mutex<()>>,
+    turns: Arc<Turns>,
 ) -> io::Result<Admitted> {
     exchange_openings(&mut stream, tls.as_ref()).await?;
     let Some(tls) = tls else { return Ok(Admitted::Plain(Stream::new(stream))) };
-    // Wait for the first byte before taking a turn: a turn is one round of the event loop, and no
-    // unidentified peer may make it last longer.
-    stream.peek(&mut [0]).await?;
-    let turn = turn.lock().await;
-    tokio::task::yield_now().await;
-    drop(turn);
+    turns.take(&stream).await?;
     let (stream, trust) = tls.accept(stream).await?;
     Ok(Admitted::Tls(Box::new(stream), trust))
 }

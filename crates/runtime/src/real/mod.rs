@@ -4,6 +4,7 @@
 mod alarm;
 mod block_cache;
 mod folder;
+mod handshake_turns;
 mod huge_pages;
 mod listener;
 mod mover;

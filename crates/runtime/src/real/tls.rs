@@ -26,7 +26,7 @@ use tokio::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use super::{stream::Stream, verifier::NoIntermediates};
+use super::{handshake_turns::URGENT, stream::Stream, verifier::NoIntermediates};
 
 /// The environment variable that names a process's certificate file.
 pub const CERTIFICATE_VARIABLE: &str = "LEDGERLINE_CERTIFICATE";
@@ -243,6 +243,7 @@ impl Credentials {
             .with_custom_certificate_verifier(Arc::new(NoIntermediates(nodes.build()?)))
             .with_client_auth_cert(vec![own.clone()], key.clone_key())?;
         client.resumption = Resumption::disabled();
+        client.alpn_protocols.extend((kind != Trust::Client).then(|| URGENT.to_vec()));
         let callers = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
         let verifier = Arc::new(NoIntermediates(callers.build()?));
         let mut server = ServerConfig::builder_with_provider(provider)
