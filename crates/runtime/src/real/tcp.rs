@@ -3,6 +3,7 @@
 //! certificate always insists on TLS.
 
 use std::{
+    collections::VecDeque,
     io,
     net::SocketAddr,
     os::fd::{AsFd, AsRawFd, RawFd},
@@ -10,7 +11,7 @@ use std::{
 };
 
 use futures::{
-    StreamExt,
+    FutureExt, StreamExt,
     future::{BoxFuture, join_all},
     stream::FuturesUnordered,
 };
@@ -32,6 +33,8 @@ use crate::Socket;
 const OPENING_PLAIN: [u8; 8] = *b"ledger:p";
 const OPENING_TLS: [u8; 8] = *b"ledger:t";
 const NEXT_ADDRESS_AFTER: Duration = Duration::from_millis(100);
+/// For one address, they begin after 0, 100 and 300 ms.
+const TRIES_MAX: u32 = 3;
 
 /// Connects to a node. A failed handshake is [`io::ErrorKind::PermissionDenied`].
 pub async fn connect(address: &Address, tls: Option<&Tls>) -> io::Result<Box<dyn Socket>> {
@@ -48,7 +51,8 @@ pub(super) struct Connected {
 
 /// Waits only for the other machine's kernel, and not for its process.
 pub(super) async fn is_listening(address: &Address) -> bool {
-    async { connect_to_any(NAMES.look_up(address).addresses().await?).await }.await.is_ok()
+    let Ok(addresses) = NAMES.look_up(address).addresses().await else { return false };
+    connect_to_any(addresses, TcpStream::connect).await.is_ok()
 }
 
 /// Whether each address at which a node of that name would listen answers a dial with a reset.
@@ -70,7 +74,8 @@ async fn is_reset(address: SocketAddr) -> io::Result<bool> {
 
 pub(super) async fn dial(address: &Address, tls: Option<&Tls>) -> io::Result<Connected> {
     let mut look_up = NAMES.look_up(address);
-    let (mut stream, dialled) = connect_to_any(look_up.addresses().await?).await?;
+    let (mut stream, dialled) =
+        connect_to_any(look_up.addresses().await?, TcpStream::connect).await?;
     // Dialling a closed port on this machine can, rarely, connect a socket to itself.
     if stream.local_addr()? == stream.peer_addr()? {
         return Err(io::ErrorKind::ConnectionRefused.into());
@@ -85,19 +90,36 @@ pub(super) async fn dial(address: &Address, tls: Option<&Tls>) -> io::Result<Con
 }
 
 /// Tries each address once the one before has failed, or has been silent for a moment.
-async fn connect_to_any(addresses: Vec<SocketAddr>) -> io::Result<(TcpStream, SocketAddr)> {
-    let connect = async |address| Ok((TcpStream::connect(address).await?, address));
-    let (mut untried, mut attempts) = (addresses.into_iter(), FuturesUnordered::new());
+///
+/// Linux repeats a lost first packet only after a second, by when the peer has been taken for
+/// unreachable. So an address that stays silent is tried again, beside the earlier attempts.
+async fn connect_to_any<S, F: Future<Output = io::Result<S>>>(
+    addresses: Vec<SocketAddr>,
+    connect: impl Fn(SocketAddr) -> F,
+) -> io::Result<(S, SocketAddr)> {
+    let attempt = |(address, _)| connect(address).map(move |outcome| (address, outcome));
+    let mut due = VecDeque::from_iter(addresses.into_iter().map(|address| (address, 0)));
+    let mut attempts = FuturesUnordered::new();
     loop {
-        attempts.extend(untried.next().map(connect));
-        let outcome = match untried.len() {
-            0 => attempts.next().await,
-            _ => timeout(NEXT_ADDRESS_AFTER, attempts.next()).await.unwrap_or(None),
+        let next = due.pop_front();
+        attempts.extend(next.map(attempt));
+        due.extend(next.map(|(address, tries)| (address, tries + 1)).filter(|it| it.1 < TRIES_MAX));
+        let outcome = match due.front() {
+            None => attempts.next().await,
+            Some(&(_, tries)) => {
+                let pause = NEXT_ADDRESS_AFTER * tries.max(1);
+                timeout(pause, attempts.next()).await.unwrap_or(None)
+            }
         };
         match outcome {
-            Some(Ok(connected)) => return Ok(connected),
-            Some(Err(error)) if attempts.is_empty() && untried.len() == 0 => return Err(error),
-            _ => assert!(attempts.len() + untried.len() > 0, "there was no address to dial"),
+            Some((address, Ok(stream))) => return Ok((stream, address)),
+            Some((failed, Err(error))) => {
+                due.retain(|(address, _)| *address != failed);
+                if attempts.is_empty() && due.is_empty() {
+                    return Err(error);
+                }
+            }
+            None => assert!(attempts.len() + due.len() > 0, "there was no address to dial"),
         }
     }
 }
@@ -142,9 +164,28 @@ mod tests {
             {
                 backlog.push(stream);
             }
-            let connected =
-                timeout(Duration::from_secs(60), connect_to_any(addresses.into())).await;
-            connected.unwrap().unwrap();
+            let connected = connect_to_any(addresses.into(), TcpStream::connect);
+            timeout(Duration::from_secs(60), connected).await.unwrap().unwrap();
         });
+    }
+
+    #[test]
+    fn an_address_is_tried_again_if_it_is_silent_and_not_if_it_refuses() {
+        let (addresses, tries) = (vec![([127, 0, 0, 1], 1).into()], &std::cell::Cell::new(0));
+        let lose_two = async |_| match tries.replace(tries.get() + 1) {
+            0 | 1 => std::future::pending().await,
+            _ => Ok(()),
+        };
+        let refuse = async |_| {
+            tries.update(|it| it + 1);
+            Err::<(), _>(io::ErrorKind::ConnectionRefused.into())
+        };
+        let tokio = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        tokio.block_on(async {
+            let connected = connect_to_any(addresses.clone(), lose_two);
+            timeout(Duration::from_secs(30), connected).await.unwrap().unwrap();
+            connect_to_any(addresses, refuse).await.unwrap_err();
+        });
+        assert_eq!(tries.get(), 4);
     }
 }
