@@ -27,6 +27,7 @@ use crate::{
     addressee::{ADDRESSEE, Answerer, Misdials, SEED},
     callee::SMALL_FRAME_BYTES_MAX,
     frame::{self, FRAME_BYTES_MAX, FrameReader, Header, Hello, Kind},
+    handshakes::Handshakes,
     lease::Lease,
     outbox::Outbox,
     pacing::{NEAR_DIAL_MAX, Paced, Pacing, REPORTS, Reporter, Stall, WINDOW_BYTES_MIN},
@@ -36,6 +37,9 @@ use crate::{
 /// Beyond this, new requests fail at once instead of queueing.
 const QUEUED_BYTES_MAX: usize = 128 << 20;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A node waits this long in all for a peer that has accepted, as it would on an open connection. To
+/// begin again would only add to a busy peer's work.
+const NODE_HANDSHAKE_TIMEOUT: Duration = KEEPALIVE_TICK.saturating_mul(SILENT_TICKS_MAX);
 const KEEPALIVE_TICK: Duration = Duration::from_secs(1);
 /// A peer that owes replies and stays silent for this many ticks is given up.
 const SILENT_TICKS_MAX: u32 = 4;
@@ -68,6 +72,7 @@ struct Dialer {
     loopback: Option<Loopback>,
     stall: Stall,
     misdials: Misdials,
+    handshakes: Handshakes,
 }
 
 struct Loopback {
@@ -103,8 +108,18 @@ impl Rpc {
     fn with(runtime: Runtime, cluster: ClusterId, loopback: Option<Loopback>) -> Self {
         let address = loopback.as_ref().map(|own| own.address.clone());
         let cluster_identity = ClusterIdentity::new(cluster, address);
-        let (protocols, (stall, misdials)) = (runtime.protocols(), Default::default());
-        let dialer = Dialer { runtime, cluster_identity, protocols, loopback, stall, misdials };
+        Self::of(runtime, cluster_identity, loopback, Stall::default())
+    }
+
+    fn of(
+        runtime: Runtime,
+        cluster_identity: Arc<ClusterIdentity>,
+        loopback: Option<Loopback>,
+        stall: Stall,
+    ) -> Self {
+        let (protocols, (misdials, handshakes)) = (runtime.protocols(), Default::default());
+        let dialer =
+            Dialer { runtime, cluster_identity, protocols, loopback, stall, misdials, handshakes };
         Self { dialer: Arc::new(dialer), peers: Arc::default() }
     }
 
@@ -119,6 +134,12 @@ impl Rpc {
     /// Paced connections allow for it.
     pub fn stall(&self) -> &Stall {
         &self.dialer.stall
+    }
+
+    /// Whether one of this process's connections waits for its handshake with `peer`, or has
+    /// `within` this time ended a slow one. That is a sign of a busy peer on a link that works.
+    pub fn has_awaited_handshake(&self, peer: &Address, within: Duration) -> bool {
+        self.dialer.handshakes.was_awaited(peer, within, self.runtime().now())
     }
 
     /// The founding that this process has joined, if any.
@@ -139,12 +160,7 @@ impl Rpc {
 
     /// As [`Self::separate`], but the connections run on `runtime`.
     pub fn separate_on(&self, runtime: Runtime) -> Self {
-        let (cluster_identity, protocols) =
-            (self.dialer.cluster_identity.clone(), runtime.protocols());
-        let (stall, misdials) = (self.stall().clone(), Misdials::default());
-        let dialer =
-            Dialer { runtime, cluster_identity, protocols, loopback: None, stall, misdials };
-        Self { dialer: Arc::new(dialer), peers: Arc::default() }
+        Self::of(runtime, self.cluster_identity().clone(), None, self.stall().clone())
     }
 
     /// The misdials of the last few seconds, on these connections and the [separate](Self::separate) ones.
@@ -217,6 +233,7 @@ struct Route {
 impl Route {
     fn on_misdial(&self, reached: Address) -> RpcError {
         self.has_dial_failed.store(true, Relaxed);
+        self.dialer.handshakes.on_misdial(&self.address);
         let reason = format!("that address leads to another node, {reached}");
         let misdial = Misdial { dialled: self.address.clone(), reached };
         self.dialer.misdials.add(misdial, self.dialer.runtime.now());
@@ -480,8 +497,19 @@ impl Dialer {
             sockets.lock().try_send(Box::new(theirs)).map_err(|_| io::ErrorKind::NotConnected)?;
             return Ok(Box::new(ours));
         }
-        let connected = self.runtime.patiently(CONNECT_TIMEOUT, self.runtime.connect(address));
-        connected.await.map_err(|_| io::ErrorKind::TimedOut)?
+        let (runtime, began) = (&self.runtime, self.runtime.now());
+        let accepted = runtime.patiently(CONNECT_TIMEOUT, runtime.dial(address)).await;
+        let handshake = accepted.map_err(|_| io::ErrorKind::TimedOut)??;
+        let limit = if self.loopback.is_some() { NODE_HANDSHAKE_TIMEOUT } else { CONNECT_TIMEOUT };
+        let accepted = runtime.now();
+        self.handshakes.begin(address);
+        let socket = runtime.patiently(limit.saturating_sub(accepted - began), handshake).await;
+        let socket = socket.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()));
+        match socket {
+            Ok(_) => self.handshakes.succeed(address, accepted, runtime.now()),
+            Err(_) => self.handshakes.fail(address),
+        }
+        socket
     }
 }
 

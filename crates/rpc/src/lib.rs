@@ -19,6 +19,7 @@ mod callee;
 mod caller;
 mod cluster_identity;
 mod frame;
+mod handshakes;
 mod inbox;
 mod intake;
 mod lease;

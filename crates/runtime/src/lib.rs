@@ -29,7 +29,7 @@ use ledgerline_protocol::{
     Address, ProtocolRange,
     status::{Cores, Packets},
 };
-pub use network::{Accepted, ClientId, Listener, Socket};
+pub use network::{Accepted, ClientId, Handshake, Listener, Socket};
 pub use object_store::{ObjectStore, ObjectStores};
 pub use pacer::Pacer;
 pub use prefetch::{CACHE_LINE_BYTES, prefetch_for_write};
@@ -72,6 +72,11 @@ pub trait Environment: Send + Sync + 'static {
     }
     fn random(&self) -> u64;
     fn connect(&self, address: &Address) -> BoxFuture<'static, std::io::Result<Box<dyn Socket>>>;
+    /// The first half of [`Self::connect`]: it ends once the other machine's kernel has accepted.
+    fn dial(&self, address: &Address) -> BoxFuture<'static, std::io::Result<Handshake>> {
+        let connecting = self.connect(address);
+        Box::pin(async { Ok(Box::pin(std::future::ready(Ok(connecting.await?))) as Handshake) })
+    }
     /// Whether its connections lack TLS.
     fn is_plain_text(&self) -> bool {
         true
@@ -83,8 +88,8 @@ pub trait Environment: Send + Sync + 'static {
     }
     /// Whether the port takes a connection, as it does for a process that is frozen or starved.
     fn is_listening(&self, address: &Address) -> BoxFuture<'static, bool> {
-        let connecting = self.connect(address);
-        Box::pin(async { connecting.await.is_ok() })
+        let dialling = self.dial(address);
+        Box::pin(async { dialling.await.is_ok() })
     }
     /// Whether the port resets connections, as a kernel does where no process listens.
     fn is_closed(&self, address: &Address) -> BoxFuture<'static, bool> {
@@ -188,6 +193,11 @@ impl Runtime {
 
     pub fn connect(&self, to: &Address) -> BoxFuture<'static, std::io::Result<Box<dyn Socket>>> {
         self.0.connect(to)
+    }
+
+    /// See [`Environment::dial`].
+    pub fn dial(&self, to: &Address) -> BoxFuture<'static, std::io::Result<Handshake>> {
+        self.0.dial(to)
     }
 
     pub fn is_plain_text(&self) -> bool {

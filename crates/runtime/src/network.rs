@@ -12,6 +12,9 @@ pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
 
+/// The half of a new connection that needs the peer's process.
+pub type Handshake = BoxFuture<'static, io::Result<Box<dyn Socket>>>;
+
 /// Tells one client from another, however many connections each opens: a hash of its certificate's
 /// key, if any, and of its host. All of a tenant's certificates and hosts are one client.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -25,7 +25,7 @@ use std::{
 
 pub use block_cache::BlockCache;
 pub use folder::Folder;
-use futures::future::BoxFuture;
+use futures::{TryFutureExt, future::BoxFuture};
 pub(crate) use huge_pages::new_huge_page;
 pub use huge_pages::use_huge_pages;
 use ledgerline_protocol::{
@@ -45,7 +45,7 @@ pub use tls::{
 use tokio::runtime::Handle;
 
 use self::{alarm::Alarms, names::NAMES, packets::Dialled, socket_threads::SocketThreads};
-use crate::{Environment, Instant, Runtime, Socket, Usage};
+use crate::{Environment, Handshake, Instant, Runtime, Socket, Usage};
 
 /// A runtime whose tasks, timers and sockets live on the current tokio runtime, whichever thread
 /// uses it later. Its ordinary sleeps end on whole milliseconds.
@@ -84,27 +84,18 @@ impl Real {
             cores: OnceLock::new(),
         }
     }
+}
 
-    /// Puts `work`'s timers and sockets on our tokio runtime, whichever thread polls it.
-    fn on_tokio<T>(&self, work: impl Future<Output = T> + Send + 'static) -> BoxFuture<'static, T> {
-        let (mut work, tokio) = (Box::pin(work), self.tokio.clone());
-        Box::pin(std::future::poll_fn(move |cx| {
-            let _inside = tokio.enter();
-            work.as_mut().poll(cx)
-        }))
-    }
-
-    /// Runs `work` in the task that polls the result, so that it ends when that is dropped.
-    fn beside_tokio<T>(
-        &self,
-        work: impl Future<Output = T> + Send + 'static,
-    ) -> BoxFuture<'static, T> {
-        let (tokio, mut work) = (self.tokio.clone(), Box::pin(work));
-        Box::pin(std::future::poll_fn(move |cx| {
-            let _inside = tokio.enter();
-            work.as_mut().poll(cx)
-        }))
-    }
+/// Puts `work`'s timers and sockets on this runtime, whichever thread polls it.
+fn on_tokio<T>(
+    tokio: &Handle,
+    work: impl Future<Output = T> + Send + 'static,
+) -> BoxFuture<'static, T> {
+    let (mut work, tokio) = (Box::pin(work), tokio.clone());
+    Box::pin(std::future::poll_fn(move |cx| {
+        let _inside = tokio.enter();
+        work.as_mut().poll(cx)
+    }))
 }
 
 impl Environment for Real {
@@ -160,25 +151,32 @@ impl Environment for Real {
     }
 
     fn connect(&self, address: &Address) -> BoxFuture<'static, io::Result<Box<dyn Socket>>> {
+        Box::pin(self.dial(address).try_flatten())
+    }
+
+    fn dial(&self, address: &Address) -> BoxFuture<'static, io::Result<Handshake>> {
         let (address, tls, dialled) = (address.clone(), self.tls.clone(), self.dialled.clone());
-        self.on_tokio(async move {
-            let connected = tcp::dial(&address, tls.as_ref()).await?;
-            Ok(dialled.list(address, connected))
+        let tokio = self.tokio.clone();
+        on_tokio(&self.tokio, async move {
+            let established = tcp::dial(&address).await?;
+            Ok(on_tokio(&tokio, async move {
+                Ok(dialled.list(address, established.shake_hands(tls.as_ref()).await?))
+            }))
         })
     }
 
     fn look_up(&self, address: &Address) -> BoxFuture<'static, bool> {
-        self.on_tokio(NAMES.look_up(address).first_answer())
+        on_tokio(&self.tokio, NAMES.look_up(address).first_answer())
     }
 
     fn is_listening(&self, address: &Address) -> BoxFuture<'static, bool> {
         let address = address.clone();
-        self.beside_tokio(async move { tcp::is_listening(&address).await })
+        on_tokio(&self.tokio, async move { tcp::is_listening(&address).await })
     }
 
     fn is_closed(&self, address: &Address) -> BoxFuture<'static, bool> {
         let address = address.clone();
-        self.beside_tokio(async move { tcp::is_closed(&address).await })
+        on_tokio(&self.tokio, async move { tcp::is_closed(&address).await })
     }
 
     fn packets_to(&self, address: &Address) -> Packets {

@@ -38,7 +38,7 @@ const TRIES_MAX: u32 = 3;
 
 /// Connects to a node. A failed handshake is [`io::ErrorKind::PermissionDenied`].
 pub async fn connect(address: &Address, tls: Option<&Tls>) -> io::Result<Box<dyn Socket>> {
-    Ok(dial(address, tls).await?.socket)
+    Ok(dial(address).await?.shake_hands(tls).await?.socket)
 }
 
 pub(super) struct Connected {
@@ -72,21 +72,33 @@ async fn is_reset(address: SocketAddr) -> io::Result<bool> {
         && tcp_info(kept_open.as_raw_fd()).tcpi_segs_in > 0)
 }
 
-pub(super) async fn dial(address: &Address, tls: Option<&Tls>) -> io::Result<Connected> {
+/// A connection that the other machine's kernel has accepted.
+pub(super) struct Established {
+    stream: TcpStream,
+    has_moved: BoxFuture<'static, bool>,
+}
+
+pub(super) async fn dial(address: &Address) -> io::Result<Established> {
     let mut look_up = NAMES.look_up(address);
-    let (mut stream, dialled) =
-        connect_to_any(look_up.addresses().await?, TcpStream::connect).await?;
+    let (stream, dialled) = connect_to_any(look_up.addresses().await?, TcpStream::connect).await?;
     // Dialling a closed port on this machine can, rarely, connect a socket to itself.
     if stream.local_addr()? == stream.peer_addr()? {
         return Err(io::ErrorKind::ConnectionRefused.into());
     }
-    exchange_openings(&mut stream, tls).await?;
-    let descriptor = stream.as_raw_fd();
-    let socket = match tls {
-        Some(tls) => tls.connect(stream).await?,
-        None => Box::new(Stream::new(stream)),
-    };
-    Ok(Connected { socket, descriptor, has_moved: Box::pin(look_up.has_left(dialled)) })
+    Ok(Established { stream, has_moved: Box::pin(look_up.has_left(dialled)) })
+}
+
+impl Established {
+    pub async fn shake_hands(self, tls: Option<&Tls>) -> io::Result<Connected> {
+        let Self { mut stream, has_moved } = self;
+        exchange_openings(&mut stream, tls).await?;
+        let descriptor = stream.as_raw_fd();
+        let socket = match tls {
+            Some(tls) => tls.connect(stream).await?,
+            None => Box::new(Stream::new(stream)),
+        };
+        Ok(Connected { socket, descriptor, has_moved })
+    }
 }
 
 /// Tries each address once the one before has failed, or has been silent for a moment.

@@ -34,9 +34,9 @@ impl Complainer {
 
     /// Complains once the accused has given no `answers` for `timeouts` failure timeouts.
     ///
-    /// One that answers is busy, as behind a full network. That excuses it for as long as it gets work
-    /// `done`: a queue that moves is only long, and would be so anywhere. Otherwise it does so for a
-    /// few seconds, which a slow machine must not be able to stretch.
+    /// One that answers is busy, as behind a full network, and so is one that is slow with a handshake.
+    /// That excuses it for as long as it gets work `done`: a queue that moves is only long, and would
+    /// be so anywhere. Otherwise it does so for a few seconds, which a slow machine must not be able to stretch.
     pub async fn watch_queue(
         &self,
         accused: &Address,
@@ -50,7 +50,9 @@ impl Complainer {
             let (before, limit) = ((done(), answers()), self.host.timeouts(timeouts));
             self.host.runtime.sleep_patiently(limit).await;
             waited = if done() == before.0 { waited + limit } else { Duration::ZERO };
-            if answers() == before.1 || waited >= FAILURE_TIMEOUT_MAX {
+            let is_busy =
+                answers() != before.1 || self.host.rpc.has_awaited_handshake(accused, limit);
+            if !is_busy || waited >= FAILURE_TIMEOUT_MAX {
                 return self.repeat(accused, &symptom.to_string()).await;
             }
         }

@@ -10,6 +10,7 @@
 //!
 //! A probe waits behind the roles' requests, so a late one may mean only that the peer is busy. That is
 //! so if the peer keeps getting through those requests, and is prompt on a connection without them.
+//! It is also so while a connection that its kernel has accepted waits for its handshake.
 //!
 //! These have nothing to do with [`probe`], which marks a rare path for the simulator.
 //!
@@ -110,7 +111,7 @@ pub async fn answer(host: &Host, Probe { from }: Probe) -> Option<Packets> {
     Some(host.runtime.packets_to(&from))
 }
 
-/// Ends once a ping is found to wait in a queue that moves, and not for a slow or broken link.
+/// Ends once a ping is found to wait for a busy peer, and not for a slow or broken link.
 async fn until_found_busy(host: &Host, peer: &Address) {
     // A few steps must fit into the time in which the other end would give up.
     let (shared, step) = (host.rpc.peer(peer), host.timeouts(TIMEOUTS_NONCRITICAL) / 4);
@@ -139,6 +140,9 @@ async fn until_found_busy(host: &Host, peer: &Address) {
         let is_moving = shared.requests_reached() > reached;
         if is_moving && is_queued {
             return probe("health: a peer was only busy");
+        }
+        if host.rpc.has_awaited_handshake(peer, step) {
+            return;
         }
         // A peer that is silent is spared a second connection.
         pings = is_moving.then(|| (shared.ping(), host.bypass.peer(peer).ping()));

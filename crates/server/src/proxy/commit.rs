@@ -192,7 +192,9 @@ impl Proxy {
                 }
                 Ok(Err(Dropped::PastDeadline)) => Err(Unordered::Never),
                 Ok(Err(Dropped::Unstaged(log))) => {
-                    this.fail(&this.host.rpc.peer(&log), "gets no payloads, as log".into());
+                    if !this.host.rpc.has_awaited_handshake(&log, this.host.runtime.now() - began) {
+                        this.fail(&this.host.rpc.peer(&log), "gets no payloads, as log".into());
+                    }
                     Err(Unordered::Never)
                 }
                 Ok(Err(Dropped::Rerouted(_))) => unreachable!("such an order is sent again"),

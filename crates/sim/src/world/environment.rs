@@ -1,11 +1,11 @@
 use std::{io, time::Duration};
 
-use futures::future::BoxFuture;
+use futures::{TryFutureExt, future::BoxFuture};
 use ledgerline_protocol::{
     Address, ProtocolRange, Trust,
     status::{Cores, Packets},
 };
-use ledgerline_runtime::{Environment, Instant, Runtime, Socket, Usage};
+use ledgerline_runtime::{Environment, Handshake, Instant, Runtime, Socket, Usage};
 
 use super::{MachineId, Network, Process};
 
@@ -70,7 +70,11 @@ impl Environment for Simulated {
     }
 
     fn connect(&self, address: &Address) -> BoxFuture<'static, io::Result<Box<dyn Socket>>> {
-        Box::pin(self.network.clone().connect(self.machine, address.clone(), self.trust))
+        Box::pin(self.dial(address).try_flatten())
+    }
+
+    fn dial(&self, address: &Address) -> BoxFuture<'static, io::Result<Handshake>> {
+        Box::pin(self.network.clone().dial(self.machine, address.clone(), self.trust))
     }
 
     fn packets_to(&self, address: &Address) -> Packets {
