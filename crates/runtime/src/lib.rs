@@ -103,6 +103,10 @@ pub trait Environment: Send + Sync + 'static {
     fn packets_to(&self, _address: &Address) -> Packets {
         Packets::default()
     }
+    /// The most that one packet holds on those connections, or zero.
+    fn packet_bytes_to(&self, _address: &Address) -> usize {
+        0
+    }
     fn usage(&self) -> Usage;
     /// The process's memory in use, or zero where that cannot be known.
     fn resident_bytes(&self) -> u64 {
@@ -219,6 +223,11 @@ impl Runtime {
 
     pub fn packets_to(&self, address: &Address) -> Packets {
         self.0.packets_to(address)
+    }
+
+    /// See [`Environment::packet_bytes_to`].
+    pub fn packet_bytes_to(&self, address: &Address) -> usize {
+        self.0.packet_bytes_to(address)
     }
 
     pub fn usage(&self) -> Usage {

@@ -183,6 +183,10 @@ impl Environment for Real {
         self.dialled.packets_to(address)
     }
 
+    fn packet_bytes_to(&self, address: &Address) -> usize {
+        self.dialled.packet_bytes_to(address)
+    }
+
     fn resident_bytes(&self) -> u64 {
         resident_bytes().unwrap_or(0)
     }

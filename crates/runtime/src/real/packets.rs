@@ -42,6 +42,11 @@ impl Dialled {
             lost: sum.lost.wrapping_add(it.lost),
         })
     }
+
+    pub fn packet_bytes_to(&self, address: &Address) -> usize {
+        let size = |&descriptor| tcp_info(descriptor).tcpi_snd_mss as usize;
+        self.0.lock().get(address).and_then(|open| open.iter().map(size).max()).unwrap_or(0)
+    }
 }
 
 #[allow(unsafe_code, reason = "no safe wrapper offers TCP_INFO")]

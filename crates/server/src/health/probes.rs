@@ -2,7 +2,8 @@
 //!
 //! A heartbeat proves one connection, dialled from one side. A *probe* asks a peer to ping the asker
 //! before it answers. So it succeeds only if both can dial and both can hear, on the very connections
-//! that their roles use.
+//! that their roles use. About once a second, it goes behind a packet of full size: a path with a wrong
+//! MTU carries heartbeats and pings, but no commits.
 //!
 //! The coordinators, the pipeline and the controller's *suspects* all probe each other. Any other
 //! node is a *bystander*: it probes only the controller, and becomes a suspect if that goes badly. So
@@ -22,7 +23,7 @@ use std::{cell::RefCell, collections::BTreeMap, pin::pin, rc::Rc, time::Duration
 use futures::FutureExt;
 use ledgerline_protocol::{
     Address, Process, View,
-    messages::control::Probe,
+    messages::control::{Padding, Probe},
     status::{Links, Packets},
 };
 use ledgerline_rpc::{PendingReply, Rpc};
@@ -46,6 +47,9 @@ const RETRANSMISSION: Duration = Duration::from_millis(190);
 const LATE_MARGIN: Duration = Duration::from_millis(8);
 /// With more probes than this under way, the machines are short of time, and probing slows down.
 const PENDING_MAX: u32 = 8;
+/// So much fills a packet of plain Ethernet, and one with jumbo frames.
+const PACKET_BYTES_MIN: usize = 1500;
+const PACKET_BYTES_MAX: usize = 9216;
 
 /// Where many nodes share a core, each link is probed only once in so many waits for it. Probes would
 /// be half of the controller's work.
@@ -149,12 +153,24 @@ async fn until_found_busy(host: &Host, peer: &Address) {
     }
 }
 
+/// A probe that is sent next follows it on the same connection, so it arrives only if that packet has.
+fn send_full_packet_if_due(host: &Host, peer: &Address, now: Instant) {
+    if let Some(link) = host.prober.borrow_mut().links.get_mut(peer)
+        && (link.works != Some(true) || now - link.last_padded >= INTERVAL_IDLE / 2)
+    {
+        let bytes = host.runtime.packet_bytes_to(peer).clamp(link.packet_bytes, PACKET_BYTES_MAX);
+        (link.last_padded, link.packet_bytes) = (now, bytes);
+        drop(host.rpc.call(peer, &Padding(vec![0; bytes].into())));
+    }
+}
+
 /// Ends when the peer has answered, or is no longer wanted.
 async fn probe_link(host: Rc<Host>, prober: Rc<RefCell<Prober>>, peer: Address) {
     let (runtime, limit) = (&host.runtime, host.timeouts(TIMEOUTS_NONCRITICAL) + host.core_wait());
     let mut attempts = pin!(async {
         while prober.borrow().links.contains_key(&peer) {
             let (sent, from) = (runtime.now(), host.address().clone());
+            send_full_packet_if_due(&host, &peer, sent);
             if let Ok(Some(packets)) = host.rpc.call(&peer, &Probe { from }).await {
                 return Some((runtime.now() - sent, packets));
             }
@@ -216,6 +232,8 @@ impl Prober {
                 peer,
                 last_probed: None,
                 is_probe_pending: false,
+                last_padded: Instant::default(),
+                packet_bytes: PACKET_BYTES_MIN,
                 works: None,
                 round_trip: None,
                 last_pinged: Instant::default(),

@@ -20,6 +20,9 @@ pub struct Link {
     pub peer: Process,
     pub last_probed: Option<Instant>,
     pub is_probe_pending: bool,
+    /// When a probe last went with a full packet, and the largest that the link has had.
+    pub last_padded: Instant,
+    pub packet_bytes: usize,
     /// `None` until it has been found to work, or not to.
     pub works: Option<bool>,
     pub round_trip: Option<Duration>,

@@ -337,7 +337,9 @@ impl Report<'_> {
     fn remedy(&self, node: &NodeStatus, problem: Problem) -> String {
         let (address, machine) = (&node.info.process.address, &node.info.process.machine);
         match problem {
-            Problem::Unreachable => "check its firewall, and that --listen fits --address.".into(),
+            Problem::Unreachable => {
+                "check its firewall and MTU, and that --listen fits --address.".into()
+            }
             Problem::BrokenLinks => {
                 let own = node.report.links.broken.iter().map(|peer| peer.address.as_str());
                 let misses_it = |it: &&NodeStatus| {

@@ -1,0 +1,57 @@
+//! Links that carry heartbeats and pings, but not all that commits need.
+
+use ledgerline_client::Transaction;
+
+use super::{SECOND, application, stage};
+use crate::{
+    cluster::{Cluster, Machine},
+    scenario::Scenario,
+    staged::inspect::{controller, has_pipeline_role, machine_at, problems, view},
+    story::Story,
+    world::Link,
+};
+
+fn links_to(cluster: &Cluster, machine: &Machine) -> Vec<Link> {
+    cluster.network.machines().into_iter().map(|from| Link { from, to: machine.id }).collect()
+}
+
+/// Begins a `fault`, and for 20 s demands commits of so many values of 4 kB.
+async fn demand_commits(cluster: &Cluster, story: &Story, values: u8, fault: impl FnOnce()) {
+    let (database, end) = (application(cluster), cluster.timeline().now() + 20 * SECOND);
+    let write = async |transaction: Transaction| {
+        (0..values).for_each(|key| transaction.set([key], [1; 4000]));
+        Ok(())
+    };
+    fault();
+    while cluster.timeline().now() < end {
+        story.within(10 * SECOND, "commit", database.run(write)).await.unwrap().unwrap();
+        cluster.sleep(SECOND / 2).await;
+    }
+}
+
+async fn deafen_to_full_packets(cluster: &Cluster, story: &Story, machine: &Machine) {
+    let set = |it| cluster.network.set_dropping_full_packets(&links_to(cluster, machine), it);
+    demand_commits(cluster, story, 1, || set(true)).await;
+    assert!(!has_pipeline_role(story, machine));
+    let blamed = Vec::from_iter(problems(story).await.into_iter().map(|it| it.0));
+    assert_eq!(blamed, [machine.nodes[0].address.clone()]);
+    set(false);
+    cluster.sleep(8 * SECOND).await;
+    assert_eq!(problems(story).await, []);
+}
+
+#[test]
+fn a_proxy_that_gets_no_full_packets_loses_its_role() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let generation = view(story).cluster_state.generation.clone().unwrap();
+        let machine = machine_at(cluster, &generation.proxies[0].address);
+        deafen_to_full_packets(cluster, story, &machine).await;
+    });
+}
+
+#[test]
+fn a_controller_that_gets_no_full_packets_stops_no_commits() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        deafen_to_full_packets(cluster, story, &controller(cluster, story)).await;
+    });
+}
