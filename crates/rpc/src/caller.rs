@@ -277,9 +277,26 @@ impl Peer {
         self.0.route.requests_reached.load(Relaxed)
     }
 
-    /// Whether the last attempt to connect that has ended was a failure.
-    pub fn has_dial_failed(&self) -> bool {
-        self.0.route.has_dial_failed.load(Relaxed)
+    /// If the last attempt to connect has failed, begins another, and returns the same node in `usual`.
+    /// A link that takes no new connections is not found broken while the usual one works, so whatever
+    /// commits need must make do with that.
+    pub fn fallback(&self, usual: &Rpc) -> Option<Self> {
+        self.0.route.has_dial_failed.load(Relaxed).then(|| {
+            drop(self.ping());
+            usual.peer(self.address())
+        })
+    }
+
+    /// Likewise, for requests that cannot be sent again. Without a connection, it first waits for one.
+    pub async fn connect_or_fall_back(&self, usual: &Rpc) -> Option<Self> {
+        let is_open = |it: &Arc<Connection>| {
+            it.has_connected.load(Relaxed) && it.calls.lock().failure.is_none()
+        };
+        let fallback = self.fallback(usual);
+        if fallback.is_some() || self.0.connection.lock().as_ref().is_some_and(is_open) {
+            return fallback;
+        }
+        self.ping().await.is_err().then(|| usual.peer(self.address()))
     }
 
     /// Answered by the peer's event loop, whatever its roles are doing.
@@ -520,6 +537,7 @@ pub(crate) struct Connection {
     pub calls: Mutex<Calls>,
     /// Its peer has been dropped, so no new request can come.
     is_orphan: Signal<bool>,
+    has_connected: AtomicBool,
     has_named_addressee: AtomicBool,
     has_named_founding: AtomicBool,
     request_version: AtomicU32,
@@ -643,6 +661,7 @@ impl Connection {
         peer.has_dial_failed.store(dialled.is_err(), Relaxed);
         match dialled {
             Ok(socket) => {
+                self.has_connected.store(true, Relaxed);
                 let (reader, writer) = tokio::io::split(socket);
                 let (pacing, runtime) = (self.pacing.clone(), dialer.runtime.clone());
                 let writer = Paced { socket: writer, pacing, runtime };

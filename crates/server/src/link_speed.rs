@@ -39,16 +39,23 @@ const REST: Duration = Duration::from_secs(3);
 const REPORTED_FOR: Duration = Duration::from_secs(15);
 
 /// Sends each of `pieces` once the connection has credit for it, until a reply fails the `check`.
+/// If `to` cannot be dialled, they go on the node's usual connection, as few at a time as the least window allows.
 pub async fn send_pieces<'a, R: Call + 'a, E: Display>(
+    host: &Host,
     to: &Peer,
     mut pieces: impl Iterator<Item = &'a R>,
     check: impl Fn(R::Reply) -> Result<(), E>,
 ) -> Result<(), String> {
+    let fallback = to.connect_or_fall_back(&host.rpc).await;
+    let send = |piece| match &fallback {
+        Some(usual) => usual.call(piece),
+        None => to.bulk_call(piece),
+    };
     let mut in_flight = VecDeque::new();
     loop {
         // The window grows only while a piece waits for it.
         let credit = (to.window_bytes() / PIECE_BYTES + 1).saturating_sub(in_flight.len());
-        in_flight.extend(pieces.by_ref().take(credit).map(|piece| to.bulk_call(piece)));
+        in_flight.extend(pieces.by_ref().take(credit).map(send));
         let Some(reply) = in_flight.pop_front() else { return Ok(()) };
         check(reply.await.map_err(|it| it.to_string())?).map_err(|it| it.to_string())?;
     }
@@ -64,7 +71,7 @@ async fn time_sample(host: &Host, logs: &[Address]) -> Option<Duration> {
     let (began, piece) = (host.runtime.now(), Padding(vec![0; PIECE_BYTES].into()));
     let send = async |log| {
         let pieces = repeat_n(&piece, SAMPLE_BYTES / PIECE_BYTES);
-        send_pieces(&host.rpc.separate().peer(log), pieces, Ok::<_, String>).await.ok()
+        send_pieces(host, &host.rpc.separate().peer(log), pieces, Ok::<_, String>).await.ok()
     };
     let sent = pin!(FuturesUnordered::from_iter(logs.iter().map(send)).filter_map(async |it| it));
     (sent.take(COPIES).count().await == COPIES).then(|| host.runtime.now() - began)

@@ -310,13 +310,8 @@ impl Subscription {
     fn ask(&mut self, team: usize, member: usize) {
         self.request.team = team;
         let address = &self.logs.teams[team][member].address;
-        let mut peer = self.rpc.peer(address);
-        // A log that takes no new connections is not replaced while the node's usual one works.
-        if peer.has_dial_failed() {
-            drop(peer.ping());
-            peer = self.host.rpc.peer(address);
-        }
-        let stream = peer.paced_stream(&self.request);
+        let peer = self.rpc.peer(address);
+        let stream = peer.fallback(&self.host.rpc).unwrap_or(peer).paced_stream(&self.request);
         self.lanes[team].streams.push((member, stream));
     }
 }

@@ -117,12 +117,8 @@ impl Node {
             return None;
         }
         let proxy = proxies.get(self.host.runtime.random_below(proxies.len()))?;
-        let mut peer = self.relay_rpc.peer(&proxy.address);
-        // A proxy that takes no new connections is not replaced while the node's own one works.
-        if peer.has_dial_failed() {
-            drop(peer.ping());
-            peer = self.host.rpc.peer(&proxy.address);
-        }
+        let peer = self.relay_rpc.peer(&proxy.address);
+        let peer = peer.fallback(&self.host.rpc).unwrap_or(peer);
         Some(peer).filter(|peer| peer.unsent_bytes() < UNSENT_BYTES_MAX)
     }
 }

@@ -158,7 +158,8 @@ impl Proxy {
             };
             let (routing, shares) = this.split(&checks, bytes).await;
             if let Some(begun) = &transfer {
-                room.settle_over(this.transfer_lines[team].iter().map(|(log, _)| log));
+                let carrier = |log: &Peer| log.fallback(&this.host.rpc).unwrap_or(log.clone());
+                room.settle_over(this.transfer_lines[team].iter().map(|(log, _)| carrier(log)));
                 let staged = this.await_transfer(begun, &mut room, time_left).await;
                 this.queue.update(|queue| queue.bytes_in_pieces -= bytes);
                 if let Err(unordered) = staged {

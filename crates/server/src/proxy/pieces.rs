@@ -143,11 +143,11 @@ impl Proxy {
                 };
                 let send = async {
                     let urgent = from_fn(|| if is_spare() { None } else { unsent.next() });
-                    send_pieces(log, urgent, on_reply).await?;
+                    send_pieces(&this.host, log, urgent, on_reply).await?;
                     if delivered_bytes[member].get() < total_bytes {
                         state.wait_until(State::has_any_ended).await;
                     }
-                    send_pieces(log, unsent, on_reply).await
+                    send_pieces(&this.host, log, unsent, on_reply).await
                 };
                 let outcome = send.await;
                 state.update(|state| match outcome {

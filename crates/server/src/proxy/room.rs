@@ -37,9 +37,9 @@ impl Drop for Room {
 
 impl Room {
     /// Names the `connections` that carry the payload. Over any other, word that it is settled could overtake it.
-    pub fn settle_over<'a>(&mut self, connections: impl Iterator<Item = &'a Peer>) {
+    pub fn settle_over(&mut self, connections: impl Iterator<Item = Peer>) {
         if let Self::Borrowed { logs, .. } = self {
-            *logs = connections.cloned().collect();
+            *logs = connections.collect();
         }
     }
 

@@ -1,6 +1,7 @@
 //! Links that carry heartbeats and pings, but not all that commits need.
 
 use ledgerline_client::Transaction;
+use ledgerline_protocol::messages::control::Configure;
 
 use super::{SECOND, application, stage};
 use crate::{
@@ -8,7 +9,7 @@ use crate::{
     scenario::Scenario,
     staged::inspect::{controller, has_pipeline_role, machine_at, problems, view},
     story::Story,
-    world::Link,
+    world::{Barrier, Link},
 };
 
 fn links_to(cluster: &Cluster, machine: &Machine) -> Vec<Link> {
@@ -54,4 +55,22 @@ fn a_controller_that_gets_no_full_packets_stops_no_commits() {
     stage(Scenario::calm(5), async |cluster, story| {
         deafen_to_full_packets(cluster, story, &controller(cluster, story)).await;
     });
+}
+
+/// As with no ports left, or a full connection table. A commit of 640 kB goes in pieces.
+#[test]
+fn proxies_that_cannot_dial_commit_large_payloads_with_no_recovery() {
+    for barrier in [Barrier::Drop, Barrier::Refuse] {
+        stage(Scenario::calm(5), async move |cluster, story| {
+            assert!(story.operator.configure(Configure::Proxies(Some(2))).await);
+            cluster.sleep(6 * SECOND).await;
+            let generation = view(story).cluster_state.generation.clone().unwrap();
+            assert_eq!(generation.proxies.len(), 2);
+            let proxies = generation.proxies.iter().map(|it| machine_at(cluster, &it.address));
+            let links = proxies.flat_map(|it| links_to(cluster, &it)).map(Link::reversed);
+            let bar = || cluster.network.bar_dials(&Vec::from_iter(links), barrier);
+            demand_commits(cluster, story, 160, bar).await;
+            assert_eq!(story.operator.generation(), generation.id().ordinal, "a log was blamed");
+        });
+    }
 }
