@@ -296,6 +296,9 @@ impl Session {
         let (mut streak, mut founding, mut unanswered) =
             (Streak::new(runtime), None, Duration::ZERO);
         loop {
+            if reader.pass_announcement()? {
+                self.outbox.announce_writes();
+            }
             let for_inbox = prepare
                 .filter(|_| self.inbox.is_needed() || provoke("rpc: read as a socket thread does"));
             if for_inbox.is_none() {

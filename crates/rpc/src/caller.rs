@@ -582,6 +582,7 @@ impl Connection {
         self.outbox.begin_in(oldest);
         let header = Header::new(Kind::Hello, (newest - oldest).into());
         self.outbox.push(header, &Hello { protocol: oldest, cluster });
+        self.outbox.announce_writes();
     }
 
     /// Requests are in the cluster version, or the nearest that a client speaks. A process that has
@@ -725,8 +726,9 @@ impl Connection {
                 turn = Duration::ZERO;
                 runtime.sleep(2 * BACKGROUND_TURN).await;
             }
-            let (arrived, frame_bytes) = reader.unfinished();
-            let bytes = (arrived - before) as u64;
+            let bytes = (reader.unfinished().0 - before) as u64;
+            reader.pass_announcement()?;
+            let (_, frame_bytes) = reader.unfinished();
             let report = self.calls.lock().on_heard(reader.total_bytes());
             report.inspect(|&read| self.report(read, &peer.dialer));
             if frame_bytes > SMALL_FRAME_BYTES_MAX {

@@ -12,6 +12,11 @@
 //! Numbers are little-endian. The caller's first frame is a [`Hello`], which names the protocol
 //! versions that it speaks. In each direction, bodies are in the oldest of those until a
 //! [`Kind::Version`] frame names another. So no request waits for a handshake.
+//!
+//! A checksum can be checked only once its frame is whole. A length that has grown on the way would
+//! swallow all later frames for hours, and their bytes would pass for signs of life. So each write is
+//! *announced*, by a frame of fixed size whose id is the number of bytes that follow, and no length may
+//! reach beyond those. A caller begins that after its greeting, and a callee once its caller has.
 
 use std::{future::poll_fn, io, pin::pin, task::Poll, time::Duration};
 
@@ -25,6 +30,9 @@ use crate::lease::Lease;
 
 const PREFIX_BYTES: usize = 8;
 const HEADER_BYTES: usize = 10;
+const ANNOUNCEMENT_BYTES: usize = PREFIX_BYTES + HEADER_BYTES;
+/// A callee names its version before it announces anything.
+const VERSION_BYTES_MAX: usize = HEADER_BYTES + 8;
 /// Room for the largest transaction, even if it is all tiny keys and their framing.
 pub(crate) const FRAME_BYTES_MAX: usize = 64 << 20;
 const READ_BYTES_MIN: usize = 4 << 10;
@@ -95,6 +103,11 @@ impl Header {
         Self { kind, tag: 0, id }
     }
 
+    /// No request has its tag, so a node of protocol 11 passes over it. Lower ids name [addressees](crate::addressee).
+    fn is_announcement(self) -> bool {
+        (self.kind, self.tag) == (Kind::Notice, 0) && self.id >= ANNOUNCEMENT_BYTES as u64
+    }
+
     fn decode(mut bytes: &[u8]) -> io::Result<Self> {
         let kind = Kind::from_byte(bytes.get_u8()).ok_or_else(|| invalid("an unknown frame"))?;
         Ok(Self { kind, tag: bytes.get_u8(), id: bytes.get_u64_le() })
@@ -108,7 +121,25 @@ pub(crate) fn encode(header: Header, body: &impl Serialize, out: &mut Vec<u8>) -
     out.extend([header.kind as u8, header.tag]);
     out.extend(header.id.to_le_bytes());
     codec::encode_into(body, out);
-    let (prefix, content) = out[start..].split_at_mut(PREFIX_BYTES);
+    seal(&mut out[start..])
+}
+
+/// Appends an announcement, for [`complete_announcement`].
+pub(crate) fn begin_announcement(out: &mut Vec<u8>) {
+    encode(Header::new(Kind::Notice, 0), &(), out);
+}
+
+/// `write` begins with the announcement, which its `bytes` include.
+pub(crate) fn complete_announcement(write: &mut [u8], bytes: usize) {
+    let frame = &mut write[..ANNOUNCEMENT_BYTES];
+    let id = frame.last_chunk_mut().expect("a header ends with its id");
+    *id = ((bytes - ANNOUNCEMENT_BYTES) as u64).to_le_bytes();
+    seal(frame);
+}
+
+/// Fills in the length and the checksum, and returns the size of the body.
+fn seal(frame: &mut [u8]) -> usize {
+    let (prefix, content) = frame.split_at_mut(PREFIX_BYTES);
     prefix[..4].copy_from_slice(&(content.len() as u32).to_le_bytes());
     prefix[4..].copy_from_slice(&(codec::checksum(content) as u32).to_le_bytes());
     content.len() - HEADER_BYTES
@@ -154,6 +185,8 @@ pub(crate) struct FrameReader<R> {
     /// Read since it last had to wait.
     bytes_in_a_row: usize,
     total_bytes: u64,
+    /// What `total_bytes` is at the end of the last write that was announced.
+    announced_end: Option<u64>,
     lease: Lease,
 }
 
@@ -165,13 +198,44 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             read_bytes: READ_BYTES_MIN,
             bytes_in_a_row: 0,
             total_bytes: 0,
+            announced_end: None,
             lease,
         }
     }
 
     /// The next frame, if it has arrived.
     pub fn next(&mut self, bytes_max: usize) -> io::Result<Option<(Header, Bytes)>> {
-        decode(&mut self.buffer, bytes_max)
+        self.pass_announcement()?;
+        let possible_bytes = match self.announced_bytes_left() {
+            Some(0) => HEADER_BYTES,
+            Some(left) => (left as usize).saturating_sub(PREFIX_BYTES),
+            None => match self.next_header()? {
+                Some(Header { kind: Kind::Version, .. }) => VERSION_BYTES_MAX,
+                _ => bytes_max,
+            },
+        };
+        decode(&mut self.buffer, bytes_max.min(possible_bytes))
+    }
+
+    /// Takes in the next frame if it is an announcement, and says whether it was.
+    pub fn pass_announcement(&mut self) -> io::Result<bool> {
+        if self.announced_bytes_left() > Some(0) {
+            return Ok(false);
+        }
+        let Some(header) = self.next_header()?.filter(|it| it.is_announcement()) else {
+            return Ok(false);
+        };
+        decode(&mut self.buffer, HEADER_BYTES)?;
+        self.announced_end = Some(self.taken_bytes().saturating_add(header.id));
+        Ok(true)
+    }
+
+    fn announced_bytes_left(&self) -> Option<u64> {
+        Some(self.announced_end?.saturating_sub(self.taken_bytes()))
+    }
+
+    fn taken_bytes(&self) -> u64 {
+        self.total_bytes - self.buffer.len() as u64
     }
 
     /// How much of the next frame has arrived, and its size, once [`Self::next`] has found none.

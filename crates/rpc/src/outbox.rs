@@ -35,6 +35,7 @@ struct State {
     writing_bytes: usize,
     /// All that has been written, ever.
     written_bytes: u64,
+    announces_writes: bool,
     closed: bool,
     writer: Option<Waker>,
     waiting_for_room: Option<Waker>,
@@ -84,6 +85,9 @@ impl Outbox {
         if state.closed {
             return T::default();
         }
+        if state.announces_writes {
+            state.queued.begin_announcement();
+        }
         let added = add(&mut state);
         let writer = state.writer.take();
         drop(state);
@@ -94,6 +98,11 @@ impl Outbox {
     /// For a task that is about to poll [`Self::drain_into`] anyway, so that it does not wake itself.
     pub fn forget_writer(&self) {
         self.0.lock().writer = None;
+    }
+
+    /// From now on, each write begins by saying how long it is: see [`frame`].
+    pub fn announce_writes(&self) {
+        self.0.lock().announces_writes = true;
     }
 
     /// Sets the version that the other end expects without being told.
@@ -231,6 +240,8 @@ struct Frames {
     /// Frames that other connections send too, each with its place in `own`.
     shared: Vec<(usize, Arc<SharedFrame>)>,
     shared_bytes: usize,
+    /// The announcement's place in `own`, and the bytes before it.
+    announcement: Option<(usize, usize)>,
 }
 
 impl Frames {
@@ -238,8 +249,20 @@ impl Frames {
         self.own.len() + self.shared_bytes
     }
 
+    /// Does nothing if there is one already.
+    fn begin_announcement(&mut self) {
+        if self.announcement.is_none() {
+            self.announcement = Some((self.own.len(), self.len()));
+            frame::begin_announcement(&mut self.own);
+        }
+    }
+
     /// Leaves it empty.
     async fn write_to(&mut self, socket: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+        if let Some((place, bytes_before)) = self.announcement.take() {
+            let bytes = self.len() - bytes_before;
+            frame::complete_announcement(&mut self.own[place..], bytes);
+        }
         if self.shared.is_empty() && self.len() <= BYTES_IN_A_ROW_MAX {
             socket.write_all(&self.own).await?;
         } else {
