@@ -61,6 +61,10 @@ struct Drawbacks {
     is_low_on_disk: bool,
     is_absent: bool,
     has_worse_than_stalls: bool,
+    /// It has had a part in several failures in a row.
+    keeps_failing: bool,
+    /// It is slow in a way that many machines are, which stops no commits.
+    has_common_slowness: bool,
     blame: u32,
     /// These may have ended a minute ago, so a machine that keeps failing now is worse.
     has_stalls: bool,
@@ -84,13 +88,19 @@ impl Placement {
         let incumbents: BTreeSet<_> = incumbents.collect();
         let mut assignment = Assignment::new(roster, controller, &incumbents);
         assignment.stand_ins.extend(roster.possible_stand_ins(cluster_state));
+        let blame = |member: &Member| roster.probations.blame_of(&member.process().machine);
+        let is_worse_than_stalls = |problem| problem != Problem::Stalls;
         let drawbacks = |member: &Member| Drawbacks {
             is_draining: member.is_draining(&cluster_state.configuration),
             is_low_on_disk: false,
             is_absent: member.is_absent(time_limit, now),
-            has_worse_than_stalls: member.problem.is_some_and(|it| it != Problem::Stalls),
+            has_worse_than_stalls: roster
+                .problem_to_avoid(member)
+                .is_some_and(is_worse_than_stalls),
+            keeps_failing: blame(member) > Charge::Stuck.blame(),
+            has_common_slowness: member.problem.is_some_and(is_worse_than_stalls),
             has_stalls: member.problem == Some(Problem::Stalls),
-            blame: roster.probations.blame_of(&member.process().machine),
+            blame: blame(member),
         };
         let rank = |member: &Member, roles: usize| {
             let class = member.info.class;
@@ -102,7 +112,7 @@ impl Placement {
         let is_fit = |member: &&Member| {
             drawbacks(member) < Drawbacks { is_absent: true, ..Drawbacks::default() }
                 && roster.problem_to_avoid(member).is_none()
-                && drawbacks(member).blame <= Charge::Stuck.blame()
+                && !drawbacks(member).keeps_failing
         };
         let shape = Shape::wanted(roster, cluster_state).within(roster.up().filter(is_fit).count());
         // With one proxy, its sequencer and resolver are best on the same node: no hop at all.

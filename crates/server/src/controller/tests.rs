@@ -523,6 +523,17 @@ fn a_machine_that_keeps_failing_is_worse_than_ones_that_have_stalled() {
 }
 
 #[test]
+fn a_machine_that_keeps_failing_is_worse_than_ones_that_are_as_slow_as_most() {
+    for problem in [Problem::PacketLoss, Problem::SlowLog] {
+        let (mut roster, now, failing) = (roster(5, 5), Instant::default(), process(4, 4));
+        roster.set_problems([0, 1, 2, 3].map(|n| (process(n, n).address, problem)).into(), now);
+        (0..2).for_each(|_| roster.charge(&failing.address, Charge::Stuck, now));
+        let placement = place(&roster, Configuration::default()).unwrap();
+        assert!(!placement.processes().contains(&failing), "beside {problem:?}");
+    }
+}
+
+#[test]
 fn a_team_keeps_its_fourth_log_whatever_counts_of_roles_are_configured() {
     for machines in 5..=8 {
         for (proxies, resolvers) in (1..=8).flat_map(|p| (1..=8).map(move |r| (Some(p), Some(r)))) {
