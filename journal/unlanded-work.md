@@ -12,6 +12,7 @@ CI refused it for one fresh seed, 1799490161757200, in which a node did not eras
 | [large-write-blocks-collector](bugs/large-write-blocks-collector.md), two bugs of the shell, and one of the console | Brought over |
 | Restored tests of shares and of an engine's memory, and a test of damage that failed by chance | Brought over |
 | Restored tests of floods, idle purges, a lap's position and commits of 50 kB | Not yet: they need its changes to pacing and to the collector |
-| Fixes for slow handshakes and lost SYNs, busy logs, and clears behind a full window | Not yet |
+| Fixes for [slow handshakes](bugs/handshakes-feed-recoveries.md) and [lost SYNs](bugs/overload-looks-like-broken-link.md) | Brought over |
+| Fixes for busy logs, and for clears behind a full window | Not yet |
 | Outside checkers and scenarios for two sites and for tenants | Not yet |
 | Four wide seeds that stalled | One had an excluded machine that became a log again. Two had stalls of over a second on every node, like [every-node-starved](bugs/every-node-starved.md). One was not traced. None has been staged on main |

@@ -414,7 +414,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [shell-buffers-range](shell-buffers-range.md) | The shell held a whole range in memory before it printed any, and overran its timeout | fixed |
 | [shell-line-ends](shell-line-ends.md) | The shell took a lone carriage return for a space, and refused a script with a byte order mark | fixed |
 | [write-during-on-error-survives](write-during-on-error-survives.md) | A write between the call of `on_error` and its end became part of the retry | fixed |
-| [bad-length-wedges-connection](bad-length-wedges-connection.md) | Without TLS, a few flipped bits left a cluster unavailable for over a minute after its network was mended | open |
+| [bad-length-wedges-connection](bad-length-wedges-connection.md) | Without TLS, a few flipped bits left a cluster unavailable for over a minute after its network was mended | fixed |
 | [forgotten-commit-lands-later](forgotten-commit-lands-later.md) | A commit with a read version 1.5 s ahead, and delayed packets, ended as unknown, read as absent, and then landed | fixed |
 | [rebooted-machine-stays-empty](rebooted-machine-stays-empty.md) | A machine that returned during its repair got no data for ten minutes | open |
 | [short-restart-moves-all-data](short-restart-moves-all-data.md) | A node that was back after 17 of its 20 s lost all its shards while it caught up | open |
@@ -447,14 +447,14 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [until-moves-hold-past-reader](until-moves-hold-past-reader.md) | A job that reads `changes --hold --until` and dies can lose what it had buffered | fixed |
 | [upgrade-stops-standby](upgrade-stops-standby.md) | A standby whose sequencer ran the new release, the old and the new again said falsely that the primary had lost commits | fixed |
 | [deleted-rows-stall-scans](deleted-rows-stall-scans.md) | Scans of a range whose rows were all deleted held up other clients for 40 s | fixed |
-| [handshakes-feed-recoveries](handshakes-feed-recoveries.md) | With TLS, many clients that start at once cause recoveries in a sound cluster | open |
-| [overload-looks-like-broken-link](overload-looks-like-broken-link.md) | A link that loses one SYN is taken for broken, which costs a recovery | open |
-| [proxy-deaf-to-large-packets](proxy-deaf-to-large-packets.md) | A wrong MTU on one proxy's machine stops commits, while `status` is healthy | open |
-| [redials-keep-cluster-down](redials-keep-cluster-down.md) | After a restart with TLS, the handshakes of 2,000 clients keep the nodes too busy to serve | open |
+| [handshakes-feed-recoveries](handshakes-feed-recoveries.md) | With TLS, many clients that started at once caused recoveries in a sound cluster | fixed |
+| [overload-looks-like-broken-link](overload-looks-like-broken-link.md) | A link that lost one SYN was taken for broken, which cost a recovery | fixed |
+| [proxy-deaf-to-large-packets](proxy-deaf-to-large-packets.md) | A wrong MTU on one proxy's machine stopped commits, while `status` was healthy | fixed |
+| [redials-keep-cluster-down](redials-keep-cluster-down.md) | After a restart with TLS, the handshakes of 2,000 clients kept the nodes too busy to serve | fixed |
 | [restore-ends-open-feed](restore-ends-open-feed.md) | A feed that is open, without a hold, during a restore of all keys may never resume | open |
 | [shrunk-values-fill-disk](shrunk-values-fill-disk.md) | Commits can stay refused although half of each disk is garbage | fixed |
 | [snapshots-take-all-descriptors](snapshots-take-all-descriptors.md) | Readers of snapshots can use up the nodes' open files, which stops the cluster | fixed |
-| [undialling-proxies-blame-logs](undialling-proxies-blame-logs.md) | Proxies that cannot dial get sound logs blamed, and the cluster recovers every 2 s | open |
+| [undialling-proxies-blame-logs](undialling-proxies-blame-logs.md) | Proxies that could not dial got sound logs blamed, and the cluster recovered every 2 s | fixed |
 | [failover-shows-half-import](failover-shows-half-import.md) | A standby's backup restored half-imported keys, if its store was down from before an import until after a failover within it | fixed |
 | [forced-flush-takes-last-room](forced-flush-takes-last-room.md) | A store that was behind with its flushes when the disk became short could fill it, and then not even write a clear | fixed |
 | [idle-pause-counts-as-late](idle-pause-counts-as-late.md) | After a large commit on a narrow network, a sound log was replaced as slow | partly fixed |

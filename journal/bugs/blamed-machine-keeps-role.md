@@ -16,3 +16,5 @@ The random runs seldom draw that many roles together with such a fault.
 
 **Second reader.** By running: commits went on beside a machine that could not be dialled, while the others lost 1 to 8% of their packets, in 135 runs. On the one seed counted, there were up to 16 recoveries in half a minute, which was not compared with the code before.
 By reading: the roles come back after each term, which doubles up to 64 seconds. A machine with a slow log or packet loss that is too common to avoid counts as fit, but ranks behind a blamed one, which could then keep its role. No run showed commits stopped by that. Overload was not tried.
+
+**That remainder is fixed too.** A machine that keeps failing now ranks behind those whose slowness is too common to avoid. `a_machine_that_keeps_failing_is_worse_than_ones_that_are_as_slow_as_most` shows it.
