@@ -3,19 +3,20 @@
 use futures::future::join_all;
 use ledgerline_client::Transaction;
 use ledgerline_protocol::{
-    CommitId, Mutation, MutationKind,
+    CommitId, Mutation, MutationKind, Version,
     limits::VALUE_BYTES_MAX,
     messages::{
         control::Configure,
-        proxy::{Commit, Priority},
+        proxy::{Commit, CommitOutcome, Priority},
     },
     status::NodeClass,
 };
+use ledgerline_rpc::PendingReply;
 use ledgerline_runtime::race;
 
 use super::{SECOND, application, seed, stage, stage_on};
 use crate::{
-    cluster::Cluster,
+    cluster::{Cluster, Machine},
     scenario::Scenario,
     staged::inspect::{controller, links_between, machine_at, status, view},
     story::Story,
@@ -145,8 +146,19 @@ fn trickle_at_the_sequencer(machines: usize, bytes_per_second: usize) {
 async fn trickle_at_the_controller(cluster: &Cluster, story: &Story, body: impl AsyncFnOnce()) {
     assert!(story.operator.configure(Configure::Proxies(Some(5))).await);
     cluster.sleep(6 * SECOND).await;
-    let (database, own) = (&story.operator.database, controller(cluster, story));
-    let read_version = database.run(|tx: Transaction| tx.read_version()).await.unwrap();
+    let read_version =
+        story.operator.database.run(|tx: Transaction| tx.read_version()).await.unwrap();
+    let _commits = fill_links(cluster, story, &controller(cluster, story), read_version).await;
+    body().await;
+}
+
+async fn fill_links(
+    cluster: &Cluster,
+    story: &Story,
+    own: &Machine,
+    read_version: Version,
+) -> Vec<PendingReply<CommitOutcome>> {
+    let database = &story.operator.database;
     let others = cluster.machines().into_iter().filter(|it| it.id != own.id);
     let links = Vec::from_iter(others.map(|to| Link { from: own.id, to: to.id }));
     cluster.network.trickle(&links, 30_000);
@@ -167,7 +179,7 @@ async fn trickle_at_the_controller(cluster: &Cluster, story: &Story, body: impl 
         commits.push(database.rpc().call(&own.nodes[0].address, &commit));
         cluster.sleep(SECOND / 1000).await;
     }
-    body().await;
+    commits
 }
 
 #[test]
