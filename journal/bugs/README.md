@@ -247,7 +247,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [team-shrinks](team-shrinks.md) | More resolvers silently took a team's fourth log | fixed |
 | [thinning-stalls-storage](thinning-stalls-storage.md) | At half a terabyte, thinning the sample of keys held the thread for over half a second | fixed |
 | [torn-manifest](torn-manifest.md) | A power cut during a flush could leave a store that did not open | fixed |
-| [trickling-controller](trickling-controller.md) | A recovery waited behind the payloads of the controller's own node, if its links trickled | fixed |
+| [trickling-controller](trickling-controller.md) | A recovery waited behind the payloads of the controller's own node, if its links trickled | partly fixed |
 | [trickling-sequencer](trickling-sequencer.md) | A sequencer whose links only trickled kept its role, since its complaints waited behind its payloads | fixed |
 | [trim-point-set-back](trim-point-set-back.md) | After a power cut under a hold, status took trimmed batches for lost ones, and lost copies were not made up | fixed |
 | [trim-starts-over](trim-starts-over.md) | The logs are never trimmed while the distributor is replaced more often than every 30 s | fixed |

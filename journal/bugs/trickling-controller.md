@@ -1,6 +1,6 @@
 # trickling-controller
 
-**As it stands:** fixed. If the controller's node was also a proxy, and its links carried only some 30 kB a second, a recovery could stop commits for over ten seconds. No answer was wrong.
+**As it stands:** fixed, unless every node is such a proxy. If the controller's node was also a proxy, and its links carried only some 30 kB a second, a recovery could stop commits for over ten seconds. No answer was wrong.
 
 **How it showed.** In `ledgerline-sim --progress --wide`, on seed 199 at 2b590f4: status waited for "the logs that may hold the last commits", which were all well.
 
@@ -21,3 +21,4 @@ The second also showed [blamed-machine-keeps-role](blamed-machine-keeps-role.md)
 
 **Second reader,** by running, with and without the resignation. No loop of resignations showed. After a power cut, with stores catching up over links of 30 to 300 kB a second, it made recoveries at most 1.4 seconds longer, in 81 runs.
 It does not help if every node is a proxy with such a queue: the recovery then took 47 seconds either way, which is what the links needed for the payloads.
+`a_recovery_does_not_wait_behind_the_payloads_of_every_node` shows that, and is expected to fail. Not tried yet: every proxy of the ending generation could hang up on its logs.

@@ -210,3 +210,20 @@ fn commits_resume_if_a_log_dies_while_the_controllers_links_are_full_of_payloads
         });
     }
 }
+
+/// Known issue: trickling-controller. Each controller's requests wait behind its own node's payloads.
+#[test]
+#[should_panic(expected = "the recovery waits behind payloads")]
+fn a_recovery_does_not_wait_behind_the_payloads_of_every_node() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        assert!(story.operator.configure(Configure::Proxies(Some(5))).await);
+        cluster.sleep(6 * SECOND).await;
+        let version =
+            story.operator.database.run(|tx: Transaction| tx.read_version()).await.unwrap();
+        let machines = cluster.machines();
+        let _commits =
+            join_all(machines.iter().map(|it| fill_links(cluster, story, it, version))).await;
+        let progress = story.demand_progress(cluster.sleep(20 * SECOND)).await;
+        assert_eq!(progress, Ok(()), "the recovery waits behind payloads");
+    });
+}
