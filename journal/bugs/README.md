@@ -351,6 +351,10 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [cancelled-feed-stays-at-cut-off-node](cancelled-feed-stays-at-cut-off-node.md) | A reader that cancelled `next` within a second never left a silent node | fixed |
 | [changes-hold-outruns-reader](changes-hold-outruns-reader.md) | The hold of `changes --hold` went on while its reader hung behind a pipe | fixed |
 | [cursor-survives-disk-rollback](cursor-survives-disk-rollback.md) | After all disks are put back, or in a clone, a device can go on from a cursor of the other history | fixed |
+| [enclosing-destroy-keeps-cursors](enclosing-destroy-keeps-cursors.md) | After `destroy` of an enclosing store, the devices of a store within it kept the destroyed records | fixed |
+| [cursor-passes-foreign-import](cursor-passes-foreign-import.md) | After an import of another cluster's export, `changes` accepted an older cursor of this cluster | fixed |
+| [nested-import-refuses-fresh-cursors](nested-import-refuses-fresh-cursors.md) | After an import of a nested store alone, fresh cursors of the store around it got `SyncAfresh` | fixed |
+| [recount-passes-import](recount-passes-import.md) | A `recount` that went on through an export and an import of its store set wrong counters | fixed |
 | [cursor-survives-failover](cursor-survives-failover.md) | A device went on from a cursor that a failover had dropped, and a query missed a record | fixed |
 | [detached-site-deposed-later](detached-site-deposed-later.md) | A detached standby had become a cluster of its own | fixed |
 | [dropped-commit-resolved-as-committed](dropped-commit-resolved-as-committed.md) | A site that had rejoined and become the primary again found a dropped commit in its old logs, and acknowledged it | fixed |

@@ -15,8 +15,8 @@ use ledgerline_protocol::{
 };
 
 use crate::{
-    Continuity, Database, Error, Key, KeyRange, Options, RestoreNotice, Restores, Result,
-    SystemKeys, Transaction, Value, Version, Versionstamp, restore_history::Known,
+    Continuity, Database, Error, Key, KeyRange, RestoreNotice, Restores, Result, SystemKeys,
+    Transaction, Value, Version, Versionstamp, restore_history::Known,
 };
 
 /// A notice's key is this prefix and its versionstamp. Notices are never changed or removed.
@@ -155,6 +155,14 @@ impl Restores {
 }
 
 impl Transaction {
+    /// Another transaction, which reads `at` this one's version. A read that fails there does not spoil this one.
+    #[doc(hidden)]
+    pub fn beside(&self, at: Version) -> Self {
+        let reader = Self::new(self.connection().clone(), self.options());
+        reader.set_read_version(at);
+        reader
+    }
+
     /// Whether `range` has come from `since` to this transaction's read version by ordinary commits alone.
     /// It seldom takes a request, and never conflicts.
     pub async fn continuity(&self, range: &KeyRange, since: Version) -> Result<Continuity> {
@@ -173,9 +181,8 @@ impl Transaction {
     ) -> Result<(Continuity, Option<Version>)> {
         let (at, connection) = (self.read_version().await?, self.connection());
         let read = |notices| async move {
-            let options = Options { system_keys: SystemKeys::Read, ..self.options() };
-            let reader = Transaction::new(connection.clone(), options);
-            reader.set_read_version(at);
+            let reader = self.beside(at);
+            reader.configure(|options| options.system_keys = SystemKeys::Read);
             Result::<_>::Ok(reader.get_range(notices).await?.rows)
         };
         let cluster_state = connection

@@ -44,6 +44,15 @@ impl Transaction for client::Transaction {
         Ok(page.await?.rows)
     }
 
+    async fn get_if_allowed(&self, key: Vec<u8>) -> Result<Option<Bytes>> {
+        match self.beside(self.read_version().await?).get(key).await {
+            Err(client::Error::Denied(_) | client::Error::Locked | client::Error::Snapshot(_)) => {
+                Ok(None)
+            }
+            value => Ok(value?),
+        }
+    }
+
     async fn continuity(&self, range: &KeyRange, since: Version) -> Result<Continuity> {
         Ok(self.continuity(range, since).await?)
     }

@@ -166,6 +166,11 @@ pub trait Transaction {
     fn get(&self, key: Vec<u8>) -> impl Future<Output = Result<Option<Bytes>>>;
     /// Returns fewer rows than the limit only if there are no more.
     fn scan(&self, scan: Scan) -> impl Future<Output = Result<Vec<Row>>>;
+    /// A read without a conflict. A key that the transaction has no right to counts as absent, if the store can tell.
+    fn get_if_allowed(&self, key: Vec<u8>) -> impl Future<Output = Result<Option<Bytes>>> {
+        let rows = self.scan(Scan::of(KeyRange::single(&key)).snapshot());
+        async { Ok(rows.await?.pop().map(|(_, value)| value)) }
+    }
     /// A store that keeps no record of restores reports none.
     fn continuity(
         &self,

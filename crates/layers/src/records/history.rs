@@ -4,11 +4,13 @@
 //! recoveries ([`Continuity`]). `destroy` leaves its stamp. And a record's first row is never removed,
 //! and its stamp only rises, so a cursor is of another history if its record is missing or older.
 
+use bytes::Bytes;
+use futures::future::try_join_all;
 use ledgerline_client::Restores;
-use ledgerline_protocol::{KeyRange, Version, Versionstamp};
+use ledgerline_protocol::{KeyRange, Version, Versionstamp, key_after};
 
-use super::{Change, Cursor, DESTROYED, Record, RecordId, RecordStore};
-use crate::{Continuity, Error, Result, Scan, Transaction, range_of};
+use super::{CHANGES, Change, Cursor, DESTROYED, HEADER, Record, RecordId, RecordStore, WRITERS};
+use crate::{Continuity, Error, Result, Scan, Transaction, tuple};
 
 /// Stands for the stamp that this transaction will get.
 pub(super) const OWN_STAMP: Versionstamp =
@@ -25,19 +27,35 @@ impl<R: Record> RecordStore<R> {
         tx: &impl Transaction,
         since: Version,
     ) -> Result<Continuity> {
-        tx.continuity(&range_of(&self.space), since).await
+        tx.continuity(&self.own_keys(), since).await
     }
 
-    /// When the store was last destroyed, if that can matter to `cursor`.
+    /// Other stores may lie under the same prefix, and be restored without this one.
+    pub(super) fn own_keys(&self) -> KeyRange {
+        KeyRange::new(self.key(&HEADER), self.key(&WRITERS))
+    }
+
+    /// When the store, or one that encloses it, was last destroyed, if that can matter to `cursor`.
     pub(super) async fn destroyed_at(
         &self,
         tx: &impl Transaction,
         cursor: Option<Cursor>,
     ) -> Result<Option<Versionstamp>> {
-        match cursor.filter(|cursor| cursor.stamp.version > Version(0)) {
-            Some(_) => self.last_destruction(tx).await,
-            None => Ok(None),
+        let Some(cursor) = cursor.filter(|cursor| cursor.stamp.version > Version(0)) else {
+            return Ok(None);
+        };
+        if tx.exclusively(|_, claims| self.is_destroyed(claims)) {
+            return Ok(Some(OWN_STAMP));
         }
+        // No change behind the cursor would have outlived that.
+        let behind = KeyRange::new(self.key(&CHANGES), key_after(&self.change_key(cursor)));
+        if !tx.scan(Scan::of(behind).reverse().limit(1).snapshot()).await?.is_empty() {
+            return Ok(None);
+        }
+        let (prefix, mark) = (self.space.bytes(), tuple::pack(&DESTROYED));
+        let marks = (0..=prefix.len()).map(|length| [&prefix[..length], &mark].concat());
+        let marks = Vec::from_iter(marks.map(|key| tx.get_if_allowed(key)));
+        Ok(try_join_all(marks).await?.iter().flatten().filter_map(stamp_in).max())
     }
 
     pub(super) async fn last_destruction(
@@ -94,5 +112,9 @@ impl<R: Record> RecordStore<R> {
 /// The stamp with which the value of `key` begins.
 async fn stamp_at(tx: &impl Transaction, key: &[u8]) -> Result<Option<Versionstamp>> {
     let row = tx.scan(Scan::of(KeyRange::single(key)).snapshot()).await?.pop();
-    Ok(row.and_then(|(_, value)| value.first_chunk().copied()).map(Versionstamp::from_bytes))
+    Ok(row.and_then(|(_, value)| stamp_in(&value)))
+}
+
+pub(super) fn stamp_in(value: &Bytes) -> Option<Versionstamp> {
+    value.first_chunk().copied().map(Versionstamp::from_bytes)
 }

@@ -188,7 +188,7 @@ impl<R: Record> RecordStore<R> {
         let (checks, at) = (tx.index_checks(), tx.read_version().await?);
         let page = |after| self.others_changes(tx, after, at, PAGE_CHANGES_MIN);
         if let Some(earlier) = checks.recall(subject, at) {
-            let store = range_of(&self.space);
+            let store = self.own_keys();
             match try_join(page(earlier.through), tx.continuity(&store, earlier.read_version))
                 .await?
             {

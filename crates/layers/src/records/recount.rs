@@ -4,10 +4,12 @@
 use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
-use ledgerline_protocol::KeyRange;
+use ledgerline_protocol::{KeyRange, Version};
 
-use super::{BARE_STAMP, COUNTERS, Cursor, RECOUNT, Record, RecordId, RecordStore, Usage};
-use crate::{Error, Result, Scan, Store, Transaction};
+use super::{
+    BARE_STAMP, COUNTERS, Cursor, RECOUNT, Record, RecordId, RecordStore, Usage, history::stamp_in,
+};
+use crate::{Continuity, Error, Result, Scan, Store, Transaction};
 
 const PAGE_RECORDS: usize = 100;
 
@@ -16,17 +18,21 @@ impl<R: Record> RecordStore<R> {
     /// It follows the change log to its end, so writers may go on. It takes some dozens of bytes of
     /// memory for each record.
     pub async fn recount(&self, store: &impl Store) -> Result<()> {
-        // Destroying or restoring the store removes this mark, and another recount replaces it.
+        // Destroying the store removes this mark, and another recount replaces it. A restore may bring it back.
         let mark = async |tx: &_| {
             Transaction::set_versionstamped_value(tx, self.key(&RECOUNT), BARE_STAMP.into());
             Ok(())
         };
         store.transact(mark).await?;
         let mark = store.retry(async |tx| tx.get(self.key(&RECOUNT)).await).await?;
+        let began = mark.as_ref().and_then(stamp_in).map_or(Version(0), |stamp| stamp.version);
         let (mut counted, mut cursor) = (BTreeMap::new(), None);
         loop {
             let step = async |tx: &_| {
-                if Transaction::get(tx, self.key(&RECOUNT)).await? != mark || mark.is_none() {
+                if Transaction::get(tx, self.key(&RECOUNT)).await? != mark
+                    || mark.is_none()
+                    || self.continuity(tx, began).await? != Continuity::Unbroken
+                {
                     let why = "the store was destroyed, restored or recounted during `recount`";
                     return Err(Error::Refused(why.into()));
                 }

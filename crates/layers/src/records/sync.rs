@@ -4,7 +4,7 @@ use futures::future::{join, try_join3};
 use ledgerline_protocol::{KeyRange, Version, key_after};
 
 use super::{CHANGES, Change, Cursor, Record, RecordStore, restore_tag::RestoreTag};
-use crate::{Error, Result, Scan, Transaction, range_of, tuple};
+use crate::{Error, Result, Scan, Transaction, tuple};
 
 impl<R: Record> RecordStore<R> {
     /// The records that have changed since `cursor`, in the order of their latest commits. Fails with
@@ -41,7 +41,7 @@ impl<R: Record> RecordStore<R> {
         limit: usize,
     ) -> Result<Vec<Change>> {
         let page_after = |cursor| self.scan_changes(tx, |scan| scan, (cursor, synced_at), limit);
-        let store = range_of(&self.space);
+        let store = self.own_keys();
         let (mut page, restored_at) = join(page_after(cursor), tx.restored_at(&store)).await;
         let (Some(tag), Ok(_) | Err(Error::SyncAfresh)) = (restored_at?.map(RestoreTag), &page)
         else {

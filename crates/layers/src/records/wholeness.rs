@@ -50,7 +50,7 @@ impl<R: Record> RecordStore<R> {
 
     /// The client remembers how far it has got, so a retry goes on from there.
     async fn are_all_rows_sound(&self, tx: &impl Transaction, at: Version) -> Result<bool> {
-        let store = &(self.space.bytes().to_vec(), tx.restored_at(&range_of(&self.space)).await?);
+        let store = &(self.space.bytes().to_vec(), tx.restored_at(&self.own_keys()).await?);
         let (checks, end) = (tx.index_checks(), self.key(&CHANGES));
         let mut from = checks.sound_below(store, at).unwrap_or_else(|| self.key(&RECORDS).into());
         let (epoch, records) = (tx.epoch(), self.key(&RECORDS)..self.key(&INDEXES));

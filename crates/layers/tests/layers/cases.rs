@@ -252,6 +252,27 @@ fn no_cursor_outlives_the_records_that_its_device_has() {
 }
 
 #[test]
+fn no_cursor_outlives_the_destruction_of_an_enclosing_store() {
+    run(async |store| {
+        Texts::with(&store, &[]).await;
+        let inner = Texts::<_>(&store, RecordStore::new(space().subspace(&"inner")));
+        let changes = async |cursor| inner.1.changes(&begin(&store), cursor, 10).await;
+        inner.save_many(0..2, "old").await;
+        let last = changes(None).await.unwrap()[1].at;
+        for is_destroyed in [false, true] {
+            if is_destroyed {
+                Texts::with(&store, &[]).await;
+            }
+            inner.save_many(u64::from(is_destroyed)..2, "new").await;
+            for cursor in [last, Cursor::through(last.stamp.version)] {
+                let outcome = changes(Some(cursor)).await;
+                assert_eq!(matches!(outcome, Err(Error::SyncAfresh)), is_destroyed, "{outcome:?}");
+            }
+        }
+    });
+}
+
+#[test]
 fn a_destroyed_store_looks_as_programs_of_the_last_release_expect() {
     run(async |store| {
         let (texts, tx) = (Texts::with(&store, &["a"]).await, begin(&store));

@@ -20,6 +20,7 @@ use crate::{
     staged::foundings::{cluster_state, erase, force_recovery, on_seeds},
     story::Story,
     untested::CarryOut,
+    world::Link,
 };
 
 async fn announce(operator: &Database, notice: RestoreNotice) {
@@ -280,5 +281,41 @@ fn a_cursor_alone_notices_a_restore_between_two_pages() {
         announce(database, again).await;
         let outcome = notes.1.changes(&database.begin(), cursor, 1).await;
         assert!(matches!(outcome, Err(Error::SyncAfresh)), "after a second restore: {outcome:?}");
+    });
+}
+
+#[test]
+fn the_restore_of_a_nested_store_ends_no_cursor_of_the_one_around_it() {
+    stage(Scenario::calm(3), async |_, story| {
+        let database = &story.operator.database;
+        let Device(version) = Device::after_saving(database, 1).await;
+        let device = Device::after_saving(database, 2).await;
+        let nested = KeyRange::prefix(&[PREFIX, b"work/"].concat());
+        announce(database, RestoreNotice { version, ..RestoreNotice::abandoned(nested) }).await;
+        assert_eq!(device.sync(database).await.unwrap(), []);
+    });
+}
+
+#[test]
+fn a_recount_is_refused_after_a_restore_that_has_kept_its_mark() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        let (database, machine) = (&story.operator.database, cluster.network.add_machine());
+        let counter = &cluster.connect(&cluster.director, machine, Trust::Client);
+        notes(database).save_many(0..3000, "milk").await;
+        let restore = async {
+            let mark = Subspace::from_bytes(PREFIX).pack(&5);
+            while database.run(|tx| tx.get(&mark)).await.unwrap().is_none() {}
+            let machines = cluster.machines();
+            let links =
+                machines.iter().flat_map(|it| Link { from: machine, to: it.id }.both_ways());
+            let links = Vec::from_iter(links);
+            cluster.network.cut(&links);
+            let version = database.run(|tx| tx.read_version()).await.unwrap();
+            let notice = RestoreNotice { version, ..RestoreNotice::abandoned(KeyRange::USER) };
+            announce(database, notice).await;
+            cluster.network.heal(&links);
+        };
+        let (outcome, ()) = futures::future::join(notes(counter).1.recount(counter), restore).await;
+        assert!(matches!(outcome, Err(Error::Refused(_))), "{outcome:?}");
     });
 }
