@@ -21,4 +21,4 @@ from . import (  # noqa: F401
     transactions,
     upgrades,
 )
-from .common import ALL  # noqa: F401
+from .common import ALL, NOT_DRAWN  # noqa: F401

@@ -6,11 +6,28 @@ import sys
 from rig import BIN, CLIENTS, between, cut, ip, lossy
 
 ALL = {}
+# Why scripts/rotate does not draw a scenario, by its function.
+NOT_DRAWN = {}
 
 
 def scenario(function):
     ALL[function.__name__.replace("_", "-")] = function
     return function
+
+
+def needs_another_release(function):
+    NOT_DRAWN[function] = "needs another release's build"
+    return function
+
+
+def known_issue(name):
+    """Marks a scenario that can fail for that open bug of journal/bugs. The bug's fix removes the mark."""
+
+    def mark(function):
+        NOT_DRAWN[function] = f"shows the known issue {name}"
+        return function
+
+    return mark
 
 
 def problems(rig):

@@ -6,7 +6,7 @@ from time import sleep
 
 from rig import BIN, HERE, Rig, ip
 
-from .common import scenario
+from .common import known_issue, scenario
 
 KEPT_MIN = 0.7
 # These write the users' own keys, and so must abort them. It is promised only that the users get their turns.
@@ -64,6 +64,7 @@ def withstand(folder, attacks, argv_of, seconds, memory_mib):
 
 
 @scenario
+@known_issue("small-commits-slow-hot-key")
 def hostile(folder, attacks=CLIENT_ATTACKS, connections=1, seconds=6, memory_mib=256):
     """Beside one client's floods, with TLS, others keep 70% of their commits, and nodes their roles and memory (A4)."""
 

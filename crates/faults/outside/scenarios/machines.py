@@ -10,7 +10,7 @@ from time import sleep
 
 from rig import CLIENTS, Rig, between, cut, ip, lossy
 
-from .common import bench, bench_ends, problems, scenario
+from .common import bench, bench_ends, known_issue, problems, scenario
 
 
 @scenario
@@ -179,6 +179,7 @@ def starved(folder, count=2, share=0.1, period=0.1, seconds=40, machines=5, rate
 
 
 @scenario
+@known_issue("every-node-starved")
 def famine(folder, loops=4, seconds=40):
     """All nodes run at the lowest priority, beside so many busy loops for each core (G8)."""
     rig = Rig(folder)

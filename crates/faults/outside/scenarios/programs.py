@@ -11,7 +11,7 @@ from time import sleep
 
 from rig import BIN, HERE, Rig, ip, sh
 
-from .common import bench, scenario
+from .common import bench, needs_another_release, scenario
 from .details import errors
 
 # Run as `python -c`: passes connections to port 4600 on to port 4500 of loopback.
@@ -153,6 +153,7 @@ def tools(folder):
 
 
 @scenario
+@needs_another_release
 def two_releases(folder, old, next):
     """With the builds in `old="'FOLDER'"` and `next="'FOLDER'"`: what is too new or too old changes nothing (U2 to U4, D5)."""
     old, next = os.path.abspath(old), os.path.abspath(next)

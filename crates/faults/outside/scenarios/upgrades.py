@@ -8,10 +8,11 @@ from time import sleep
 from rig import BIN, Rig
 
 from .backups import Target, restorable, start_backup
-from .common import scenario
+from .common import needs_another_release, scenario
 
 
 @scenario
+@needs_another_release
 def upgrade(folder, old, machines=6):
     """From the build in `old="'FOLDER'"`, back, and forth, with clients of both, a backup and a hold (U1 to U4)."""
     old = os.path.abspath(old)
@@ -130,6 +131,7 @@ def old_logs(folder, old=BIN):
 
 
 @scenario
+@needs_another_release
 def stop_and_restart(folder: str, old: str, machines: int = 6) -> Rig:
     """From the build in `old="'FOLDER'"`, which shares no protocol with this, with a backup and a hold (U3, U5)."""
     old = os.path.abspath(old)
