@@ -91,12 +91,9 @@ pub trait Environment: Send + Sync + 'static {
         let dialling = self.dial(address);
         Box::pin(async { dialling.await.is_ok() })
     }
-    /// Whether the port resets connections, as a kernel does where no process listens.
-    fn is_closed(&self, address: &Address) -> BoxFuture<'static, bool> {
-        let connecting = self.connect(address);
-        Box::pin(async {
-            connecting.await.is_err_and(|it| it.kind() == std::io::ErrorKind::ConnectionRefused)
-        })
+    /// Whether no process listens on the port. That can be known only of this machine's own addresses.
+    fn is_closed(&self, _address: &Address) -> BoxFuture<'static, bool> {
+        Box::pin(async { false })
     }
     /// The packet counts of the open connections that were dialled to `address`. Zero where they
     /// cannot be known.

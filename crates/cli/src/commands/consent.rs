@@ -11,7 +11,7 @@ use crate::terminal::{Consent, say};
 pub struct Loss {
     #[command(flatten)]
     consent: Consent,
-    /// Machines that you know to be gone, although they are silent or a forwarder keeps their ports open
+    /// Machines that you know to be gone. Neither silence nor a refusal from another computer shows that
     #[arg(long, value_name = "MACHINE", value_delimiter = ',')]
     pub assume_gone: Vec<String>,
 }
@@ -30,8 +30,8 @@ impl Loss {
         for (machine, verdict) in cleared.verdicts() {
             match verdict {
                 Liveness::Stopped => say!(
-                    "The missing nodes of {machine} have stopped. Their ports reset connections: make \
-                     sure that no firewall does that in their place."
+                    "The missing nodes of {machine} have stopped: their ports on this computer are free, \
+                     or other machines have their addresses."
                 )?,
                 _ => say!("{machine} counts as gone on your word alone.")?,
             }

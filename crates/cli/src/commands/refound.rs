@@ -49,6 +49,9 @@ pub struct ForceRecover {
     /// Also give up the shards of which running nodes have only parts. No row that is left is erased
     #[arg(long)]
     give_up_parts: bool,
+    /// All nodes are at new addresses, and are no clone: whatever runs at the old ones is to stop
+    #[arg(long)]
+    moved: bool,
     #[command(flatten)]
     loss: Loss,
 }
@@ -65,7 +68,10 @@ impl ForceRecover {
         }
         if is_quorum_lost {
             let rpc = cluster.database.rpc();
-            let plan = Refounding::force(rpc, &cluster.file, &self.nodes).await?;
+            let mut plan = Refounding::force(rpc, &cluster.file, &self.nodes).await?;
+            if self.moved {
+                plan.confirm_move();
+            }
             describe(&plan)?;
             let cleared = self.loss.agree("lose data", &plan, &cluster).await?;
             in_time(cleared.carry_out(rpc, &cluster.file)).await?;
@@ -95,8 +101,8 @@ impl ForceRecover {
             let obstacles = Vec::from_iter(obstacles.iter().flatten().map(Address::as_str));
             let advice = match self.give_up_parts {
                 true => {
-                    "Some of those cannot say what they have. Let their stores open, and run this \
-                     again. If a disk fails, keep it, and start its node on another"
+                    "Some of those cannot say what they have. Let their stores open and catch up, \
+                     and run this again. If a disk fails, keep it, and start its node on another"
                 }
                 false => {
                     "Save what can be read. To give up the rest, leave those nodes running, and \

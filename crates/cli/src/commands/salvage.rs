@@ -2,7 +2,6 @@
 //! and the commits in their logs that a forced recovery has dropped.
 
 use std::{
-    collections::BTreeSet,
     io::{self, BufWriter, Write},
     pin::pin,
 };
@@ -142,21 +141,13 @@ impl Salvage {
 async fn list(cluster: &ClusterArgs) -> Result<()> {
     let cluster = cluster.connect()?;
     let (status, mut is_any) = (cluster.status().await?, false);
-    let mut unheard = BTreeSet::from_iter(status.silent_keepers.iter().map(|it| &it.address));
-    unheard.retain(|at| status.nodes.iter().all(|node| node.info.process.address != **at));
-    unheard.extend(&status.unheard);
-    let mut gaps = Vec::from_iter(unheard.iter().map(|it| format!("{it} is down")));
+    let unheard = SetAsideStore::unasked(&status);
+    let mut gaps = Vec::from_iter(unheard.iter().map(|(at, why)| format!("{at} {why}")));
     if !status.nodes.iter().any(|node| node.roles.contains(&Role::Controller)) {
         gaps.push("the cluster has no controller to name its nodes".into());
     }
-    for node in status.nodes.iter().cloned() {
+    for node in status.nodes.iter().filter(|node| node.down_for.is_none()).cloned() {
         let address = &node.info.process.address;
-        if node.down_for.is_some() {
-            if !status.safe_to_remove.contains(&node.info.process.machine) {
-                gaps.push(format!("{address} is down"));
-            }
-            continue;
-        }
         match node.report.dropped_commits {
             DroppedCommits::None => {}
             DroppedCommits::Unknown => gaps.push(format!("{address} has yet to read its log")),

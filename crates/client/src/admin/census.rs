@@ -7,10 +7,10 @@ use std::{
 
 use futures::{TryStreamExt, future::join_all};
 use ledgerline_protocol::{
-    Address, ClusterFile, KeyRange,
+    Address, ClusterFile, KeyRange, NodeId, Version,
     messages::{
         control::Identify,
-        storage::{Holding, Holdings, HoldingsReport},
+        storage::{Get, Holding, Holdings, HoldingsReport, ReadError},
     },
     shard_map::{Replica, SHARDS, Shard},
     status::Status,
@@ -32,7 +32,7 @@ pub enum Left {
     Nothing,
     /// These nodes may have some rows, in stores that serve nothing.
     Salvageable(Vec<Replica>),
-    /// Some of these nodes cannot say what they have, and the others have a part.
+    /// Some of these nodes cannot say what they have or have not caught up, and the others have a part.
     Perhaps(Vec<Replica>),
     /// Each of these nodes has a part.
     Parts(Vec<Replica>),
@@ -86,9 +86,12 @@ impl Census {
     }
 }
 
-/// The nodes that run.
 #[derive(Default)]
-pub(super) struct Nodes(BTreeMap<Address, Replica>);
+pub(super) struct Nodes {
+    running: BTreeMap<Address, Replica>,
+    /// The newest version that status has shown.
+    present: Version,
+}
 
 impl Nodes {
     /// Includes those that answer although the controller does not hear them.
@@ -96,20 +99,22 @@ impl Nodes {
         let mut nodes = Self::default();
         nodes.add(status);
         let mut others = directory(rpc, cluster).await;
-        others.retain(|address, _| !nodes.0.contains_key(address));
+        others.retain(|address, _| !nodes.running.contains_key(address));
         let ask = |at| rpc.runtime().timeout(ROLL_CALL_TIMEOUT, rpc.seed(at).call(&Identify));
         let found = join_all(others.keys().map(ask)).await.into_iter().flatten().flatten();
-        nodes.0.extend(found.map(|it| (it.info.process.address.clone(), it.info.replica())));
+        nodes.running.extend(found.map(|it| (it.info.process.address.clone(), it.info.replica())));
         nodes
     }
 
     pub fn add(&mut self, status: &Status) {
+        self.present = self.present.max(status.version);
         let up = status.nodes.iter().filter(|node| node.down_for.is_none());
-        self.0.extend(up.map(|node| (node.info.process.address.clone(), node.info.replica())));
+        self.running
+            .extend(up.map(|node| (node.info.process.address.clone(), node.info.replica())));
     }
 
     pub fn addresses(&self) -> Vec<Address> {
-        self.0.keys().cloned().collect()
+        self.running.keys().cloned().collect()
     }
 
     /// What is left of each of `shards`, which are in order. Each node is asked once.
@@ -121,18 +126,47 @@ impl Nodes {
             let report = call(rpc, &node.address, request).await.ok();
             report.filter(|report| report.inventory.node == node.node)
         };
-        let reports = join_all(self.0.values().map(ask)).await;
-        let reports = Vec::from_iter(self.0.values().zip(reports));
-        shards.iter().map(|shard| left_of(shard, &reports)).collect()
+        let reports = join_all(self.running.values().map(ask)).await;
+        let reports = Vec::from_iter(self.running.values().zip(reports));
+        let mut behind = BTreeSet::new();
+        loop {
+            let left = Vec::from_iter(shards.iter().map(|shard| left_of(shard, &reports, &behind)));
+            let lagging = left.iter().zip(shards).map(async |(left, shard)| match left {
+                Left::Kept(node) if self.is_behind(rpc, node, shard).await => Some(node.node),
+                _ => None,
+            });
+            let lagging = Vec::from_iter(join_all(lagging).await.into_iter().flatten());
+            if lagging.is_empty() {
+                return left;
+            }
+            behind.extend(lagging);
+        }
+    }
+
+    /// A keeper that never catches up could neither serve its shard nor have it copied.
+    async fn is_behind(&self, rpc: &Rpc, keeper: &Replica, shard: &Shard) -> bool {
+        let get = Get { version: self.present, key: shard.range.begin.clone() };
+        matches!(call(rpc, &keeper.address, &get).await, Ok(Err(ReadError::Behind(_))) | Err(_))
     }
 }
 
-fn left_of(shard: &Shard, reports: &[(&Replica, Option<HoldingsReport>)]) -> Left {
+fn left_of(
+    shard: &Shard,
+    reports: &[(&Replica, Option<HoldingsReport>)],
+    behind: &BTreeSet<NodeId>,
+) -> Left {
     let assignees = BTreeSet::from_iter(shard.assignees().map(|server| server.node));
     let (mut whole, mut partial, mut salvageable) = (None, Vec::new(), Vec::new());
     let mut is_in_doubt = false;
     for &(node, ref report) in reports {
-        let holding = report.as_ref().map_or(Holding::Unknown, |it| it.holding(&shard.range));
+        let holding = match report.as_ref().map(|it| it.holding(&shard.range)) {
+            Some(Holding::Whole { .. })
+                if behind.contains(&node.node) && !assignees.contains(&node.node) =>
+            {
+                Holding::Unknown
+            }
+            holding => holding.unwrap_or(Holding::Unknown),
+        };
         is_in_doubt |= holding == Holding::Unknown;
         match holding {
             Holding::Whole { .. } if assignees.contains(&node.node) => return Left::Whole,

@@ -81,7 +81,7 @@ impl Histories {
         all.pop().filter(|_| all.is_empty())
     }
 
-    /// The seeds, and the members of `cluster_state`, that have not answered. A node that answers for
+    /// The seeds, and the nodes of the history of `cluster_state`, that have not answered. A node that answers for
     /// another founding has left this one for good, and so is not missed.
     pub(super) fn absent_from(&self, cluster_state: &ClusterState) -> Directory {
         let mut absent = Directory::from_iter(self.seeds.iter().map(|it| (it.clone(), [].into())));
@@ -89,6 +89,7 @@ impl Histories {
         for member in cluster_state.processes().chain(logs) {
             absent.entry(member.address.clone()).or_default().insert(member.machine.clone());
         }
+        add_listed(&mut absent, self.history(cluster_state.founding.id).nodes);
         self.nodes.iter().for_each(|node| _ = absent.remove(&node.info.process.address));
         absent
     }
@@ -97,5 +98,12 @@ impl Histories {
         let is_member = |node: &&DiskContents| node.standing.iter().any(|it| it.founding.id == id);
         let nodes = self.nodes.iter().filter(is_member).collect();
         History { standing: self.heard.standing(id), nodes }
+    }
+}
+
+/// Adds the nodes that the stores of `answers` list. No cluster state names one that only stores.
+fn add_listed(directory: &mut Directory, answers: Vec<&DiskContents>) {
+    for (address, machine) in answers.into_iter().flat_map(|node| &node.listed_nodes) {
+        directory.entry(address.clone()).or_default().insert(machine.clone());
     }
 }

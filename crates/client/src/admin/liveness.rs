@@ -3,9 +3,9 @@
 //! The operator's process dials each node in question, and has every other node dial it too, since a
 //! machine that is cut off from some may be in touch with others. One sign of life outweighs all else.
 //!
-//! Only a port that resets connections shows that a node has stopped. Silence shows nothing: a machine
+//! Only its own machine's kernel can show that nothing listens on a node's port. Silence shows nothing: a machine
 //! that is off, one behind a firewall, and a frozen process whose backlog is full all drop every packet.
-//! Nor does a firewall's word that the port is unreachable, or an answer from a node that has another address.
+//! Nor does any refusal, since a firewall can forge even a reset, or an answer from a node that has another address.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -124,6 +124,7 @@ fn judge<'a>(
     contacts: impl Iterator<Item = (Option<&'a Address>, &'a Contact)>,
 ) -> Liveness {
     let (mut closed, mut silent, mut listening) = (0, 0, None);
+    let mut is_hearsay = true;
     for (witness, contact) in contacts {
         let by = witness.map_or(String::new(), |witness| format!("{witness} can reach it, and "));
         let sign = match contact {
@@ -134,6 +135,7 @@ fn judge<'a>(
             Contact::Open => format!("{by}it takes connections at {address}, but says nothing"),
             Contact::Answers(_) | Contact::Closed => {
                 closed += 1;
+                is_hearsay &= witness.is_some() && *contact == Contact::Closed;
                 continue;
             }
             Contact::Silent => {
@@ -145,10 +147,10 @@ fn judge<'a>(
     }
     match listening {
         Some(sign) => Liveness::Listening(sign),
-        // A firewall in front of one witness may send resets in the node's place.
-        None if closed > silent => Liveness::Stopped,
+        // A witness of protocol 11 calls a port closed after any reset.
+        None if closed > silent && !is_hearsay => Liveness::Stopped,
         None => Liveness::Silent(format!(
-            "{address} is silent, is behind a firewall, or leads to another node"
+            "{address} is silent, refuses connections as a firewall can too, or leads to another node"
         )),
     }
 }

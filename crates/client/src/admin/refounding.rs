@@ -50,6 +50,8 @@ pub struct Refounding {
     pub absent_logs: BTreeSet<Machine>,
     absent: Absent,
     has_shard_map: bool,
+    /// Only the cluster file says that the plan's nodes stand in their parent's place. They may be copies.
+    may_be_clone: bool,
 }
 
 /// The nodes that a plan does without.
@@ -74,7 +76,7 @@ impl Plan for Refounding {
     /// Choosing a history without its shard map would stop the one that serves, for one that cannot.
     fn check_viable(&self) -> Result<(), AdminError> {
         if self.has_shard_map || !matches!(self.absent, Absent::Listed(_)) {
-            return Ok(());
+            return self.check_no_clone();
         }
         Err(AdminError::Rejected(format!(
             "nothing was changed, since the nodes of history {} that answer lack its shard map: \
@@ -129,6 +131,7 @@ impl Refounding {
                 absent_logs: BTreeSet::new(),
                 absent: Absent::Nobody,
                 has_shard_map: true,
+                may_be_clone: false,
             })
         })
     }
@@ -167,7 +170,8 @@ impl Refounding {
         let last = found.newest_cluster_state()?;
         let known = addresses_of(last);
         // If no address is shared, no client or node of either history can come upon the other.
-        let is_in_place = known.iter().any(|at| cluster.seeds.contains(at) || found.answers_at(at));
+        let has_stayed = known.iter().any(|at| found.answers_at(at));
+        let is_in_place = has_stayed || known.iter().any(|at| cluster.seeds.contains(at));
         let kind = match is_in_place {
             _ if last.founding.is_read_out() => BranchKind::ReadOut,
             true => BranchKind::Replacing,
@@ -176,6 +180,7 @@ impl Refounding {
         let absent = Absent::Unanswered { others: others.to_vec() };
         let mut plan = found.force_from(last, kind, Vec::new(), absent)?;
         found.check_retired_logs(rpc, &plan.cluster_state).await?;
+        plan.may_be_clone = plan.supersedes() && !has_stayed;
         plan.add_former_addresses(known.into_iter().chain(&cluster.seeds));
         Ok(plan)
     }
@@ -228,6 +233,19 @@ impl Refounding {
         }
         let absent = Absent::Listed(histories.absent_from(last));
         found.force_from(last, BranchKind::ReadOut, Vec::new(), absent)
+    }
+
+    /// Takes the operator's word that the nodes at new addresses are the cluster itself, and no copies.
+    pub fn confirm_move(&mut self) {
+        self.may_be_clone = false;
+    }
+
+    fn check_no_clone(&self) -> Result<(), AdminError> {
+        let refusal = "nothing was changed, since no coordinator or log answers at its old address, \
+                       but the cluster file names some of those. If these nodes are a clone, take \
+                       the original's addresses out of their cluster file. If the cluster itself \
+                       has moved, add --moved: whatever runs at the old addresses then stops for good";
+        if self.may_be_clone { Err(AdminError::Rejected(refusal.into())) } else { Ok(()) }
     }
 
     /// Whether the parent stops serving for good. If not, this may be a clone of it.
@@ -578,6 +596,7 @@ impl Found {
             absent_logs: BTreeSet::new(),
             absent: Absent::Nobody,
             has_shard_map: self.has_shard_map(),
+            may_be_clone: false,
         })
     }
 }
@@ -611,6 +630,7 @@ mod tests {
             register: None,
             logs: Default::default(),
             shard_map_parts: Vec::new(),
+            listed_nodes: Vec::new(),
         });
         let refusal = Found(found.into()).check_all_of(&Coordinators::new(1, &members));
         let refusal = refusal.unwrap_err().to_string();

@@ -69,6 +69,9 @@ pub struct DiskContents {
     pub logs: BTreeMap<(GenerationId, usize), BootId>,
     /// The ranges that reach into the shard map, and that the node's stores may be able to serve.
     pub shard_map_parts: Vec<KeyRange>,
+    /// The cluster's list of nodes, as far as this node's store has it on disk.
+    #[serde(with = "crate::codec::Since::<12>")]
+    pub listed_nodes: Vec<(Address, Machine)>,
 }
 
 /// To any node: this cluster state is chosen. A cluster is founded by telling its seeds the first
@@ -121,9 +124,9 @@ pub enum Contact {
     Refuses(String),
     /// The port takes connections, and nothing answers in time.
     Open,
-    /// The port resets connections.
+    /// The port is on the caller's own machine, and nothing listens on it.
     Closed,
-    /// Nothing comes from the port itself. A firewall may answer, or a node that has another address.
+    /// Nothing is known to come from the port itself. A firewall may answer, or a node that has another address.
     Silent,
 }
 

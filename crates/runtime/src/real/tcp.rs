@@ -55,17 +55,36 @@ pub(super) async fn is_listening(address: &Address) -> bool {
     connect_to_any(addresses, TcpStream::connect).await.is_ok()
 }
 
-/// Whether each address at which a node of that name would listen answers a dial with a reset.
+/// Whether each address at which a node of that name would listen is a free port of this machine.
 pub(super) async fn is_closed(address: &Address) -> bool {
     let Ok(mut addresses) = NAMES.look_up(address).addresses().await else { return false };
     let is_ipv4 = addresses.iter().any(SocketAddr::is_ipv4);
     addresses.retain(|it| it.is_ipv4() == is_ipv4);
-    join_all(addresses.into_iter().map(is_reset)).await.iter().all(|it| matches!(it, Ok(true)))
+    let resets = join_all(addresses.iter().copied().map(is_reset)).await;
+    let mut signs = resets.into_iter().chain(addresses.into_iter().map(is_free_here));
+    signs.all(|it| matches!(it, Ok(true)))
+}
+
+/// A firewall can forge a reset, but not the outcome of a bind. A machine may be set to let any address be bound, so
+/// the route must lead to this machine too.
+fn is_free_here(address: SocketAddr) -> io::Result<bool> {
+    let any = if address.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" };
+    let route = std::net::UdpSocket::bind(any)?;
+    route.connect(address)?;
+    let socket = socket_for(address)?;
+    // With this only a listener is in the way, and a node that starts meanwhile can bind.
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    Ok(address.ip().is_loopback() || route.local_addr()?.ip() == address.ip())
+}
+
+fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
+    if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
 }
 
 /// A firewall's "port unreachable" gives the same error as a kernel's reset, but is no TCP segment.
 async fn is_reset(address: SocketAddr) -> io::Result<bool> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let socket = socket_for(address)?;
     let kept_open = socket.as_fd().try_clone_to_owned()?;
     let outcome = socket.connect(address).await;
     Ok(outcome.is_err_and(|error| error.kind() == io::ErrorKind::ConnectionRefused)

@@ -14,11 +14,11 @@ use ledgerline_client::{Database, Options, Result, Transaction};
 use ledgerline_protocol::{Address, Key, KeyRange, stored};
 
 use super::{
-    roster::{KnownNodes, Roster},
+    roster::{KnownNode, KnownNodes, Roster},
     state::Controller,
 };
 
-const NODES: KeyRange = KeyRange::of_static(b"\xff/nodes/", b"\xff/nodes0");
+pub const NODES: KeyRange = KeyRange::of_static(b"\xff/nodes/", b"\xff/nodes0");
 const INTERVAL: Duration = Duration::from_millis(500);
 
 impl Controller {
@@ -64,13 +64,14 @@ pub fn key(address: &Address) -> Key {
     [&NODES.begin[..], address.as_str().as_bytes()].concat().into()
 }
 
+pub fn decode((key, value): (&[u8], &[u8])) -> Option<(Address, KnownNode)> {
+    let address = str::from_utf8(&key[NODES.begin.len()..]).ok()?;
+    Some((Address::new(address), stored::decode(value).ok()?))
+}
+
 async fn read(tx: &Transaction) -> Result<KnownNodes> {
-    let rows = tx.get_range(NODES).await?.rows.into_iter();
-    let nodes = rows.filter_map(|(key, value)| {
-        let address = str::from_utf8(&key[NODES.begin.len()..]).ok()?;
-        Some((Address::new(address), stored::decode(&value).ok()?))
-    });
-    Ok(nodes.collect())
+    let rows = tx.get_range(NODES).await?.rows;
+    Ok(rows.iter().filter_map(|(key, value)| decode((key, value))).collect())
 }
 
 async fn write(tx: Transaction, nodes: &KnownNodes) -> Result<()> {

@@ -19,7 +19,10 @@ use ledgerline_protocol::{
 use ledgerline_runtime::{Signal, probe, race};
 
 use super::{identity::Identity, state::Node, supersession::note_contacts};
-use crate::twin_file::TwinFile;
+use crate::{
+    controller::known_nodes::{self, NODES},
+    twin_file::TwinFile,
+};
 
 const SAVE_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// While the seeds know only foundings that are stopped.
@@ -27,6 +30,8 @@ const JOIN_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// How long to wait for a cluster state to be saved. A seed is told it every few seconds, and its
 /// disk may never take it.
 const REMEMBER_TIMEOUT: Duration = Duration::from_secs(10);
+/// A store whose disk hangs must not hide the node's vote and logs.
+const LIST_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Node {
     /// Saves each new cluster state. Ends when the folder has moved to another founding, and the
@@ -146,6 +151,10 @@ impl Node {
     }
 
     pub(super) async fn disk_contents(&self) -> DiskContents {
+        let rows = self.host.runtime.timeout(LIST_TIMEOUT, self.storage.stored_rows(&NODES)).await;
+        let rows = rows.ok().flatten();
+        let listed = rows.iter().flat_map(|it| it.iter()).filter_map(known_nodes::decode);
+        let listed_nodes = listed.map(|(address, node)| (address, node.machine)).collect();
         let logs = self.log.memberships().await;
         let (info, cluster_state) = (self.host.info.clone(), self.host.cluster_state());
         let standing = self.host.rpc.cluster_identity().standing();
@@ -153,6 +162,14 @@ impl Node {
         let mut stores = self.storage.holdings(&SHARDS).stores;
         stores.retain(|store| !matches!(store.state, StoreState::SetAside(_)));
         let shard_map_parts = stores.into_iter().flat_map(|store| store.ranges).collect();
-        DiskContents { info, standing, cluster_state, register, logs, shard_map_parts }
+        DiskContents {
+            info,
+            standing,
+            cluster_state,
+            register,
+            logs,
+            shard_map_parts,
+            listed_nodes,
+        }
     }
 }

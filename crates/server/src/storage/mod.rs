@@ -215,6 +215,13 @@ impl Storage {
         shared.has_compared_position.get().then(|| shared.store.borrow().applied())
     }
 
+    /// What the live store's engine has of a small `range`, at no particular version. This needs no cluster.
+    pub async fn stored_rows(&self, range: &KeyRange) -> Option<ledgerline_engine::Rows> {
+        let all = Limit { rows: usize::MAX, bytes: usize::MAX };
+        let engine = self.server().ok()?.shared.engine.clone();
+        engine.scan(&range.begin..&range.end, Direction::Forward, all).await.ok()
+    }
+
     pub fn is_opening(&self) -> bool {
         matches!(*self.state.borrow(), State::Opening(_))
     }

@@ -2,6 +2,8 @@
 
 mod newest_stores;
 
+use std::collections::BTreeMap;
+
 use futures::{Stream, TryStreamExt, future::try_join_all, stream};
 use ledgerline_protocol::{
     Address, Key, KeyRange, Value,
@@ -10,6 +12,7 @@ use ledgerline_protocol::{
         log::{Batch, DiscardDropped, ReadDropped},
         storage::{DiscardSetAside, Holdings, ReadSetAside, Salvaged, StoreHoldings, StoreState},
     },
+    status::{Status, StorageReport, health::LAG_MAX},
 };
 use ledgerline_rpc::Rpc;
 
@@ -46,6 +49,29 @@ impl SetAsideStore {
             _ => None,
         };
         Ok(call(rpc, node, &Holdings::ALL).await?.stores.into_iter().filter_map(named).collect())
+    }
+
+    /// The nodes that may yet set a store aside, or have one out of reach, each with the reason.
+    pub fn unasked(status: &Status) -> BTreeMap<&Address, &'static str> {
+        let down =
+            status.nodes.iter().filter(|it| it.down_for.is_some()).map(|it| &it.info.process);
+        let down = down.filter(|it| !status.safe_to_remove.contains(&it.machine));
+        let keepers = status.silent_keepers.iter().filter(|it| it.snapshot.is_none());
+        let known = down.map(|it| &it.address).chain(keepers.map(|it| &it.address));
+        let mut all = BTreeMap::from_iter(known.chain(&status.unheard).map(|at| (at, "is down")));
+        let is_unsettled = |it: &StorageReport| {
+            it.is_rebuilding
+                || it.holds_shards && status.version.time_since(it.applied.version) > LAG_MAX
+        };
+        for node in status.nodes.iter().filter(|it| it.down_for.is_none()) {
+            if node.report.is_opening_store || node.report.storage.iter().any(is_unsettled) {
+                all.insert(
+                    &node.info.process.address,
+                    "is opening, replaying or rebuilding a store",
+                );
+            }
+        }
+        all
     }
 
     /// The rows of `range` that were written off, in order, a page at a time.

@@ -55,7 +55,7 @@ fn has(StoreHoldings { ranges, .. }: &StoreHoldings, key: &Key) -> bool {
     ranges.get(ranges.partition_point(|it| it.end <= *key)).is_some_and(|it| it.contains(key))
 }
 
-/// The stores that are set aside. Fails if one is known to be out of reach.
+/// The stores that are set aside. Fails if one may be out of reach.
 async fn in_reach(
     rpc: &Rpc,
     named: &SetAsideStore,
@@ -65,11 +65,14 @@ async fn in_reach(
         let reason = "the cluster has no controller to say which nodes have newer stores";
         return Err(AdminError::Rejected(reason.into()));
     }
-    if let Some(keeper) = status.silent_keepers.iter().find(|it| it.snapshot.is_none()) {
+    let unasked = Vec::from_iter(
+        SetAsideStore::unasked(&status).into_iter().map(|(at, why)| format!("{at} {why}")),
+    );
+    if !unasked.is_empty() {
         return Err(AdminError::Rejected(format!(
-            "{} is down, and has set aside rows that may be newer. Start it, or if {} is gone for \
-             good, see `ledgerline declare-lost`",
-            keeper.address, keeper.machine
+            "other nodes can have rows that may be newer: {}. Start those and let them finish, or if a \
+             machine is gone for good, see `ledgerline declare-lost`",
+            unasked.join(", ")
         )));
     }
     let keepers =

@@ -6,6 +6,7 @@ use ledgerline_protocol::{messages::control::Configure, status::NodeClass};
 use super::{
     SECOND, TIME_LIMIT,
     last_copies::{expect_row, users_shard, with_owners_and_spares},
+    set_aside::lose_all_but,
 };
 use crate::{
     staged::inspect::{machine_at, status},
@@ -135,5 +136,25 @@ fn a_keeper_that_returns_after_a_write_off_is_at_no_moment_safe_to_remove() {
             assert!(!is_up || status.safe_to_remove.is_empty(), "it has the last rows");
             cluster.sleep(SECOND / 50).await;
         }
+    });
+}
+
+#[test]
+fn a_keeper_that_cannot_catch_up_is_named_and_gets_no_shard() {
+    with_owners_and_spares(async |cluster, story, owners, _| {
+        let (database, file, keeper) = (&story.operator.database, cluster.file(), &owners[0]);
+        cluster.sleep(10 * SECOND).await;
+        cluster.take_down(&keeper.nodes[0]);
+        while users_shard(story).await.assignees().any(|it| it.machine == keeper.name) {}
+        lose_all_but(cluster, story, keeper).await;
+        cluster.bring_up(&keeper.nodes[0]);
+        cluster.sleep(TIME_LIMIT / 2).await;
+
+        let handle = keeper.nodes[0].handle().unwrap();
+        handle.hold_storage_back(100 * TIME_LIMIT);
+        cluster.sleep(10 * SECOND).await;
+        assert!(WriteOff::plan(database, &file).await.unwrap().is_none(), "it would get the shard");
+        let obstacles = WriteOff::obstacles(database, &file).await.unwrap();
+        assert_eq!(obstacles, [keeper.nodes[0].address.clone()].into());
     });
 }

@@ -188,3 +188,52 @@ fn status_is_not_healthy_while_a_snapshot_lacks_a_copy() {
         assert!(health::is_healthy(&status(story).await));
     });
 }
+
+#[test]
+fn no_store_is_loaded_while_a_former_owner_has_yet_to_come_back() {
+    with_owners_and_spares(async |cluster, story, owners, _| {
+        let database = &story.operator.database;
+        cluster.sleep(12 * SECOND).await;
+        owners.iter().for_each(|owner| cluster.cut_power(owner));
+        let store = first_to_return(cluster, story, &owners[0]).await;
+        let load = || store.load(database, KeyRange::USER);
+        for absent in &owners[1..] {
+            let refusal = load().await.expect_err("loaded rows that may be old").to_string();
+            assert!(refusal.contains(absent.nodes[0].address.as_str()), "{refusal}");
+            declare_lost(cluster, story, absent).await;
+            cluster.sleep(SECOND).await;
+        }
+        assert_eq!(load().await.unwrap().written, 1);
+    });
+}
+
+#[test]
+fn no_store_is_loaded_while_a_newer_one_has_yet_to_be_set_aside() {
+    with_owners_and_spares(async |cluster, story, owners, _| {
+        let database = &story.operator.database;
+        cluster.sleep(12 * SECOND).await;
+        let older = owners[0].nodes[0].drive.borrow().image();
+        write(database, |tx| tx.set("kept", "newer")).await.unwrap();
+        cluster.sleep(12 * SECOND).await;
+        owners.iter().for_each(|owner| cluster.cut_power(owner));
+        owners[0].nodes[0].drive.borrow_mut().restore(&older);
+        let store = first_to_return(cluster, story, &owners[0]).await;
+        owners[1..].iter().for_each(|owner| cluster.restore_power(owner));
+        while store.load(database, KeyRange::USER).await.is_err() {}
+        assert_eq!(database.run(|tx| tx.get("kept")).await, Ok(Some("newer".into())));
+    });
+}
+
+/// Writes off the shard whose owners are all off, and gives the store that `owner` sets aside on its return.
+async fn first_to_return(
+    cluster: &Rc<Cluster>,
+    story: &Story,
+    owner: &Rc<Machine>,
+) -> SetAsideStore {
+    cluster.sleep(5 * SECOND).await;
+    write_off(cluster, story).await;
+    cluster.restore_power(owner);
+    cluster.sleep(60 * SECOND).await;
+    let rpc = story.operator.database.rpc().separate();
+    SetAsideStore::list(&rpc, &owner.nodes[0].address).await.unwrap().remove(0).0
+}

@@ -226,9 +226,7 @@ fn a_machine_whose_name_leads_to_another_does_not_pass_for_stopped() {
     });
 }
 
-// Known issue: firewall-passes-for-stopped
 #[test]
-#[should_panic(expected = "a running machine is called Stopped")]
 fn a_machine_whose_firewall_forges_resets_does_not_pass_for_stopped() {
     stage(Scenario::calm(5), async |cluster, story| {
         let hidden = &cluster.machines()[0];
