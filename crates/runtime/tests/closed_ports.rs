@@ -7,7 +7,8 @@ use ledgerline_runtime::real;
 
 const IN_OWN_NETWORK: &str = "LEDGERLINE_TEST_IN_OWN_NETWORK";
 const FIREWALL: &str = "ip link set lo up && nft 'table ip t { chain c { \
-                        type filter hook input priority 0; tcp dport 4501 reject; }; }'";
+                        type filter hook input priority 0; tcp dport 4501 reject; \
+                        tcp dport 4503 reject with tcp reset; }; }'";
 
 /// Runs `program` in a network namespace that has only loopback, and the firewall.
 fn succeeds_behind_firewall(program: impl AsRef<std::ffi::OsStr>) -> bool {
@@ -24,11 +25,11 @@ fn a_port_that_a_firewall_rejects_is_not_closed() {
         }
         return assert!(succeeds_behind_firewall(env::current_exe().unwrap()));
     }
-    let _listeners = [4500, 4501].map(|port| TcpListener::bind(("127.0.0.1", port)).unwrap());
+    let _listeners = [4500, 4501, 4503].map(|port| TcpListener::bind(("127.0.0.1", port)).unwrap());
     let tokio = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let is_closed = |port: u16| {
         let address = Address::new(format!("127.0.0.1:{port}"));
         tokio.block_on(async { real::runtime(None).is_closed(&address).await })
     };
-    assert_eq!([4500, 4501, 4502].map(is_closed), [false, false, true]);
+    assert_eq!([4500, 4501, 4502, 4503].map(is_closed), [false, false, true, false]);
 }

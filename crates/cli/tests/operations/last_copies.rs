@@ -114,7 +114,8 @@ async fn a_forced_recovery_takes_what_former_owners_still_have_on_their_disks() 
 #[tokio::test]
 async fn rows_that_turn_up_after_a_write_off_can_be_printed_loaded_and_discarded() {
     let mut cluster = Owners::start().await;
-    cluster.kill(&cluster.owners().await).await;
+    let owners = cluster.owners().await;
+    cluster.kill(&owners).await;
     cluster.until_no_copy_is_left().await;
     cluster.fixture.run(&["force-recover", "--yes"]).await.output();
     assert!(!cluster.fixture.shell("get kept; set later new").await.output().contains("yes"));
@@ -127,6 +128,11 @@ async fn rows_that_turn_up_after_a_write_off_can_be_printed_loaded_and_discarded
         cluster.salvage("print", &["kept-1"]).await.output(),
         "{\"key\":\"kept\",\"value\":\"yes\"}\n{\"key\":\"later\",\"value\":\"old\"}\n"
     );
+    cluster.salvage("load", &["kept-1"]).await.fails_with(&["may be newer"]);
+    for node in owners.iter().filter(|node| **node != FOUNDERS) {
+        cluster.fixture.run(&["declare-lost", "--yes", &format!("node-{node}")]).await.output();
+    }
+    eventually(async { while !list().await.success {} }).await;
     let said = cluster.salvage("load", &["kept-1"]).await.output();
     assert!(said.contains("Loaded 1 rows, and left out 1"), "{said}");
     let rows = cluster.fixture.shell("get kept; get later").await.output();

@@ -204,7 +204,7 @@ def moved_disk(folder):
     rig.start(saved)
     sleep(3)
     for m in gone:
-        result = rig.command("declare-lost", "--yes", f"m{m}")
+        result = rig.command("declare-lost", "--yes", f"m{m}", f"--assume-gone=m{m}")
         rig.demand("X5", result.returncode == 0, f"declare-lost m{m}: {result.stdout}{result.stderr}")
     with rig.window("the two are declared lost", gap={"X5": 10}, read_gap={"X5": 10}):
         sleep(11)

@@ -112,7 +112,7 @@ def salvage(folder: str) -> Rig:
     rig.demand("X36", result.returncode == 1 and "still running" in result.stderr, "frozen owners were written off")
     rig.kill(*victims)
     sleep(3)
-    result = rig.command("force-recover", "--yes")
+    result = rig.command("force-recover", "--yes", *[f"--assume-gone=m{m}" for m in victims])
     rig.say(result.stdout + result.stderr)
     rig.demand("X6", result.returncode == 0, "force-recover failed")
     newer = min(lost)
@@ -160,7 +160,8 @@ def returning_history(folder: str) -> Rig:
     rig.kill(*dropped)
     rig.start(*spared, *spares)
     sleep(3)
-    result = rig.command("force-recover", "--yes", *[f"{ip(m)}:4500" for m in spares])
+    gone = [f"--assume-gone=m{m},{ip(m)}:4500" for m in dropped]
+    result = rig.command("force-recover", "--yes", *gone, *[f"{ip(m)}:4500" for m in spares])
     rig.say(result.stdout + result.stderr)
     assert result.returncode == 0, "force-recover failed"
     again = rig.database(shutil.copy(rig.file, f"{folder}/again.cluster"))

@@ -50,7 +50,10 @@ pub fn lose_coordinators(rig: &mut Rig) -> Result<()> {
         return Ok(());
     };
     rig.destroy(&victims)?;
-    found_again(rig, &["force-recover", "--yes"])
+    let gone = victims.iter().map(|&victim| &rig.cluster.machines[victim]);
+    let gone = gone.flat_map(|it| it.nodes.iter().map(|node| &*node.address).chain([&*it.name]));
+    let gone = Vec::from_iter(gone).join(",");
+    found_again(rig, &["force-recover", "--yes", "--assume-gone", &gone])
 }
 
 fn found_again(rig: &mut Rig, command: &[&str]) -> Result<()> {

@@ -31,7 +31,9 @@ pub fn declare_lost(rig: &mut Rig, victim: usize) -> Result<()> {
         }
         if said.contains(&name) {
             sleep(Duration::from_secs(2));
-            if let Err(error) = rig.command(&["declare-lost", "--yes", &name]) {
+            if let Err(error) =
+                rig.command(&["declare-lost", "--yes", &name, "--assume-gone", &name])
+            {
                 rig.note(format!("{error}"));
             }
             return rig.demand_service(Promise::Progress, "after declare-lost");
@@ -50,7 +52,7 @@ pub fn rejoin(rig: &mut Rig, victim: usize) -> Result<()> {
         restart(rig, &survivors)?;
     }
     sleep(Duration::from_secs(3));
-    if let Err(error) = rig.command(&["declare-lost", "--yes", &name]) {
+    if let Err(error) = rig.command(&["declare-lost", "--yes", &name, "--assume-gone", &name]) {
         rig.complain(Promise::Healing, format!("{error}"));
     }
     rig.wait_up_to(8000);
@@ -133,7 +135,7 @@ pub fn replace(rig: &mut Rig) -> Result<()> {
     sleep(Duration::from_secs(2));
     if rig.rng.random() {
         let name = rig.cluster.machines[victims[0]].name.clone();
-        if let Err(error) = rig.command(&["declare-lost", "--yes", &name]) {
+        if let Err(error) = rig.command(&["declare-lost", "--yes", &name, "--assume-gone", &name]) {
             rig.complain(Promise::Progress, format!("{error}"));
         }
     }

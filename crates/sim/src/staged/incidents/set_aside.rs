@@ -16,7 +16,10 @@ use super::{
 use crate::{
     cluster::{Cluster, Machine},
     probes,
-    staged::inspect::{machine_at, status},
+    staged::{
+        inspect::{machine_at, status},
+        losses::declare_lost,
+    },
     story::Story,
     untested::CarryOut,
 };
@@ -67,6 +70,10 @@ async fn salvage(cluster: &Rc<Cluster>, story: &Story, keeper: &Rc<Machine>) {
     let rows = store.written_off_rows(rpc, KeyRange::USER).try_concat().await.unwrap();
     assert_eq!(rows, [("kept".into(), "yes".into()), ("later".into(), "old".into())]);
 
+    for absent in SetAsideStore::unasked(&status(story).await).into_keys() {
+        declare_lost(cluster, story, &machine_at(cluster, absent)).await;
+        cluster.sleep(SECOND).await;
+    }
     assert_eq!(
         store.load(database, KeyRange::USER).await,
         Ok(Loaded { written: 1, present: 1, differing: 1, newer_stores: Vec::new() })
