@@ -3,30 +3,41 @@
 //! The leader stores the whole table whenever it has changed. A restore takes the newest, whatever version of the data
 //! it restores, so that going back in time undoes no revocation.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_client::{Database, Options};
 use ledgerline_protocol::{
-    stored::Stored,
+    codec,
+    stored::{FormatError, Stored},
     tenants::{STAMP_KEY, Tenant, TenantLayout},
 };
 
 use crate::Result;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct TenantTable(pub BTreeMap<String, Tenant>);
+pub struct TenantTable {
+    pub tenants: BTreeMap<String, Tenant>,
+    /// The names that were revoked, whose certificates are still valid.
+    pub revoked: BTreeSet<String>,
+}
 
 impl TenantTable {
-    /// Gives the table to a cluster that has never had one. Says whether it did.
+    /// Gives the table to a cluster that has never had one, and says whether it did. Any other gets only the
+    /// revoked names that it does not use.
     pub async fn restore(&self, database: &Database) -> Result<bool> {
+        if *self == Self::default() {
+            return Ok(false);
+        }
         let database = database.with_options(Options::system());
         let restore = database.run(async |tx| {
-            let is_wanted = !self.0.is_empty() && tx.get(STAMP_KEY).await?.is_none();
-            if is_wanted {
-                let write = self.0.iter().map(|(name, it)| tx.write_tenant(name, Some(it)));
+            let (stamp, present) = futures::try_join!(tx.get(STAMP_KEY), tx.tenants())?;
+            if stamp.is_none() {
+                let write = self.tenants.iter().map(|(name, it)| tx.write_tenant(name, Some(it)));
                 futures::future::try_join_all(write).await?;
             }
-            Ok(is_wanted)
+            let unused = self.revoked.iter().filter(|name| !present.contains_key(*name));
+            unused.for_each(|name| tx.mark_revoked(name));
+            Ok(stamp.is_none())
         });
         Ok(restore.await?)
     }
@@ -34,15 +45,32 @@ impl TenantTable {
 
 impl Stored for TenantTable {
     const NAME: &'static str = "backup-tenants";
-    const VERSION: u8 = 1;
-    type Layout = Vec<(String, TenantLayout)>;
+    const VERSION: u8 = 2;
+    /// Version 1 has only the first list.
+    type Layout = (Vec<(String, TenantLayout)>, Vec<String>);
 
     fn to_layout(&self) -> Self::Layout {
-        self.0.iter().map(|(name, tenant)| (name.clone(), tenant.to_layout())).collect()
+        let tenants = self.tenants.iter().map(|(name, tenant)| (name.clone(), tenant.to_layout()));
+        (tenants.collect(), self.revoked.iter().cloned().collect())
     }
 
-    fn from_layout(layout: Self::Layout) -> Option<Self> {
-        let tenants = layout.into_iter().map(|(name, it)| Some((name, Tenant::from_layout(it)?)));
-        tenants.collect::<Option<_>>().map(Self)
+    fn from_layout((tenants, revoked): Self::Layout) -> Option<Self> {
+        let tenants = tenants.into_iter().map(|(name, it)| Some((name, Tenant::from_layout(it)?)));
+        Some(Self {
+            tenants: tenants.collect::<Option<_>>()?,
+            revoked: BTreeSet::from_iter(revoked),
+        })
+    }
+
+    fn encode_earlier(&self) -> Option<Vec<u8>> {
+        self.revoked.is_empty().then(|| codec::encode(&(1_u8, self.to_layout().0)))
+    }
+
+    fn decode_earlier(
+        version: u8,
+        layout: &[u8],
+    ) -> Option<std::result::Result<Self, FormatError>> {
+        let table = || Self::from_layout((codec::decode(layout).ok()?, Vec::new()));
+        (version == 1).then(|| table().ok_or(FormatError::malformed::<Self>()))
     }
 }

@@ -116,6 +116,7 @@ impl Location {
                 for (option, value) in url.query_pairs() {
                     ensure!(seen.insert(option.clone()), "the URL has `{option}` twice");
                     bucket = match &*option {
+                        "endpoint" if value.contains(['@', '?']) => bail!(secret),
                         "endpoint" => with_endpoint(bucket, &value)?,
                         "region" if value.is_empty() => bail!("the URL's `region` is empty"),
                         "region" => bucket.with_region(value),
@@ -430,6 +431,16 @@ mod tests {
         let store = io_threads().unwrap().spawn_blocking(open).await.unwrap().unwrap();
         store.put("a", "content".into()).await.unwrap();
         store.delete("a").await.unwrap();
+    }
+
+    #[test]
+    fn a_url_carries_no_credentials() {
+        let parse = |endpoint| Location::parse(&format!("s3://b?region=a&endpoint={endpoint}"));
+        assert!(parse("http://127.0.0.1:9000").is_ok());
+        for endpoint in ["http://key:secret@127.0.0.1:9000", "http://127.0.0.1:9000/?token=secret"]
+        {
+            assert!(parse(endpoint).is_err(), "{endpoint}");
+        }
     }
 
     #[test]

@@ -1,12 +1,15 @@
 //! Reading and changing the table of [tenants].
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use futures::future::{join_all, try_join_all};
 use ledgerline_protocol::{
     messages::tenants::ConfirmTenants,
     stored,
-    tenants::{self, Rights, STAMP_KEY, STARTS, Starts, TENANTS, Tenant},
+    tenants::{self, APPROVAL_KEY, Rights, STAMP_KEY, STARTS, Starts, TENANTS, Tenant, WITHDRAWN},
 };
 
 use crate::{
@@ -38,6 +41,34 @@ impl Database {
 
     pub async fn tenants(&self) -> Result<BTreeMap<String, Tenant>> {
         self.with_options(Options::system()).run(async |tx| tx.tenants().await).await
+    }
+
+    /// Whether a forced recovery has suspended all tenants, as of `tx`, which needs access to system keys.
+    pub async fn are_tenants_suspended(&self, tx: &Transaction) -> Result<bool> {
+        let Some(approved) = tx.get(APPROVAL_KEY).await? else { return Ok(false) };
+        Ok(approved[..] != self.approval().await)
+    }
+
+    /// Ends a suspension. First repeat the revocations that the forced recovery has dropped.
+    pub async fn resume_tenants(&self) -> Result<()> {
+        let approve = async |tx: Transaction| {
+            tx.get(APPROVAL_KEY).await?;
+            tx.set(APPROVAL_KEY, self.approval().await);
+            Ok(())
+        };
+        self.with_options(Options::system()).run(approve).await
+    }
+
+    /// Makes sure in `tx` that the next forced recovery will suspend the tenants.
+    pub async fn tie_tenants_to_history(&self, tx: &Transaction) -> Result<()> {
+        if tx.get(APPROVAL_KEY).await?.is_none() {
+            tx.set(APPROVAL_KEY, self.approval().await);
+        }
+        Ok(())
+    }
+
+    async fn approval(&self) -> [u8; 8] {
+        tenants::approval(&self.view().wait_for(Option::clone).await.cluster_state.founding)
     }
 
     /// Roughly how many bytes lie under the prefixes that a tenant may write.
@@ -72,7 +103,7 @@ impl Database {
         checked.map_err(Error::Rejected)?;
         let commit = async |tx: Transaction| {
             prepare(&tx);
-            tx.write_tenant(name, tenant).await?;
+            futures::try_join!(tx.write_tenant(name, tenant), self.tie_tenants_to_history(&tx))?;
             tx.commit().await
         };
         let stamp = self.with_options(Options::system()).run(commit).await?;
@@ -124,10 +155,22 @@ impl Transaction {
             None => self.clear(tenants::key(name)),
         }
         if tenant.is_none() && record.is_some() {
-            self.set(withdrawn, "");
+            self.mark_revoked(name);
         }
         self.set_versionstamped_value(STAMP_KEY, BARE_STAMP);
         Ok(())
+    }
+
+    /// Keeps a name that has no record from getting one, unless it is reinstated. Takes access to system keys.
+    pub fn mark_revoked(&self, name: &str) {
+        self.set(tenants::withdrawn_key(name), "");
+        self.set_versionstamped_value(STAMP_KEY, BARE_STAMP);
+    }
+
+    /// Takes access to system keys.
+    pub async fn revoked_tenants(&self) -> Result<BTreeSet<String>> {
+        let name = |key: &Key| String::from_utf8_lossy(&key[WITHDRAWN.begin.len()..]).into();
+        Ok(self.get_range(WITHDRAWN).await?.rows.iter().map(|(key, _)| name(key)).collect())
     }
 
     /// Where each tenant's rights start. Takes access to system keys.

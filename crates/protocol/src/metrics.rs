@@ -97,6 +97,11 @@ pub struct Timings {
 }
 
 impl NodeMetrics {
+    /// Removes all that names a tenant, a host or a tag.
+    pub fn hide_clients(&mut self) {
+        (self.clients, self.stored_bytes) = Default::default();
+    }
+
     /// The totals of the interval since `earlier`. `None` if no time has passed, or if the node
     /// seems to have restarted.
     pub fn since(&self, earlier: &Self) -> Option<Self> {

@@ -11,8 +11,8 @@ use std::{collections::BTreeMap, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ConflictRange, Key, KeyRange, METADATA_VERSION_KEY, SYSTEM_BEGIN, Version, shard_map::SHARDS,
-    stored::Stored,
+    ConflictRange, Founding, Key, KeyRange, METADATA_VERSION_KEY, SYSTEM_BEGIN, Version,
+    shard_map::SHARDS, stored::Stored,
 };
 
 pub const TENANTS: KeyRange = KeyRange::of_static(b"\xff/tenants/", b"\xff/tenants0");
@@ -21,7 +21,11 @@ pub const STAMP_KEY: &[u8] = b"\xff/tenants-stamp";
 /// `NAME/PREFIX` in this range has the versionstamp at which that right to read starts.
 pub const STARTS: KeyRange = KeyRange::of_static(b"\xff/tenants-start/", b"\xff/tenants-start0");
 /// `NAME` in this range marks a name that was revoked. Its certificates are still valid, and may have leaked.
-const WITHDRAWN: &[u8] = b"\xff/tenants-withdrawn/";
+pub const WITHDRAWN: KeyRange =
+    KeyRange::of_static(b"\xff/tenants-withdrawn/", b"\xff/tenants-withdrawn0");
+/// Has the [`approval`] of the history in which the table is known to lack no revocation. In any other, all tenants
+/// are suspended. Each site has its own.
+pub const APPROVAL_KEY: &[u8] = b"\xff/tenants-approval";
 /// A node serves tenants for this long after it began its last read of the table. It is a little under the two
 /// seconds that are promised for a revocation.
 pub const LEASE: Duration = Duration::from_millis(1900);
@@ -84,7 +88,12 @@ pub fn key(name: &str) -> Key {
 }
 
 pub fn withdrawn_key(name: &str) -> Key {
-    [WITHDRAWN, name.as_bytes()].concat().into()
+    [&WITHDRAWN.begin[..], name.as_bytes()].concat().into()
+}
+
+/// Changes with each forced recovery, since that may have dropped a revocation without a trace.
+pub fn approval(founding: &Founding) -> [u8; 8] {
+    founding.forced_generation.map_or(0, |ordinal| ordinal + 1).to_be_bytes()
 }
 
 /// What comes before the prefix in a tenant's keys in [`STARTS`].
@@ -109,6 +118,12 @@ pub fn check_name(name: &str) -> Result<(), String> {
     } else {
         Ok(())
     }
+}
+
+/// Whether a tenant that has `own` of some scarce things may take one of the `free` ones. It gets two thirds of
+/// what others leave, or its first.
+pub fn may_take_another(own: usize, free: usize) -> bool {
+    own == 0 || 3 * (own + 1) <= 2 * (own + free)
 }
 
 /// Whether `range` is of system keys that every client needs, and that name other tenants' keys. A tenant's scan of

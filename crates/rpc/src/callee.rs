@@ -174,7 +174,7 @@ impl Closing {
         mut access: Access,
     ) -> Self {
         let (&Accepted { trust, client, .. }, name) = (accepted, accepted.name.clone());
-        if let (Some(tenant), None) = (&name.tenant, &access.rights) {
+        if let (Some(tenant), None, None) = (&name.tenant, &access.rights, &access.refusal) {
             access.refusal = Some(format!("the tenant `{tenant}` is unknown, or has been revoked"));
         }
         Self(intake.admit(client, runtime.now(), |caller| Session {
@@ -962,6 +962,10 @@ pub struct Feed<R> {
 }
 
 impl<R: Request> Feed<R> {
+    pub fn rights(&self) -> Option<&Arc<Rights>> {
+        self.ticket.session.access.rights.as_ref()
+    }
+
     /// Sends `reply`, and then waits until the receiver has room for another.
     pub async fn send(&self, reply: &R::Reply) -> Result<(), StreamClosed> {
         self.queue(reply);

@@ -25,6 +25,7 @@ use crate::{
     pacing::feed_debts::FeedDebts,
     pause_if_large,
     redundancy::Redundancy,
+    tenants::Tenants,
 };
 
 /// Each feed costs the logs as much as a storage server does, so a node serves only so many, and one
@@ -59,6 +60,7 @@ pub struct ChangeFeeds {
     hold_changes: RefCell<Quota>,
     memory: RefCell<Quota>,
     debts: FeedDebts,
+    tenants: Rc<Tenants>,
     /// One feed at a time may have to fetch a commit's chunks again, before it can count them.
     fetching: Rc<Mutex<()>>,
 }
@@ -90,13 +92,29 @@ impl Drop for Reservation<'_> {
 }
 
 impl ChangeFeeds {
-    pub fn new(host: Rc<Host>, tasks: Tasks, database: &Database) -> Rc<Self> {
+    pub fn new(
+        host: Rc<Host>,
+        tasks: Tasks,
+        database: &Database,
+        tenants: Rc<Tenants>,
+    ) -> Rc<Self> {
         // Holds are system keys, so this needs system access, but it gets only a client's priority.
         let options = Options { priority: Options::default().priority, ..Options::system() };
         let (database, (feeds, hold_changes, memory, fetching)) =
             (database.with_options(options), Default::default());
         let (rpc, debts) = (host.rpc.separate(), FeedDebts::default());
-        Rc::new(Self { host, tasks, rpc, database, feeds, hold_changes, memory, debts, fetching })
+        Rc::new(Self {
+            host,
+            tasks,
+            rpc,
+            database,
+            feeds,
+            hold_changes,
+            memory,
+            debts,
+            tenants,
+            fetching,
+        })
     }
 
     pub fn handle(self: &Rc<Self>, incoming: Incoming) {
@@ -107,7 +125,8 @@ impl ChangeFeeds {
                 && admit(&self.hold_changes, caller, HOLD_CHANGES_MAX)
             {
                 self.tasks.spawn(async move {
-                    if let Ok(outcome) = this.hold(request).await {
+                    let tenant = responder.rights().map(|it| it.name.as_str());
+                    if let Ok(outcome) = this.hold(request, tenant).await {
                         responder.send(&outcome);
                     }
                     this.hold_changes.borrow_mut().release(caller, REQUEST_WEIGHT);
@@ -221,7 +240,21 @@ impl ChangeFeeds {
                     return Ok(());
                 }
                 reservation.resize(reader.bytes());
+                self.keep_to_rate(feed, sent_bytes, version).await;
                 (sent, sent_at) = (version, runtime.now());
+            }
+        }
+    }
+
+    /// Pauses a tenant's feed that has just sent `bytes`, and everything `through` some version.
+    async fn keep_to_rate(&self, feed: &Feed<FollowChanges>, bytes: usize, through: Version) {
+        let Some(rights) = feed.rights() else { return };
+        let mut pause = self.tenants.feed_pause(&rights.name, bytes);
+        while !pause.is_zero() {
+            self.host.runtime.sleep(pause.min(KEEP_ALIVE)).await;
+            pause = pause.saturating_sub(KEEP_ALIVE);
+            if !pause.is_zero() {
+                _ = feed.send(&Ok(Changes { through, ..Changes::default() })).await;
             }
         }
     }
@@ -286,12 +319,14 @@ impl ChangeFeeds {
     async fn hold(
         &self,
         HoldChanges { name, version, sent_at, spares_existing }: HoldChanges,
+        tenant: Option<&str>,
     ) -> ledgerline_client::Result<Result<(), HoldError>> {
         if !(1..=NAME_BYTES_MAX).contains(&name.len()) {
             return Ok(Err(HoldError::BadName(NAME_BYTES_MAX)));
         }
         let name = &format!("{FEED_PREFIX}{name}");
-        let change = |tx| change_hold(tx, name, version, spares_existing, &self.host.settings);
+        let change =
+            |tx| change_hold(tx, name, version, spares_existing, tenant, &self.host.settings);
         run_fenced(&self.database, sent_at, change).await
     }
 }

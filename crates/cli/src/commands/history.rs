@@ -13,7 +13,7 @@ use ledgerline_protocol::{
 };
 use tokio::time::timeout;
 
-use super::{Cluster, ClusterArgs, consent::Loss, parse_address};
+use super::{Cluster, ClusterArgs, consent::Loss, parse_address, tenant::SUSPENSION};
 use crate::terminal::say;
 
 const AVAILABLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -79,7 +79,7 @@ impl Change {
                 names(&histories.history(other))
             )?;
         }
-        say!("- Applications are refused until they are restarted.")?;
+        say!("- Applications are refused until they are restarted.\n- {SUSPENSION}")?;
         let cleared = self.loss.agree("switch histories", &plan, &cluster).await?;
         let id = carry_out(&plan, cleared, &cluster).await?;
         say!("The cluster commits again, as history {id}. Restart its applications.")?;

@@ -8,7 +8,10 @@ use ledgerline_client::admin::{AdminError, Cleared, Refounding, WriteOff};
 use ledgerline_protocol::{Address, KeyRange, status::Status};
 use tokio::time::{sleep, timeout};
 
-use super::{Cluster, ClusterArgs, consent::Loss, history, parse_address, status::unknown_folders};
+use super::{
+    Cluster, ClusterArgs, consent::Loss, history, parse_address, status::unknown_folders,
+    tenant::SUSPENSION,
+};
 use crate::{escape::Escaped, terminal::say};
 
 const AVAILABLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -171,7 +174,7 @@ fn describe(plan: &Refounding) -> io::Result<()> {
   can tell whether there were any. So are the last of this generation, if the logs that are left missed them.
 - Keys whose three copies are all gone are lost. They are listed next, if there are any. If the shard
   map is among them, nothing can be served, and only a backup helps.
-- A lost commit may have revoked a tenant, which then has its rights again: check `ledgerline tenant list`.
+- {SUSPENSION}
 - All nodes restart, and applications are refused until they are restarted too.",
         cluster_state.ordinal()
     )?;

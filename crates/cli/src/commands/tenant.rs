@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
-use ledgerline_client::admin::SiteAdmin;
+use ledgerline_client::{Database, Options, admin::SiteAdmin};
 use ledgerline_protocol::{
     Key, Version,
     tenants::{LEASE, Rights, SHARE_MAX, Tenant, check_name},
@@ -16,6 +16,9 @@ use crate::{
     terminal::{note, say},
     units,
 };
+
+pub(super) const SUSPENSION: &str = "All tenants are suspended, since a lost commit may have revoked \
+    one. Check `ledgerline tenant list`, and then run `ledgerline tenant resume`.";
 
 #[derive(Subcommand)]
 pub enum TenantCommand {
@@ -35,6 +38,11 @@ pub enum TenantCommand {
         /// Print JSON
         #[arg(long)]
         json: bool,
+    },
+    /// Serve tenants again after a forced recovery, which may have dropped a revocation: see `list` first
+    Resume {
+        #[command(flatten)]
+        cluster: ClusterArgs,
     },
     /// Check that every node enforces the present rights
     Confirm {
@@ -102,6 +110,14 @@ impl TenantCommand {
                 Ok(say!("Revoked the tenant `{name}`. Its keys are still there.")?)
             }
             Self::List { cluster, json } => list(&connect(&cluster).await?, json).await,
+            Self::Resume { cluster } => {
+                let database = cluster.connect_as_operator().await?;
+                ensure!(are_suspended(&database).await?, "the tenants are not suspended");
+                database.resume_tenants().await?;
+                // By then every node that serves tenants has read the table again.
+                tokio::time::sleep(LEASE).await;
+                Ok(say!("The tenants have the rights that `ledgerline tenant list` shows.")?)
+            }
             Self::Confirm { cluster } => {
                 let cluster = connect(&cluster).await?;
                 let present = cluster.database.run(|tx| tx.read_version()).await?;
@@ -141,7 +157,16 @@ impl Set {
 }
 
 async fn connect(args: &ClusterArgs) -> Result<Cluster> {
-    Ok(Cluster { database: args.connect_as_operator().await?, file: args.load()?.0 })
+    let database = args.connect_as_operator().await?;
+    if are_suspended(&database).await? {
+        note(SUSPENSION);
+    }
+    Ok(Cluster { database, file: args.load()?.0 })
+}
+
+async fn are_suspended(database: &Database) -> Result<bool> {
+    let system = database.with_options(Options::system());
+    Ok(system.run(async |tx| system.are_tenants_suspended(&tx).await).await?)
 }
 
 /// A node that the cluster has forgotten is not asked, and may serve by the old rights until its lease ends.

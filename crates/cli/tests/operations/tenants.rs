@@ -7,7 +7,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 use tokio::time::sleep;
 
-use crate::{Fixture, Outcome, eventually};
+use crate::{Fixture, Outcome, eventually, monitoring::get_until};
 
 /// Returns the path of the tenant's new certificate.
 async fn issue(fixture: &Fixture, tenant: &str) -> String {
@@ -103,6 +103,8 @@ async fn a_whole_restore_brings_the_tenants_to_a_new_cluster() {
     let folder = TempDir::new().unwrap();
     let url = &format!("file://{}", folder.path().display());
     old.run(&["tenant", "set", "billing", "--write", "billing/", "--rate", "5MB"]).await.output();
+    old.run(&["tenant", "set", "leaked", "--read-all"]).await.output();
+    old.run(&["tenant", "revoke", "leaked"]).await.output();
     old.run(&["backup", "start", "--to", url]).await.output();
     eventually(async {
         while json(&old, &["backup", "status"]).await["restorable_to"] == 0 {
@@ -112,7 +114,27 @@ async fn a_whole_restore_brings_the_tenants_to_a_new_cluster() {
     .await;
     new.run(&["restore", "--from", url]).await.output();
     assert_eq!(json(&new, &["tenant", "list"]).await[0]["rate_bytes_per_second"], 5_000_000);
+    new.run(&["tenant", "set", "leaked", "--read-all"]).await.fails_with(&["was revoked"]);
     new.run(&["tenant", "revoke", "billing"]).await.output();
     new.run(&["restore", "--from", url, "--overwrite"]).await.output();
     assert_eq!(new.run(&["tenant", "list"]).await.output(), "There are no tenants.\n");
+}
+
+#[tokio::test]
+async fn the_metrics_port_of_a_cluster_with_certificates_names_no_client() {
+    let fixture = Fixture::start(|plan| {
+        (plan.tls, plan.metrics_base_port) = (true, Some(24600));
+    })
+    .await;
+    let billing = &issue(&fixture, "billing").await;
+    fixture.run(&["tenant", "set", "billing", "--write", "b/"]).await.output();
+    for node in 0..fixture.cluster.plan().nodes {
+        let port = fixture.cluster.plan().metrics_address(node).unwrap().to_string();
+        for path in ["/state", "/metrics", "/state"] {
+            shell(&fixture, billing, "set b/1 due; get b/2").await.output();
+            sleep(Duration::from_millis(500)).await;
+            let page = get_until(&port, path, |code, _| code == 200).await;
+            assert!(!page.contains("billing"), "{path} names a tenant");
+        }
+    }
 }

@@ -57,7 +57,7 @@ pub enum HoldError {
     Broken(String),
     #[error("a hold's name must have from 1 to {0} bytes")]
     BadName(usize),
-    #[error("the cluster has {0} holds already, which is the limit: release one")]
+    #[error("the cluster, or this tenant, has {0} holds already, which is the limit: release one")]
     TooMany(usize),
     #[error("the hold exists already, and keeps the changes after version {0}")]
     Exists(Version),

@@ -10,7 +10,7 @@ use super::{
     proxy::{Abort, Commit, CommitOutcome, GetReadVersion, ResolveCommits},
     resolver::AwaitTurn,
     snapshots::{LocateSnapshot, ManageSnapshots, ReadSnapshot},
-    standby::FollowProgress,
+    standby::{FollowProgress, Progress},
     storage::{Get, Measure, ReadError, Scan, Watch},
 };
 use crate::{
@@ -79,7 +79,6 @@ macro_rules! checked {
 
 checked! {
     GetFounding: |_, _| Ok(());
-    FollowProgress: |_, _| Ok(());
     ConfirmUnsealed: |_, _| Ok(());
     // To fence another's attempt takes its id: 128 random bits, which no reply shows.
     ResolveCommits: |_, _| Ok(());
@@ -236,6 +235,16 @@ impl Scoped for HoldChanges {
 
     fn redact(_: &Self::Reply, _: &Rights) -> Option<Self::Reply> {
         None
+    }
+}
+
+impl Scoped for FollowProgress {
+    fn confine(self, _: &Rights) -> Result<Self, String> {
+        Ok(self)
+    }
+
+    fn redact(progress: &Progress, _: &Rights) -> Option<Progress> {
+        Some(Progress { received_bytes: 0, ..progress.clone() })
     }
 }
 

@@ -58,7 +58,7 @@ pub struct Session<'a> {
     /// The number of the last snapshot that was usable in the manifest last stored, or else found.
     last_usable: Cell<Option<u64>>,
     /// The stamp of the table of tenants that this session has stored.
-    tenants_stamp: RefCell<Option<Value>>,
+    tenants_stamp: RefCell<Option<(Value, bool)>>,
     /// The manifest has the locks of restores up to this version.
     locks_noted: Cell<Version>,
 }
@@ -322,7 +322,13 @@ impl Session<'_> {
         let announce = transact(self.backup, self.job, Some(self.epoch), async |tx, _| {
             let tenants_stamp = tx.snapshot().get(STAMP_KEY);
             let mut announced = Announcements::read(tx).await?;
-            stamp.set(tenants_stamp.await?);
+            // A suspended table may lack a revocation that the stored one has.
+            stamp.set(match tenants_stamp.await? {
+                Some(_) if self.backup.database.are_tenants_suspended(&tx.snapshot()).await? => {
+                    None
+                }
+                found => found,
+            });
             announced.announce(self.epoch, tx.read_version().await?, self.found);
             announced.write(tx);
             Ok(())
@@ -332,10 +338,16 @@ impl Session<'_> {
     }
 
     async fn store_tenants(&self, stamp: Option<Value>, manifest: &mut Manifest) -> Result<()> {
-        if self.tenants_stamp.replace(stamp.clone()) != stamp {
-            let read = async |tx: Transaction| Ok((tx.read_version().await?, tx.tenants().await?));
-            let (version, table) = self.backup.database.run(read).await?;
-            let object = self.writer.put_tenants(version, &TenantTable(table)).await?;
+        let is_upgraded = self.backup.is_upgraded();
+        let stamp = stamp.map(|stamp| (stamp, is_upgraded));
+        if stamp.is_some() && self.tenants_stamp.replace(stamp.clone()) != stamp {
+            let read = async |tx: Transaction| {
+                futures::try_join!(tx.read_version(), tx.tenants(), tx.revoked_tenants())
+            };
+            let (version, tenants, mut revoked) = self.backup.database.run(read).await?;
+            revoked.retain(|_| is_upgraded);
+            let object =
+                self.writer.put_tenants(version, &TenantTable { tenants, revoked }).await?;
             self.manifest.borrow_mut().tenants = Some(object.name);
         }
         manifest.tenants =

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use ledgerline_client::{Result, Transaction};
 use ledgerline_protocol::{
-    Version,
+    KeyRange, Version,
     holds::{self, HOLDS, Hold},
     messages::changes::HoldError,
-    stored,
+    stored, tenants,
 };
 
 use super::leaps::Leaps;
@@ -55,10 +55,16 @@ pub async fn change_hold(
     name: &str,
     version: Option<Version>,
     spares_existing: bool,
+    tenant: Option<&str>,
     settings: &Settings,
 ) -> Result<Result<(), HoldError>> {
     // A release reads the hold too, which fences it.
     let old = tx.get(holds::key(name)).await?.and_then(|old| stored::decode::<Hold>(&old).ok());
+    if let (None, Some(_), Some(tenant)) = (&old, version, tenant)
+        && let Some(count) = exhausted_share(&tx, tenant).await?
+    {
+        return Ok(Err(HoldError::TooMany(count)));
+    }
     match (old, version) {
         (Some(old), _) if spares_existing && Some(old.version) != version => {
             Ok(Err(old.broken.map_or(HoldError::Exists(old.version), HoldError::Broken)))
@@ -78,10 +84,27 @@ async fn make_room(tx: &Transaction) -> Result<bool> {
     if rows.len() < HOLDS_MAX {
         return Ok(true);
     }
-    let is_broken =
-        |value: &[u8]| stored::decode(value).is_ok_and(|hold: Hold| hold.broken.is_some());
     let Some((key, _)) = rows.iter().find(|(_, value)| is_broken(value)) else { return Ok(false) };
     tx.add_read_conflict_key(key);
     tx.clear(key);
     Ok(true)
+}
+
+/// How many holds `tenant` has, if it may have no more. Broken ones keep nobody out, and do not count.
+async fn exhausted_share(tx: &Transaction, tenant: &str) -> Result<Option<usize>> {
+    let names = KeyRange::prefix(&holds::key(&format!("{}{tenant}/", holds::FEED_PREFIX)));
+    let mut rows = tx.snapshot().get_range(HOLDS).await?.rows;
+    rows.retain(|(_, value)| !is_broken(value));
+    let own = rows.iter().filter(|(key, _)| names.contains(key)).count();
+    if !tenants::may_take_another(own, HOLDS_MAX.saturating_sub(rows.len())) {
+        return Ok(Some(own));
+    }
+    // One tenant's new holds conflict with each other, so that each is counted, but not with those that move.
+    tx.add_read_conflict_key(&names.begin);
+    tx.add_write_conflict_key(&names.begin);
+    Ok(None)
+}
+
+fn is_broken(value: &[u8]) -> bool {
+    stored::decode(value).is_ok_and(|hold: Hold| hold.broken.is_some())
 }

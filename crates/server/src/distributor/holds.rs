@@ -7,6 +7,8 @@
 //! write could abort.
 //!
 //! The same review ends the snapshots whose time is up. It first records any gap in the versions, which trimming would hide.
+//! It also ties a table of tenants to this history if an
+//! earlier release or the other site has written it.
 
 use std::{cell::RefCell, time::Duration};
 
@@ -19,6 +21,7 @@ use ledgerline_protocol::{
     snapshots::ListedSnapshot,
     status::NamedHold,
     stored,
+    tenants::STAMP_KEY,
 };
 use ledgerline_runtime::probe;
 
@@ -90,14 +93,29 @@ impl Holds {
     /// Tells `on_floor`, again and again, the version above which logs must keep everything.
     pub async fn enforce(&self, host: &Host, on_floor: impl Fn(Version)) {
         let interval = Duration::from_micros(host.settings.log_retention_versions / 2);
+        let mut is_tied = false;
         loop {
             // A review commits now and then, to note the version.
             host.directives.wait_until(|directives| !directives.admission.is_saving_room).await;
             if let Ok(floor) = self.review(host).await {
                 on_floor(floor);
             }
-            host.runtime.sleep(interval.min(INTERVAL_MAX)).await;
+            let pause = host.runtime.sleep(interval.min(INTERVAL_MAX));
+            if !is_tied {
+                let tying = self.database.run(|tx| self.tie_tenants(tx));
+                is_tied = host.runtime.timeout(BREAK_TIMEOUT, tying).await == Ok(Ok(true));
+            }
+            pause.await;
         }
+    }
+
+    /// Says whether there is a table of tenants.
+    async fn tie_tenants(&self, tx: Transaction) -> Result<bool> {
+        let exists = tx.snapshot().get(STAMP_KEY).await?.is_some();
+        if exists {
+            self.database.tie_tenants_to_history(&tx).await?;
+        }
+        Ok(exists)
     }
 
     /// Breaks the holds that cost too much, and returns the lowest that is left. That floor is no

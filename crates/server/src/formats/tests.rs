@@ -440,10 +440,8 @@ fn tenant() {
     use ledgerline_protocol::tenants::{self, Tenant};
     let (read, write) = (vec!["r".into()], vec!["w".into()]);
     let tenant = Tenant { read, write, share: 2, rate: Some(3), size: Some(4) };
-    check(
-        &[ledgerline_backup::tenants::TenantTable([("billing".into(), tenant.clone())].into())],
-        &[],
-    );
+    let (table, revoked) = ([("billing".into(), tenant.clone())].into(), ["old".into()].into());
+    check(&[ledgerline_backup::tenants::TenantTable { tenants: table, revoked }], &[]);
     check(&[tenant], &[("key", tenants::key("billing").to_vec())]);
 }
 

@@ -120,14 +120,15 @@ pub async fn run(
             is_upgrading.clone(),
             disk.clone(),
         );
+        let tenants = Tenants::new(host.clone(), tasks.clone(), &database);
         let node = Rc::new(Node {
             coordinator,
             controller: Signal::default(),
             pipeline: Pipelines::new(host.clone(), tasks.clone()),
             log: Log::start(host.clone(), tasks.clone(), log_disk.unwrap_or_else(|| disk.clone())),
             backup: Backup::new(host.clone(), &database, object_stores).into(),
-            change_feeds: ChangeFeeds::new(host.clone(), tasks.clone(), &database),
-            tenants: Tenants::new(host.clone(), tasks.clone(), &database),
+            change_feeds: ChangeFeeds::new(host.clone(), tasks.clone(), &database, tenants.clone()),
+            tenants,
             sites: SiteService::new(host.clone(), tasks.clone(), &database),
             load: Load::new(&runtime).into(),
             leaving: handle.leaving,

@@ -143,9 +143,9 @@ impl Shards {
         self.missing_from_start.borrow_mut().iter_mut().for_each(|it| it.remove(range));
     }
 
-    /// Whether the server has yet to copy some shard that it lacked when it started.
+    /// Whether the server has yet to learn its shards, or to copy one that it lacked when it started.
     pub fn is_refilling(&self) -> bool {
-        self.missing_from_start.borrow().as_ref().is_some_and(|it| !it.is_empty())
+        self.missing_from_start.borrow().as_ref().is_none_or(|it| !it.is_empty())
     }
 
     fn set_missing(&self, missing: RangeSet) {

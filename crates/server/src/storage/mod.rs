@@ -203,10 +203,15 @@ impl Storage {
         Some([parked, cold, ("storage_window_bytes", server.shared.store.borrow().window.bytes())])
     }
 
-    /// Whether some shard of this node is not in its live store yet, after damage or a start without it.
+    /// Whether some shard of this node may not be in its live store yet, after damage or a start without it.
     pub fn is_refilling(&self) -> bool {
+        let may_own_shards =
+            |it: &Option<Assignment>| it.as_ref().is_none_or(|it| !it.ranges.is_empty());
         !self.quarantine.is_empty()
-            || self.server().is_ok_and(|server| server.shards.is_refilling())
+            || match self.server() {
+                Ok(server) => server.shards.is_refilling(),
+                Err(_) => self.assignment.read(may_own_shards),
+            }
     }
 
     /// The last batch that the live store has applied, once it has shown to be of this history.

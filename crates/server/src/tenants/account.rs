@@ -159,6 +159,16 @@ impl Account {
         Ok(())
     }
 
+    /// The pause grows with the debt. Where that holds transactions back, a feed still gets half the rate, and so
+    /// keeps up with its tenant's own commits.
+    pub(super) fn feed_pause(&self, bytes: usize) -> Duration {
+        self.charge();
+        let now = self.runtime.now();
+        let debt = self.paid_at.get() - now;
+        let cost = pay(now, now, bytes as u64, self.tenant.borrow().rate) - now;
+        cost.mul_f64(debt.div_duration_f64(DEBT_TO_BEGIN_MAX / 2)).min(debt)
+    }
+
     fn is_limited(&self) -> bool {
         let tenant = self.tenant.borrow();
         tenant.rate.is_some() || tenant.size.is_some()

@@ -4,6 +4,7 @@
 //! - A connection's rights never change. When the tenant's do, the node hangs up, which ends its feeds and watches.
 //! - A node that has not read the table within its [`LEASE`] hangs up on all tenants, since any may have been revoked.
 //!   [`ConfirmTenants`] tells an operator which nodes have a change, whatever their clocks do.
+//! - After a forced recovery the table grants nothing, until an operator has approved it again.
 
 mod account;
 mod ledger;
@@ -55,6 +56,7 @@ pub struct Tenants {
     /// The version as of which `accounts` is right.
     read_at: Signal<Option<Version>>,
     lease: Lease,
+    is_suspended: Cell<bool>,
     accounts: RefCell<BTreeMap<String, Rc<Account>>>,
     ledger: Ledger,
     /// Each with whether it was unused at the last sweep.
@@ -123,6 +125,7 @@ impl Tenants {
             tasks,
             database,
             is_following,
+            is_suspended: Cell::default(),
             read_at,
             accounts,
             ledger,
@@ -140,6 +143,9 @@ impl Tenants {
             self.wait_for_table(Version(0)).await?;
             account = self.accounts.borrow().get(tenant).cloned();
             access.rights = account.as_ref().and_then(|account| account.rights.get());
+            access.refusal = self.is_suspended.get().then(|| {
+                "tenants are suspended after a forced recovery, until `ledgerline tenant resume`".into()
+            });
         } else if accepted.trust == Trust::Client && self.host.settings.serves_only_tenants {
             access.refusal = Some("this node takes no client certificate but a tenant's".into());
         }
@@ -179,6 +185,11 @@ impl Tenants {
             }
         }
         all
+    }
+
+    /// How long a feed of `tenant` is to wait after it has sent `bytes`.
+    pub fn feed_pause(&self, tenant: &str, bytes: usize) -> Duration {
+        self.accounts.borrow().get(tenant).map_or(Duration::ZERO, |it| it.feed_pause(bytes))
     }
 
     pub fn stored_bytes(&self) -> BTreeMap<String, u64> {
@@ -230,10 +241,13 @@ impl Tenants {
             let began = runtime.now();
             // Seeding a standby writes the stamp and the table at different versions.
             let seeding = self.host.site().map(|site| site.first_ordinal);
-            let stamp = Some((seeding, tx.get(STAMP_KEY).await?));
+            let (stamp, is_suspended) =
+                try_join(tx.get(STAMP_KEY), self.database.are_tenants_suspended(&tx)).await?;
+            let stamp = Some((seeding, stamp, is_suspended));
             let is_known = stamp == *known_stamp.borrow();
             let table = match is_known {
                 true => None,
+                false if is_suspended => Some(Default::default()),
                 false => Some(try_join(tx.tenants(), tx.tenants_starts()).await?),
             };
             Ok((began, tx.read_version().await?, stamp, table))
@@ -249,6 +263,7 @@ impl Tenants {
                 Ok((began, version, stamp, table)) => {
                     adopted = runtime.now();
                     if let Some((table, starts)) = table {
+                        self.is_suspended.set(matches!(stamp, Some((.., true))));
                         known_stamp.replace(stamp);
                         self.adopt(table, starts);
                     }

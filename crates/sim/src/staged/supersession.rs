@@ -4,8 +4,8 @@ use std::{future::pending, rc::Rc, sync::Arc, time::Duration};
 
 use futures::{TryStreamExt, future::join_all};
 use ledgerline_client::{
-    Database, Error,
-    admin::{self, Cleared, Histories, Refounding, SetAsideLog},
+    Database, Error, Tenant,
+    admin::{self, Cleared, Histories, Plan, Refounding, SetAsideLog},
 };
 use ledgerline_protocol::{
     Address, FoundingId, ProtocolRange, Trust, Version,
@@ -659,5 +659,70 @@ fn a_history_without_its_shard_map_is_neither_chosen_nor_read_out() {
             assert!(refusal.contains("lack its shard map"), "{refusal}");
         }
         assert_reads(&application(cluster), "old").await;
+    });
+}
+
+#[test]
+fn a_history_is_not_chosen_unasked_without_a_node_that_only_stores() {
+    on_seeds(2, separate_roles(), async |cluster, story| {
+        let Late { founding, logs, stores } =
+            start_from_snapshots(cluster, story, 20 * SECOND).await;
+        carry_out(cluster, plan_force(cluster).await).await;
+        restore_power(cluster, &[&logs, &stores[..1]].concat());
+        cluster.set_seeds(&addresses(&cluster.machines()[..12]));
+        cluster.sleep(30 * SECOND).await;
+
+        let (rpc, file) = (operator_rpc(cluster), cluster.file());
+        let plan = Refounding::choose(&survey(cluster).await, &file, founding).unwrap();
+        let verdicts = plan.test_absent(&rpc, &file).await;
+        assert!(verdicts.contains_key(&stores[1].name), "it was not tested: {verdicts:?}");
+    });
+}
+
+#[test]
+fn a_clone_whose_cluster_file_names_its_original_is_not_forced_unasked() {
+    on_seeds(2, Scenario::calm(5), async |cluster, _| {
+        let originals = cluster.machines();
+        cut_power(cluster, &originals);
+        start_copies(cluster, &originals);
+        cluster.sleep(3 * SECOND).await;
+        let (operator, mut file) = (Operator::new(cluster), cluster.file());
+        file.seeds.extend(addresses(&originals));
+        let rpc = operator.database.rpc();
+        let mut plan = Refounding::force(rpc, &file, &[]).await.unwrap();
+        let gone = Vec::from_iter(originals.iter().map(|it| it.name.to_string()));
+        let refusal = Cleared::test(&plan, rpc, &file, &gone).await.err();
+        let refusal = refusal.expect("would supersede the original").to_string();
+        assert!(refusal.contains("--moved"), "{refusal}");
+        plan.confirm_move();
+        assert!(Cleared::test(&plan, rpc, &file, &gone).await.is_ok() && plan.supersedes());
+    });
+}
+
+#[test]
+fn a_revocation_that_a_forced_recovery_drops_gives_no_rights_back() {
+    on_seeds(2, Scenario::calm(5), async |cluster, story| {
+        let operator = &story.operator.database;
+        let record = Tenant { read: vec!["t/".into()], ..Tenant::default() };
+        for name in ["kept", "revoked"] {
+            operator.set_tenant(name, &record).await.unwrap();
+        }
+        let revoke = async |_: &Machines| _ = operator.revoke_tenant("revoked").await.unwrap();
+        fork_after(cluster, story, revoke).await;
+        let read_as = async |name| {
+            let machine = cluster.network.add_machine_of(name, "secret");
+            let tenant = cluster.connect(&cluster.director, machine, Trust::Client);
+            tenant.run(|tx| tx.get("t/x")).await
+        };
+        assert_refused(read_as("revoked").await, "suspended");
+
+        let operator = Operator::new(cluster).database.clone();
+        operator.revoke_tenant("revoked").await.unwrap();
+        cluster.sleep(SECOND).await;
+        assert_refused(read_as("kept").await, "suspended");
+        operator.resume_tenants().await.unwrap();
+        cluster.sleep(SECOND).await;
+        assert_eq!(read_as("kept").await, Ok(None));
+        assert_refused(read_as("revoked").await, "revoked");
     });
 }

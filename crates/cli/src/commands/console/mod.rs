@@ -82,7 +82,7 @@ pub async fn serve_to_operator(database: Database, file: ClusterFile, port: u16)
     // Other users of this machine, and pages in its browser, can reach loopback too.
     let token = format!("{:032x}", rand::random::<u128>());
     let link = format!("http://{}/#{token}", listener.local_addr()?);
-    let console = Arc::new(Console { token: Some(token), ..Console::public(database, file) });
+    let console = Arc::new(Console { token: Some(token), ..Console::public(database, file, true) });
     tokio::spawn(http::serve(listener, move |request| {
         let console = console.clone();
         async move { console.answer(&request).await }
@@ -100,8 +100,12 @@ pub struct Console {
 
 impl Console {
     /// A console that shows no keys. It asks the cluster nothing until somebody looks.
-    pub fn public(database: Database, file: ClusterFile) -> Self {
-        Self { sampler: Sampler::start(database, file), rendered: Mutex::default(), token: None }
+    pub fn public(database: Database, file: ClusterFile, names_clients: bool) -> Self {
+        Self {
+            sampler: Sampler::start(database, file, names_clients),
+            rendered: Mutex::default(),
+            token: None,
+        }
     }
 
     pub async fn answer(&self, request: &Request) -> Response {

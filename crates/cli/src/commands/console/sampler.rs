@@ -71,9 +71,9 @@ pub struct Point {
 }
 
 impl Sampler {
-    pub fn start(database: Database, file: ClusterFile) -> Self {
+    pub fn start(database: Database, file: ClusterFile, names_clients: bool) -> Self {
         let shared = Arc::<Shared>::default();
-        tokio::spawn(sample_while_watched(shared.clone(), database, file));
+        tokio::spawn(sample_while_watched(shared.clone(), database, file, names_clients));
         Self(shared)
     }
 
@@ -88,7 +88,12 @@ impl Sampler {
     }
 }
 
-async fn sample_while_watched(shared: Arc<Shared>, database: Database, file: ClusterFile) {
+async fn sample_while_watched(
+    shared: Arc<Shared>,
+    database: Database,
+    file: ClusterFile,
+    names_clients: bool,
+) {
     loop {
         shared.looked.notified().await;
         while shared.last_look.lock().is_some_and(|look| look.elapsed() < HISTORY) {
@@ -97,10 +102,13 @@ async fn sample_while_watched(shared: Arc<Shared>, database: Database, file: Clu
             known.extend(file.seeds.iter().cloned());
             let period = PERIOD_MIN.max(PERIOD_PER_NODE * known.len() as u32);
             let status = status(&database, &file, known).await;
-            let totals = match &status {
+            let mut totals = match &status {
                 Ok(status) => admin::metrics(database.rpc(), status).await,
                 Err(_) => Metrics::new(),
             };
+            if !names_clients {
+                totals.values_mut().for_each(NodeMetrics::hide_clients);
+            }
             shared.samples.lock().add(status, totals);
             shared.sampled.notify_waiters();
             sleep_until(began + period).await;

@@ -91,6 +91,9 @@ pub struct Node {
     /// Serve the console, /metrics, /health and /ready over plain HTTP here
     #[arg(long, env = "LEDGERLINE_METRICS", value_name = "HOST:PORT", value_parser = resolve)]
     metrics: Option<SocketAddr>,
+    /// With TLS, show each tenant's and host's name and traffic there too, to anyone
+    #[arg(long, env = "LEDGERLINE_METRICS_NAME_CLIENTS")]
+    metrics_name_clients: bool,
     /// The form of the log on standard error. LEDGERLINE_LOG sets its level
     #[arg(long, env = "LEDGERLINE_LOG_FORMAT", value_enum, default_value_t = LogFormat::Text)]
     log_format: LogFormat,
@@ -218,7 +221,8 @@ impl Node {
             cluster.seeds.retain(|seed| *seed != self.address);
             cluster.seeds.push(self.address.clone());
             let handle = handle.clone();
-            monitor::start(address, Monitored { handle, cluster, tls }).await?;
+            let names_clients = tls.is_none() || self.metrics_name_clients;
+            monitor::start(address, Monitored { handle, cluster, tls, names_clients }).await?;
         }
         let options = NodeOptions {
             cluster,

@@ -8,6 +8,7 @@ use ledgerline_protocol::{
     KeyRange, Trust,
     messages::control::{Configure, GetStatus},
     snapshots::SNAPSHOTS,
+    status::NodeClass,
 };
 
 use super::{
@@ -21,7 +22,7 @@ use crate::{
     cluster::{Cluster, Machine},
     scenario::Scenario,
     staged::{
-        inspect::{status, view},
+        inspect::{links_between, status, view},
         losses::declare_lost,
     },
     story::Story,
@@ -149,5 +150,38 @@ fn a_snapshot_that_ends_before_its_maker_hears_of_it_is_an_error() {
         let (made, ()) = futures::join!(maker.create_snapshot("a", KeyRange::ALL, SECOND), deafen);
         let made = made.map(|it| it.record().clone());
         assert!(matches!(&made, Err(Error::Snapshot(why)) if why.contains("expired")), "{made:?}");
+    });
+}
+
+#[test]
+fn a_node_without_its_store_is_not_ready_before_it_knows_its_shards() {
+    let mut scenario = Scenario::calm(8);
+    scenario.machines[..5].fill(vec![NodeClass::Pipeline]);
+    stage(scenario, async |cluster, story| {
+        write(&story.operator.database, |tx| tx.set("k", [7; 90_000])).await.unwrap();
+        cluster.sleep(45 * SECOND).await;
+        let machine = cluster.machine_at(&view(story).map_holders[0]).unwrap();
+        let node = &machine.nodes[0];
+        cluster.take_down(node);
+        cluster.sleep(2 * SECOND).await;
+        // It hears from the controller long before it can read the shard map.
+        let mut far = cluster.machines();
+        far.retain(|it| {
+            it.id != machine.id && view(story).controller.as_ref() != Some(&it.nodes[0].address)
+        });
+        cluster
+            .network
+            .slow_down(&links_between(&machine, far.iter().map(|it| it.id)), SECOND / 20);
+        node.drive.borrow_mut().replace_stores(&Default::default());
+        cluster.bring_up(node);
+        loop {
+            cluster.sleep(SECOND / 2000).await;
+            if let Some(handle) = node.handle()
+                && let Some(seen) = handle.observe().await.filter(|it| it.unready.is_none())
+            {
+                let bytes = seen.report.storage.unwrap().bytes;
+                return assert!(bytes >= 90_000, "it is ready with {bytes} bytes");
+            }
+        }
     });
 }

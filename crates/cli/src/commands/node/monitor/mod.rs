@@ -41,6 +41,8 @@ pub struct Monitored {
     /// How the console reaches the cluster.
     pub cluster: ClusterFile,
     pub tls: Option<Tls>,
+    /// Whether the port shows who uses the cluster, which no tenant's certificate may ask.
+    pub names_clients: bool,
 }
 
 struct Monitor {
@@ -106,7 +108,11 @@ impl Monitor {
             self.wanted.notified().await;
             let expiry = self.certificate_expiry().await;
             let observation = timeout(OBSERVE_TIMEOUT, self.node.handle.observe()).await;
-            let observed = observation.ok().flatten().map(|observation| Observed {
+            let mut observation = observation.ok().flatten();
+            if let Some(seen) = observation.as_mut().filter(|_| !self.node.names_clients) {
+                seen.metrics.hide_clients();
+            }
+            let observed = observation.map(|observation| Observed {
                 unready: observation.unready.map(String::from),
                 metrics: prometheus::render(observation, expiry).into(),
             });
@@ -123,8 +129,10 @@ impl Monitor {
     }
 
     async fn console(&self) -> &Console {
-        let Monitored { cluster, tls, .. } = &self.node;
+        let Monitored { cluster, tls, names_clients, .. } = &self.node;
         let connect = || Database::connect_to_site(real::runtime(tls.clone()), cluster);
-        self.console.get_or_init(async || Console::public(connect(), cluster.clone())).await
+        self.console
+            .get_or_init(async || Console::public(connect(), cluster.clone(), *names_clients))
+            .await
     }
 }
