@@ -34,6 +34,8 @@ pub struct Findings {
     pub mismatches: Vec<Mismatch>,
     /// The owners that could not be compared throughout, and the last reason why.
     pub unverified: BTreeMap<Address, String>,
+    /// The copies of snapshots that could not be read through, each in a sentence.
+    pub unreadable_snapshots: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,9 +46,11 @@ pub struct Mismatch {
 }
 
 impl Findings {
-    /// Every owner of every shard answered, and all agreed.
+    /// Every owner of every shard answered, all agreed, and every copy of a snapshot was read.
     pub fn is_clean(&self) -> bool {
-        self.mismatches.is_empty() && self.unverified.is_empty()
+        self.mismatches.is_empty()
+            && self.unverified.is_empty()
+            && self.unreadable_snapshots.is_empty()
     }
 
     /// Takes in the answers to one request, and returns the key up to which they reach.
@@ -93,7 +97,8 @@ pub async fn check(
             on_progress(&checker.findings.lock());
         }
     }
-    Ok(checker.findings.into_inner())
+    let unreadable_snapshots = crate::snapshot_check::read_back_all(database).await?;
+    Ok(Findings { unreadable_snapshots, ..checker.findings.into_inner() })
 }
 
 struct Checker {

@@ -47,6 +47,7 @@ mod scan;
 #[doc(hidden)]
 pub mod sites;
 mod snapshot;
+mod snapshot_check;
 mod snapshots;
 mod tenants;
 mod transaction;

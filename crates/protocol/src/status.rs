@@ -280,6 +280,9 @@ pub struct StorageReport {
     pub unknown_folders: Vec<String>,
     /// The snapshots that it has saved, each with the disk space that the live store does not share.
     pub snapshots: Vec<(SnapshotId, u64)>,
+    /// Those in which it has met damage. They count as no copies, but may be the last of some rows.
+    #[serde(with = "crate::codec::Since::<12>")]
+    pub damaged_snapshots: Vec<SnapshotId>,
     pub bytes: u64,
     /// Whether the server holds far more data than it can cache.
     pub is_beyond_memory: bool,

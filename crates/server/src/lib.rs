@@ -37,6 +37,7 @@ pub mod resolver;
 mod sequencer;
 mod settings;
 mod site_fence;
+mod snapshot_owners;
 mod snapshot_records;
 mod standby;
 pub mod storage;

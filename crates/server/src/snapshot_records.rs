@@ -17,7 +17,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::probe;
 
-use crate::{cursor::Leaps, host::Host};
+use crate::{cursor::Leaps, host::Host, snapshot_owners};
 
 /// The record of a snapshot that has ended stays for this long, unless there are more than so many.
 const ENDED_KEPT_FOR: Duration = Duration::from_hours(24);
@@ -83,6 +83,7 @@ pub async fn change(
     host: &Host,
     request: &ManageSnapshots,
     trust: Trust,
+    tenant: Option<&str>,
 ) -> Result<Result<(), String>> {
     let (all, present) = futures::try_join!(read(&tx), tx.read_version())?;
     let snapshot = match request.clone() {
@@ -103,7 +104,14 @@ pub async fn change(
         }
         ManageSnapshots::Create { .. } => {
             let is_locked = is_being_filled(&tx, host, &snapshot.range).await?;
-            return Ok(admit(&snapshot, &all, is_locked).map(|()| add(&tx, &snapshot, all)));
+            let verdict = admit(&snapshot, &all, is_locked);
+            if let (Some(tenant), Ok(())) = (tenant, &verdict)
+                && !snapshot_owners::claim(&tx, tenant, &snapshot, &all).await?
+            {
+                let reason = "has its share of the unnamed snapshots, which is the limit";
+                return Ok(Err(format!("the tenant `{tenant}` {reason}: end one first")));
+            }
+            return Ok(verdict.map(|()| add(&tx, &snapshot, all)));
         }
         ManageSnapshots::Delete(_) if snapshot.name.is_none() && snapshot.ended.is_none() => {
             tx.clear(snapshot.key())

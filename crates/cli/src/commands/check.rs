@@ -31,9 +31,14 @@ impl Check {
         for (owner, reason) in &findings.unverified {
             say!("{owner} was left out: it {reason}")?;
         }
+        findings.unreadable_snapshots.iter().try_for_each(|line| say!("{line}"))?;
         ensure!(
             findings.mismatches.is_empty(),
             "replicas differ: stop the node that is the odd one out and empty its data folder"
+        );
+        ensure!(
+            findings.unreadable_snapshots.is_empty(),
+            "some copies of snapshots cannot be read, and are not made up: export or replace those"
         );
         ensure!(findings.is_clean(), "nothing differed, but not all replicas could be compared");
         say!("All replicas agree.")?;

@@ -5,5 +5,5 @@ mod requests;
 mod source;
 
 pub(crate) use copies::{Copies, check_readable};
-pub(crate) use requests::manage;
+pub(crate) use requests::{ask_any_node, manage};
 pub(crate) use source::{Opened, Opening, Source};

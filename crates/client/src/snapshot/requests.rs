@@ -29,7 +29,7 @@ pub(crate) async fn manage(
 }
 
 /// Waits out any outage, as a transaction does. Each copy of the `request` is made from a new read version.
-pub(super) async fn ask_any_node<R: Call + Sync>(
+pub(crate) async fn ask_any_node<R: Call + Sync>(
     cluster: &Cluster,
     request: impl Fn(Version) -> R,
 ) -> Result<R::Reply> {

@@ -213,4 +213,5 @@ requests! {
     91 Client   Call   snapshots::ManageSnapshots => Result<Vec<crate::snapshots::ListedSnapshot>, String>;
     92 Client   Call   snapshots::LocateSnapshot => Vec<crate::KeyRange>;
     93 Client   Call   snapshots::ReadSnapshot => Result<storage::Rows, storage::ReadError>;
+    94 Operator Call   snapshots::ReadBackSnapshot => Result<Option<crate::Key>, storage::ReadError>;
 }

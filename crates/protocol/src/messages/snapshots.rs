@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::storage::Scan;
-use crate::{KeyRange, Version, codec::Since, snapshots::SnapshotId};
+use crate::{Key, KeyRange, Version, codec::Since, snapshots::SnapshotId};
 
 /// Each is answered with all records as they are afterwards, oldest first, and may be repeated. Changing a named
 /// snapshot takes an operator's certificate.
@@ -49,4 +49,12 @@ pub struct LocateSnapshot(pub SnapshotId);
 pub struct ReadSnapshot {
     pub nonce: u64,
     pub scan: Scan,
+}
+
+/// Has the node read one page of its copy of a snapshot from the disk, and say where the next begins, if any does. A copy
+/// that is damaged or gone gives [`NotHere`](super::storage::ReadError::NotHere). Since protocol 12.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadBackSnapshot {
+    pub id: SnapshotId,
+    pub from: Key,
 }

@@ -44,7 +44,9 @@ impl Controller {
 
     async fn count_copies_of(&self, Snapshot { id, range, .. }: &Snapshot) {
         let has_part = |member: &&Member| {
-            member.report.storage.iter().flat_map(|it| &it.snapshots).any(|it| it.0 == *id)
+            let sound =
+                member.report.storage.iter().filter(|it| !it.damaged_snapshots.contains(id));
+            sound.flat_map(|it| &it.snapshots).any(|it| it.0 == *id)
         };
         let keepers: BTreeSet<_> = self
             .roster

@@ -38,6 +38,7 @@ mod set_aside;
 mod shared;
 mod size_sample;
 mod snapshot_requests;
+mod snapshot_scrub;
 mod store;
 mod stores;
 mod survey;
@@ -189,7 +190,14 @@ impl Storage {
         let report = self.server().ok().map(|server| server.report());
         let (set_aside, unknown_folders) = (self.set_aside.names(), self.stores.strangers());
         let snapshots = self.snapshots.report(self.server().ok().map(|it| it.shared.clone()));
-        StorageReport { set_aside, unknown_folders, snapshots, ..self.quarantine.add_to(report) }
+        let damaged_snapshots = self.snapshots.saved.damaged();
+        StorageReport {
+            set_aside,
+            unknown_folders,
+            snapshots,
+            damaged_snapshots,
+            ..self.quarantine.add_to(report)
+        }
     }
 
     pub fn hot_prefixes(&self) -> Vec<HotPrefix> {

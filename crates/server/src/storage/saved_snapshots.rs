@@ -18,7 +18,7 @@ use ledgerline_engine::{
 };
 use ledgerline_protocol::messages::storage::ReadError;
 use ledgerline_protocol::snapshots::{Snapshot, SnapshotId};
-use ledgerline_protocol::{KeyRange, Version, stored};
+use ledgerline_protocol::{Key, KeyRange, Version, key_after, stored};
 use ledgerline_runtime::{Disk, Instant, Signal, probe};
 use tokio::sync::{Mutex, OnceCell};
 
@@ -34,6 +34,7 @@ const REVIEW_TIMEOUT: Duration = Duration::from_secs(3);
 const CLOSE_AFTER: Duration = Duration::from_secs(30);
 /// Opening a snapshot reads its journal, in which one record can have this fraction of the window.
 const RECORD_WINDOW_DIVISOR: usize = 2;
+const READ_BACK_PAGE: Limit = Limit { rows: 10_000, bytes: 1 << 20 };
 
 pub struct SavedSnapshots {
     host: Rc<Host>,
@@ -55,6 +56,7 @@ struct Saved {
     bytes: Cell<u64>,
     /// Saving it failed. What files there are wait to be erased, and are no copy.
     is_incomplete: Cell<bool>,
+    is_damaged: Cell<bool>,
 }
 
 /// The parts of what a store has `held` that it can answer for at the version of `id`.
@@ -74,6 +76,15 @@ impl SavedSnapshots {
         let saved = self.saved.borrow();
         let whole = saved.iter().filter(|(_, saved)| !saved.is_incomplete.get());
         whole.map(|(id, saved)| (*id, saved.bytes.get())).collect()
+    }
+
+    pub fn damaged(&self) -> Vec<SnapshotId> {
+        self.saved
+            .borrow()
+            .iter()
+            .filter(|(_, it)| it.is_damaged.get())
+            .map(|(id, _)| *id)
+            .collect()
     }
 
     pub fn is_short_of_disk(&self) -> bool {
@@ -101,7 +112,7 @@ impl SavedSnapshots {
             let ranges = manifest.filter(is_exact).map(|it| Rc::new(ranges_at(&it.held, id)));
             ranges.ok_or_else(|| EngineError::Corrupt("it has no manifest of its version".into()))
         };
-        self.get(id)?.ranges.get_or_try_init(load).await.cloned().map_err(refusal)
+        self.get(id)?.ranges.get_or_try_init(load).await.cloned().map_err(|it| self.refusal(id, it))
     }
 
     pub async fn scan(
@@ -114,7 +125,23 @@ impl SavedSnapshots {
         if range.is_empty() || self.ranges(id).await?.max_over(range).is_none() {
             return Err(ReadError::NotHere);
         }
-        self.open(id).await?.scan(&range.begin..&range.end, direction, limit).await.map_err(refusal)
+        self.open(id)
+            .await?
+            .scan(&range.begin..&range.end, direction, limit)
+            .await
+            .map_err(|it| self.refusal(id, it))
+    }
+
+    /// Reads one page past the caches, and returns the key at which the next begins.
+    pub async fn read_back(&self, id: SnapshotId, from: Key) -> Result<Option<Key>, ReadError> {
+        let rest = KeyRange::new(from, KeyRange::ALL.end);
+        let first = self.ranges(id).await?.ranges().find_map(|it| it.intersection(&rest));
+        let Some(KeyRange { begin, end }) = first else { return Ok(None) };
+        let engine = self.open(id).await?;
+        let rows =
+            engine.scan_stored(&begin[..]..&end[..], Direction::Forward, READ_BACK_PAGE).await;
+        let rows = rows.map_err(|it| self.refusal(id, it))?;
+        Ok(Some(rows.last_key().filter(|_| rows.is_limited()).map_or(end, key_after)))
     }
 
     /// Never ends.
@@ -204,11 +231,23 @@ impl SavedSnapshots {
             borrow(Share::Window, RECORD_WINDOW_DIVISOR)
         );
         let engine = self.files.engine(&id.to_string());
-        engine.open().await.map_err(refusal)?;
+        engine.open().await.map_err(|it| self.refusal(id, it))?;
         let saved = self.get(id)?;
         saved.engine.replace(Some(engine.clone()));
         saved.loan.set(Some(loan));
         Ok(engine)
+    }
+
+    /// Damage is never repaired, so the reader must find those rows elsewhere. The rest stays readable.
+    fn refusal(&self, id: SnapshotId, error: EngineError) -> ReadError {
+        tracing::debug!(%error, "storage cannot read a snapshot");
+        match error {
+            EngineError::Corrupt(_) | EngineError::UnknownLayout { .. } => {
+                _ = self.get(id).inspect(|saved| saved.is_damaged.set(true));
+                ReadError::NotHere
+            }
+            _ => ReadError::Overloaded,
+        }
     }
 
     fn get(&self, id: SnapshotId) -> Result<Rc<Saved>, ReadError> {
@@ -220,14 +259,5 @@ impl Saved {
     async fn close(&self) -> Result<(), EngineError> {
         let _loan = self.loan.take();
         if let Some(engine) = self.engine.take() { engine.close().await } else { Ok(()) }
-    }
-}
-
-/// Damage is never repaired, so the reader must find those rows elsewhere. The rest stays readable.
-fn refusal(error: EngineError) -> ReadError {
-    tracing::debug!(%error, "storage cannot read a snapshot");
-    match error {
-        EngineError::Corrupt(_) | EngineError::UnknownLayout { .. } => ReadError::NotHere,
-        _ => ReadError::Overloaded,
     }
 }

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use ledgerline_client::{Database, Options, Priority};
 use ledgerline_engine::{Direction, Limit};
-use ledgerline_protocol::messages::snapshots::{LocateSnapshot, ManageSnapshots, ReadSnapshot};
+use ledgerline_protocol::messages::snapshots::{
+    LocateSnapshot, ManageSnapshots, ReadBackSnapshot, ReadSnapshot,
+};
 use ledgerline_protocol::messages::storage::{ReadError, Scan};
 use ledgerline_protocol::messages::{Call, Request};
 use ledgerline_protocol::{Trust, snapshots::SnapshotId, tenants::is_filtered};
@@ -20,7 +22,7 @@ use super::copy::IDLE_READS_PER_SECOND;
 use super::reads::packed;
 use super::saved_snapshots::{SavedSnapshots, ranges_at};
 use super::shared::Shared;
-use super::tenant_rows;
+use super::{snapshot_scrub, tenant_rows};
 use crate::{fence::run_fenced, host::Host, memory::Share, snapshot_records};
 
 /// Requests beyond so many are dropped, and their clients ask again.
@@ -53,6 +55,7 @@ impl SnapshotRequests {
     ) -> Rc<Self> {
         let (saved, reads) = (Rc::new(saved), Semaphore::new(READS_AT_ONCE));
         tasks.spawn(saved.clone().keep(database.clone()));
+        tasks.spawn(snapshot_scrub::scrub(host.runtime.clone(), saved.clone()));
         Rc::new(Self { host, tasks, database, saved, requests: RefCell::default(), reads })
     }
 
@@ -73,6 +76,15 @@ impl SnapshotRequests {
             }
             ReadSnapshot::TAG => {
                 self.spawn(incoming, async |this, ask, to| this.on_read(ask, to, live).await)
+            }
+            ReadBackSnapshot::TAG => {
+                self.spawn(incoming, async |this, ReadBackSnapshot { id, from }, to| {
+                    let _turn = this.reads.acquire().await;
+                    match live.is_some_and(|live| is_unsaved(&live, id)) {
+                        true => to.send(&Err(ReadError::Behind(id.version))),
+                        false => to.send(&this.saved.read_back(id, from).await),
+                    }
+                })
             }
             _ => {}
         }
@@ -124,7 +136,8 @@ impl SnapshotRequests {
         let timeout = Some(REQUEST_TIME_MAX);
         let database =
             self.database.with_options(Options { priority, timeout, ..Options::system() });
-        let change = |tx| snapshot_records::change(tx, &self.host, &request, trust);
+        let tenant = responder.rights().map(|it| it.name.as_str());
+        let change = |tx| snapshot_records::change(tx, &self.host, &request, trust, tenant);
         let changed = match request {
             ManageSnapshots::List | ManageSnapshots::Find(_) => Ok(Ok(())),
             ManageSnapshots::Create { sent_at, .. } => run_fenced(&database, sent_at, change).await,

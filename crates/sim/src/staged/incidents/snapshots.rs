@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
-use ledgerline_client::{Database, Error, Result, Snapshot, Transaction, admin::Refounding};
+use ledgerline_client::{
+    Database, Error, Result, Snapshot, Transaction, admin::Refounding, check::check,
+};
 use ledgerline_engine::Fault;
 use ledgerline_protocol::{
     KeyRange, Trust,
@@ -189,6 +191,34 @@ fn a_different_bad_block_in_each_copy_loses_no_row_and_a_row_that_is_lost_is_an_
         assert_eq!(read(snapshot.begin()).await.unwrap(), rows);
         copies.iter().for_each(|copy| copy.inject(bad_block(100)));
         assert_fails(read(snapshot.begin()).await, "no running node can read");
+    });
+}
+
+/// Gives one copy of a new snapshot a bad block.
+async fn take_and_damage(cluster: &Cluster, database: &Database) -> Snapshot {
+    let (snapshot, _) = take(database, "a").await;
+    cluster.sleep(5 * SECOND).await;
+    assert!(check(database, |_| {}).await.unwrap().is_clean());
+    let copy = cluster.nodes()[0].drive.borrow().saved_snapshots().remove(0);
+    copy.inject(Fault::CorruptRange("k100".into().."k101".into()));
+    snapshot
+}
+
+#[test]
+fn check_finds_a_bad_block_in_a_snapshot() {
+    stage(scenario(3), async |cluster, story| {
+        take_and_damage(cluster, &story.operator.database).await;
+        let findings = check(&story.operator.database, |_| {}).await.unwrap();
+        assert!(!findings.is_clean(), "it passed a damaged snapshot");
+    });
+}
+
+#[test]
+fn a_damaged_copy_of_a_snapshot_that_nobody_reads_stops_counting() {
+    on_seeds(1, scenario(3), async |cluster, story| {
+        let snapshot = take_and_damage(cluster, &story.operator.database).await;
+        cluster.sleep(90 * SECOND).await;
+        assert_eq!(status(story).await.short_snapshots, [(snapshot.record().id, 2)]);
     });
 }
 

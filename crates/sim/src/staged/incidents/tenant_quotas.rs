@@ -1,0 +1,83 @@
+//! One tenant cannot use up what all need, or pass its rate.
+
+use futures::future::join_all;
+use ledgerline_client::Tenant;
+use ledgerline_protocol::KeyRange;
+use ledgerline_runtime::race;
+
+use super::{
+    SECOND, stage,
+    tenants::{connect, set_tenant, write, writer_of},
+};
+use crate::scenario::Scenario;
+
+#[test]
+fn one_tenant_cannot_take_all_holds() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        let mut granted = Vec::new();
+        for (name, wanted) in [("greedy", 260), ("other", 10)] {
+            set_tenant(story, name, &writer_of("m/")).await;
+            let tenant = &connect(cluster, name);
+            let (version, mut held) = (tenant.run(|tx| tx.read_version()).await.unwrap(), 0);
+            for first in (0..wanted).step_by(10) {
+                let hold = async |it: i32| tenant.hold_changes(&it.to_string(), version).await;
+                held += join_all((first..first + 10).map(hold)).await.iter().flatten().count();
+            }
+            tenant.hold_changes("0", version).await.expect("cannot move a hold");
+            granted.push(held);
+        }
+        assert_eq!(granted, [170, 10]);
+    });
+}
+
+#[test]
+fn one_tenant_cannot_take_all_unnamed_snapshots() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        let (mut taken, mut totals) = (Vec::new(), Vec::new());
+        for name in ["first", "second", "third"] {
+            set_tenant(story, name, &writer_of("m/")).await;
+            let tenant = connect(cluster, name);
+            while let Ok(snapshot) = tenant.take_snapshot(KeyRange::prefix(b"m/")).await {
+                taken.push(snapshot);
+            }
+            totals.push(taken.len());
+        }
+        assert_eq!(totals, [4, 5, 6]);
+        for snapshot in taken {
+            snapshot.delete().await.unwrap();
+        }
+        connect(cluster, "first").take_snapshot(KeyRange::prefix(b"m/")).await.unwrap();
+    });
+}
+
+#[test]
+fn an_open_feed_keeps_to_its_tenants_rate_and_lets_its_transactions_pass() {
+    const RATE: usize = 200_000;
+    stage(Scenario::calm(3), async |cluster, story| {
+        set_tenant(story, "own", &Tenant { rate: Some(RATE as u64), ..writer_of("m/") }).await;
+        let own = connect(cluster, "own");
+        let start = own.run(|tx| tx.read_version()).await.unwrap();
+        let (mut feed, mut bytes) = (own.changes(KeyRange::prefix(b"m/"), start), 0);
+        let follow = async {
+            loop {
+                let commits = feed.next().await.unwrap().commits;
+                bytes += commits.iter().map(|it| it.mutations.packed().len()).sum::<usize>();
+            }
+        };
+        let get = async {
+            loop {
+                let get = story.within(4 * SECOND, "serve a get", own.run(|tx| tx.get("m/none")));
+                get.await.unwrap().unwrap();
+                cluster.sleep(SECOND / 2).await;
+            }
+        };
+        let write_thrice_the_rate = async {
+            for _ in 0..200 {
+                write(&story.operator.database, |tx| tx.set("m/x", [7; 30_000])).await.unwrap();
+                cluster.sleep(SECOND / 20).await;
+            }
+        };
+        race(write_thrice_the_rate, race(follow, get)).await;
+        assert!((6 * RATE..16 * RATE).contains(&bytes), "it got {bytes} bytes in ten seconds");
+    });
+}
