@@ -273,10 +273,14 @@ struct Cluster {
 impl Cluster {
     async fn status(&self) -> Result<Status> {
         let status = ledgerline_client::admin::status(self.database.rpc(), &self.file).await;
-        let advice = "no node in the cluster file answers: start one, or correct the file";
-        let explain = |error: Error| if is_refusal(&error) { error } else { error.context(advice) };
-        status.map_err(Error::from).map_err(explain)
+        status.map_err(explain_silence)
     }
+}
+
+fn explain_silence(error: AdminError) -> Error {
+    let advice = "no node in the cluster file answers: start one, or correct the file";
+    let error = Error::from(error);
+    if is_refusal(&error) { error } else { error.context(advice) }
 }
 
 /// Whether a node has said that it will not talk to us, which waiting does not cure.

@@ -349,3 +349,20 @@ impl LocateSnapshot {
         readable.tiling().into_iter().flat_map(shown).collect()
     }
 }
+
+#[test]
+fn a_tenant_is_not_told_how_much_the_standby_has_received() {
+    let (generation, attachment, epoch, version, lag, trouble, source) = Default::default();
+    let progress = Progress {
+        generation,
+        attachment,
+        epoch,
+        version,
+        lag,
+        trouble,
+        source,
+        received_bytes: 7,
+    };
+    let shown = FollowProgress::redact(&progress, &Rights::new("own", &Default::default()));
+    assert_eq!(shown.map(|it| it.received_bytes), Some(0));
+}

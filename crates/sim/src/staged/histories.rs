@@ -841,6 +841,18 @@ fn a_recovery_is_not_forced_until_a_retired_log_that_the_stores_need_answers() {
     });
 }
 
+/// Known issue: forced-waits-for-retired-logs. The running stores have those commits in memory.
+#[test]
+#[should_panic(expected = "that only the earlier logs")]
+fn a_recovery_is_forced_although_the_retired_logs_are_gone_for_good() {
+    play_with_retired_logs_off(async |cluster, _| {
+        let (operator, file) = (Operator::new(cluster), cluster.file());
+        let all = Vec::from_iter(cluster.nodes().iter().map(|it| it.address.clone()));
+        Refounding::force(operator.database.rpc(), &file, &all).await.unwrap();
+        force_recovery(cluster).await
+    });
+}
+
 /// The stores are off while the command looks, so it cannot refuse.
 #[test]
 fn a_forced_recovery_names_the_retired_logs_that_it_waits_for_and_goes_on_with_one() {

@@ -14,7 +14,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, ensure};
 use clap::Args;
 use futures::future::OptionFuture;
-use ledgerline_client::admin::SiteAdmin;
+use ledgerline_client::admin::{SiteAdmin, settled_status};
 use ledgerline_protocol::status::{
     NodeStatus, Status,
     health::{
@@ -24,7 +24,7 @@ use ledgerline_protocol::status::{
 };
 pub use text::Report;
 
-use super::{ClusterArgs, history, is_refusal};
+use super::{ClusterArgs, explain_silence, history, is_refusal};
 use crate::terminal::{Progress, print, say};
 
 const POLL: Duration = Duration::from_millis(250);
@@ -68,7 +68,9 @@ impl ShowStatus {
         }
         let answer = match healthy {
             Some(status) => Ok(status),
-            None => cluster.status().await,
+            None => {
+                settled_status(cluster.database.rpc(), &cluster.file).await.map_err(explain_silence)
+            }
         };
         let restore = match &answer {
             Ok(status) if status.available => {

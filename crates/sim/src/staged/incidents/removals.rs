@@ -21,7 +21,7 @@ use crate::{
     cluster::{Cluster, Machine},
     scenario::Scenario,
     staged::{
-        inspect::{controller, machine_at, status, view},
+        inspect::{controller, links_between, machine_at, status, view},
         losses::declare_lost,
     },
     story::Story,
@@ -219,7 +219,11 @@ fn no_store_is_loaded_while_a_newer_one_has_yet_to_be_set_aside() {
         owners.iter().for_each(|owner| cluster.cut_power(owner));
         owners[0].nodes[0].drive.borrow_mut().restore(&older);
         let store = first_to_return(cluster, story, &owners[0]).await;
-        owners[1..].iter().for_each(|owner| cluster.restore_power(owner));
+        for owner in &owners[1..] {
+            let others = cluster.machines().into_iter().map(|it| it.id);
+            cluster.network.slow_down(&links_between(owner, others), SECOND / 25);
+            cluster.restore_power(owner);
+        }
         while store.load(database, KeyRange::USER).await.is_err() {}
         assert_eq!(database.run(|tx| tx.get("kept")).await, Ok(Some("newer".into())));
     });
@@ -233,8 +237,10 @@ async fn first_to_return(
 ) -> SetAsideStore {
     cluster.sleep(5 * SECOND).await;
     write_off(cluster, story).await;
+    // Until the logs are trimmed, an old store would catch up.
+    cluster.sleep(90 * SECOND).await;
     cluster.restore_power(owner);
-    cluster.sleep(60 * SECOND).await;
+    cluster.sleep(30 * SECOND).await;
     let rpc = story.operator.database.rpc().separate();
     SetAsideStore::list(&rpc, &owner.nodes[0].address).await.unwrap().remove(0).0
 }

@@ -2,14 +2,15 @@
 
 use std::{rc::Rc, time::Duration};
 
-use ledgerline_client::{Error, Options};
+use ledgerline_client::{Error, Options, admin};
 use ledgerline_engine::Fault;
 use ledgerline_protocol::{
-    KeyRange, Trust,
+    ClusterFile, KeyRange, Trust,
     messages::control::{Configure, GetStatus},
     snapshots::SNAPSHOTS,
-    status::NodeClass,
+    status::{NodeClass, Status},
 };
+use ledgerline_rpc::Rpc;
 
 use super::{
     SECOND,
@@ -182,6 +183,41 @@ fn a_node_without_its_store_is_not_ready_before_it_knows_its_shards() {
                 let bytes = seen.report.storage.unwrap().bytes;
                 return assert!(bytes >= 90_000, "it is ready with {bytes} bytes");
             }
+        }
+    });
+}
+
+#[test]
+fn a_change_of_controller_does_not_make_a_cluster_without_a_shard_available() {
+    lose_a_shard_and_the_controller(admin::settled_status);
+}
+
+/// Known issue: available-while-storage-waits. The metrics and the console show this status.
+#[test]
+#[should_panic(expected = "it is called available")]
+fn a_new_controller_calls_no_cluster_without_a_shard_available() {
+    lose_a_shard_and_the_controller(admin::status);
+}
+
+fn lose_a_shard_and_the_controller(
+    ask: impl AsyncFn(&Rpc, &ClusterFile) -> Result<Status, admin::AdminError> + 'static,
+) {
+    with_owners_and_spares(async move |cluster, story, owners, _| {
+        owners.iter().for_each(|owner| cluster.cut_power(owner));
+        cluster.sleep(10 * SECOND).await;
+        let controller = cluster.machine_at(&view(story).controller.clone().unwrap()).unwrap();
+        let distributor = view(story).distributor.clone().unwrap().address;
+        cluster.take_down(&controller.nodes[0]);
+        cluster.cut_power(&cluster.machine_at(&distributor).unwrap());
+        for machine in cluster.machines() {
+            let others = cluster.machines().into_iter().map(|it| it.id);
+            cluster.network.slow_down(&links_between(&machine, others), SECOND / 100);
+        }
+        let (rpc, file) = (story.operator.database.rpc(), cluster.file());
+        for _ in 0..300 {
+            let seen = ask(rpc, &file).await.unwrap();
+            assert!(!seen.available, "it is called available");
+            cluster.sleep(SECOND / 100).await;
         }
     });
 }

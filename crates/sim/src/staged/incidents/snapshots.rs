@@ -222,6 +222,18 @@ fn a_damaged_copy_of_a_snapshot_that_nobody_reads_stops_counting() {
     });
 }
 
+/// Known issue: snapshot-copies-not-repaired.
+#[test]
+#[should_panic(expected = "the copy is still damaged")]
+fn a_damaged_copy_of_a_snapshot_is_made_up() {
+    on_seeds(1, scenario(3), async |cluster, story| {
+        take_and_damage(cluster, &story.operator.database).await;
+        cluster.sleep(120 * SECOND).await;
+        let findings = check(&story.operator.database, |_| {}).await.unwrap();
+        assert!(findings.unreadable_snapshots.is_empty(), "the copy is still damaged");
+    });
+}
+
 #[test]
 fn a_node_that_is_short_of_disk_gives_up_the_oldest_snapshot() {
     stage(scenario(3), async |cluster, story| {
