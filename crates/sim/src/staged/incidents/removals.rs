@@ -25,6 +25,7 @@ use crate::{
         losses::declare_lost,
     },
     story::Story,
+    untested,
 };
 
 async fn exclude(story: &Story, machine: &Machine) {
@@ -122,7 +123,7 @@ fn loading_the_older_of_two_stores_gives_the_rows_of_the_newer() {
         let rpc = database.rpc().separate();
         let (store, _) =
             SetAsideStore::list(&rpc, &owners[0].nodes[0].address).await.unwrap().remove(0);
-        declare_lost(cluster, story, &owners[2]).await;
+        untested::declare_lost(&rpc, &cluster.file(), owners[2].name.clone()).await.unwrap();
         cluster.cut_power(&owners[1]);
         cluster.sleep(3 * SECOND).await;
         let refusal = store.load(database, KeyRange::USER).await.unwrap_err().to_string();

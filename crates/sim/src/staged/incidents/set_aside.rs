@@ -70,8 +70,8 @@ async fn salvage(cluster: &Rc<Cluster>, story: &Story, keeper: &Rc<Machine>) {
     let rows = store.written_off_rows(rpc, KeyRange::USER).try_concat().await.unwrap();
     assert_eq!(rows, [("kept".into(), "yes".into()), ("later".into(), "old".into())]);
 
-    for absent in SetAsideStore::unasked(&status(story).await).into_keys() {
-        declare_lost(cluster, story, &machine_at(cluster, absent)).await;
+    for absent in cluster.destroyed_machines() {
+        declare_lost(cluster, story, &absent).await;
         cluster.sleep(SECOND).await;
     }
     assert_eq!(
