@@ -9,7 +9,7 @@ The operator's process dials each absent node, over connections that belong to n
 |---|---|---|
 | a node answers under that machine's name, in this founding | running | refuses |
 | a node of another founding, any other refusal in our protocol, or a port that takes connections | listening | refuses, unless `--assume-gone` names the machine |
-| most witnesses get a reset from the port, or find another machine's node that has that very address, and none finds the above | stopped | goes on |
+| most witnesses are on the port's computer and find it free, or find another machine's node that has that very address, and none finds the above | stopped | goes on |
 | anything else | silent | refuses, unless `--assume-gone` names the machine |
 
 ## The problem
@@ -31,7 +31,7 @@ Nothing. Take two runs, in which a machine is switched off at some moment in one
 so any test gives the same verdict in both. A frozen process whose backlog is full is the second run, and needs no firewall for TCP.
 
 The old tests began from "gone", and looked for more and more signs of life, so each new way to be silent was a new bug. This one begins from "not known", and needs evidence of a stop.
-The only evidence that a network gives is a kernel that refuses the port. The rest has to come from somebody who can see the machine, and `--assume-gone` is how they give it.
+A network gives none, since [a firewall can forge a reset](bugs/firewall-passes-for-stopped.md). Only the command's own kernel does. The rest has to come from somebody who can see the machine, and `--assume-gone` is how they give it.
 
 ## Options
 
@@ -55,5 +55,4 @@ Each node dials each absent node that it knows three times, once for each comman
 ## What no test can do
 
 - An operator who names a machine that is only cut off can still split a cluster of three or four. By the two runs above, a system that never allowed that could never go on without a dead machine either.
-- A firewall that answers for a machine with resets, to most witnesses, looks just like its kernel.
 - "Stopped" says nothing of tomorrow. That the machine will not come back with its data is what the operator says yes to.

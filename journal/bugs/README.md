@@ -296,6 +296,13 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [pause-makes-keeper-safe](pause-makes-keeper-safe.md) | A pause of seconds made a machine with the only copy of some rows safe to remove | fixed |
 | [ready-without-its-shards](ready-without-its-shards.md) | `/ready` succeeded while a node was still copying the shards that it had lost | fixed |
 | [revoked-name-revives-certificates](revoked-name-revives-certificates.md) | Setting a revoked name again revived all its certificates, leaked ones too | fixed |
+| [forced-clone-supersedes-original](forced-clone-supersedes-original.md) | `force-recover` on copied disks stopped the original, if the cluster file still had its addresses | fixed |
+| [force-recover-undoes-revocation](force-recover-undoes-revocation.md) | A forced recovery that dropped a revocation gave the tenant its rights back | fixed |
+| [backup-url-readable](backup-url-readable.md) | Any plain client can read the backup's URL, and that could hold credentials | fixed |
+| [metrics-port-open](metrics-port-open.md) | The metrics port showed each tenant's name, hosts, traffic and size to anyone | fixed |
+| [tenant-takes-all-holds](tenant-takes-all-holds.md) | One tenant could take all 256 holds and all six unnamed snapshots | fixed |
+| [tenant-limits-leak](tenant-limits-leak.md) | A tenant's open feed passed its `--rate`, and the debt stopped its transactions | fixed |
+| [tenant-side-channels](tenant-side-channels.md) | A tenant can tell how busy the cluster is | a limit |
 | [revoked-rights-outlive-cut-off](revoked-rights-outlive-cut-off.md) | A node that was cut off went on serving a revoked tenant | fixed |
 | [salvage-list-misses-stores](salvage-list-misses-stores.md) | Without a controller, `salvage list` said that no store was set aside | fixed |
 | [selector-denied-after-tenant-set](selector-denied-after-tenant-set.md) | After `tenant set`, a running client's selector within its rights was denied | fixed |
@@ -318,7 +325,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [running-machine-declared-lost](running-machine-declared-lost.md) | The test of life called a running machine stopped | fixed |
 | [store-erased-on-one-witness](store-erased-on-one-witness.md) | A quarantined store with a row's last good copy was erased on one node's word | fixed |
 | [swapped-addresses-stop-recovery](swapped-addresses-stop-recovery.md) | Commits did not resume after nodes came back with each other's IP addresses | fixed |
-| [firewall-passes-for-stopped](firewall-passes-for-stopped.md) | A firewall's default `reject` no longer passes for a stopped node, but one that is set to forge resets still does | partly fixed |
+| [firewall-passes-for-stopped](firewall-passes-for-stopped.md) | A firewall's refusal made a running machine pass for stopped, so `force-recover` dropped its commits | fixed |
 | [backup-has-half-restored-keys](backup-has-half-restored-keys.md) | A backup that ran during a restore offered the versions in between, and restoring one gave rows that no application could have read | fixed |
 | [backup-restores-half-seeded](backup-restores-half-seeded.md) | A backup that was resumed at a site which had been seeded listed versions from the seeding, with half a transaction | fixed |
 | [backup-start-resets-options](backup-start-resets-options.md) | Changing one option of a backup put the others back to their defaults | fixed |
@@ -433,9 +440,9 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [read-out-hides-dropped-commits](read-out-hides-dropped-commits.md) | After `history read-out`, the logs no longer printed the commits that the forced recovery had dropped | fixed |
 | [readdress-splits-cluster](readdress-splits-cluster.md) | A `readdress` that missed most seeds left two histories, neither of which could serve, and could not be run again | fixed |
 | [release-of-named-hold-does-nothing](release-of-named-hold-does-nothing.md) | `changes --hold NAME --release` succeeded without releasing anything | fixed |
-| [salvage-keeps-older-rows](salvage-keeps-older-rows.md) | Loading two stores in the order of their list kept the older values, and left out the newer | partly fixed |
+| [salvage-keeps-older-rows](salvage-keeps-older-rows.md) | Loading an older store first kept its values, and left out the newer | fixed |
 | [snapshot-begins-inside-restore](snapshot-begins-inside-restore.md) | A coordinator that was cut off made a snapshot in the middle of a restore, and its export had 0 of 3,000 rows | fixed |
-| [snapshot-copies-not-repaired](snapshot-copies-not-repaired.md) | A snapshot's lost copies are not made up, and `status` was healthy meanwhile | partly fixed |
+| [snapshot-copies-not-repaired](snapshot-copies-not-repaired.md) | A snapshot's lost or damaged copies are not made up. `status` was healthy meanwhile, and `check` did not read them | partly fixed |
 | [sync-misses-end-of-import](sync-misses-end-of-import.md) | A device that synced through an import stayed empty for good | fixed |
 | [unwritable-coordinator-blocks-restart](unwritable-coordinator-blocks-restart.md) | After a power cut, one coordinator that could not write its disk kept the cluster down | fixed |
 | [log-copy-slows-two-logs](log-copy-slows-two-logs.md) | On a narrow network, copying a retired log could get two sound logs replaced as slow | fixed |

@@ -23,4 +23,6 @@ A feed takes nothing for lost while the cluster is unavailable, so one whose log
 **The first two seconds.** A new controller, and each new boot, began the count again. Now only a store that this controller has seen keep up gets that allowance, which is for leaps of the version.
 `only_a_store_that_has_kept_up_is_excused_a_moment_of_lag` tests it.
 
-**Left.** Until the distributor has reported to it, a new controller judges only the holders of the shard map. A store that restarts blank counts for about 200 ms. Three lagging destinations of one move still make `status` say unavailable.
+**A new controller** judges only the holders of the shard map, until the distributor has reported to it. `ledgerline status` now asks again for up to four seconds, until it has (`a_change_of_controller_does_not_make_a_cluster_without_a_shard_available`).
+
+**Left.** The metrics and the console do not wait like that: `a_new_controller_calls_no_cluster_without_a_shard_available` is expected to fail. A store that restarts blank counts for about 200 ms. Three lagging destinations of one move still make `status` say unavailable.

@@ -11,4 +11,6 @@ A node that answers for another founding has left this one for good, and is not 
 
 **Tests.** `a_history_is_neither_chosen_nor_read_out_while_one_of_its_nodes_is_frozen`, on real processes.
 
-**Cost.** A silent seed must be named, even if it belongs to another history. A node that is no seed and has no role but storage is in no cluster state, and so is not tested. It keeps its data.
+**Cost.** A silent seed must be named, even if it belongs to another history.
+
+**Nodes that only store** are in no cluster state, and were at first not tested. Each node now answers a survey with the list of nodes that its store has on disk, which needs no running cluster. That list can be ten seconds old, and leaves out silent machines that were excluded or declared lost. `a_history_is_not_chosen_unasked_without_a_node_that_only_stores` failed before.

@@ -1,6 +1,6 @@
 # salvage-keeps-older-rows
 
-**As it stands:** partly fixed. Loading two stores in the order of their list kept the older values, and left out the newer.
+**As it stands:** fixed. Loading an older store first kept its values, and left out the newer.
 
 **Found by** an independent test of the operator's tools.
 
@@ -8,6 +8,9 @@
 
 **Fix.** `load` asks all nodes for their stores, and reads each key from the newest that has it, unless a write-off of that key lies between the two. So an older store revives no deleted row either. It refuses while a node that is known to have rows set aside is down. To refuse every store but the newest was the other option, but three owners that stop together nearly always differ by a few batches.
 
-**Left.** An owner that first comes back after a load is unknown to it. Its own load replaces nothing, but counts the values that differ, and says to compare them before it is discarded.
+**Second fix.** An owner that first came back after a load was unknown to it. So, as an independent test of the operator's tools found, was one whose store was still in quarantine. `load` now refuses wherever `list` fails: while a node is down and neither declared lost nor drained, or is opening, replaying or rebuilding a store.
+`no_store_is_loaded_while_a_former_owner_has_yet_to_come_back` and `no_store_is_loaded_while_a_newer_one_has_yet_to_be_set_aside` test that.
+
+**Why a late store replaces nothing.** Rows carry no versions, so a value that was loaded cannot be told from the same value that an application has written since. If a machine that was declared lost returns, its load only counts the values that differ.
 
 **Test.** `loading_the_older_of_two_stores_gives_the_rows_of_the_newer`.

@@ -34,4 +34,4 @@ On real processes, one run in 17 of `a_forced_recovery_takes_what_former_owners_
 That refusal is meant, and loses nothing, so the test now allows it. A second reader agrees, since any other failure still fails it. The test passed without the fix too, so it was replaced by one that stages a former owner with the whole shard, and demands its rows.
 `a_shard_that_was_written_off_to_a_node_that_had_kept_it_is_not_cleared_again` no longer reaches a write-off. By reading, it now shows that a shard that is given back gets no mark.
 
-**Seen by reading, and not tried.** The command does not ask how far a keeper has got. One that can never catch up gets the shard too, and is not named. Stop it, and run the command again.
+**A keeper that cannot catch up** got the shard too, and was not named. The command now reads a key from it at the present version. One that is behind is named, and gets nothing. `a_keeper_that_cannot_catch_up_is_named_and_gets_no_shard` failed before.
