@@ -352,7 +352,8 @@ impl LocateSnapshot {
 
 #[test]
 fn a_tenant_is_not_told_how_much_the_standby_has_received() {
-    let (generation, attachment, epoch, version, lag, trouble, source) = Default::default();
+    let generation = crate::GenerationId { ordinal: 0, attempt: 0 };
+    let (attachment, epoch, version, lag, trouble, source) = Default::default();
     let progress = Progress {
         generation,
         attachment,
