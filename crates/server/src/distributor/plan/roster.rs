@@ -52,6 +52,8 @@ pub struct Server {
     /// The cluster's version when the server was last seen to keep up, or to gain ground.
     progressed_at: Version,
     troubled_since: Option<Instant>,
+    /// When the server first came back in its present trouble. A later restart earns it no more time.
+    returned_at: Option<Instant>,
     /// The server is gone, or has been in trouble for so long that its copies are made anew
     /// elsewhere.
     failed: bool,
@@ -92,6 +94,7 @@ impl Server {
             lag: u64::MAX,
             progressed_at: Version(0),
             troubled_since: Some(now),
+            returned_at: None,
             failed: false,
             avoided_until: None,
             barred: false,
@@ -228,6 +231,9 @@ impl Server {
         if self.boot.replace(boot).is_some_and(|earlier| earlier != boot) {
             self.answering = None;
             self.is_inventory_outdated = self.inventory_report.is_some();
+        }
+        if !self.is_running() && status.down_for.is_none() {
+            self.returned_at.get_or_insert(now);
         }
         self.replica = status.info.replica();
         self.gone = false;
@@ -394,8 +400,13 @@ impl Roster {
             let stuck = version.since(server.progressed_at) > self.stuck_after_versions;
             let sound = server.up && server.answering == Some(true) && !stuck;
             server.troubled_since = if sound { None } else { server.troubled_since.or(Some(now)) };
-            server.failed = server.gone || server.troubled_for(now) > self.replace_after;
-            if server.failed && server.up && stuck {
+            server.returned_at.take_if(|_| sound);
+            // A server that has been away looks stuck until it has replayed the logs.
+            let is_catching_up =
+                server.up && server.returned_at.is_some_and(|at| now - at <= self.replace_after);
+            let is_overdue = server.troubled_for(now) > self.replace_after;
+            server.failed = server.gone || is_overdue && (server.failed || !is_catching_up);
+            if server.failed && server.up && stuck && !is_catching_up {
                 server.avoided_until = Some(now + self.replace_after * AVOIDED_FACTOR);
             }
             server.avoided_until.take_if(|end| *end <= now || !server.up);

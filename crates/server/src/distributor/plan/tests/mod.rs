@@ -257,6 +257,43 @@ fn a_short_outage_is_reported_and_waited_out() {
     assert_eq!(model.edits, edits);
 }
 
+/// The server is down for so many seconds, and then replays the logs for eight before anything is durable.
+fn reboot(model: &mut Model, index: usize, seconds: u64) {
+    model.servers[index].stuck_at.get_or_insert(model.tick);
+    model.kill(index);
+    model.run(seconds);
+    model.servers[index].down_since = None;
+    model.restart(index);
+    model.run(8);
+}
+
+#[test]
+fn a_server_that_is_back_just_in_time_keeps_its_shards_while_it_catches_up() {
+    let mut model = settled(8);
+    let copied_bytes = model.copied_bytes;
+    reboot(&mut model, 4, 17);
+    model.servers[4].stuck_at = None;
+    model.run(5);
+    assert_healthy(&mut model);
+    assert_eq!(model.copied_bytes, copied_bytes);
+}
+
+#[test]
+fn a_server_that_returns_during_its_repair_gets_its_share_again() {
+    let mut model = settled(8);
+    reboot(&mut model, 4, 21);
+    model.servers[4].stuck_at = None;
+    model.run(60);
+    assert_even(&model.totals(|cell| cell.bytes), 0.11);
+}
+
+#[test]
+fn a_server_that_keeps_restarting_and_makes_nothing_durable_is_replaced() {
+    let mut model = settled(8);
+    (0..5).for_each(|_| reboot(&mut model, 4, 11));
+    assert!(!is_owner(&model, 4));
+}
+
 #[test]
 fn a_dead_server_pins_the_logs_only_until_it_is_replaced() {
     let mut model = settled(8);
