@@ -83,5 +83,4 @@ that a controller forgot its ballot between terms, and relied on its own coordin
 - Declaring a coordinator lost that is alive and cut off, in a set of three or four, can split the
   cluster. A wrong declaration about a log cannot: the model allows it. `declare-lost` now looks for signs
   of life first ([failover.md](failover.md)), which narrows this to a machine that nobody on the operator's side can reach.
-- "Two bad disks" counts over a whole run. By reasoning, a third that goes bad while the first is still
-  asking the others can defeat catching up from all, even if the second has healed by then.
+- "Two bad disks" counts over a whole run. [A third that goes bad](bugs/third-bad-disk-in-catch-up.md) after the second has healed has only a unit test.

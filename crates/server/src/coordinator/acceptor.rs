@@ -9,6 +9,9 @@
 //!   was on three disks, and at most two go bad. An old disk cannot be told from a good one, but an
 //!   empty one can, and with three of those nothing is proved: see `ledgerline force-recover`.
 //!
+//! Disks heal, so only those that are bad at one moment count. Every member must therefore answer twice in one
+//! boot, the second time after all have answered once. Between those rounds they all had the disks that answer.
+//!
 //! A member that is silent may be heard at another address, to which its disk has *moved*. That may be
 //! a copy, while the member goes on voting. So a moved disk never votes, answers only for the member
 //! that was appointed with it, and counts among the fewer than three as a lost one does.
@@ -94,6 +97,28 @@ impl Acceptor {
         }
     }
 
+    /// Like [`Self::catch_up`], but without a majority of voters, only boots count that were `heard` before
+    /// these answers were asked for. Returns the boots to pass next time, if asking again is all that is needed.
+    pub fn catch_up_if_confirmed(
+        &mut self,
+        heard: &[BootId],
+        answers: &[Answer],
+        silent: &[usize],
+        lost: &[Machine],
+        moved: &[(NodeId, Answer)],
+    ) -> Option<Vec<BootId>> {
+        let mut next = self.clone();
+        next.catch_up(answers, silent, lost, moved);
+        let boots = answers.iter().chain(moved.iter().map(|it| &it.1)).map(|it| it.boot);
+        let has_voters =
+            answers.iter().filter(|it| it.caught_up).count() >= self.coordinators().majority();
+        if next.caught_up && !has_voters && !boots.clone().all(|it| heard.contains(&it)) {
+            return Some(boots.collect());
+        }
+        *self = next;
+        None
+    }
+
     /// Catches up if `answers` suffice. They must come from different other members, all asked
     /// since this boot, and `silent` has the places of the rest. Each of those must be among the
     /// machines declared `lost`, or the disks that have `moved`, unless a majority can vote.
@@ -129,5 +154,48 @@ impl Acceptor {
         }
         self.register.is_blank = false;
         self.caught_up = true;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::{Address, Process};
+
+    use super::*;
+
+    /// Members 0, 1 and 2 of five have chosen a ballot. They get old disks in turn, and never three at once.
+    #[test]
+    fn a_third_old_disk_during_a_catch_up_loses_nothing_if_the_second_has_healed() {
+        let member = |it: u64| Process {
+            address: Address::new(format!("m{it}:1")),
+            machine: Machine::new(format!("m{it}")),
+            boot: BootId(it),
+        };
+        let (members, disks) = (0..5).map(|it| (member(it), NodeId(it))).unzip();
+        let first = Arc::new(ClusterState::first(Coordinators { epoch: 1, members, disks }));
+        let appointed = |it| Acceptor::appointed(first.clone(), BootId(it), NodeId(it));
+        let old = |it| Acceptor::restarted(appointed(it).register, BootId(10 + it));
+        let ask = |all: &mut [Acceptor], places: &[usize]| {
+            Vec::from_iter(places.iter().map(|it| all[*it].answer(&Question::Inspect)))
+        };
+        let (mut all, ballot) =
+            ([0, 1, 2, 3, 4].map(appointed), Ballot { round: 1, boot: BootId(0) });
+        all[2].answer(&Question::Accept(Proposal { ballot, cluster_state: first.clone() }));
+        (all[0], all[1]) = (old(0), old(1));
+
+        let mut answers = ask(&mut all, &[1, 3, 4]);
+        let voters = ask(&mut all, &[2, 3, 4]);
+        all[1].catch_up_if_confirmed(&[], &voters, &[0], &[], &[]);
+        all[2] = old(2);
+        answers.extend(ask(&mut all, &[2]));
+        if let Some(heard) = all[0].catch_up_if_confirmed(&[], &answers, &[], &[], &[]) {
+            let answers = ask(&mut all, &[1, 2, 3, 4]);
+            all[0].catch_up_if_confirmed(&heard, &answers, &[], &[], &[]);
+        }
+        assert!(all[0].caught_up);
+        assert_eq!(
+            all[0].register.accepted.ballot, ballot,
+            "a voter has forgotten what was chosen"
+        );
     }
 }

@@ -19,7 +19,7 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use ledgerline_protocol::{
-    Ballot, ClusterState, Descent, Machine, NodeId, Process,
+    Ballot, BootId, ClusterState, Descent, Machine, NodeId, Process,
     limits::COPIES,
     messages::coordinator::{Answer, AskCoordinator, CoordinatorReply, Question},
 };
@@ -281,17 +281,19 @@ impl Coordinator {
     }
 
     async fn stay_caught_up(self: Rc<Self>) {
+        let mut heard = Vec::new();
         loop {
             let cluster_state =
                 self.host.wait_for_cluster_state(|cluster_state| Some(cluster_state.clone())).await;
             let behind =
                 self.with_acceptor(&cluster_state, |acceptor| !acceptor.caught_up) == Some(true);
             if behind {
-                _ = self
-                    .host
-                    .runtime
-                    .timeout(CATCH_UP_TIMEOUT, self.catch_up(&cluster_state))
-                    .await;
+                let round = self.catch_up(&cluster_state, &heard);
+                let outcome = self.host.runtime.timeout(CATCH_UP_TIMEOUT, round).await;
+                if let Ok(Some(boots)) = outcome {
+                    heard = boots;
+                    continue;
+                }
             }
             // Also retries a save that failed while answering.
             self.save().await;
@@ -303,8 +305,12 @@ impl Coordinator {
         }
     }
 
-    /// Asks the other members once.
-    async fn catch_up(&self, cluster_state: &Arc<ClusterState>) {
+    /// Asks the other members once. See [`Acceptor::catch_up_if_confirmed`] for the boots.
+    async fn catch_up(
+        &self,
+        cluster_state: &Arc<ClusterState>,
+        heard: &[BootId],
+    ) -> Option<Vec<BootId>> {
         let inspect = self.host.ask_coordinator(cluster_state.clone(), Question::Inspect);
         let lost = self.host.lost.get().coordinators;
         let (members, rpc, inspect) =
@@ -323,13 +329,18 @@ impl Coordinator {
         let mut replies = stream::select(in_place, FuturesUnordered::from_iter(elsewhere));
         let (mut answers, mut moved) = (Vec::new(), Vec::new());
         loop {
+            let mut unconfirmed = None;
             let caught_up = self.with_acceptor(cluster_state, |acceptor| {
-                acceptor.catch_up(&answers, &silent, &lost, &moved);
+                unconfirmed =
+                    acceptor.catch_up_if_confirmed(heard, &answers, &silent, &lost, &moved);
                 acceptor.caught_up
             });
             if caught_up == Some(true) {
                 probe("coordinator: caught up after a restart");
-                return tracing::info!("coordinator has caught up, and votes again");
+                tracing::info!("coordinator has caught up, and votes again");
+                return None;
+            } else if unconfirmed.is_some() {
+                return unconfirmed;
             }
             match replies.next().await {
                 // A folder of another run has none of this one's votes.
@@ -350,11 +361,11 @@ impl Coordinator {
                 Some((_, Ok(CoordinatorReply::Superseded(newer)))) => {
                     self.host.learn(newer);
                     if self.host.has_passed(cluster_state) {
-                        return;
+                        return None;
                     }
                 }
                 Some((_, Ok(CoordinatorReply::HasController) | Err(_))) => {}
-                None => return,
+                None => return None,
             }
         }
     }
