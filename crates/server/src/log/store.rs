@@ -29,7 +29,7 @@ const ZEROED_WRITES_MIN: usize = 8;
 /// The size of a write that only tests the disk.
 const TEST_WRITE_BYTES: usize = 64 << 10;
 const OPENED_AT_ONCE: usize = 16;
-/// A restart begins the wait for a [purge](Store::purge_if_due) anew, so that must be far shorter than a process lives.
+/// A [purge](Store::purge_if_due) of the logs copies nothing, so it can come far more often than a store's.
 const PURGE_INTERVAL_MAX: Duration = Duration::from_hours(12);
 
 pub struct Store {
@@ -101,10 +101,12 @@ impl Store {
             names.push(halt.unless_understood(&file, name).await);
         }
         names.sort();
+        let last_sequence = names.last().map_or(0, |name| name.sequence);
         let mut store = Self {
             purge_interval: settings.purge_after.min(PURGE_INTERVAL_MAX),
             purged_at: runtime.now(),
-            last_stale_sequence: 0,
+            // The time of the last purge is not stored, so each start is one.
+            last_stale_sequence: last_sequence,
             runtime,
             disk: disk.clone(),
             halt: halt.clone(),
@@ -115,7 +117,7 @@ impl Store {
             unwritten_index: None,
             spares: VecDeque::new(),
             reserved: Vec::new(),
-            last_sequence: names.last().map_or(0, |name| name.sequence),
+            last_sequence,
         };
         let open = async |name: SegmentName| {
             let file = disk.open(&name.file_name()).await?;

@@ -2,7 +2,7 @@
 
 use ledgerline_client::Transaction;
 
-use super::{SECOND, margins::stage_at_length};
+use super::{SECOND, margins::stage_at_length, tenants::write};
 use crate::{
     scenario::Scenario,
     staged::inspect::{machine_at, view},
@@ -33,5 +33,25 @@ fn a_cleared_value_leaves_the_files_of_idle_logs_and_of_former_ones() {
         log.resume();
         cluster.sleep(75 * SECOND).await;
         assert_eq!(keepers(), 0);
+    });
+}
+
+/// The value lies deep in its file, where the few writes of a later use do not reach.
+#[test]
+fn a_restart_does_not_put_off_the_purge_of_the_logs() {
+    let mut scenario = Scenario::calm(4);
+    (scenario.settings.purge_after, scenario.settings.log_segment_bytes) = (60 * SECOND, 16 << 20);
+    stage_at_length(scenario, async |cluster, story| {
+        let padding = std::iter::repeat_n(&[7; 90_000][..], 80);
+        for value in padding.chain([&b"to be forgotten"[..], b""]) {
+            write(&story.operator.database, |tx| tx.set("key", value)).await.unwrap();
+        }
+        cluster.sleep(50 * SECOND).await;
+        cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
+        cluster.machines().iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(50 * SECOND).await;
+        for node in cluster.nodes() {
+            assert!(!node.drive.borrow().has_file_with(b"to be forgotten"), "the value has stayed");
+        }
     });
 }
