@@ -14,4 +14,6 @@ Logs that have restarted serve what is below the trim point until they hear of i
 **Cost.** One more request for each digest. Such a discarding can come some ten seconds later, and waits for replicas that cannot write.
 
 **Second reader,** by reading and by running the stories. An idle cluster still commits empty batches, so durable positions pass that watermark. A replica's word also waits while one of its own quarantined stores cannot open or write.
-A range that a replica has just copied counts once it is written, which may be some seconds before it is synced. That matters only if no replica of it is sound, and so with three bad machines.
+A range that a replica had just copied counted once it was written, which could be some seconds before it was synced.
+
+**That rest** went with [the gate](../erasing.md), for which a replica calls a range sound only if its synced manifest has it. It stayed among the known issues by mistake.
