@@ -1,6 +1,6 @@
 # set-aside-half-moved
 
-**As it stands:** fixed. At its start, a node finishes moving any of its stores whose header names a free `kept-N`.
+**As it stands:** fixed. A node finishes moving any of its stores whose header names a free `kept-N`.
 
 **How it showed.** Simulator seed 7100362, with the mistake `write-off`. The power went within a millisecond of "storage sets aside rows". The rows stayed on disk, but `salvage` did not list them.
 
@@ -11,4 +11,6 @@ A move into quarantine does not have this gap, since a node's own store in the l
 
 **Test.** The test in `storage/survey.rs` checks which stores are moved. Only random seeds cut the power at that moment.
 
-**Left.** If a disk error fails the rename and the node keeps running, the store is reported as a copy until the next start. If another store takes its place meanwhile, it stays so.
+**The first fix left this,** by reading. If a disk error failed the rename and the node kept running, the store was reported as a copy until the next start, or for good if another store took its place.
+Now a running node tries the rename again every second (`SetAside::finish_moves`), and gives that place to no other store.
+`a_store_that_a_disk_error_has_left_half_moved_is_set_aside_without_a_restart` failed before.

@@ -140,6 +140,9 @@ impl Custody for ModelCustody {
     fn rename(&self, from: Place, to: Place) -> Pending<()> {
         self.run(Operation::Open, move |disk| {
             assert!(!disk.others.contains_key(&to), "{to} is taken");
+            if disk.faults.contains(&Fault::NoRenames) {
+                return Err(EngineError::Io("the folder cannot be renamed".into()));
+            }
             let store = disk.take_store_at(from)?.ok_or_else(no_store)?;
             disk.has_been_harmed = true;
             disk.put_store(to, store);

@@ -61,6 +61,8 @@ pub enum Fault {
     FailingReads,
     /// Snapshots cannot be saved, until [`ModelDisk::heal`].
     NoLinks,
+    /// Stores cannot be moved, until [`ModelDisk::heal`].
+    NoRenames,
     /// Reads that reach the range fail their checksum, until the store is destroyed.
     CorruptRange(Range<Vec<u8>>),
     /// Opening fails its checksum, until the store is destroyed.
@@ -83,6 +85,7 @@ impl Fault {
                 | Self::Io
                 | Self::FailingReads
                 | Self::NoLinks
+                | Self::NoRenames
         )
     }
 

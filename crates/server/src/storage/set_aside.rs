@@ -11,12 +11,13 @@ use ledgerline_client::Database;
 use ledgerline_engine::{Direction, Engine, EngineError, Limit};
 use ledgerline_protocol::messages::storage::{ReadSetAside, Rows, Salvaged};
 use ledgerline_protocol::{Key, KeyRange, Version, key_after};
+use ledgerline_runtime::Runtime;
 
 use super::gate::{self, Case, inquiry};
 use super::persist::decode_manifest;
 use super::range_map::RangeSet;
 use super::store::Manifest;
-use super::stores::{OwnStore, Stores};
+use super::stores::{DISK_RETRY_AFTER, OwnStore, Stores};
 
 const PAGE: Limit = Limit { rows: 10_000, bytes: 1 << 20 };
 
@@ -44,6 +45,19 @@ impl SetAside {
     pub async fn take_quarantined(&self) -> Result<(), EngineError> {
         self.stores.set_aside_quarantined().await?;
         self.look().await
+    }
+
+    /// Takes in the stores that a disk error has left on their way here. Never ends.
+    pub async fn finish_moves(self: Rc<Self>, runtime: Runtime) {
+        loop {
+            self.stores.has_interrupted_moves().await;
+            loop {
+                runtime.sleep(DISK_RETRY_AFTER).await;
+                if self.stores.finish_moves().await.is_ok() && self.look().await.is_ok() {
+                    break;
+                }
+            }
+        }
     }
 
     /// Lists the stores afresh.

@@ -33,6 +33,9 @@ pub struct Stores {
     engines: RefCell<BTreeMap<Place, Rc<dyn Engine>>>,
     strangers: RefCell<Vec<(Place, Stranger)>>,
     has_leftovers: Signal<bool>,
+    /// Keeps a move that is under way from being finished as an interrupted one.
+    moving: Mutex<()>,
+    has_interrupted_moves: Signal<bool>,
 }
 
 /// A store that its header has shown to be the node's own.
@@ -77,8 +80,19 @@ impl Stores {
         is_upgrading: Signal<bool>,
     ) -> Self {
         let engines = RefCell::new([(Place::Live, live)].into());
-        let (adopting, strangers, has_leftovers) = Default::default();
-        Self { host, custody, is_upgrading, adopting, engines, strangers, has_leftovers }
+        let (adopting, strangers, has_leftovers, moving, has_interrupted_moves) =
+            Default::default();
+        Self {
+            host,
+            custody,
+            is_upgrading,
+            adopting,
+            engines,
+            strangers,
+            has_leftovers,
+            moving,
+            has_interrupted_moves,
+        }
     }
 
     /// Writes the headers that a full disk has refused as soon as it has room. Until then, a store from
@@ -135,6 +149,16 @@ impl Stores {
         _ = self.survey().await;
     }
 
+    /// Ends once some store has the header of one that is set aside, and not yet its name.
+    pub async fn has_interrupted_moves(&self) {
+        self.has_interrupted_moves.wait_until(|has_any| *has_any).await;
+    }
+
+    pub async fn finish_moves(&self) -> Result<()> {
+        let _moving = self.moving.lock().await;
+        self.survey().await?.finish_moves(&*self.custody).await
+    }
+
     pub async fn put_in_quarantine(&self) -> Result<()> {
         self.relocate(|place| place == Place::Live, Place::Quarantine).await
     }
@@ -185,8 +209,10 @@ impl Stores {
         is_chosen: impl Fn(Place) -> bool,
         kind: fn(u16) -> Place,
     ) -> Result<()> {
-        let Survey { own, mut taken, .. } = self.survey().await?;
-        for (place, header) in own.into_iter().filter(|it| is_chosen(it.0)) {
+        let _moving = self.moving.lock().await;
+        let survey = self.survey().await?;
+        let mut taken = Vec::from_iter(survey.interrupted_moves().into_keys().chain(survey.taken));
+        for (place, header) in survey.own.into_iter().filter(|it| is_chosen(it.0)) {
             let to = Place::first_free(kind, |it| taken.contains(&it))?;
             self.close(place).await?;
             self.custody.write_header(place, header.at(to)).await?;
@@ -245,6 +271,7 @@ impl Stores {
         for (place, why) in survey.strangers.iter().filter(|it| !known.contains(it)) {
             tracing::warn!("the folder `storage/{place}` is kept, but never served, since {why}");
         }
+        self.has_interrupted_moves.set(!survey.interrupted_moves().is_empty());
         self.has_leftovers.set(survey.own.iter().any(|(place, _)| is_leftover(*place)));
         Ok(survey)
     }

@@ -104,15 +104,20 @@ impl Survey {
     /// Replaces any damaged copy of an own store's header, and finishes the moves that a crash has
     /// interrupted. Only for when no store is in use.
     pub async fn mend(&self, custody: &dyn Custody) -> Result<(), EngineError> {
+        self.finish_moves(custody).await?;
+        write_headers(&self.own, custody).await
+    }
+
+    pub async fn finish_moves(&self, custody: &dyn Custody) -> Result<(), EngineError> {
         for (to, from) in self.interrupted_moves() {
             custody.rename(from, to).await?;
         }
-        write_headers(&self.own, custody).await
+        Ok(())
     }
 
     /// A store that is set aside gets its new header before its new name. These have only the header: for each
     /// free place that one names, where it still is. A person's copy may look alike, and is as safe there.
-    fn interrupted_moves(&self) -> BTreeMap<Place, Place> {
+    pub fn interrupted_moves(&self) -> BTreeMap<Place, Place> {
         let moves = self.strangers.iter().filter_map(|(from, why)| match why {
             Stranger::Copy(to @ Place::Kept(_)) if !matches!(from, Place::Kept(_)) => {
                 Some((*to, *from))

@@ -7,6 +7,7 @@ use ledgerline_client::{
     Transaction,
     admin::{Loaded, SetAsideStore, WriteOff},
 };
+use ledgerline_engine::Fault;
 use ledgerline_protocol::{KeyRange, Value};
 
 use super::{
@@ -138,6 +139,32 @@ fn a_store_older_than_the_logs_is_set_aside_whether_it_returns_before_a_write_of
             salvage(cluster, story, keeper).await;
         });
     }
+}
+
+#[test]
+fn a_store_that_a_disk_error_has_left_half_moved_is_set_aside_without_a_restart() {
+    with_owners_and_spares(async |cluster, story, owners, _| {
+        let (keeper, node) = (&owners[0], &owners[0].nodes[0]);
+        set(story, "later", "old").await;
+        cluster.sleep(15 * SECOND).await;
+        cluster.cut_power(keeper);
+        cluster.sleep(2 * TIME_LIMIT).await;
+        lose_all_but(cluster, story, keeper).await;
+        cluster.restore_power(keeper);
+        cluster.sleep(TIME_LIMIT / 2).await;
+        node.drive.borrow().corrupt_engine(Fault::NoRenames);
+        write_off(cluster, story).await;
+        while probes::count("storage: set aside what it had quarantined") == 0 {
+            cluster.sleep(SECOND).await;
+        }
+        cluster.sleep(5 * SECOND).await;
+        node.drive.borrow().set_trouble(None);
+        cluster.sleep(5 * SECOND).await;
+        let rpc = story.operator.database.rpc().separate();
+        let listed = SetAsideStore::list(&rpc, &node.address).await.unwrap();
+        assert_eq!(listed.len(), 1, "the store is hidden");
+        salvage(cluster, story, keeper).await;
+    });
 }
 
 /// Its copy was made after the write-off, so the others have all that it has.
