@@ -9,7 +9,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [busy-node-taken-for-dead](busy-node-taken-for-dead.md) | On overbooked cores, a node that worked on a large commit could be taken for dead. Under a CPU quota it still can | partly fixed |
 | [busy-queues-slow-hot-key](busy-queues-slow-hot-key.md) | A hot key is hardly served while thousands of transactions wait for a saturated client or cluster | open |
 | [choose-skips-test-of-life](choose-skips-test-of-life.md) | `history choose` and `read-out` went on without frozen logs | fixed |
-| [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | A clear of older rows did not help storage that had no room for the rows before it. Behind a full window, clears of single keys still do not | partly fixed |
+| [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | A clear of older rows did not help storage that had no room for the rows before it | fixed |
 | [every-node-starved](every-node-starved.md) | Nothing commits while every node gets a processor only once in a second or two | open |
 | [export-replaces-a-file](export-replaces-a-file.md) | After a failed attempt, `export` replaced a file that it had not written | fixed |
 | [full-front-does-not-part](full-front-does-not-part.md) | A lone front that is nearly saturated could get no further proxy | fixed |
@@ -84,6 +84,9 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [destination-erases-last-copy](destination-erases-last-copy.md) | A destination with the last copy of a shard was replaced for being away, and erased it | fixed |
 | [digest-from-cache](digest-from-cache.md) | `check` missed damage on the disk under rows that were in memory | fixed |
 | [discard-on-word-of-memory](discard-on-word-of-memory.md) | Rebuilding nodes discarded their old stores on the word of replicas that had the rows only in memory | fixed |
+| [cleared-data-outlives-purge](cleared-data-outlives-purge.md) | Restarts, idleness and nearly full disks put off the purge of cleared values | partly fixed |
+| [erase-after-witnesses-die](erase-after-witnesses-die.md) | A former owner can erase a range just after all three owners have lost it | no fix is possible |
+| [third-bad-disk-in-catch-up](third-bad-disk-in-catch-up.md) | A coordinator could catch up from three bad disks that were never bad at once | fixed |
 | [drain-in-one-transaction](drain-in-one-transaction.md) | Taking and clearing a range's first row, again and again, was quadratic | fixed |
 | [dropped-history-returns](dropped-history-returns.md) | Machines that were only off during `force-recover` booted, and new clients read and wrote the dropped history | fixed |
 | [dropped-leap-blocks-recovery](dropped-leap-blocks-recovery.md) | A stopped store whose dropped history had leapt holds up the next recovery | fixed |
@@ -123,7 +126,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [half-built-index-answers](half-built-index-answers.md) | A query on an index that was still being built gave too few records | fixed |
 | [health-flood](health-flood.md) | Anybody could take half of a node's event loop through `/health` | fixed |
 | [healthy-while-starved](healthy-while-starved.md) | Status said healthy while starved machines committed nothing | fixed |
-| [held-logs-not-copied](held-logs-not-copied.md) | Held commits were not copied again when their logs were lost, so status stayed DEGRADED until the hold moved | fixed |
+| [held-logs-not-copied](held-logs-not-copied.md) | Held commits were not copied again when their logs were lost, so status stayed DEGRADED until the hold moved | partly fixed |
 | [hidden-proxy](hidden-proxy.md) | A log with any problem hid an unreachable proxy, for up to 48 s | fixed |
 | [history-goes-back](history-goes-back.md) | After `force-recover`, versions were used again: the backup spliced two histories, feeds skipped, and nodes crashed in turn | fixed |
 | [holds-stop-trim](holds-stop-trim.md) | A client could stop the trim point, and its holds were never broken | fixed |
@@ -427,8 +430,8 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [write-during-on-error-survives](write-during-on-error-survives.md) | A write between the call of `on_error` and its end became part of the retry | fixed |
 | [bad-length-wedges-connection](bad-length-wedges-connection.md) | Without TLS, a few flipped bits left a cluster unavailable for over a minute after its network was mended | fixed |
 | [forgotten-commit-lands-later](forgotten-commit-lands-later.md) | A commit with a read version 1.5 s ahead, and delayed packets, ended as unknown, read as absent, and then landed | fixed |
-| [rebooted-machine-stays-empty](rebooted-machine-stays-empty.md) | A machine that returned during its repair got no data for ten minutes | open |
-| [short-restart-moves-all-data](short-restart-moves-all-data.md) | A node that was back after 17 of its 20 s lost all its shards while it caught up | open |
+| [rebooted-machine-stays-empty](rebooted-machine-stays-empty.md) | A machine that returned during its repair got no data for ten minutes | fixed |
+| [short-restart-moves-all-data](short-restart-moves-all-data.md) | A node that was back after 17 of its 20 s lost all its shards while it caught up | fixed |
 | [available-without-a-copy](available-without-a-copy.md) | Without a controller, a node called the cluster available although all owners of a shard were down | fixed |
 | [exclude-trusts-stale-map](exclude-trusts-stale-map.md) | A machine was called safe to remove, and became an owner a moment later | fixed |
 | [fallback-keeper-is-hidden](fallback-keeper-is-hidden.md) | A node of the pipeline class kept the only copy of some rows, and was called safe to remove | fixed |

@@ -13,3 +13,4 @@ After a sparse partition, a scan leaves the event loop, or goes to the end of th
 **Cost.** Deleting a whole partition row by row writes it about once more. `check` and the scrubber mark sparse partitions, but keep their thread for a whole page.
 
 **Tests.** `rows_that_were_deleted_one_by_one_leave_nothing_for_scans_to_skip` and `rows_under_many_small_clears_are_skipped_only_once_and_never_on_the_event_loop` failed before. `sparse_scans` checks the rows of a scan in steps.
+The first reproducer now passes: the other client waited for 0.18 s at most.

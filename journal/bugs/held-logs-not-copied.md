@@ -1,6 +1,6 @@
 # held-logs-not-copied
 
-**As it stands:** fixed. A retired team whose batches storage or a hold still needs gets three copies again.
+**As it stands:** fixed, but for two limits. A retired team whose batches storage or a hold still needs gets three copies again, if some disk has room.
 
 **How it showed.** Wide seeds 20 and 41 did not heal under an abandoned hold: status was DEGRADED until the hold moved or was broken, for up to an hour.
 3cd6cf4 lacks the same copies, but its status does not count them ([survivable-counts-bad-logs](survivable-counts-bad-logs.md)).
@@ -44,3 +44,8 @@ Eight real nodes under a hold went from 3cd6cf4 to this release, back, and forwa
 **Second reader,** of the last two fixes. By running: `exclude` does not wait for ever. With every log of a hold destroyed, no machine at all is safe to remove until the hold ends (`an_exclusion_ends_with_a_hold_whose_logs_are_all_gone`),
 and power cuts under a hold do not keep a spare from being so (`a_power_cut_under_a_hold_keeps_no_unused_machine_from_being_safe_to_remove`). By reading: a heartbeat names only 128 whole generations,
 so with more that are needed, restarted logs can hold up every exclusion until the older ones are trimmed. Nothing was found in the `copying-…` files.
+
+**Why the nine reserves stay.** A hold is broken once any log has under eight reserves free, so that holds never stop commits. A copy onto a fuller disk would thus end the hold that it is for, and every other one, at once.
+The ninth is the margin for what is written meanwhile. Any other machine that has room is asked instead, and `status` shows the missing copies until then: `logs_without_room_to_mend_their_damage_are_no_copies_until_they_have_it`.
+
+**The 128 generations are still open,** and have no test. They delay an exclusion, and lose nothing. A story of four machines under a hold, with power cuts until 131 generations were retired, did not show it. Why not was not traced.

@@ -14,3 +14,4 @@ The figure only chooses victims. A file still goes only after a lap has moved al
 **Cost.** While a disk is short, the index is read once after each opening, and again whenever enough rows have changed to hide 3% of the data. On a disk with room, such garbage still waits for a merge.
 
 **Test.** `a_full_disk_is_freed_of_large_values_that_small_ones_have_replaced` had 46 MB of files for 20 MB of rows.
+The first reproducer now passes, and ends with 193 MiB of data in at most 193 MiB of files.

@@ -14,3 +14,4 @@ A read that is under way gets a descriptor before its file is removed or its sto
 **Cost.** Beyond the budget, a cold read takes a thread and about four more system calls. That was not measured.
 
 **Test.** `stores_with_more_files_than_descriptors_are_written_read_and_checked` failed with that error.
+The first reproducer now passes, with 327 descriptors where it had 1,022.
