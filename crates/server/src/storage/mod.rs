@@ -56,7 +56,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_client::{Database, Options};
-use ledgerline_engine::{Custody, Engine, EngineError, Place};
+use ledgerline_engine::{Custody, Direction, Engine, EngineError, Limit, Place};
 use ledgerline_protocol::ingest::Ingest;
 use ledgerline_protocol::messages::Request;
 use ledgerline_protocol::messages::storage::{
