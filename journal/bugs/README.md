@@ -461,6 +461,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [until-moves-hold-past-reader](until-moves-hold-past-reader.md) | A job that reads `changes --hold --until` and dies can lose what it had buffered | fixed |
 | [upgrade-stops-standby](upgrade-stops-standby.md) | A standby whose sequencer ran the new release, the old and the new again said falsely that the primary had lost commits | fixed |
 | [deleted-rows-stall-scans](deleted-rows-stall-scans.md) | Scans of a range whose rows were all deleted held up other clients for 40 s | fixed |
+| [bom-in-certificate-or-key](bom-in-certificate-or-key.md) | A certificate or a backup's key with a byte order mark was refused | fixed |
 | [handshakes-feed-recoveries](handshakes-feed-recoveries.md) | With TLS, many clients that started at once caused recoveries in a sound cluster | fixed |
 | [overload-looks-like-broken-link](overload-looks-like-broken-link.md) | A link that lost one SYN was taken for broken, which cost a recovery | fixed |
 | [proxy-deaf-to-large-packets](proxy-deaf-to-large-packets.md) | A wrong MTU on one proxy's machine stopped commits, while `status` was healthy | fixed |

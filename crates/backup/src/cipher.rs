@@ -39,6 +39,19 @@ impl Cipher {
         Ok(Self { secret, backup, runtime: runtime.clone() })
     }
 
+    /// For a backup whose label has this `key_check`.
+    pub fn fitting(
+        key: &[u8],
+        backup: BackupId,
+        key_check: Option<Bytes>,
+        runtime: &Runtime,
+    ) -> Result<Self> {
+        let fits = |key: &[u8]| {
+            Self::new(key, backup, runtime).is_ok_and(|it| Some(it.key_check()) == key_check)
+        };
+        Self::new(&as_begun(key, fits), backup, runtime)
+    }
+
     pub fn for_backup(&self, backup: BackupId) -> Self {
         Self { backup, ..self.clone() }
     }
@@ -82,4 +95,25 @@ impl Cipher {
 
 fn nonce() -> Nonce {
     Nonce::assume_unique_for_key([0; NONCE_LEN])
+}
+
+/// Editors add and remove a byte order mark, but a backup that was begun with one needs it. So the
+/// key is also tried the other way.
+fn as_begun(key: &[u8], fits: impl Fn(&[u8]) -> bool) -> Vec<u8> {
+    let mark = "\u{feff}".as_bytes();
+    let other = key.strip_prefix(mark).map_or_else(|| [mark, key].concat(), Vec::from);
+    if fits(&other) { other } else { key.to_vec() }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_key_fits_its_backup_with_or_without_a_byte_order_mark() {
+        let used = |first: &[u8], now| super::as_begun(now, |key| key == first);
+        let keys = ["key", "\u{feff}key"].map(str::as_bytes);
+        for now in keys {
+            assert_eq!(keys.map(|first| used(first, now)), keys);
+            assert_eq!(used(b"another", now), now);
+        }
+    }
 }

@@ -79,8 +79,9 @@ impl Repository {
         if let Some(path) = &place.key_file {
             let key = stores.read_key(path).await;
             let key = key.map_err(|error| Error::KeyFile(format!("{path}: {error}")))?;
-            let id = this.label().await?.map_or(BackupId(0), |label| label.id);
-            this.cipher = Some(Arc::new(Cipher::new(&key, id, runtime)?));
+            let Label { id, key_check } =
+                this.label().await?.unwrap_or(Label { id: BackupId(0), key_check: None });
+            this.cipher = Some(Arc::new(Cipher::fitting(&key, id, key_check, runtime)?));
         }
         Ok(this)
     }

@@ -45,7 +45,7 @@ const REFRESH_TIMEOUT: Duration = Duration::from_millis(100);
 /// The owner's group may read a secret: that is how container platforms hand them over.
 const MODE_FORBIDDEN: u32 = 0o027;
 
-/// Reads a file with a private key, unless strangers could read or change it too.
+/// Reads a PEM file with a private key, less any byte order mark, unless strangers could read or change it too.
 pub fn read_secret(path: &Path) -> io::Result<Vec<u8>> {
     let (mut file, mut bytes) = (File::open(path)?, Vec::new());
     let mode = file.metadata()?.mode() & 0o777;
@@ -56,7 +56,7 @@ pub fn read_secret(path: &Path) -> io::Result<Vec<u8>> {
         )));
     }
     file.read_to_end(&mut bytes)?;
-    Ok(bytes)
+    Ok(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).to_vec())
 }
 
 /// The DNS name by which a certificate says what kind it is.
@@ -328,4 +328,14 @@ fn explain(error: io::Error) -> io::Error {
         }
         other => return refused(format!("the TLS handshake failed: {other}")),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_byte_order_mark_is_no_part_of_a_certificate_file() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "\u{feff}-----BEGIN").unwrap();
+        assert_eq!(super::read_secret(file.path()).unwrap(), b"-----BEGIN");
+    }
 }
