@@ -11,4 +11,8 @@ After one failed handshake that ends, until another succeeds. This part comes fr
 
 **Tests.** `slow_handshakes_of_nodes_that_get_roles_are_no_failure` failed without it, with one recovery after another. `a_log_whose_handshakes_never_end_loses_its_role` has the other side.
 
+**On real processes** it is not confirmed yet. The finder's script had 18 recoveries before the fix. Its one run after it, on a far busier machine, gave up before it had started the clients.
+
+**What is left.** Nobody sees a log's wait for its handshake with the sequencer, so by reading, that can still cost one recovery.
+
 **Cost.** A node that sends heartbeats but finishes no handshake loses its role up to 4 s later.

@@ -9,6 +9,6 @@
 **Fix.** A silent address is dialled again after 100 and 300 ms, beside the earlier attempts (`runtime/src/real/tcp.rs`). It comes from [the work that did not land](../unlanded-work.md).
 [Slow handshakes](handshakes-feed-recoveries.md) were the other way from overload to a broken link.
 
-**Test.** `an_address_is_tried_again_if_it_is_silent_and_not_if_it_refuses` failed without it.
+**Test.** `an_address_is_tried_again_if_it_is_silent_and_not_if_it_refuses` failed without it. With some two dozen lost SYNs, the finder's script had two such recoveries before, and none after.
 
 **Cost.** A dial of a peer that is silent, or over 100 ms away, takes up to three sockets for a moment.

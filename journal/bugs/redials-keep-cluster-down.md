@@ -14,4 +14,7 @@ Nodes and operators say so in their first message, and have a line of their own.
 
 **Tests.** `a_caller_that_has_left_gets_no_handshake`, `a_newcomer_passes_callers_that_are_about_to_give_up` and `a_node_does_not_wait_for_a_crowd_of_clients` failed with the old order.
 
+**On real processes** it is not confirmed yet. On a machine with much other work, the finder's script never reached its restart: the clients' start alone brought the storm.
+Before the fix, `status` then got no answer for 40 s. After it, with half the processor time, `status` showed reads after 13 s, but the cluster was not well within the 40.
+
 **Cost.** In a crowd, callers are not served in order of arrival. Each connection still needs its handshake, so a crowd still takes as long as those do.

@@ -8,6 +8,6 @@
 
 **Fix.** If that connection cannot be opened, the pieces go on the node's usual one, two at a time. Relays and readers of the logs did so already, and all three now share `Peer::fallback`.
 
-**Test.** `proxies_that_cannot_dial_commit_large_payloads_with_no_recovery` had ten recoveries without it, and now has none.
+**Test.** `proxies_that_cannot_dial_commit_large_payloads_with_no_recovery` had ten recoveries without it, and now has none. In the finder's script, the longest commit now takes 2.0 s.
 
 **Cost.** With this fault, a generation's first large commit still waits 2 s for its dial, and small requests can wait behind 128 kB.
