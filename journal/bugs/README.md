@@ -365,6 +365,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [cursor-passes-foreign-import](cursor-passes-foreign-import.md) | After an import of another cluster's export, `changes` accepted an older cursor of this cluster | fixed |
 | [nested-import-refuses-fresh-cursors](nested-import-refuses-fresh-cursors.md) | After an import of a nested store alone, fresh cursors of the store around it got `SyncAfresh` | fixed |
 | [recount-passes-import](recount-passes-import.md) | A `recount` that went on through an export and an import of its store set wrong counters | fixed |
+| [cancelled-long-tag-leaks-snapshot](cancelled-long-tag-leaks-snapshot.md) | Transactions with the tag `ledgerline:long` that were cancelled during their first read left snapshots behind, until no more could be taken for a minute | fixed |
 | [cursor-survives-failover](cursor-survives-failover.md) | A device went on from a cursor that a failover had dropped, and a query missed a record | fixed |
 | [detached-site-deposed-later](detached-site-deposed-later.md) | A detached standby had become a cluster of its own | fixed |
 | [dropped-commit-resolved-as-committed](dropped-commit-resolved-as-committed.md) | A site that had rejoined and become the primary again found a dropped commit in its old logs, and acknowledged it | fixed |

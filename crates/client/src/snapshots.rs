@@ -112,7 +112,10 @@ impl Database {
         range: KeyRange,
         end: impl Future<Output = ()> + Send + 'static,
     ) -> Result<(Snapshot, BoxFuture<'static, ()>)> {
-        let record = self.new_record(None, range, LEASE).await?;
+        let ((answer, answered), (receipt, received)) = (oneshot::channel(), oneshot::channel());
+        self.runtime().spawn(self.clone().create_unnamed(range, answer, received));
+        let record = answered.await.unwrap_or(Err(Error::Cancelled))?;
+        _ = receipt.send(());
         let (lease, dropped) = oneshot::channel();
         let work = self.clone().keep_lease(record.id, race(dropped.map(drop), end));
         Ok((self.open_snapshot(record, Some(lease)), work.boxed()))
@@ -151,6 +154,26 @@ impl Database {
         let gone = || Error::Snapshot("the new snapshot has been deleted at once".into());
         let record = record.ok_or_else(gone)?;
         check_readable(&record).map(|()| record)
+    }
+
+    /// It outlives a caller who gives up, by a little, so as to delete a snapshot that nobody has `received`.
+    async fn create_unnamed(
+        self,
+        range: KeyRange,
+        mut answer: oneshot::Sender<Result<snapshots::Snapshot>>,
+        received: oneshot::Receiver<()>,
+    ) {
+        let given_up = async {
+            answer.cancellation().await;
+            self.runtime().sleep(RENEW_EVERY).await;
+            Err(Error::Cancelled)
+        };
+        let record = race(self.new_record(None, range, LEASE), given_up).await;
+        let id = record.as_ref().ok().map(|record| record.id);
+        _ = answer.send(record);
+        if let (Some(id), Err(_)) = (id, received.await) {
+            self.keep_lease(id, ready(())).await;
+        }
     }
 
     fn open_snapshot(

@@ -45,6 +45,20 @@ fn a_late_release_leaves_a_new_hold_alone() {
 }
 
 #[test]
+fn a_snapshot_whose_taker_has_given_up_is_deleted() {
+    stage(Scenario::calm(3), async |cluster, _| {
+        let client = &application(cluster);
+        client.take_snapshot(KeyRange::USER).await.unwrap().delete().await.unwrap();
+        for step in 0..10 {
+            let patience = SECOND / 10_000 * (1 << step);
+            _ = client.runtime().timeout(patience, client.take_snapshot(KeyRange::USER)).await;
+            cluster.sleep(2 * SECOND).await;
+            assert_eq!(client.snapshots().await.unwrap().len(), 0, "after {patience:?}");
+        }
+    });
+}
+
+#[test]
 fn a_late_request_revives_no_snapshot() {
     stage_at_length(Scenario::calm(5), async |cluster, story| {
         let client = &application(cluster);
