@@ -10,4 +10,4 @@
 
 **Test.** `copies_beside_their_originals_get_no_logs_and_can_all_be_erased`.
 
-**Cost.** A copy whose original never returns must be restarted to take its place. If both restart at once, and neither the cluster state nor the shard map names either, the first to be heard counts as the original.
+**Cost.** A copy whose original never returns [takes its place](copy-outlives-its-original.md) only after `--replace-after`. If both restart at once, and neither the cluster state nor the shard map names either, the first to be heard counts as the original.

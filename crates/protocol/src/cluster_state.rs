@@ -208,6 +208,12 @@ impl Coordinators {
         }
     }
 
+    /// Whether the member at `place`, which answers as `boot`, is a *substitute*: it has another disk than it was
+    /// appointed with. The machine that it has replaced may only hang, and vote again under the same address.
+    pub fn is_substitute(&self, place: usize, boot: BootId) -> bool {
+        !boot.seems_to_share_disk_with(BootId::new(self.disks[place], 0))
+    }
+
     /// Whether so many coordinators are `lost` that the rest decide with fewer votes, and so the
     /// set should be replaced at once.
     pub fn are_depleted(&self, lost: &[Machine]) -> bool {

@@ -140,12 +140,16 @@ impl<'a> Redundancy<'a> {
     /// one of them is short already.
     fn pipeline_margin(&self) -> Option<usize> {
         let coordinators = &self.cluster_state.coordinators;
-        let voters = coordinators.addresses().filter_map(|address| self.sound.get(address));
-        let voters =
-            voters.filter(|it| it.report.voting.is_some_and(|it| it.0 == coordinators.epoch));
+        let voters = coordinators.members.iter().enumerate().filter_map(|(place, member)| {
+            let node = self.sound.get(&member.address)?;
+            (node.report.voting?.0 == coordinators.epoch).then_some((place, node.info.process.boot))
+        });
         let has_room =
             |it: &NodeStatus| it.report.disk_free_bytes >= self.status.disk_reserve_bytes;
-        let votes = voters.count().checked_sub(coordinators.votes_needed())?;
+        let substitutes =
+            voters.clone().filter(|it| coordinators.is_substitute(it.0, it.1)).count();
+        let votes =
+            voters.count().checked_sub(coordinators.votes_needed())?.saturating_sub(substitutes);
         let machines = self.machines(has_room).checked_sub(COPIES)?;
         Some(votes.min(machines).min(self.copies_of_batches().checked_sub(1)?))
     }

@@ -1,9 +1,10 @@
 //! A node that cannot start says why, and what to do, in one line.
 
-use std::{fs, os::unix::fs::PermissionsExt};
+use std::{cell::Cell, fs, os::unix::fs::PermissionsExt};
 
 use ledgerline_cli::local::Plan;
 use tempfile::TempDir;
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::{Fixture, LEDGERLINE, Outcome, command, eventually, finish, increment, run};
 
@@ -42,6 +43,39 @@ async fn a_second_node_with_one_address_stops_before_it_disturbs_the_first() {
     assert!(!outcome.success && last_words.contains("already answers at"), "{outcome:?}");
     let status = eventually(cluster.wait_for_full_strength()).await;
     assert!(status.nodes.iter().all(|node| node.info.process.machine != plan.machine(3)));
+}
+
+/// A forwarder plays the name that is given to a new machine.
+#[tokio::test]
+async fn a_node_stops_once_its_address_leads_to_its_replacement() {
+    let Fixture { cluster, _dir } = &Fixture::start(|_| {}).await;
+    let (plan, name) = (cluster.plan(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (address, owner) = (name.local_addr().unwrap().to_string(), Cell::new(3));
+    let forward = async {
+        while let Ok((mut from, _)) = name.accept().await {
+            if let Ok(mut to) = TcpStream::connect(plan.address(owner.get()).as_str()).await {
+                tokio::spawn(
+                    async move { tokio::io::copy_bidirectional(&mut from, &mut to).await },
+                );
+            }
+        }
+    };
+    let start = async |node| {
+        owner.set(node);
+        let (listen, data) = (plan.address(node), plan.data_dir(node));
+        let data = data.to_str().unwrap();
+        let flags = ["--address", &address, "--listen", listen.as_str(), "--data-dir", data];
+        run(&fourth_node(plan, &flags)).await
+    };
+    let replace = async {
+        cluster.wait_for(|status| status.nodes.len() == 4).await;
+        start(4).await
+    };
+    tokio::select! {
+        old = start(3) => assert!(old.stderr.contains("already answers at"), "{old:?}"),
+        new = replace => panic!("the replacement has stopped: {new:?}"),
+        () = forward => panic!("the forwarder has failed"),
+    }
 }
 
 #[tokio::test]

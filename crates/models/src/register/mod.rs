@@ -538,7 +538,7 @@ fn ask(state: &mut State, term: usize, known: Arc<ClusterState>, question: Quest
         true => known.coordinators.majority(),
         false => known.coordinators.quorum(&state.lost).1,
     };
-    state.terms[term].votes = Some(Votes::new(ballot(term), &known.coordinators, needed));
+    state.terms[term].votes = Some(Votes::by_count(ballot(term), &known.coordinators, needed));
     state.terms[term].asked.push((known, question));
 }
 

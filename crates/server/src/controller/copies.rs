@@ -2,7 +2,7 @@
 //!
 //! An operator may erase all copies at once, so a copy gets a role only where no other node can take it. While its
 //! original restarts, it would pass for a disk that has moved. So the verdict lasts for the copy's boot, which repeats
-//! it to each new controller, unless another disk turns up at the original's address.
+//! it to each new controller, until another disk turns up at the original's address, or it has been gone for `replace_after`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,6 +11,7 @@ use super::{roster::Member, state::Controller};
 impl Controller {
     pub(super) fn mark_copies(&self) {
         let cluster_state = self.cluster_state();
+        let is_recent = |since| self.host.runtime.now() - since < self.host.settings.replace_after;
         let changes = self.roster.read(|roster| {
             let mut by_id = BTreeMap::<_, Vec<_>>::new();
             roster.up().for_each(|member| by_id.entry(member.info.id).or_default().push(member));
@@ -31,8 +32,10 @@ impl Controller {
                     // The last boot of a disk that has moved may not have timed out yet.
                     let is_copy = address != at
                         && original.heard.min(twin.heard) > original.up_since.max(twin.up_since);
-                    let stands =
-                        |at: &_| roster.get(at).is_none_or(|it| it.info.id == id && !it.is_up());
+                    let stands = |at: &_| match roster.get(at) {
+                        Some(it) => it.info.id == id && it.down_since.is_some_and(is_recent),
+                        None => is_recent(self.elected),
+                    };
                     let copy_of = is_copy
                         .then(|| at.clone())
                         .or(twin.copy_of.clone().filter(|old| address != at || stands(old)));

@@ -53,7 +53,8 @@ impl Controller {
         let coordinators = Coordinators { epoch: old.epoch + 1, members, disks };
         // Another machine may have taken a member's address, and the old name must not stay behind.
         let is_due = places_of(&coordinators) != places_of(old)
-            || self.host.lost.read(|lost| lost.depletes(cluster_state));
+            || self.host.lost.read(|lost| lost.depletes(cluster_state))
+            || self.roster.read(|roster| has_substitute(roster, old));
         is_due.then(|| ClusterState { coordinators, ..cluster_state.clone() })
     }
 
@@ -152,6 +153,20 @@ impl Controller {
 
 fn places_of(coordinators: &Coordinators) -> BTreeSet<(&Address, &Machine)> {
     coordinators.members.iter().map(|member| (&member.address, &member.machine)).collect()
+}
+
+/// A [substitute](Coordinators::is_substitute) gets a whole vote by a new epoch, in which the machine that it has
+/// replaced has none. Among three members, all must vote anyway. Three stand-ins keep their old disks' seats, since
+/// mounting those would otherwise hide a whole quorum.
+fn has_substitute(roster: &Roster, coordinators: &Coordinators) -> bool {
+    let is_substitute = |(place, address)| {
+        roster
+            .get(address)
+            .is_some_and(|it| it.is_up() && coordinators.is_substitute(place, it.process().boot))
+    };
+    coordinators.members.len() > COPIES
+        && coordinators.addresses().enumerate().any(is_substitute)
+        && roster.stand_ins().into_iter().filter(|it| coordinators.includes(it)).count() < COPIES
 }
 
 fn could_vote(spare: &Member) -> bool {

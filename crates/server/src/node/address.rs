@@ -45,31 +45,26 @@ pub(super) async fn check_labelled_id(
 }
 
 impl Node {
-    /// Says whether the address is known to lead to this node.
-    pub(super) async fn check_address(&self) -> Result<bool, NodeError> {
+    pub(super) async fn check_address(&self) -> Result<(), NodeError> {
         let own = &self.host.info.process;
-        // Dial the address: the node's usual connections to itself never touch the network.
-        let answer = self.any_founding.seed(&own.address).call(&Identify);
-        let Ok(Ok(identity)) = self.host.runtime.timeout(TIMEOUT, answer).await else {
-            return Ok(false);
-        };
-        match identity.info.process {
-            other if other.address == own.address && other.boot != own.boot => {
+        // Dial afresh: the node's usual connections to itself never touch the network, and the name may have moved.
+        let rpc = self.any_founding.separate();
+        let answer =
+            self.host.runtime.timeout(TIMEOUT, rpc.seed(&own.address).call(&Identify)).await;
+        match answer.ok().and_then(Result::ok).map(|identity| identity.info.process) {
+            Some(other) if other.address == own.address && other.boot != own.boot => {
                 Err(NodeError::AddressTaken { address: other.address, machine: other.machine })
             }
-            answerer => Ok(answerer == *own),
+            _ => Ok(()),
         }
     }
 
-    /// Goes on checking an address that has led nowhere so far, since another node may start under
-    /// it later.
+    /// Another node may start under the address at any time, as when this one hangs and is replaced.
     pub(super) async fn keep_checking_address(&self) -> NodeError {
         loop {
             self.host.runtime.sleep(RETRY_DELAY).await;
-            match self.check_address().await {
-                Ok(true) => return std::future::pending().await,
-                Ok(false) => {}
-                Err(error) => return error,
+            if let Err(error) = self.check_address().await {
+                return error;
             }
         }
     }

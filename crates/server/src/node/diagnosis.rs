@@ -111,7 +111,10 @@ impl Node {
         let (mut in_other_runs, mut latest) = (Vec::new(), cluster_state.clone());
         let (mut silent, mut blank) = (Vec::<&Process>::new(), Vec::new());
         let (mut mute, mut absent, mut foreign) = (Vec::new(), Vec::new(), Vec::new());
-        for (member, (reply, pong, is_listening)) in members.iter().zip(replies) {
+        let mut substitutes = 0;
+        for ((place, member), (reply, pong, is_listening)) in
+            members.iter().enumerate().zip(replies)
+        {
             match reply {
                 Ok(Ok(CoordinatorReply::Answer(answer))) if answer.is_blank => blank.push(member),
                 Ok(Ok(CoordinatorReply::Answer(answer))) if !answer.caught_up => {
@@ -123,6 +126,11 @@ impl Node {
                 {
                     in_other_runs.push(&member.address);
                     latest = std::cmp::max_by_key(it, latest, |it| it.revision);
+                }
+                Ok(Ok(CoordinatorReply::Answer(answer)))
+                    if cluster_state.coordinators.is_substitute(place, answer.boot) =>
+                {
+                    substitutes += 1
                 }
                 Ok(Ok(_)) => voters += 1,
                 Ok(Err(error @ RpcError::Refused(_))) => {
@@ -140,6 +148,9 @@ impl Node {
             }
         }
         let (count, needed) = (members.len(), cluster_state.coordinators.votes_needed());
+        if voters + substitutes == count {
+            voters = count;
+        }
         // The others then refuse to answer this node.
         let is_given_up = self.host.lost.read(|lost| {
             lost.depletes(&cluster_state)

@@ -70,10 +70,11 @@ impl Proposer<'_> {
             let reply = self.host.rpc.call(&members[member].address, &ask_coordinator);
             reply.map(move |reply| (member, round, reply)).boxed_local()
         };
-        let (voters, needed) = self.host.lost.read(|lost| lost.quorum(known));
+        let lost = self.host.lost.get();
+        let (voters, _) = lost.quorum(known);
         let mut replies: FuturesUnordered<_> =
             voters.into_iter().map(|member| ask(member, &question, None)).collect();
-        let mut votes = Votes::new(self.ballot, &known.coordinators, needed);
+        let mut votes = Votes::new(self.ballot, &known.coordinators, &lost.coordinators);
 
         let gather = async {
             while let Some((member, round, reply)) = replies.next().await {

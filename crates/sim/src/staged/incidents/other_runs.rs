@@ -323,3 +323,27 @@ fn status_first_names_a_silent_machine_that_could_vouch_for_a_run() {
         });
     }
 }
+
+#[test]
+fn a_copy_takes_shards_once_its_original_has_long_been_gone() {
+    stage_at_length(Scenario::calm(4), async |cluster, story| {
+        let machines = cluster.machines();
+        let twin = cluster.add_machine(&[NodeClass::Any]);
+        restart_with(cluster, &twin.nodes[0], &images(cluster)[3]);
+        cluster.sleep(5 * SECOND).await;
+        cluster.destroy(&machines[3]);
+        story.heal().await.unwrap();
+    });
+}
+
+#[test]
+fn a_coordinator_on_a_new_disk_adds_to_the_margin_only_in_a_new_epoch() {
+    stage_at_length(Scenario::calm(5), async |cluster, story| {
+        let epoch = || view(story).cluster_state.coordinators.epoch;
+        let before = epoch();
+        restart_with(cluster, &cluster.nodes()[3], &DiskImage::default());
+        cluster.sleep(SECOND).await;
+        story.heal().await.unwrap();
+        assert!(epoch() > before, "the machine that it has replaced could still vote");
+    });
+}
