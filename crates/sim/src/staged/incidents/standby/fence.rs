@@ -16,7 +16,7 @@ use super::{
     stage,
 };
 
-fn impatient(database: &Database) -> Database {
+pub fn impatient(database: &Database) -> Database {
     database.with_options(Options { timeout: Some(5 * SECOND), ..Options::default() })
 }
 

@@ -32,17 +32,26 @@ impl Sites {
     pub async fn start(primary: &Rc<Cluster>, has_witness: bool) -> Self {
         let mut clusters = vec![primary.clone(), primary.start_another(5)];
         clusters.extend(has_witness.then(|| primary.start_another(3)));
+        let this = Self::of(clusters);
+        primary.sleep(SECOND / 2).await;
+        for site in 1..this.clusters.len() {
+            this.found(site).await;
+        }
+        this
+    }
+
+    pub fn of(clusters: Vec<Rc<Cluster>>) -> Self {
         let this = Self { regions: vec![Vec::new(); clusters.len()].into(), clusters };
         for (site, cluster) in this.clusters.iter().enumerate() {
             cluster.machines().iter().for_each(|machine| this.place(site, machine.id));
         }
-        primary.sleep(SECOND / 2).await;
-        for (site, cluster) in this.clusters.iter().enumerate().skip(1) {
-            let operator = this.local(site, Trust::Operator);
-            admin::found(operator.rpc(), &cluster.file()).await.unwrap();
-            operator.run(|tx| tx.get("")).await.unwrap();
-        }
         this
+    }
+
+    pub async fn found(&self, site: usize) {
+        let operator = self.local(site, Trust::Operator);
+        admin::found(operator.rpc(), &self.clusters[site].file()).await.unwrap();
+        operator.run(|tx| tx.get("")).await.unwrap();
     }
 
     fn place(&self, site: usize, machine: MachineId) {
