@@ -8,14 +8,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::poll_immediate;
+use ledgerline_backup::compare::has_rows;
 use ledgerline_client::Database;
 use ledgerline_protocol::ingest::Record;
 use ledgerline_protocol::messages::log::{ChunkedCommit, Entry};
 use ledgerline_protocol::shard_map::WrittenOff;
 use ledgerline_protocol::snapshots::{SNAPSHOTS, Snapshot};
 use ledgerline_protocol::{
-    BatchId, BatchNumber, ClusterState, Mutation, MutationKind, Mutations, Relation, SYSTEM_BEGIN,
-    Version,
+    BatchId, BatchNumber, ClusterState, KeyRange, Mutation, MutationKind, Mutations, Relation,
+    SYSTEM_BEGIN, Version,
 };
 use ledgerline_runtime::{Instant, Signal, probe, race, yield_now};
 
@@ -291,7 +292,8 @@ impl<'s> Follower<'s> {
         let all = async {
             for range in &held {
                 for shard in database.run(|tx| tx.locations(range.clone())).await? {
-                    database.run(|tx| tx.get(&shard.range.begin)).await?;
+                    // Unlike a read, this passes the lock of a restore.
+                    has_rows(database, KeyRange::single(&shard.range.begin), &[]).await?;
                 }
             }
             Ok::<_, ledgerline_client::Error>(())
