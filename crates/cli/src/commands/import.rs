@@ -20,10 +20,10 @@ use ledgerline_backup::{
     compare::has_rows,
     restore::{self, ImportWriter},
 };
-use ledgerline_client::Database;
+use ledgerline_client::{Database, admin::SiteAdmin};
 use ledgerline_layers::{Row, Scan, Store, Transaction};
 use ledgerline_loadgen::{ForeignStore, ForeignTransaction, Library};
-use ledgerline_protocol::{ClusterFile, KeyRange, Version, key_after};
+use ledgerline_protocol::{ClusterFile, ClusterId, KeyRange, Version, key_after};
 
 use super::{
     ClusterArgs,
@@ -111,14 +111,14 @@ impl Import {
         // Our own library would open the target as the source too, and --overwrite would clear it.
         // So read the file as that library does.
         let file = std::fs::read(&self.from).with_context(|| self.from.display().to_string())?;
-        let own = String::from_utf8_lossy(&file).parse().ok();
+        let own: Option<ClusterFile> = String::from_utf8_lossy(&file).parse().ok();
         let (target_file, _) = self.cluster.load()?;
-        ensure!(
-            own.is_none_or(|it: ClusterFile| it.id != target_file.id),
-            "that is the same cluster"
-        );
+        ensure!(own.as_ref().is_none_or(|it| it.id != target_file.id), "that is the same cluster");
         let target = self.cluster.connect_as_operator().await?;
         self.import(&range, Version(0), None).check(&target).await?;
+        if let Some(source) = &own {
+            check_is_apart(source, &target, target_file.id).await?;
+        }
         let library = Library::load_copies(client_lib, 1)?.remove(0);
         let source = library.open(&self.from)?;
         let parts = parts(&source, &range).await.context("cannot read the source")?;
@@ -151,6 +151,24 @@ impl Import {
         let (from, range) = (self.from.display().to_string(), range.clone());
         restore::Import { from, range, version, time, may_overwrite: self.overwrite }
     }
+}
+
+/// Fails if clearing the `target` could change what is read from the `source`: its standby follows it, and so do
+/// the clients of a site that it has replaced.
+async fn check_is_apart(source: &ClusterFile, target: &Database, id: ClusterId) -> Result<()> {
+    let site = target.view().get().and_then(|it| it.cluster_state.configuration.site.clone());
+    let Some(site) = site else { return Ok(()) };
+    // A cluster that refuses this command's certificate is no site of the target's.
+    let theirs = SiteAdmin::new(target.runtime(), source.into()).site().await.ok().flatten();
+    let is_linked = site.peer.iter().any(|peer| peer.id == source.id)
+        || theirs.iter().flat_map(|it| &it.peer).any(|peer| peer.id == id);
+    let stays = std::env::var("LEDGERLINE_SITE").is_ok_and(|it| it == "local");
+    ensure!(
+        !is_linked || (stays && theirs.is_some_and(|it| !it.is_standby())),
+        "that is this cluster's other site, and nothing was written. If it is no standby now, set \
+         LEDGERLINE_SITE=local to read its own rows. Otherwise export them, and import the file"
+    );
+    Ok(())
 }
 
 async fn read<T>(

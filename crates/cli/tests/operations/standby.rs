@@ -75,6 +75,16 @@ async fn quillbox_through_the_c_api_and_a_backup_go_on_across_a_switchover_and_b
 }
 
 #[tokio::test]
+async fn an_import_from_the_targets_own_standby_is_refused() {
+    let east = Fixture::start(|_| {}).await;
+    let west = standby_of(&east).await;
+    let file = west.cluster.cluster_file();
+    let import =
+        ["import", "--from", file.to_str().unwrap(), "--client-lib", "none", "--overwrite"];
+    east.run(&import).await.fails_with(&["other site"]);
+}
+
+#[tokio::test]
 async fn a_lost_primary_is_replaced_and_rejoins_with_tls() {
     let mut east = Fixture::start(|plan| plan.tls = true).await;
     let (west, database) = (standby_of(&east).await, east.cluster.database().clone());
