@@ -107,6 +107,12 @@ pub struct Remote {
     pub seeds: Vec<Address>,
 }
 
+impl Remote {
+    pub fn file(&self) -> ClusterFile {
+        ClusterFile { id: self.id, seeds: self.seeds.clone(), requires_tls: false }
+    }
+}
+
 impl From<&ClusterFile> for Remote {
     fn from(file: &ClusterFile) -> Self {
         Self { id: file.id, seeds: file.seeds.clone() }
@@ -359,6 +365,10 @@ impl Site {
 }
 
 impl SiteChange {
+    /// Why a cluster that was never a site does not [follow](Self::Follow) a primary.
+    pub const HAS_DATA: &str = "this cluster has data of its own, and a standby must be empty. The primary \
+        awaits it: use `ledgerline standby detach` there";
+
     /// Whether it has yet to be made, or why it cannot be.
     pub fn is_due(&self, site: Option<&Site>) -> Result<bool, &'static str> {
         use SiteChange::*;

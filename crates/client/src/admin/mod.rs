@@ -16,7 +16,9 @@ pub use self::{
     histories::{Histories, History},
     liveness::{Liveness, Plan, Verdicts, dial_all},
     refounding::Refounding,
-    requests::{AdminError, configure, found, metrics, newest_view, settled_status, status},
+    requests::{
+        AdminError, configure, found, metrics, newest_view, send_change, settled_status, status,
+    },
     salvage::{Loaded, SetAsideLog, SetAsideStore},
     standby::{Attachment, SiteAdmin, StandbyStatus},
     write_off::{WriteOff, shard_at},

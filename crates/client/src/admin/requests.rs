@@ -277,3 +277,15 @@ fn most_telling(errors: Vec<AdminError>) -> AdminError {
     };
     errors.into_iter().min_by_key(is_silence).unwrap_or(AdminError::TooFewMachines(0))
 }
+
+/// Sends `change` in the newest version that the `controller` speaks. Nobody stores a change, and its new fields are needed
+/// before an upgrade is finalized.
+pub async fn send_change(
+    rpc: &Rpc,
+    controller: &Address,
+    change: &Configure,
+) -> Result<Result<(), String>, RpcError> {
+    let peer = rpc.peer(controller);
+    peer.ping().await?;
+    peer.report(change).await
+}

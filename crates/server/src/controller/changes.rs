@@ -105,14 +105,18 @@ impl Controller {
             Err(reason) => return Ok(Err(reason)),
         };
         self.change_cluster_state(ClusterState { configuration, ..cluster_state.clone() }).await?;
-        if is_lock {
-            self.recovering_since.set(Some(self.host.runtime.now()));
-            self.recover("a restore is locking its keys".into(), None).await?;
-            self.recovering_since.set(None);
-            if self.cluster_state().ordinal() == cluster_state.ordinal() {
-                return Ok(Err("a recovery must wait for new coordinators".into()));
-            }
-        }
-        Ok(Ok(()))
+        if is_lock { self.enforce_locks("a restore is locking its keys").await } else { Ok(Ok(())) }
+    }
+
+    /// A lock counts only from the next generation on.
+    pub(super) async fn enforce_locks(&self, reason: &str) -> Result<Result<(), String>, Deposed> {
+        let before = self.cluster_state().ordinal();
+        self.recovering_since.set(Some(self.host.runtime.now()));
+        self.recover(reason.into(), None).await?;
+        self.recovering_since.set(None);
+        let has_recovered = self.cluster_state().ordinal() != before;
+        Ok(has_recovered
+            .then_some(())
+            .ok_or_else(|| "a recovery must wait for new coordinators".into()))
     }
 }

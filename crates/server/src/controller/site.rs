@@ -2,9 +2,11 @@
 
 use std::{convert::Infallible, rc::Rc, sync::Arc, time::Duration};
 
-use ledgerline_client::sites::Distant;
+use ledgerline_backup::compare::has_rows;
+use ledgerline_client::{Database, Options, sites::Distant};
 use ledgerline_protocol::{
-    ClusterState, Version,
+    ClusterState, KeyRange, Version,
+    locks::RangeLock,
     messages::control::Configure,
     site::{Remote, Site, SiteChange, Turning},
 };
@@ -14,6 +16,8 @@ use super::{paxos::Deposed, state::Controller};
 
 /// How long a primary that starts after an outage waits to hear whether it has been replaced.
 const FIRST_WORD_TIMEOUT: Duration = Duration::from_secs(1);
+/// No recovery can begin while the controller reads rows.
+const LOOK_TIMEOUT: Duration = Duration::from_secs(5);
 const TELL_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Controller {
@@ -32,7 +36,7 @@ impl Controller {
             }
             _ => Vec::new(),
         };
-        // A lock is not mirrored, so the other site would serve its keys half written.
+        // A standby hears of a lock only as it is placed, and a restore or an import cannot move to the other site.
         let escapes_locks = matches!(
             change,
             SiteChange::Pair { .. }
@@ -51,6 +55,41 @@ impl Controller {
             Ok(true) => {}
             verdict => return Ok(verdict.map(drop).map_err(Into::into)),
         }
+        if let SiteChange::Follow { replacing: None, of, .. } = &change {
+            return self.follow_if_empty(of.attachment, change).await;
+        }
+        self.recover_with(change).await
+    }
+
+    /// A first seeding replaces all rows. So it takes a look at them under a lock, which lasts until the role has changed.
+    /// If this controller fails meanwhile, the backup's leader lifts the lock, as it does any that has no restore.
+    async fn follow_if_empty(
+        &self,
+        id: u64,
+        change: SiteChange,
+    ) -> Result<Result<(), String>, Deposed> {
+        let mut locked = ClusterState::clone(&self.cluster_state());
+        locked.configuration.locks.0.push(RangeLock { id, range: KeyRange::USER, lifted_at: None });
+        self.change_cluster_state(locked).await?;
+        let mut outcome = self.enforce_locks("the cluster is about to become a standby").await?;
+        if outcome.is_ok() {
+            let database = Database::attach(self.host.rpc.clone(), self.host.view.clone());
+            let database = database.with_options(Options::system());
+            let is_empty = has_rows(&database, KeyRange::USER, &[]);
+            outcome = match self.host.runtime.timeout(LOOK_TIMEOUT, is_empty).await {
+                Ok(Ok(true)) => self.recover_with(change).await?,
+                Ok(Ok(false)) => Err(SiteChange::HAS_DATA.into()),
+                _ => Err("the cluster's rows could not be read: try again".into()),
+            };
+        }
+        let mut unlocked = ClusterState::clone(&self.cluster_state());
+        unlocked.configuration.locks.0.retain(|lock| lock.id != id);
+        self.change_cluster_state(unlocked).await?;
+        Ok(outcome)
+    }
+
+    async fn recover_with(&self, change: SiteChange) -> Result<Result<(), String>, Deposed> {
+        let before = self.cluster_state();
         self.site_change.replace(Some(change));
         self.recovering_since.set(Some(self.host.runtime.now()));
         self.recover("the site's role is changing".into(), None).await?;

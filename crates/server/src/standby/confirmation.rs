@@ -14,7 +14,7 @@ use ledgerline_runtime::{Pacer, race};
 
 use super::{
     ANSWER_TIMEOUT, SiteService,
-    primary::{Primary, review_interval},
+    primary::{Primary, is_confirmed_by, review_interval},
 };
 
 /// Rounds overlap, and each costs the standby and the witness a transaction.
@@ -86,14 +86,10 @@ impl SiteService {
 
     pub(super) async fn confirm_as_standby(
         self: Rc<Self>,
-        ConfirmPrimary { attachment, epoch }: ConfirmPrimary,
+        ask: ConfirmPrimary,
         reply: Responder<ConfirmPrimary>,
     ) {
-        // Only a node that knows its site's present record gets a read version.
-        let tx = self.database.begin();
-        if let Ok(Ok(_)) = self.host.runtime.timeout(ANSWER_TIMEOUT, tx.read_version()).await
-            && self.host.site().is_some_and(|site| site.confirms(attachment, epoch))
-        {
+        if is_confirmed_by(&self.database, &ask).await {
             reply.send(&());
         }
     }

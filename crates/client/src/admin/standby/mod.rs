@@ -103,7 +103,7 @@ impl SiteAdmin {
     }
 
     fn file(&self) -> ClusterFile {
-        ClusterFile { id: self.remote.id, seeds: self.remote.seeds.clone(), requires_tls: false }
+        self.remote.file()
     }
 
     async fn own_record(&self) -> Result<Arc<Site>> {
@@ -120,7 +120,7 @@ impl SiteAdmin {
         let persist = self.watching(async |view| {
             loop {
                 let controller = view.wait_for(|it| it.as_ref()?.controller.clone()).await;
-                let answer = self.nodes.rpc().call(&controller, &request);
+                let answer = super::send_change(self.nodes.rpc(), &controller, &request);
                 match self.runtime.timeout(VIEW_TIMEOUT, answer).await {
                     Ok(Ok(verdict)) => break verdict.map_err(AdminError::Rejected)?,
                     Ok(Err(reason @ ledgerline_rpc::RpcError::Refused(_))) => {
@@ -213,10 +213,9 @@ impl SiteAdmin {
         let (replacing, standby) = (primarys.map(|it| it.attachment), self.remote.clone());
         let pair = SiteChange::Pair { replacing, attachment, standby, witness };
         let of = Site::clone(&*primary.change(pair, CHANGE_TIMEOUT).await?).into();
+        // A controller of protocol 11 does not look for itself.
         if own.is_none() && !self.is_empty().await? {
-            return refuse(format!(
-                "{HAS_DATA}. The primary awaits it: use `ledgerline standby detach` there"
-            ));
+            return refuse(SiteChange::HAS_DATA);
         }
         let (replacing, primary) = (own.map(|it| it.attachment), primary.remote.clone());
         self.change(SiteChange::Follow { replacing, primary, of }, CHANGE_TIMEOUT).await.map(drop)

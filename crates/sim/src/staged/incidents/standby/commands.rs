@@ -1,7 +1,11 @@
 //! A command that is refused changes nothing, and none drops a commit of a site that answers.
 
-use ledgerline_client::Options;
-use ledgerline_protocol::{Trust, holds, site::SiteRole};
+use ledgerline_client::{Options, admin};
+use ledgerline_protocol::{
+    Trust, holds,
+    messages::control::Configure,
+    site::{Site, SiteChange, SiteRole},
+};
 
 use super::{
     SECOND, assert_same_rows, mishaps::set, returns::hand_over_unheard, scenario, sites::Sites,
@@ -97,5 +101,26 @@ fn a_revocation_is_confirmed_only_once_the_standby_has_it() {
         cluster.network.heal(&sites.between_nodes());
         assert_eq!(operator.replicated(version).await, Ok(true));
         assert!(admin.peer_confirms_tenants(&site, version).await);
+    });
+}
+
+#[test]
+fn a_commit_that_comes_after_the_last_look_of_attach_is_kept() {
+    stage(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        let [primary, standby] = [0, 1].map(|site| (&sites.clusters[site].file()).into());
+        let change = async |site: usize, change| {
+            let (operator, file) =
+                (sites.local(site, Trust::Operator), sites.clusters[site].file());
+            admin::configure(operator.rpc(), &file, Configure::Site(change)).await
+        };
+        let pair = SiteChange::Pair { replacing: None, attachment: 1, standby, witness: None };
+        change(0, pair).await.unwrap();
+        let (of, application) = (Site::clone(&*sites.record(0).await).into(), sites.application(1));
+        set(&application, "own").await;
+        let outcome = change(1, SiteChange::Follow { replacing: None, primary, of }).await;
+        set(&application, "later").await;
+        assert!(application.run(|tx| tx.get("own")).await.unwrap().is_some(), "a commit is lost");
+        assert!(outcome.unwrap_err().to_string().contains("has data"));
     });
 }
