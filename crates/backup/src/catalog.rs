@@ -9,7 +9,9 @@ use futures::{
     Stream, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use ledgerline_protocol::{KeyRange, Mutation, MutationKind, Version, codec};
+use ledgerline_protocol::{
+    KeyRange, Mutation, MutationKind, Version, codec, limits::VERSIONS_PER_SECOND,
+};
 use ledgerline_runtime::Runtime;
 
 use crate::{
@@ -20,6 +22,8 @@ use crate::{
 };
 
 const READS_AT_ONCE: usize = 16;
+/// A restore's mark lapses once the backup has gone on for a week, since its cluster may be gone.
+const MARK_VERSIONS_MAX: u64 = 7 * 24 * 3600 * VERSIONS_PER_SECOND;
 
 type Pages<'a> = BoxStream<'a, (Version, Result<Vec<Entry>>)>;
 
@@ -244,6 +248,14 @@ impl Catalog {
         unless_damaged(self.files().map(|file| check(file?))).await
     }
 
+    /// The oldest version that a restore into any cluster has marked as needed, and the name of that mark.
+    pub async fn oldest_marked(&self) -> Result<Option<(Version, String)>> {
+        let (marks, highest) =
+            (self.repository.restore_marks().await?, self.manifest.highest_version());
+        let valid = marks.iter().filter(|it| highest.since(it.placed) < MARK_VERSIONS_MAX);
+        Ok(valid.map(|it| (it.needed, it.name())).min())
+    }
+
     /// Deletes what is not needed to restore `version` or any later one, and says how many objects.
     /// The newest restorable version always stays. It is safe while the backup runs.
     pub async fn expire_before(&mut self, version: Version) -> Result<usize> {
@@ -255,6 +267,7 @@ impl Catalog {
             }
             *self = Self::load(self.repository.clone()).await?;
         };
+        let version = self.oldest_marked().await?.map_or(version, |(it, _)| it.min(version));
         let version = version.min(self.newest()?);
         let usable = || self.manifest.usable_snapshots();
         // If the version is in a gap, or older than all, the next window's first snapshot stays.

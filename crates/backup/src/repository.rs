@@ -9,6 +9,7 @@
 //! | `expired/VERSION` | What matters only below the highest of these may be deleted. It has the manifest that the expiry went by, or nothing |
 //! | `unconfirmed/EPOCH-VERSION-SERIAL` | Empty. The next worker may never see the snapshots from that version on, so no expiry relies on them |
 //! | `confirmed/EPOCH-0-SERIAL` | Empty. Cancels the earlier marks in `unconfirmed/`, for a worker that may not delete them |
+//! | `restoring/VERSION-ID-PLACED` | Empty. The restore with that id needs that version. The backup had reached `PLACED`, or that is 0 to cancel the restore's marks |
 //!
 //! A store has no locks, and a write that timed out may land at any time. So every name has just one
 //! writer, which uses it for nothing else: each worker has a new *epoch* from the cluster, and takes
@@ -49,17 +50,33 @@ pub const MANIFESTS: &str = "manifests";
 const EXPIRED: &str = "expired";
 const UNCONFIRMED: &str = "unconfirmed";
 const CONFIRMED: &str = "confirmed";
+const RESTORING: &str = "restoring";
 const RANGES: &str = "ranges";
 const LOGS: &str = "logs";
 const PAGES: &str = "pages";
 const TENANTS: &str = "tenants";
 /// All the folders that a backup has.
-pub const FOLDERS: [&str; 8] =
-    [MANIFESTS, EXPIRED, UNCONFIRMED, CONFIRMED, RANGES, LOGS, PAGES, TENANTS];
+pub const FOLDERS: [&str; 9] =
+    [MANIFESTS, EXPIRED, UNCONFIRMED, CONFIRMED, RESTORING, RANGES, LOGS, PAGES, TENANTS];
 
 /// A listing may name a manifest that a new worker has deleted by the time that it is read.
 const MANIFEST_ATTEMPTS: usize = 3;
 const DELETES_AT_ONCE: usize = 32;
+
+/// An object in `restoring/`.
+pub(crate) struct RestoreMark {
+    pub needed: Version,
+    id: u64,
+    pub placed: Version,
+}
+
+impl RestoreMark {
+    const CANCELS: Version = Version(0);
+
+    pub fn name(&self) -> String {
+        format!("{RESTORING}/{:020}-{}-{}", self.needed.0, self.id, self.placed.0)
+    }
+}
 
 #[derive(Clone)]
 pub struct Repository {
@@ -203,6 +220,37 @@ impl Repository {
         Ok(marks.iter().filter_map(mark_order).max())
     }
 
+    pub(crate) async fn mark_restore(
+        &self,
+        id: u64,
+        needed: Version,
+        placed: Version,
+    ) -> Result<()> {
+        Ok(self.store.put(&RestoreMark { needed, id, placed }.name(), Bytes::new()).await?)
+    }
+
+    pub(crate) async fn unmark_restore(&self, id: u64) -> Result<()> {
+        for mark in self.restore_marks().await?.iter().filter(|it| it.id == id) {
+            if self.store.delete(&mark.name()).await.is_err() {
+                return self.mark_restore(id, mark.needed, RestoreMark::CANCELS).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Those that are not cancelled.
+    pub(crate) async fn restore_marks(&self) -> Result<Vec<RestoreMark>> {
+        let names: Vec<_> = self.numbered(RESTORING).try_collect().await?;
+        let all = names.iter().filter_map(|name| {
+            let (id, placed) = (name.1.split('-').nth(1)?.parse().ok()?, mark_order(name)?.1);
+            Some(RestoreMark { needed: Version(name.0), id, placed: Version(placed) })
+        });
+        let (ended, mut marks): (Vec<_>, Vec<_>) =
+            all.partition(|it| it.placed == RestoreMark::CANCELS);
+        marks.retain(|mark| ended.iter().all(|it| it.id != mark.id));
+        Ok(marks)
+    }
+
     /// What the latest expiry has left of the manifest that it went by. Earlier builds did not store that.
     pub(crate) async fn kept_by_expiry(&self) -> Result<Option<Manifest>> {
         let Some((_, name)) = self.highest(EXPIRED).await? else { return Ok(None) };
@@ -268,6 +316,7 @@ impl Repository {
         self.delete_below(UNCONFIRMED, confirmed_epoch).await?;
         self.delete_below(CONFIRMED, confirmed_epoch).await?;
         self.delete_below(EXPIRED, floor.0).await?;
+        self.delete_below(RESTORING, floor.0).await?;
         if let Some((newest, _)) = self.highest(TENANTS).await? {
             self.delete_below(TENANTS, newest).await?;
         }

@@ -152,3 +152,13 @@ fn a_time_is_in_doubt_although_the_clock_was_wrong_when_the_backup_began() {
     let outcome = block_on(catalog.version_at(time(1840 * SECOND)));
     assert!(outcome.is_err(), "took the wrong clock's word: {outcome:?}");
 }
+
+/// Known issue: expire-deletes-too-much.
+#[test]
+#[should_panic(expected = "a leap passes for time")]
+fn an_expiry_takes_no_unrecorded_leap_for_time_although_the_clock_jumped_with_it() {
+    let leapt = |at| at + if at > 90 * SECOND { 30 * DAY } else { 0 };
+    let catalog = backup(|at| (leapt(at), START + leapt(at)));
+    let start = catalog.start_of_last(Duration::from_micros(DAY), time(leapt(100 * SECOND)));
+    assert_eq!(block_on(start).unwrap(), Version(0), "a leap passes for time");
+}

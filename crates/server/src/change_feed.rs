@@ -1,12 +1,18 @@
 //! Serves change feeds. Any node can, since a feed is only a cursor on the logs, and a client that
 //! loses its node goes on at another from the last version that it got.
 
-use std::{cell::RefCell, pin::pin, rc::Rc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    pin::pin,
+    rc::Rc,
+    time::Duration,
+};
 
 use futures::{future::poll_immediate, lock::Mutex};
+use ledgerline_backup::restore::expect_follower;
 use ledgerline_client::{Database, Options};
 use ledgerline_protocol::{
-    KeyRange, Mutation, MutationKind, Mutations, Version,
+    GenerationId, KeyRange, Mutation, MutationKind, Mutations, Version,
     holds::FEED_PREFIX,
     limits::{KEY_BYTES_MAX, TRANSACTION_BYTES_MAX, VERSIONS_PER_SECOND},
     messages::{
@@ -16,7 +22,7 @@ use ledgerline_protocol::{
     },
 };
 use ledgerline_rpc::{CallerId, Feed, Incoming, Quota, Rpc, StreamClosed};
-use ledgerline_runtime::{Tasks, probe, race};
+use ledgerline_runtime::{Instant, Tasks, probe, race};
 
 use crate::{
     cursor::{CommitReader, NoEntry, change_hold, watermark},
@@ -49,6 +55,8 @@ const KEEP_ALIVE: Duration = Duration::from_millis(400);
 const KEEP_ALIVES_PER_INQUIRY: u32 = 10;
 /// The commits count as lost after this multiple of `replace_after`, as they do for a backup.
 const STALL_WAITS: u32 = 2;
+/// How often a node that serves feeds notes that, for restores that begin later.
+const WARN_RESTORES_EVERY: Duration = Duration::from_secs(10);
 
 pub struct ChangeFeeds {
     host: Rc<Host>,
@@ -63,6 +71,7 @@ pub struct ChangeFeeds {
     tenants: Rc<Tenants>,
     /// One feed at a time may have to fetch a commit's chunks again, before it can count them.
     fetching: Rc<Mutex<()>>,
+    warned_at: Cell<Option<Instant>>,
 }
 
 /// One feed's part of the memory.
@@ -114,6 +123,7 @@ impl ChangeFeeds {
             debts,
             tenants,
             fetching,
+            warned_at: Cell::default(),
         })
     }
 
@@ -137,7 +147,8 @@ impl ChangeFeeds {
             && admit(&self.feeds, caller, FEEDS_MAX)
         {
             self.tasks.spawn(async move {
-                let follow = race(this.follow(request, &feed), this.keep_restores_in_the_logs());
+                let upkeep = race(this.keep_restores_in_the_logs(), this.warn_later_restores());
+                let follow = race(upkeep, this.follow(request, &feed));
                 if let Ok(Err(TooFarBehind)) = feed.while_open(follow).await {
                     probe("change feed: its reader was too far behind");
                     feed.finish(&Err(TooFarBehind));
@@ -160,6 +171,22 @@ impl ChangeFeeds {
             if ledgerline_backup::restore::note_follower(&self.database, id).await.is_ok() {
                 told = Some(id);
             }
+        }
+    }
+
+    /// The note outlasts the feed, which may end at once. One serves all feeds of this node.
+    async fn warn_later_restores<T>(&self) -> T {
+        let (runtime, kept) = (&self.host.runtime, self.host.settings.log_retention_versions);
+        loop {
+            if self.warned_at.get().is_none_or(|at| runtime.now() - at >= WARN_RESTORES_EVERY) {
+                self.warned_at.set(Some(runtime.now()));
+                let (database, margin) = (self.database.clone(), 3 * WARN_RESTORES_EVERY);
+                self.tasks.spawn(async move {
+                    let note = expect_follower(&database, kept + margin.as_micros() as u64);
+                    _ = database.runtime().timeout(WARN_RESTORES_EVERY, note).await;
+                });
+            }
+            runtime.sleep(WARN_RESTORES_EVERY).await;
         }
     }
 
@@ -261,9 +288,16 @@ impl ChangeFeeds {
 
     /// The node has read the logs as far as `through`, and so knows that version's generation.
     fn stretch(&self, commits: Vec<Committed>, through: Version) -> Changes {
-        let own = self.host.cluster_state().and_then(|it| it.generation_at(through));
-        let generation =
-            own.map(|own| self.host.site().map_or(own, |it| it.history_at(through, own)));
+        let generation = self.host.cluster_state().and_then(|state| {
+            let own = state.generation_at(through)?;
+            let named = state.site().map_or(own, |site| site.history_at(through, own));
+            // Readers store their positions, and one of protocol 11 cannot parse a local mark.
+            Some(if state.cluster_version < 12 {
+                GenerationId { ordinal: 0, ..named }
+            } else {
+                named
+            })
+        });
         Changes { commits, through, generation }
     }
 

@@ -10,7 +10,8 @@ use super::{
     driver::drive,
     exclusions::{admit, check_unclaimed},
     ingest,
-    lock::lift_unused_locks,
+    lock::{is_held, lift_unused_locks},
+    marks,
     memory::PART_MEMORY_BYTES_MAX,
     part::{RETRY_AFTER, run_part},
     plan::{Goal, Moment, Sizes},
@@ -86,12 +87,17 @@ pub async fn restore(
     let time = catalog.clock(version).await.unwrap_or_default().time_at(version);
     // A driver of protocol 11 leaves this to the command.
     goal.tenants(catalog).await?.restore(database).await?;
+    mark_reported(database, id).await?;
+    Ok(Restored { version, bytes, time, was_resumed: resumed.is_some(), had_finished })
+}
+
+/// Takes note that an operator knows of the restore's end. The same request then restores anew.
+pub async fn mark_reported(database: &Database, id: u64) -> Result<()> {
     let report = async |tx: Transaction| {
         tx.clear(key(UNREPORTED, &[id]));
         Ok(())
     };
-    settle(database, report).await?;
-    Ok(Restored { version, bytes, time, was_resumed: resumed.is_some(), had_finished })
+    settle(&as_system(database), report).await
 }
 
 impl Request {
@@ -101,25 +107,64 @@ impl Request {
             && [*moment, Moment::Version(goal.version)].contains(&self.moment)
     }
 
-    /// If the last restore that wrote these keys is the requested one, and has finished: its id, and
+    /// If the last restore that wrote these keys is the requested one, and has finished: that one, and
     /// whether a command has told of that.
-    async fn finished(&self, tx: &Transaction, catalog: &Catalog) -> Result<Option<(u64, bool)>> {
+    async fn finished(
+        &self,
+        tx: &Transaction,
+        catalog: &Catalog,
+    ) -> Result<Option<(Restore, bool)>> {
         let target = self.into_prefix.as_deref().map_or(self.range.clone(), KeyRange::prefix);
         let mut all = Restore::read_all(tx).await?;
         all.retain(|it| it.phase == Phase::Finished || it.is_unfinished());
         match all.iter().rfind(|it| it.goal.target().intersects(&target)) {
             Some(last) if last.phase == Phase::Finished && self.matches(catalog, last) => {
-                Ok(Some((last.id, tx.get(key(UNREPORTED, &[last.id])).await?.is_none())))
+                Ok(Some((last.clone(), tx.get(key(UNREPORTED, &[last.id])).await?.is_none())))
             }
             _ => Ok(None),
         }
     }
 }
 
-/// Whether [`restore`] would do once more what the last restore of these keys has done.
-pub async fn is_repeat(database: &Database, catalog: &Catalog, request: &Request) -> Result<bool> {
+/// The last restore of some keys, where that was for the same request and has finished.
+#[derive(Clone, Copy, Debug)]
+pub enum Precedent {
+    /// A command has told of its end, so [`restore`] would do it once more.
+    Reported,
+    /// [`restore`] would only report it, although to restore anew might give other rows.
+    Outdated { id: u64, version: Version },
+}
+
+/// `None` if [`restore`] would give just what is requested, and for the first time.
+pub async fn precedent(
+    database: &Database,
+    catalog: &Catalog,
+    request: &Request,
+) -> Result<Option<Precedent>> {
     let read = async |tx| request.finished(&tx, catalog).await;
-    Ok(as_system(database).try_run(read).await?.is_some_and(|(_, is_reported)| is_reported))
+    Ok(match as_system(database).try_run(read).await? {
+        None => None,
+        Some((_, true)) => Some(Precedent::Reported),
+        Some((Restore { id, goal, phase_began, .. }, false)) => {
+            let is_current = (request.moment != Moment::Newest
+                || catalog.newest()? == goal.version)
+                && is_unchanged(database, goal.target(), phase_began).await?;
+            (!is_current).then_some(Precedent::Outdated { id, version: goal.version })
+        }
+    })
+}
+
+/// Whether the logs show that nothing has been committed to `range` after the version `reached`.
+async fn is_unchanged(database: &Database, range: KeyRange, mut reached: Version) -> Result<bool> {
+    let present = database.run(|tx| tx.read_version()).await?;
+    let mut feed = database.changes(range, reached);
+    while reached < present {
+        match feed.next().await {
+            Ok(changes) if changes.commits.is_empty() => reached = changes.through,
+            _ => return Ok(false),
+        }
+    }
+    Ok(true)
 }
 
 /// The id and the phase of the requested restore, if it is unreported or unfinished. The latter runs
@@ -129,7 +174,7 @@ async fn resume(
     catalog: &Catalog,
     request: &Request,
 ) -> Result<Option<(u64, Phase)>> {
-    if let Some((id, false)) = request.finished(&tx, catalog).await? {
+    if let Some((Restore { id, .. }, false)) = request.finished(&tx, catalog).await? {
         return Ok(Some((id, Phase::Finished)));
     }
     let all = Restore::read_all(&tx).await?;
@@ -193,6 +238,7 @@ async fn wait_for(
             };
             let status = database.try_run(read).await?;
             if !status.restore.is_running() {
+                marks::release_if_ended(database, catalog, id, Some(&status.restore)).await;
                 return status.restore.error().map_or(Ok(status.restore), Err);
             }
             is_needed.set(status.restore.trouble.as_ref().is_some_and(|it| it.needs_command));
@@ -224,10 +270,38 @@ async fn wait_for(
     race(watch, help).await
 }
 
-/// Gives up the unfinished restore that writes within `range`, and unlocks its keys as they are.
+/// What becomes of the rows that an abandoned restore has written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Leftovers {
+    Cleared,
+    Kept,
+}
+
+/// Gives up the unfinished restore that writes within `range`, and clears and unlocks its keys.
 /// Returns it, if there was one.
-pub async fn abandon(database: &Database, range: &KeyRange) -> Result<Option<Restore>> {
+pub async fn abandon(
+    database: &Database,
+    range: &KeyRange,
+) -> Result<Option<(Restore, Leftovers)>> {
+    abandon_with(database, range, Leftovers::Cleared).await
+}
+
+/// Whatever is `wanted`, keys that have lost their lock are kept, since applications may have written them.
+pub async fn abandon_with(
+    database: &Database,
+    range: &KeyRange,
+    wanted: Leftovers,
+) -> Result<Option<(Restore, Leftovers)>> {
     let database = &database.with_options(Options::system());
+    let mut unlocked = Vec::new();
+    for it in database.try_run(async |tx| Restore::read_all(&tx).await).await? {
+        if it.phase == Phase::Writing
+            && it.goal.target().intersects(range)
+            && (it.id == 0 || !is_held(database, it.id).await?)
+        {
+            unlocked.push(it.id);
+        }
+    }
     let abandon = async |tx: Transaction| {
         let mut found = Restore::read_all(&tx).await?;
         found.retain(|it| it.is_unfinished() && it.goal.target().intersects(range));
@@ -236,13 +310,20 @@ pub async fn abandon(database: &Database, range: &KeyRange) -> Result<Option<Res
         if !found.iter().all(|other| restore.goal.target().covers(&other.goal.target())) {
             return Err(Error::SeveralRestores);
         }
+        let leftovers = if unlocked.contains(&restore.id) { Leftovers::Kept } else { wanted };
         if restore.phase == Phase::Writing {
             ingest::clear_announced(&tx, restore.id).await?;
             RestoreNotice::abandoned(restore.goal.target()).write(&tx);
             publish_changes(&tx, &restore);
+            if leftovers == Leftovers::Cleared {
+                let KeyRange { begin, end } = restore.goal.target();
+                // This read lets the commit past the lock.
+                Restore::read(&tx, restore.id).await?;
+                tx.clear_range(begin, end);
+            }
         }
         restore.remove(&tx);
-        Ok(Some(restore))
+        Ok(Some((restore, leftovers)))
     };
     let abandoned = database.try_run(abandon).await?;
     lift_unused_locks(database).await.map(|()| abandoned)

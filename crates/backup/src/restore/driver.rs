@@ -4,12 +4,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_client::{Database, Options, RestoreNotice};
 
 use super::{
-    forecast, lock, memory,
+    forecast, lock, marks, memory,
     plan::{Parts, cut_into_parts},
     state::{Part, Phase, Restore},
     target,
 };
-use crate::{Catalog, Result};
+use crate::{Catalog, Error, Result};
 
 /// Works on a restore until it runs no more. `run_part` must have [`super::run_part`] run somewhere,
 /// for the part with that index, and is called for as many at once as there are `workers`. The
@@ -23,12 +23,16 @@ pub async fn drive(
     run_part: impl AsyncFn(u64) -> Result<()>,
 ) -> Result<()> {
     let database = &database.with_options(Options::system());
+    let mut is_marked = false;
     loop {
         let read = async |tx| futures::try_join!(Restore::read(&tx, id), Part::read_all(&tx, id));
         let (restore, parts) = database.try_run(read).await?;
-        let Some(restore) = restore.filter(Restore::is_running) else {
-            return lock::lift_unused_locks(database).await;
+        let Some(restore) = restore.clone().filter(Restore::is_running) else {
+            lock::lift_unused_locks(database).await?;
+            marks::release_if_ended(database, catalog, id, restore.as_ref()).await;
+            return Ok(());
         };
+        is_marked = is_marked || marks::place(database, catalog, &restore).await;
         let workers = restore.workers.map_or(workers, |most| workers.min(most.get() as usize));
         let open = Vec::from_iter((0..).zip(&parts).filter(|(_, part)| !part.is_complete()));
         let step = async {
@@ -81,6 +85,16 @@ async fn plan(
 async fn begin_writing(database: &Database, catalog: &Catalog, restore: &Restore) -> Result<()> {
     let (highest, version) = (catalog.manifest.highest_version(), restore.goal.version);
     let time = catalog.clock(version).await?.time_at(version);
+    // An expiry that began before the restore's mark may still be deleting files that have been verified.
+    let floor = catalog.repository.expired_below().await?;
+    if catalog
+        .manifest
+        .snapshots
+        .iter()
+        .any(|it| it.number == restore.goal.snapshot && it.first < floor)
+    {
+        return Err(Error::CannotRestore(format!("version {version} has expired meanwhile")));
+    }
     target::begin_writing(database, restore, highest, time).await
 }
 

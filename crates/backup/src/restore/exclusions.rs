@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | another, of overlapping keys | The later is refused, unless it replaces an import, or a restore replaces one that was cut short | [`admit`] |
 //! | a site that is not the primary | Refused, or ended before it writes | [`check_site`], and the controller's refusal of the lock |
-//! | a primary that has a standby | Likewise for a restore, whose rows may pass the logs. An import goes on | the same |
+//! | a primary that has a standby | Likewise for a restore, whose rows may pass the logs. An import goes on, and [locks both sites](super::mirrored) | the same |
 //! | `standby attach`, once the keys are locked | The attach is refused | the controller |
 //! | a seeding of its site | Ended, since its rows are replaced | [`end_if_seeded`] |
 //! | a write-off of its keys | It fails at its end | [`finish`](super::target::finish) |
@@ -19,7 +19,7 @@ use ledgerline_protocol::Version;
 use super::state::{Failure, Phase, Restore};
 use crate::{Catalog, Error, Result, job::as_system};
 
-const UNFINISHED_MAX: usize = 32;
+pub(super) const UNFINISHED_MAX: usize = 32;
 /// The cluster remembers this many restores that have ended.
 const ENDED_KEPT: usize = 32;
 
@@ -92,10 +92,5 @@ pub(super) fn end_if_seeded(database: &Database, tx: &Transaction, restore: &mut
 pub async fn oldest_needed(database: &Database, catalog: &Catalog) -> Result<Option<Version>> {
     let all = as_system(database).try_run(async |tx| Restore::read_all(&tx).await).await?;
     let own = all.iter().filter(|it| it.is_unfinished() && it.goal.backup == catalog.id);
-    // Not the goal's version, which a snapshot that was listed later may cover too.
-    let needed = own.map(|Restore { goal, .. }| {
-        let snapshot = catalog.manifest.snapshots.iter().find(|it| it.number == goal.snapshot);
-        snapshot.map_or(goal.version, |it| it.last)
-    });
-    Ok(needed.min())
+    Ok(own.map(|it| it.goal.oldest_needed(catalog)).min())
 }

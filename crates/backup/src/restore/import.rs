@@ -74,6 +74,11 @@ impl Import {
     }
 
     async fn record(&self, database: &Database) -> Result<Restore> {
+        let present = database.run(|tx| tx.read_version()).await?;
+        Ok(self.record_at(database.runtime().random().max(1), present))
+    }
+
+    pub(super) fn record_at(&self, id: u64, phase_began: Version) -> Restore {
         let goal = Goal {
             backup: BackupId(0),
             range: self.range.clone(),
@@ -83,12 +88,8 @@ impl Import {
             sizes: Sizes::default(),
         };
         let place = Place { url: self.from.clone(), key_file: None };
-        Ok(Restore {
-            may_overwrite: self.may_overwrite,
-            phase: Phase::Verifying,
-            phase_began: database.run(|tx| tx.read_version()).await?,
-            ..Restore::new(database.runtime().random().max(1), place, goal)
-        })
+        let (may_overwrite, phase) = (self.may_overwrite, Phase::Verifying);
+        Restore { may_overwrite, phase, phase_began, ..Restore::new(id, place, goal) }
     }
 }
 

@@ -8,7 +8,7 @@ use std::{ops::Range, time::Duration};
 use futures::future::join_all;
 use ledgerline_client::{Database, Scan, Transaction, admin::shard_at};
 use ledgerline_protocol::{
-    Key, KeyRange, Mutations, MutationsBuilder, codec,
+    Key, KeyRange, MutationKind, Mutations, MutationsBuilder, codec,
     holds::HOLDS,
     ingest::{Ingest, Record},
     limits::COPIES,
@@ -18,7 +18,7 @@ use ledgerline_rpc::Rpc;
 
 use super::{
     plan::Base,
-    state::{FOLLOWED, INGESTING, key},
+    state::{FOLLOWED, FOLLOWED_UNTIL_KEY, INGESTING, key, settle},
 };
 use crate::{Result, job::as_system};
 
@@ -80,6 +80,30 @@ pub async fn note_follower(database: &Database, id: u64) -> Result<()> {
         Ok(())
     };
     as_system(database).try_run(note).await
+}
+
+/// Has the restores that begin within so many `versions` write through the logs. A feed's reader may be between two nodes
+/// just then, or away for as long as the logs keep changes.
+pub async fn expect_follower(database: &Database, versions: u64) -> Result<()> {
+    let note = async |tx: Transaction| {
+        let until = tx.read_version().await?.plus(versions);
+        tx.atomic(MutationKind::Max, FOLLOWED_UNTIL_KEY, until.0.to_le_bytes());
+        Ok(())
+    };
+    as_system(database).try_run(note).await
+}
+
+/// Call it before the restore with this `id` makes the versions leap.
+pub async fn note_expected_follower(database: &Database, id: u64) -> Result<()> {
+    let note = async |tx: Transaction| {
+        let until = tx.snapshot().get(FOLLOWED_UNTIL_KEY).await?;
+        let until = until.and_then(|it| Some(u64::from_le_bytes(*it.first_chunk()?)));
+        if until >= Some(tx.read_version().await?.0) {
+            tx.set(key(FOLLOWED, &[id]), []);
+        }
+        Ok(())
+    };
+    settle(database, note).await
 }
 
 /// Notes that replicas may differ in `range`, until the part's stage is complete.

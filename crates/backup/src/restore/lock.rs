@@ -3,11 +3,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use ledgerline_client::{Database, Transaction};
+use ledgerline_client::{Database, Transaction, admin::send_change};
 use ledgerline_protocol::{View, messages::control::Configure};
 
 use super::{
     exclusions::end_if_seeded,
+    mirrored,
     state::{Restore, Trouble},
 };
 use crate::{Error, Result, job::as_system};
@@ -39,6 +40,12 @@ pub async fn place(database: &Database, restore: &Restore) -> Result<()> {
 
 /// Fails if the restore's lock is gone, which only a forced recovery can cause.
 pub async fn check_held(database: &Database, id: u64) -> Result<()> {
+    let why = "a forced recovery has unlocked the keys, so they may have changed, and the restore must \
+        begin again, with --overwrite";
+    is_held(database, id).await?.then_some(()).ok_or_else(|| Error::CannotRestore(why.into()))
+}
+
+pub async fn is_held(database: &Database, id: u64) -> Result<bool> {
     let is_held = |view: &Option<Arc<View>>| {
         view.iter().any(|it| it.cluster_state.configuration.locks.held().any(|lock| lock.id == id))
     };
@@ -46,15 +53,11 @@ pub async fn check_held(database: &Database, id: u64) -> Result<()> {
     for _ in 0..ANSWER_TIMEOUT.div_duration_f32(RETRY_AFTER) as u32 {
         database.run(|tx| tx.read_version()).await?;
         if database.view().read(is_held) {
-            return Ok(());
+            return Ok(true);
         }
         database.runtime().sleep(RETRY_AFTER).await;
     }
-    Err(Error::CannotRestore(
-        "a forced recovery has unlocked the keys, so they may have changed, and the restore must \
-         begin again, with --overwrite"
-            .into(),
-    ))
+    Ok(false)
 }
 
 /// Lifts the locks of restores that have ended or are gone.
@@ -73,7 +76,9 @@ pub async fn lift_unused_locks(database: &Database) -> Result<()> {
     let (restores, at) = as_system(database).try_run(read).await?;
     // A lock may have been lifted at a version that a forced recovery has since dropped.
     for lock in locks.iter().filter(|lock| lock.lifted_at.is_none_or(|lifted| lifted > at)) {
-        if !restores.iter().any(|restore| restore.id == lock.id && restore.is_unfinished()) {
+        let is_used =
+            restores.iter().any(|restore| restore.id == lock.id && restore.is_unfinished());
+        if !is_used && !mirrored::is_ahead(lock.id, at) {
             while configure(database, Configure::Unlock { id: lock.id, at }).await != Some(Ok(())) {
             }
         }
@@ -84,8 +89,9 @@ pub async fn lift_unused_locks(database: &Database) -> Result<()> {
 /// The controller's answer, if it gave one. Unless that is yes, this has paused for the next attempt.
 async fn configure(database: &Database, change: Configure) -> Option<Result<(), String>> {
     let controller = database.view().wait_for(|view| view.as_ref()?.controller.clone()).await;
-    let answer =
-        database.runtime().timeout(ANSWER_TIMEOUT, database.rpc().call(&controller, &change));
+    let answer = database
+        .runtime()
+        .timeout(ANSWER_TIMEOUT, send_change(database.rpc(), &controller, &change));
     let answer = answer.await.ok().and_then(Result::ok);
     if answer != Some(Ok(())) {
         database.runtime().sleep(RETRY_AFTER).await;

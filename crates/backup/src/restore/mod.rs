@@ -25,22 +25,28 @@ mod import;
 mod ingest;
 mod lanes;
 mod lock;
+mod marks;
 mod memory;
+mod mirrored;
 mod part;
 mod plan;
 mod state;
 mod target;
 
 pub use self::{
-    command::{Progress, Request, Restored, abandon, is_repeat, restore},
+    command::{
+        Leftovers, Precedent, Progress, Request, Restored, abandon, abandon_with, mark_reported,
+        precedent, restore,
+    },
     driver::drive,
     earlier::CheckpointLayout,
     exclusions::oldest_needed,
     forecast::forecast,
     import::{Import, ImportWriter},
-    ingest::note_follower,
+    ingest::{expect_follower, note_follower},
     lock::lift_unused_locks,
     memory::PART_MEMORY_BYTES_MAX,
+    mirrored::MirroredNotices,
     part::{run_part, run_part_within},
     plan::{Goal, Moment, Parts, Plan, Sizes, cut_into_parts},
     state::{Failure, Part, Phase, Restore, Status, Trouble, note_trouble, statuses, watch},

@@ -63,6 +63,12 @@ impl Goal {
         self.into_prefix.as_deref().map_or(self.range.clone(), KeyRange::prefix)
     }
 
+    /// The version that an expiry must keep. It is not the goal's own, which a later snapshot may cover too.
+    pub(super) fn oldest_needed(&self, catalog: &Catalog) -> Version {
+        let snapshot = catalog.manifest.snapshots.iter().find(|it| it.number == self.snapshot);
+        snapshot.map_or(self.version, |it| it.last)
+    }
+
     /// The tenants that come with the keys: none, unless those are all.
     pub(super) async fn tenants(&self, catalog: &Catalog) -> Result<TenantTable> {
         match self.target() == KeyRange::USER {
@@ -140,7 +146,7 @@ async fn find_files(
                         return Err(not_restorable());
                     }
                     for (range, through) in catalog.manifest.pieces_at(&range, goal.version) {
-                        // Only at a standby can a snapshot read keys that are being imported.
+                        // A standby whose sequencer is of protocol 11 lets a snapshot read keys that are being imported.
                         if file.version > through {
                             return Err(Error::CannotRestore(format!(
                                 "{range} was half imported at that version: choose {through}, or one after the import"

@@ -8,6 +8,7 @@
 //! | `forecasts/`, the id and a key | a range of its [forecast](mod@super::forecast) |
 //! | `ingesting/`, the id, an index and a hash | the bounds of a range that the part may be [ingesting](super::ingest) |
 //! | `followed/` and the id | nothing: a change feed follows the restore |
+//! | `followed-until` | the version up to which the reader of a recent feed may come back |
 //! | `unreported/` and the id | nothing: no command has told of the restore's end |
 //! | `changes` | a counter of the changes to any [`Restore`], for the leader to watch |
 //! | `job`, `lanes/` | a restore that 7f152596 or an earlier release left unfinished |
@@ -27,14 +28,15 @@ use crate::{
     job::{as_system, read_key, write_key},
 };
 
-const JOBS: &[u8] = b"\xff/restore/jobs/";
+pub(super) const JOBS: &[u8] = b"\xff/restore/jobs/";
 const PARTS: &[u8] = b"\xff/restore/parts/";
 const COUNTS: &[u8] = b"\xff/restore/counts/";
 pub(super) const FORECASTS: &[u8] = b"\xff/restore/forecasts/";
 pub(super) const INGESTING: &[u8] = b"\xff/restore/ingesting/";
 pub(super) const FOLLOWED: &[u8] = b"\xff/restore/followed/";
 pub(super) const UNREPORTED: &[u8] = b"\xff/restore/unreported/";
-const CHANGES_KEY: &[u8] = b"\xff/restore/changes";
+pub(super) const FOLLOWED_UNTIL_KEY: &[u8] = b"\xff/restore/followed-until";
+pub(super) const CHANGES_KEY: &[u8] = b"\xff/restore/changes";
 const EARLIER_KEY: &[u8] = b"\xff/restore/job";
 const EARLIER_LANES: &[u8] = b"\xff/restore/lanes/";
 /// The most damaged objects that a failure names.

@@ -8,7 +8,7 @@ use ledgerline_protocol::{
 };
 
 use super::{
-    exclusions, lock,
+    exclusions, ingest, lock,
     state::{FORECASTS, Part, Phase, Restore, clear_under},
 };
 use crate::{Error, Result, compare::has_rows, job};
@@ -27,6 +27,7 @@ pub(super) async fn begin_writing(
 ) -> Result<()> {
     let present = database.run(|tx| tx.read_version()).await?;
     exclusions::check_site(database, restore)?;
+    ingest::note_expected_follower(database, restore.id).await?;
     if present <= highest {
         let age =
             time.map_or(0, |time| database.runtime().unix_time().saturating_sub(time).as_secs());

@@ -80,20 +80,26 @@ impl Expire {
     }
 }
 
-/// Lowers `before` as far as the cluster's unfinished restores need.
+/// Lowers `before` as far as unfinished restores need.
 async fn spare_restores(
     database: Option<&Database>,
     catalog: &Catalog,
-    before: Version,
+    mut before: Version,
 ) -> Result<Version> {
-    let Some(database) = database else { return Ok(before) };
-    match restore::oldest_needed(database, catalog).await? {
-        Some(needed) if needed < before => {
-            say!("Version {needed} stays, for a restore that is unfinished.")?;
-            Ok(needed)
-        }
-        _ => Ok(before),
+    if let Some(database) = database
+        && let Some(needed) =
+            restore::oldest_needed(database, catalog).await?.filter(|it| *it < before)
+    {
+        say!("Version {needed} stays, for a restore that is unfinished.")?;
+        before = needed;
     }
+    if let Some((needed, mark)) = catalog.oldest_marked().await?.filter(|it| it.0 < before) {
+        say!(
+            "Version {needed} stays, for a restore. If that has been given up, delete `{mark}` in the backup."
+        )?;
+        before = needed;
+    }
+    Ok(before)
 }
 
 /// The version that lies `span` before `end`, if the cluster's leaps take no time. The readings of

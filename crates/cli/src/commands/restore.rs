@@ -11,7 +11,7 @@ use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use ledgerline_backup::{
     Error, job,
-    restore::{self, Moment, Phase, Request, Sizes, Status, Trouble},
+    restore::{self, Leftovers, Moment, Phase, Precedent, Request, Sizes, Status, Trouble},
 };
 use ledgerline_client::{Database, Options};
 use ledgerline_protocol::{Key, KeyRange, Version};
@@ -58,9 +58,12 @@ pub struct Restore {
     /// The most nodes that work on it [default: all]
     #[arg(long, value_name = "COUNT")]
     workers: Option<NonZeroU32>,
-    /// Restore nothing, but give up the unfinished restore or import of those keys. They stay half written
+    /// Restore nothing, but give up the unfinished restore or import of those keys, and clear what it has written
     #[arg(long, conflicts_with_all = ["from", "key_file", "version", "time", "overwrite", "into_prefix", "workers"])]
     abandon: bool,
+    /// With --abandon, let applications read the keys half written. For a backup that is lost for good
+    #[arg(long, requires = "abandon", conflicts_with = "from")]
+    keep_partial: bool,
     #[command(flatten)]
     consent: Consent,
 }
@@ -127,14 +130,29 @@ impl Restore {
             Some(prefix) => format!("{} into {}", self.range, KeyRange::prefix(prefix)),
             None => self.range.to_string(),
         };
-        if self.overwrite && restore::is_repeat(&database, &catalog, &request).await? {
-            note(format_args!(
-                "This restore has finished before. Doing it again erases what has been committed to \
-                 {keys} since."
-            ));
-            if io::stdin().is_terminal() {
-                self.consent.ask("restore")?;
+        match restore::precedent(&database, &catalog, &request).await? {
+            Some(Precedent::Reported) if self.overwrite => {
+                note(format_args!(
+                    "This restore has finished before. Doing it again erases what has been committed \
+                     to {keys} since."
+                ));
+                if io::stdin().is_terminal() {
+                    self.consent.ask("restore")?;
+                }
             }
+            Some(Precedent::Outdated { id, version }) => {
+                // Without --overwrite, a new restore erases nothing: it refuses keys that have data.
+                note(format_args!(
+                    "The restore of {keys} as of version {version} has finished without its command. \
+                     The keys or the backup may have changed since. To restore anew with --overwrite \
+                     erases what has been committed there."
+                ));
+                if self.overwrite {
+                    self.consent.ask("restore")?;
+                }
+                restore::mark_reported(&database, id).await?;
+            }
+            _ => {}
         }
 
         let (mut line, began) = (Progress::default(), Instant::now());
@@ -162,8 +180,8 @@ impl Restore {
         let moment = backup::moment(restored.version, restored.time);
         if restored.had_finished {
             return Ok(say!(
-                "The restore of {keys} as of {moment} has finished without its command. Nothing was \
-                 restored now, and later commits are kept: to restore anew, run this once more."
+                "The restore of {keys} as of {moment} has finished without its command, and \
+                 the keys are as it left them."
             )?);
         }
         if may_get_tenants && has_tenants().await.unwrap_or(false) {
@@ -179,11 +197,18 @@ impl Restore {
 
     async fn abandon(&self) -> Result<()> {
         let (range, database) = (self.range.range()?, self.cluster.connect_as_operator().await?);
-        Ok(match restore::abandon(&database, &range).await? {
-            Some(it) if it.phase == Phase::Writing => {
+        let wanted = if self.keep_partial { Leftovers::Kept } else { Leftovers::Cleared };
+        Ok(match restore::abandon_with(&database, &range, wanted).await? {
+            Some((it, Leftovers::Kept)) if it.phase == Phase::Writing => {
                 say!("Gave up the restore. Keys in {} stay half written.", it.goal.target())
             }
-            Some(it) => {
+            Some((it, Leftovers::Cleared)) if it.phase == Phase::Writing => {
+                say!(
+                    "Gave up the restore. Keys in {} were half written, and are cleared.",
+                    it.goal.target()
+                )
+            }
+            Some((it, _)) => {
                 say!("Gave up the restore of {}. It had written nothing.", it.goal.target())
             }
             None => say!("No restore is unfinished in {}.", self.range),

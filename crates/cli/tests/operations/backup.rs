@@ -222,6 +222,32 @@ async fn damage_is_named_before_anything_is_written_and_a_killed_restore_goes_on
 }
 
 #[tokio::test]
+async fn a_restore_that_finished_unseen_passes_for_the_next_only_while_its_keys_are_unchanged() {
+    let (fixture, destination) = (Fixture::start(|_| {}).await, BackupFolder::new());
+    let (database, from) = (fixture.cluster.database(), &destination.url());
+    fill(database, "ada/", 50).await;
+    let rows = snapshot(database).await.1;
+    fixture.run(&["backup", "start", "--to", from]).await.output();
+    fixture.run(&["backup", "stop"]).await.output();
+    let restore = ["restore", "--from", from, "--overwrite", "--yes"];
+    let mut first =
+        command(&restore[..4]).arg("-C").arg(fixture.cluster.cluster_file()).spawn().unwrap();
+    eventually(async { while statuses(database).await.unwrap().is_empty() {} }).await;
+    first.kill().await.unwrap();
+    let is_running = async || statuses(database).await.unwrap()[0].restore.is_running();
+    eventually(async { while is_running().await {} }).await;
+
+    fixture.shell("set later note").await.output();
+    // A script that tries until it succeeds must not erase that commit either.
+    for _ in 0..2 {
+        fixture.run(&restore[..4]).await.fails_with(&["without its command", "--yes"]);
+    }
+    assert_eq!(snapshot(database).await.1.len(), rows.len() + 1);
+    fixture.run(&restore).await.output();
+    assert!(snapshot(database).await.1 == rows);
+}
+
+#[tokio::test]
 async fn a_restore_that_was_cut_short_shows_and_outlasts_other_restores_and_expiries() {
     let (fixture, destination) = (Fixture::start(|_| {}).await, BackupFolder::new());
     let (database, from) = (fixture.cluster.database(), &destination.url());

@@ -176,7 +176,7 @@ pub fn configured(
         Configure::LogTeams(teams) => new.log_teams = count(teams)?,
         Configure::Include(machines) => new.excluded.retain(|machine| !machines.contains(machine)),
         Configure::Lock { is_import, .. }
-            if old.site.iter().any(|it| it.is_paired() && !(is_import && it.is_primary())) =>
+            if old.site.iter().any(|it| it.is_paired() && !is_import) =>
         {
             return Err("a cluster that has a standby, or is one, cannot be restored into".into());
         }

@@ -14,10 +14,12 @@ use std::{
 };
 
 use futures::future::join;
-use ledgerline_client::{Database, Options, Transaction, sites::Distant};
+use ledgerline_backup::restore::MirroredNotices;
+use ledgerline_client::{Database, Options, Transaction, admin::send_change, sites::Distant};
 use ledgerline_protocol::{
     BatchId, GenerationId, KEYSPACE_END, Key, Mutation, MutationKind, Mutations, Version, holds,
     limits::COPIES,
+    locks::RangeLocks,
     messages::{
         control::{Configure, GetStatus, Space},
         log::{Payload, PayloadId, Stage},
@@ -56,6 +58,8 @@ const UNREAD_SOURCE: GenerationId = GenerationId { ordinal: 0, attempt: 0 };
 struct Follower {
     sequencer: Rc<Sequencer>,
     site: Arc<Site>,
+    /// Those with which the generation began.
+    locks: RangeLocks,
     primary: Distant,
     database: Database,
     /// The last batch that has a number.
@@ -81,6 +85,10 @@ impl Sequencer {
         }));
         let database = Database::attach(host.rpc.clone(), host.view.clone());
         let this = Follower {
+            locks: host
+                .cluster_state()
+                .map(|it| it.configuration.locks.clone())
+                .unwrap_or_default(),
             primary: Distant::new(&host.runtime, peer),
             database: database.with_options(Options::system()),
             last: self.logs.opening.into(),
@@ -187,7 +195,7 @@ impl Follower {
         loop {
             let is_seeded = seeded_to.as_deref() == Some(KEYSPACE_END);
             if is_seeded && self.site.exact_from.is_none() {
-                match self.end_with(SiteChange::Seeded { attachment }).await {}
+                match self.end_with(Configure::Site(SiteChange::Seeded { attachment })).await {}
             }
             let mut arrival = node.watch_arrival();
             let mut next = runtime.patiently(silence, stream.next()).await;
@@ -202,10 +210,12 @@ impl Follower {
                         return Shipment::DIVERGED.into();
                     }
                     *seeded_to = Some(reached);
-                    self.mirror(batches).await;
+                    self.mirror_under_locks(batches).await;
                 }
                 Ok(Shipment::HandedOver(at)) => {
-                    match self.end_with(SiteChange::TakeOver { attachment, epoch, at }).await {}
+                    match self
+                        .end_with(Configure::Site(SiteChange::TakeOver { attachment, epoch, at }))
+                        .await {}
                 }
                 Ok(Shipment::Gone) if is_seeded => {
                     return "the primary's logs no longer have the commits that the standby needs: \
@@ -254,6 +264,29 @@ impl Follower {
         let status = host.rpc.call(&host.controller.get()?, &GetStatus { forwarded: true });
         let status = host.runtime.timeout(SILENCE, status).await.ok()?.ok()?;
         Some(status.distribution?.shards_moving > 0)
+    }
+
+    /// Keys that the primary imports are locked here too, before the first batch that changes them.
+    async fn mirror_under_locks(&self, mut batches: Vec<Mirrored>) {
+        // A seeding shows nothing, and does not end during an import.
+        let checked = if self.site.exact_from.is_some() { batches.len() } else { 0 };
+        let mut reached = self.last.get().version;
+        for index in 0..checked {
+            let Mirrored { version, mutations, .. } = &mut batches[index];
+            let previous = std::mem::replace(&mut reached, *version);
+            let Some(notices) = MirroredNotices::find(previous, *version, mutations) else {
+                continue;
+            };
+            if let Some(lock) = notices.missing_lock(&self.locks) {
+                batches.truncate(index);
+                if !batches.is_empty() {
+                    self.mirror(batches).await;
+                }
+                match self.end_with(lock).await {}
+            }
+            *mutations = notices.with_records(mutations, &self.locks);
+        }
+        self.mirror(batches).await;
     }
 
     /// Begins one round, once there is room for it.
@@ -314,14 +347,19 @@ impl Follower {
     }
 
     /// Has the controller end this generation with `change`, once all that has come is durable.
-    async fn end_with(&self, change: SiteChange) -> Infallible {
-        let (host, change) = (&self.sequencer.host, Configure::Site(change));
+    async fn end_with(&self, mut change: Configure) -> Infallible {
+        let host = &self.sequencer.host;
         self.sequencer.watermark.wait_until(|it| *it == self.last.get()).await;
         loop {
             let controller = host.controller.wait_for(Clone::clone).await;
-            let answer = host.runtime.timeout(SILENCE, host.rpc.call(&controller, &change)).await;
+            let answer =
+                host.runtime.timeout(SILENCE, send_change(&host.rpc, &controller, &change)).await;
             if let Ok(Ok(Err(why))) = answer {
                 self.set_trouble(Some(why));
+            }
+            // The versions stand still meanwhile, and lifted locks must age to make room.
+            if let Configure::Lock { present, .. } = &mut change {
+                *present = present.plus((5 * RETRY_AFTER).as_micros() as u64);
             }
             host.runtime.sleep(5 * RETRY_AFTER).await;
         }

@@ -149,7 +149,14 @@ impl SiteService {
             true => range.end.clone(),
             false => ahead.next().map_or(Key::from_static(KEYSPACE_END), |it| it.begin.clone()),
         };
-        Some(Page { range: Some(range), rows: page.rows, next })
+        // A standby locks only the keys of imports that begin after its seeding.
+        let is_locked =
+            self.host.cluster_state()?.configuration.locks.hidden_at(version).count() > 0;
+        (!is_locked || *next < *KEYSPACE_END).then_some(Page {
+            range: Some(range),
+            rows: page.rows,
+            next,
+        })
     }
 
     async fn commit_nothing(&self) -> Option<Version> {

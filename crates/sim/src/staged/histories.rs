@@ -366,6 +366,23 @@ fn a_cluster_does_not_go_on_with_a_backup_that_its_clone_has_written_to() {
     });
 }
 
+/// Known issue: clone-takes-over-backup.
+#[test]
+#[should_panic(expected = "the clone has taken the backup")]
+fn a_clone_that_ran_while_the_original_was_off_leaves_it_its_backup() {
+    play(Scenario::calm(3), async |cluster, story| {
+        let (originals, disks) = back_up_and_stop(cluster, story).await;
+        let (copies, _) = start_clone(cluster, &disks).await;
+        cluster.sleep(8 * SECOND).await;
+        copies.iter().for_each(|machine| cluster.cut_power(machine));
+        cluster.sleep(SECOND).await;
+        originals.iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(30 * SECOND).await;
+        let trouble = progress(&story.operator.database).await.trouble;
+        assert!(trouble.is_none(), "the clone has taken the backup");
+    });
+}
+
 #[test]
 fn a_clone_does_not_take_a_backup_that_has_gone_on_since_it_was_copied() {
     play(Scenario::calm(3), async |cluster, story| {

@@ -417,3 +417,23 @@ fn ingested_rows_do_not_overtake_a_snapshot_that_has_yet_to_be_saved() {
         assert_eq!(snapshot.begin().get_range(KeyRange::USER).await.unwrap().rows, []);
     });
 }
+
+#[test]
+fn a_feed_that_was_away_during_a_restore_gets_every_row() {
+    let mut scenario = scenario();
+    scenario.settings.log_retention_versions = 30_000_000;
+    stage(scenario, async |cluster, story| {
+        let (drill, reader) = (Drill::new(cluster, story).await, application(cluster));
+        let saved = reader.position_at(present(&reader).await).await.unwrap();
+        cluster.sleep(3 * SECOND).await;
+        drill.restore().await.unwrap();
+        let (mut feed, end) = (reader.changes(KeyRange::USER, saved), present(&reader).await);
+        let mut sets = 0;
+        while feed.position().await.unwrap().version() < end {
+            for commit in feed.next().await.unwrap().commits {
+                sets += commit.mutations.iter().filter(|it| it.kind == MutationKind::Set).count();
+            }
+        }
+        assert!(sets >= drill.rows.len());
+    });
+}

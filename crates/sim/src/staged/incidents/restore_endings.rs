@@ -91,17 +91,27 @@ fn small_rows_are_restored_under_a_long_prefix() {
     });
 }
 
+#[test]
+fn an_expiry_that_knows_no_cluster_spares_a_running_restore() {
+    expire_beside_a_restore(|_| true);
+}
+
 /// Known issue: expire-from-breaks-restore.
 #[test]
 #[should_panic(expected = "the expiry has cut the restore short")]
-fn an_expiry_that_knows_no_cluster_spares_a_running_restore() {
-    stage(scenario(), async |cluster, story| {
+fn an_expiry_spares_a_restore_that_could_leave_no_mark() {
+    expire_beside_a_restore(|name| !name.starts_with("restoring/"));
+}
+
+fn expire_beside_a_restore(is_stored: fn(&str) -> bool) {
+    stage(scenario(), async move |cluster, story| {
         let site = Site::with_stopped_backup(cluster, story).await;
         let old = site.catalog().await.newest().unwrap();
         site.start_backup(SECOND / 2).await;
         cluster.sleep(3 * SECOND).await;
         let new = site.backed_up().await;
         site.stall_restore(Moment::Version(old), 0).await;
+        cluster.bucket.tamper(|objects| objects.retain(|name, _| is_stored(name)));
         site.catalog().await.expire_before(new).await.unwrap();
         site.until_restores_end().await;
         let failure = statuses(&site.database).await.unwrap()[0].restore.error();
@@ -124,9 +134,7 @@ fn a_feed_shows_nothing_of_a_restore_until_it_has_finished() {
     });
 }
 
-/// Known issue: abandoned-restore-serves-half.
 #[test]
-#[should_panic(expected = "half-written keys are served")]
 fn an_abandoned_restore_leaves_all_its_rows_or_none() {
     stage(scenario(), async |cluster, story| {
         let site = Site::with_stopped_backup(cluster, story).await;
@@ -135,5 +143,21 @@ fn an_abandoned_restore_leaves_all_its_rows_or_none() {
         abandon(&site.database, &KeyRange::USER).await.unwrap();
         let rows = site.rows().await;
         assert!(rows.is_empty() || rows == whole, "half-written keys are served");
+    });
+}
+
+/// Known issue: backup-manifest-rollback.
+#[test]
+#[should_panic(expected = "an old manifest passes for the newest")]
+fn an_old_manifest_that_is_put_back_is_noticed_without_the_cluster() {
+    stage(scenario(), async |cluster, story| {
+        let site = Site::with_stopped_backup(cluster, story).await;
+        let old = cluster.bucket.tamper(|objects| objects.clone());
+        site.start_backup(3600 * SECOND).await;
+        ledgerline_backup::job::stop(&site.database).await.unwrap();
+        cluster.sleep(3 * SECOND).await;
+        cluster.bucket.tamper(|objects| *objects = old);
+        let verdict = site.catalog().await.verify(site.database.runtime(), drop).await;
+        assert!(verdict.is_err(), "an old manifest passes for the newest");
     });
 }

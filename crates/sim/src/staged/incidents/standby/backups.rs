@@ -96,9 +96,7 @@ fn a_backup_offers_no_version_from_the_seeding_of_its_site() {
     });
 }
 
-/// Known issue: import-lock-not-mirrored.
 #[test]
-#[should_panic(expected = "the standby shows keys half imported")]
 fn a_standby_shows_nothing_of_an_import_until_it_has_finished() {
     stage(scenario(), async |cluster, _| {
         let sites = Sites::start(cluster, false).await;

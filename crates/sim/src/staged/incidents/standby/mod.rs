@@ -3,12 +3,15 @@
 mod backups;
 mod commands;
 mod fence;
+mod imports;
 mod ledger;
+mod limits;
 mod mishaps;
 mod moving_clients;
 mod repairs;
 mod returns;
 pub(super) mod sites;
+mod unfinalized;
 
 use std::time::Duration;
 

@@ -1,0 +1,91 @@
+//! An import's lock holds at both sites, and outlasts a failover.
+
+use std::future::pending;
+
+use ledgerline_backup::{
+    Error,
+    restore::{ImportWriter, Moment},
+};
+use ledgerline_client::{Database, Error::Locked};
+use ledgerline_protocol::{Trust, Version};
+use ledgerline_runtime::{Signal, race};
+
+use super::{SECOND, assert_same_rows, mishaps::set, scenario, sites::Sites, stage_at_length};
+use crate::staged::incidents::{
+    imports::{import, row},
+    restores::Site,
+};
+
+/// Has an import die after its first row.
+pub async fn import_half(primary: &Database) {
+    let has_written = Signal::new(false);
+    let stall = async |writer: &ImportWriter| {
+        writer.write(&row("k1")).await?;
+        has_written.set(true);
+        pending::<Result<(), Error>>().await
+    };
+    let stalled = async { import(Version(1), true).run(primary, stall).await.unwrap() };
+    race(stalled, has_written.wait_until(|it| *it)).await;
+}
+
+pub async fn import_whole(primary: &Database) {
+    let load = async |writer: &ImportWriter| writer.write(&row("k2")).await;
+    import(Version(1), true).run(primary, load).await.unwrap();
+}
+
+#[test]
+fn half_imported_keys_stay_locked_after_a_failover_until_another_import_replaces_them() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        sites.attach(1).await;
+        import_half(&sites.local(0, Trust::Operator)).await;
+        sites.sleep(3 * SECOND).await;
+        sites.cut_power(0);
+        sites.admin(1).fail_over(false).await.unwrap();
+        let application = sites.application(1);
+        set(&application, "other").await;
+        sites.sleep(20 * SECOND).await;
+        assert_eq!(application.begin().get("k1").await, Err(Locked));
+
+        import_whole(&sites.local(1, Trust::Operator)).await;
+        assert_eq!(application.run(|tx| tx.get("k1")).await, Ok(None));
+    });
+}
+
+#[test]
+fn a_standby_unlocks_the_keys_of_an_import_that_another_has_replaced() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        sites.attach(1).await;
+        let primary = sites.local(0, Trust::Operator);
+        // It gets all the notices at once.
+        sites.cut_power(1);
+        import_half(&primary).await;
+        import_whole(&primary).await;
+        sites.restore_power(1);
+        assert_same_rows(&sites).await;
+        sites.persist(async || sites.admin(1).switch_over().await).await;
+        set(&sites.application(1), "k3").await;
+    });
+}
+
+#[test]
+fn a_standbys_backup_restores_a_version_from_within_an_import() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        sites.attach(1).await;
+        let [primary, standby] = [0, 1].map(|it| Site {
+            cluster: cluster.clone(),
+            database: sites.local(it, Trust::Operator),
+        });
+        set(&primary.database, "k0").await;
+        let before = primary.rows().await;
+        standby.start_backup(SECOND / 2).await;
+        import_half(&primary.database).await;
+        sites.sleep(10 * SECOND).await;
+        let within = standby.backed_up().await;
+        sites.admin(0).detach(false).await.unwrap();
+        primary.restore(Moment::Version(within), true).await.unwrap();
+        assert_eq!(primary.rows().await, before);
+    });
+}

@@ -1,0 +1,101 @@
+//! Sites whose nodes have been upgraded from protocol 11, and that have not been finalized.
+
+use std::rc::Rc;
+
+use ledgerline_backup::restore::Moment;
+use ledgerline_client::admin;
+use ledgerline_protocol::{ProtocolRange, Trust, messages::control::Configure};
+
+use super::{
+    SECOND, assert_same_rows,
+    fence::impatient,
+    imports::{import_half, import_whole},
+    mishaps::set,
+    scenario,
+    sites::Sites,
+    stage_at_length,
+};
+use crate::{cluster::Cluster, staged::incidents::restores::Site};
+
+const OLD: ProtocolRange = ProtocolRange { oldest: 11, newest: 11 };
+
+/// A primary, its standby and a witness.
+async fn upgraded_sites(cluster: &Rc<Cluster>) -> Sites {
+    let sites = Sites::of([3; 3].map(|machines| cluster.start_another(machines)).into());
+    for (site, cluster) in sites.clusters.iter().enumerate() {
+        let install = async |protocols| {
+            sites.cut_power(site);
+            cluster.nodes().iter().for_each(|node| node.protocols.set(protocols));
+            sites.restore_power(site);
+            sites.sleep(3 * SECOND).await;
+        };
+        install(OLD).await;
+        sites.found(site).await;
+        install(ProtocolRange::OWN).await;
+    }
+    sites.attach(1).await;
+    sites.sleep(3 * SECOND).await;
+    sites
+}
+
+#[test]
+fn an_unfinalized_primary_takes_an_import() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = upgraded_sites(cluster).await;
+        import_whole(&sites.local(0, Trust::Operator)).await;
+        assert_same_rows(&sites).await;
+    });
+}
+
+#[test]
+fn an_unfinalized_site_serves_after_a_forced_failover_without_its_witness() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = upgraded_sites(cluster).await;
+        [0, 2].into_iter().for_each(|site| sites.cut_power(site));
+        sites.admin(1).fail_over(true).await.unwrap();
+        set(&impatient(&sites.application(1)), "key").await;
+    });
+}
+
+#[test]
+fn an_unfinalized_site_gives_positions_that_the_last_release_can_read() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let application = upgraded_sites(cluster).await.application(0);
+        let position = application.position_at(set(&application, "key").await).await.unwrap();
+        assert_eq!(position.to_string().split_once('@').unwrap().1.len(), 16);
+    });
+}
+
+#[test]
+fn an_unfinalized_standby_confirms_its_primary_until_it_has_failed_over() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = upgraded_sites(cluster).await;
+        sites.cut_power(2);
+        sites.sleep(3 * SECOND).await;
+        let local = impatient(&sites.local(0, Trust::Client));
+        set(&local, "key").await;
+        let admin = sites.admin(1);
+        cluster.network.cut(&sites.around(0));
+        admin.fail_over(true).await.unwrap();
+        assert!(local.run(|tx| tx.get("key")).await.is_err());
+    });
+}
+
+#[test]
+fn a_backup_leaves_out_an_import_that_died_before_the_upgrade_was_finalized() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = upgraded_sites(cluster).await;
+        sites.admin(0).detach(false).await.unwrap();
+        let (cluster, database) = (sites.clusters[0].clone(), sites.local(0, Trust::Operator));
+        let site = Site { cluster, database };
+        set(&site.database, "k0").await;
+        let before = site.rows().await;
+        site.start_backup(3600 * SECOND).await;
+        import_half(&site.database).await;
+        site.backed_up().await;
+        let (rpc, file) = (site.database.rpc(), site.cluster.file());
+        sites.persist(async || admin::configure(rpc, &file, Configure::Finalize(12)).await).await;
+        site.restore(Moment::Version(site.backed_up().await), true).await.unwrap();
+        assert_eq!(site.rows().await, before);
+    });
+}
