@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, rc::Rc, time::Duration};
 use futures::future::join;
 use ledgerline_backup::{
     Error, job,
-    restore::{Moment, Phase, Request, Sizes, abandon, restore, statuses},
+    restore::{Leftovers, Moment, Phase, Request, Sizes, abandon_with, restore, statuses},
 };
 use ledgerline_client::{
     ChangeFeedError, Database, Options, Transaction,
@@ -311,7 +311,10 @@ fn replicas_agree_after_a_restore_is_abandoned_with_rows_that_only_some_have() {
             late.hold_storage_back(5 * SECOND);
             cluster.bucket.limit_file_reads(None);
             cluster.sleep(SECOND / 3).await;
-            abandon(&drill.site.database, &KeyRange::USER).await.unwrap().unwrap();
+            abandon_with(&drill.site.database, &KeyRange::USER, Leftovers::Kept)
+                .await
+                .unwrap()
+                .unwrap();
             late.hold_storage_back(Duration::ZERO);
             let rows = audit::read_all(&drill.site.database, KeyRange::USER).await.unwrap();
             drill.assert_replicas_have(&rows).await;

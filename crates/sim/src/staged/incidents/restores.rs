@@ -11,7 +11,8 @@ use ledgerline_backup::{
     job::{self, Schedule},
     manifest::Manifest,
     restore::{
-        Moment, Phase, Progress, Request, Restored, Sizes, abandon, restore, run_part, statuses,
+        Leftovers, Moment, Phase, Progress, Request, Restored, Sizes, abandon_with, restore,
+        run_part, statuses,
     },
 };
 use ledgerline_client::{
@@ -304,7 +305,7 @@ fn restores_into_other_prefixes_run_side_by_side_and_one_can_be_abandoned() {
             audit::read_all(database, KeyRange::prefix(prefix.as_bytes())).await.unwrap()
         };
         site.stall(&into("given up/"), 1).await;
-        assert!(abandon(database, &KeyRange::USER).await.unwrap().is_some());
+        assert!(abandon_with(database, &KeyRange::USER, Leftovers::Kept).await.unwrap().is_some());
         let half_written = under("given up/").await;
         let copies = ["a", "longer/"].map(async |prefix| {
             site.carry_out(&into(prefix)).await.unwrap();

@@ -5,9 +5,9 @@ use std::future::pending;
 use futures::future::join;
 use ledgerline_backup::{
     Error,
-    restore::{ImportWriter, Moment, restore},
+    restore::{ImportWriter, Moment, abandon, restore},
 };
-use ledgerline_protocol::{Trust, Version};
+use ledgerline_protocol::{KeyRange, Trust, Version};
 use ledgerline_runtime::{Signal, race};
 
 use super::{assert_same_rows, scenario, sites::Sites};
@@ -60,17 +60,21 @@ fn an_import_reaches_the_standby_and_a_site_that_fails_in_one_can_rejoin() {
         };
         let stalled = async { import(Version(1), true).run(&primary, stall).await.unwrap() };
         race(stalled, is_locked.wait_until(|it| *it)).await;
-        fail_over_and_rejoin(&sites).await;
+        fail_over_and_rejoin(&sites, async {
+            abandon(&standby, &KeyRange::USER).await.map(drop).unwrap()
+        })
+        .await;
         assert_same_rows(&sites).await;
     });
 }
 
 /// Returns a version that only the new primary has given out.
-async fn fail_over_and_rejoin(sites: &Sites) -> Version {
+async fn fail_over_and_rejoin(sites: &Sites, between: impl Future<Output = ()>) -> Version {
     sites.cut_power(0);
     let admin = sites.admin(1);
     sites.persist(async || admin.fail_over(false).await).await;
     let version = sites.application(1).run(|tx| tx.read_version()).await.unwrap();
+    between.await;
     sites.restore_power(0);
     sites.attach(0).await;
     version
@@ -86,7 +90,7 @@ fn a_backup_offers_no_version_from_the_seeding_of_its_site() {
         sites.attach(1).await;
         site.start_backup(3600 * SECOND).await;
         let before = site.backed_up().await;
-        let missed = fail_over_and_rejoin(&sites).await;
+        let missed = fail_over_and_rejoin(&sites, async {}).await;
         let seeding = sites.record(0).await.exact_from.unwrap().minus(1);
         let after = site.backed_up().await;
         let windows = site.catalog().await.windows();
