@@ -412,10 +412,22 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [one-copied-folder-ends-cluster](one-copied-folder-ends-cluster.md) | From cluster version 12, a folder from a copy that has run is kept out | fixed |
 | [three-old-logs-lose-silently](three-old-logs-lose-silently.md) | A commit of the last two seconds before a power cut is lost without notice, if all three logs that had it come back with old disks | open |
 | [misdialled-seed-stays](misdialled-seed-stays.md) | A new node whose seeds' names led to itself for a moment never joined | fixed |
-| [abandoned-restore-serves-half](abandoned-restore-serves-half.md) | `restore --abandon` unlocks keys that are half written, as it says | open |
-| [expire-from-breaks-restore](expire-from-breaks-restore.md) | An expiry with `--from`, or at another cluster, can delete the files of a running restore, which is then cut short with its keys locked | open |
+| [abandoned-restore-serves-half](abandoned-restore-serves-half.md) | `restore --abandon` unlocked keys that were half written | fixed |
+| [expire-from-breaks-restore](expire-from-breaks-restore.md) | An expiry with `--from`, or at another cluster, could delete the files of a running restore. It still can if the restore may not write to the backup's store | partly fixed |
+| [attach-overwrites-commit](attach-overwrites-commit.md) | A commit at a cluster just as it was attached as a standby was overwritten | fixed |
+| [full-restore-breaks-recent-feeds](full-restore-breaks-recent-feeds.md) | A reader that was away for some seconds could not resume across a restore of all keys | fixed |
+| [server-waits-under-restore-lock](server-waits-under-restore-lock.md) | A server whose logs had lost an entry waited for a restore's end before it copied afresh | fixed |
+| [import-from-other-site-erases](import-from-other-site-erases.md) | `import --overwrite` from the cluster's other site erased the rows that it was to copy | fixed |
+| [backup-has-half-import](backup-has-half-import.md) | If an import died before an upgrade was finalized, all later versions of a backup had its keys half written | fixed |
+| [was-dropped-forgets-leap](was-dropped-forgets-leap.md) | `was_dropped` misses versions to which a lost primary had leapt, once its successor has a new standby and leaps past them | open |
+| [other-sites-position-unchecked](other-sites-position-unchecked.md) | A feed's position from the other site is not checked against a rollback of all disks | open |
+| [standby-cannot-repair](standby-cannot-repair.md) | A standby that hears nothing from its primary cannot move or repair shards | open |
+| [remote-durability-hangs](remote-durability-hangs.md) | Commits that wait for both sites do so from a failover until a standby is seeded | open |
+| [clone-takes-over-backup](clone-takes-over-backup.md) | A clone that runs while its original is off takes over the backup, and the original's stops | open |
+| [expire-deletes-too-much](expire-deletes-too-much.md) | In an earlier release's backup, `expire --from --keep` takes a leap of the versions for time, if the clock jumped as far at that moment | open |
+| [backup-manifest-rollback](backup-manifest-rollback.md) | An old manifest that is put back is noticed only with the backup's own cluster | open |
 | [feeds-see-half-restored-keys](feeds-see-half-restored-keys.md) | A feed or a watch passes the lock of a restore or an import, and shows its keys half written | open |
-| [import-lock-not-mirrored](import-lock-not-mirrored.md) | Local reads at a standby see keys half imported, and so do all reads after a failover during an import | open |
+| [import-lock-not-mirrored](import-lock-not-mirrored.md) | Local reads at a standby saw keys half imported, and so did all reads after a failover during an import | fixed |
 | [over-size-cannot-clear](over-size-cannot-clear.md) | A tenant over its size could not clear for minutes after a large commit | fixed |
 | [rate-expires-snapshot](rate-expires-snapshot.md) | A tenant's long scan stopped all its transactions, and ended its own snapshot | fixed |
 | [copy-outlives-its-original](copy-outlives-its-original.md) | A node that had been taken for a copy got no shards although its original was gone for good | fixed |
@@ -458,10 +470,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [destroy-breaks-released-programs](destroy-breaks-released-programs.md) | A scan that covers a store fails as unreadable in the transaction that destroys it, and the `audit` of 252a0406 calls a destroyed store inconsistent | fixed |
 | [mixed-primary-serves-stale](mixed-primary-serves-stale.md) | A half-upgraded primary gave stale reads after a failover that its witness had allowed | fixed |
 | [new-client-misses-failover](new-client-misses-failover.md) | A new client never found the new primary, if the old one had come back from a power cut without a controller | fixed |
-| [restore-exits-zero-without-restoring](restore-exits-zero-without-restoring.md) | After an interrupted `restore --overwrite`, the next only reports the first one's end and succeeds, even if the keys have been cleared and the backup has moved on | open |
-| [standby-backup-refuses-listed-version](standby-backup-refuses-listed-version.md) | If a standby's snapshot falls within an unfinished import, `restore` refuses versions that `verify` lists | open |
 | [switchover-forgets-forced-recovery](switchover-forgets-forced-recovery.md) | After `force-recover` and a later switchover, a sync cursor from the dropped history is accepted | fixed |
-| [unfinalized-sites](unfinalized-sites.md) | Four things fail between upgrading a site and finalizing both | open |
 | [until-moves-hold-past-reader](until-moves-hold-past-reader.md) | A job that reads `changes --hold --until` and dies can lose what it had buffered | fixed |
 | [upgrade-stops-standby](upgrade-stops-standby.md) | A standby whose sequencer ran the new release, the old and the new again said falsely that the primary had lost commits | fixed |
 | [deleted-rows-stall-scans](deleted-rows-stall-scans.md) | Scans of a range whose rows were all deleted held up other clients for 40 s | fixed |
@@ -470,7 +479,10 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [overload-looks-like-broken-link](overload-looks-like-broken-link.md) | A link that lost one SYN was taken for broken, which cost a recovery | fixed |
 | [proxy-deaf-to-large-packets](proxy-deaf-to-large-packets.md) | A wrong MTU on one proxy's machine stopped commits, while `status` was healthy | fixed |
 | [redials-keep-cluster-down](redials-keep-cluster-down.md) | After a restart with TLS, the handshakes of 2,000 clients kept the nodes too busy to serve | fixed |
-| [restore-ends-open-feed](restore-ends-open-feed.md) | A feed that is open, without a hold, during a restore of all keys may never resume | open |
+| [restore-exits-zero-without-restoring](restore-exits-zero-without-restoring.md) | After an interrupted `restore --overwrite`, the next only reported the first one's end and succeeded, even if the keys had been cleared and the backup had moved on | fixed |
+| [standby-backup-refuses-listed-version](standby-backup-refuses-listed-version.md) | If a standby's snapshot fell within an unfinished import, `restore` refused versions that `verify` listed | fixed |
+| [unfinalized-sites](unfinalized-sites.md) | Four things failed between upgrading a site and finalizing both | fixed |
+| [restore-ends-open-feed](restore-ends-open-feed.md) | A feed that was open, without a hold, during a restore of all keys might never resume | fixed |
 | [shrunk-values-fill-disk](shrunk-values-fill-disk.md) | Commits can stay refused although half of each disk is garbage | fixed |
 | [snapshots-take-all-descriptors](snapshots-take-all-descriptors.md) | Readers of snapshots can use up the nodes' open files, which stops the cluster | fixed |
 | [undialling-proxies-blame-logs](undialling-proxies-blame-logs.md) | Proxies that could not dial got sound logs blamed, and the cluster recovered every 2 s | fixed |

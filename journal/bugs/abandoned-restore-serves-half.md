@@ -1,9 +1,13 @@
 # abandoned-restore-serves-half
 
-**As it stands:** open. `restore --abandon` unlocks keys that are half written, as it says.
+**As it stands:** fixed. `restore --abandon` unlocked keys that were half written.
 
 **Found by** reading.
 
-**Cause.** Clearing them would destroy rows of which a damaged backup may have no other copy. No other fix has been tried.
+**Cause.** It kept them because a damaged backup may have no other copy.
 
-**Test.** `an_abandoned_restore_leaves_all_its_rows_or_none` is expected to fail.
+**Fix.** It clears them in the commit that ends the restore. `--keep-partial` is for a backup that is lost. Keys that have no lock are kept, since applications may have written there: those of an earlier release, or after a forced recovery that dropped the lock.
+
+**Cost.** A script that relied on the rows needs that option. An export of rows that were kept does not say that they are half written.
+
+**Test.** `an_abandoned_restore_leaves_all_its_rows_or_none`, and the mutant `restore-abandoned-keeps-half`.

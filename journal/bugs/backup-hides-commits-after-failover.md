@@ -9,3 +9,5 @@
 **Fix.** Notices and failovers are taken in order, and a failover ends every open stretch.
 
 **Test.** `a_failover_ends_an_imports_stretch_before_the_next_import_does`.
+
+**Since then** [an import's lock outlasts a failover](import-lock-not-mirrored.md), and ends with a notice. That has replaced this rule and its test.

@@ -1,9 +1,13 @@
 # expire-from-breaks-restore
 
-**As it stands:** open. An expiry with `--from`, or at another cluster, can delete the files of a running restore, which is then cut short with its keys locked.
+**As it stands:** partly fixed. An expiry with `--from`, or at another cluster, could delete the files of a running restore. It still can if the restore may not write to the backup's store.
 
 **Found by** reading.
 
-**Cause.** Only the restore's own cluster knows of it. A mark in the store would tell any expiry, but a restore may have no right to write there. That has not been tried.
+**Cause.** Only the restore's own cluster knew of it.
 
-**Test.** `an_expiry_that_knows_no_cluster_spares_a_running_restore` is expected to fail.
+**Fix.** A restore leaves a mark in `restoring/`, which every expiry heeds. Before it clears any key, it checks that its snapshot has not expired meanwhile. A mark lapses once the backup has gone on for a week, so that a cluster which is destroyed in a drill does not stop expiry for good.
+
+**What is left.** A restore that can only read shares nothing with such an expiry. To refuse it would end restores from read-only copies.
+
+**Test.** `an_expiry_that_knows_no_cluster_spares_a_running_restore`, and the mutant `backup-expiry-ignores-marks`. `an_expiry_spares_a_restore_that_could_leave_no_mark` is expected to fail.

@@ -9,3 +9,5 @@
 **Fix.** Every failover ends the stretches before it.
 
 **Test.** `a_failover_ends_an_imports_stretch_that_no_notice_follows`, which was not run without the fix.
+
+**Since then** [an import's lock outlasts a failover](import-lock-not-mirrored.md), and ends with a notice. That has replaced this rule and its test.

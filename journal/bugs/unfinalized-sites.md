@@ -1,9 +1,15 @@
 # unfinalized-sites
 
-**As it stands:** open. Four things fail between upgrading a site and finalizing both.
+**As it stands:** fixed. Four things failed between upgrading a site and finalizing both.
 
 **Found by** an independent test of the standby's fixes, in an upgrade from 252a0406.
 
-- An upgraded primary serves nobody if its witness is down and its standby is not upgraded, since old nodes cannot confirm it.
-- `failover --force` without the witness gives a primary that serves nobody until `detach --force`, and a primary refuses `import`. Requests go in the cluster version, which lacks the fields for both.
-- An old client cannot read a feed's position that a new one has saved at a paired site.
+**Causes and fixes.** Each relied on protocol 12 too early.
+
+- A primary whose witness was down served nobody, since old nodes cannot confirm it. It now gets a read version from such a standby as a client, and checks that site's record itself.
+- `failover --force` without the witness gave a primary that served nobody, and a primary refused `import`. The cluster version lacks the fields for both, so those requests go in the newest version that the controller speaks.
+- An old client could not read a position that a new one had saved. Positions get their local mark only once the upgrade is finalized.
+
+**Cost.** Until then a position is checked as 252a0406 checks it.
+
+**Test.** The stories in `standby/unfinalized.rs`. That of the confirmation passes without the fix too, since the simulator's old nodes know the new request.
