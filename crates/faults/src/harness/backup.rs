@@ -179,7 +179,9 @@ fn restore_version(
     for _ in 1..RESTORE_ATTEMPTS {
         result = result.or_else(|error| {
             rig.note(format!("{error}"));
-            rig.command(&command)
+            // The restore may have finished without its command, before the logs' oldest commit.
+            let consent = error.to_string().contains("without its command").then_some("--yes");
+            rig.command(&[&command[..], consent.as_slice()].concat())
         });
     }
     match result {
