@@ -141,14 +141,16 @@ impl Restore {
                 }
             }
             Some(Precedent::Outdated { id, version }) => {
-                // Without --overwrite, a new restore erases nothing: it refuses keys that have data.
-                note(format_args!(
-                    "The restore of {keys} as of version {version} has finished without its command. \
-                     The keys or the backup may have changed since. To restore anew with --overwrite \
-                     erases what has been committed there."
-                ));
+                let news = format!(
+                    "the restore of {keys} as of version {version} has finished without its command. \
+                     The keys or the backup may have changed since, and to restore anew erases later commits"
+                );
+                if io::stdin().is_terminal() {
+                    note(format_args!("Note that {news}."));
+                }
+                // Without --overwrite, a new restore refuses keys that have data.
                 if self.overwrite {
-                    self.consent.ask("restore")?;
+                    self.consent.ask("restore").context(news)?;
                 }
                 restore::mark_reported(&database, id).await?;
             }
