@@ -420,7 +420,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [import-from-other-site-erases](import-from-other-site-erases.md) | `import --overwrite` from the cluster's other site erased the rows that it was to copy | fixed |
 | [backup-has-half-import](backup-has-half-import.md) | If an import died before an upgrade was finalized, all later versions of a backup had its keys half written | fixed |
 | [was-dropped-forgets-leap](was-dropped-forgets-leap.md) | `was_dropped` misses versions to which a lost primary had leapt, once its successor has a new standby and leaps past them | open |
-| [other-sites-position-unchecked](other-sites-position-unchecked.md) | A feed's position from the other site is not checked against a rollback of all disks | open |
+| [other-sites-position-unchecked](other-sites-position-unchecked.md) | A feed's position from the other site was not checked against a rollback of all disks | fixed |
 | [standby-cannot-repair](standby-cannot-repair.md) | A standby that hears nothing from its primary cannot move or repair shards | open |
 | [remote-durability-hangs](remote-durability-hangs.md) | Commits that wait for both sites do so from a failover until a standby is seeded | open |
 | [clone-takes-over-backup](clone-takes-over-backup.md) | A clone that runs while its original is off takes over the backup, and the original's stops | open |

@@ -1,4 +1,4 @@
-//! What a pair of sites still gets wrong, or waits for.
+//! What one site can know or do without the other.
 
 use ledgerline_client::Options;
 use ledgerline_protocol::{KeyRange, Trust, Version};
@@ -25,9 +25,7 @@ fn a_version_to_which_a_lost_primary_had_leapt_stays_dropped_beside_a_new_standb
     });
 }
 
-/// Known issue: other-sites-position-unchecked.
 #[test]
-#[should_panic(expected = "a feed joins two histories")]
 fn a_primary_whose_disks_went_back_refuses_a_lost_position_that_its_standby_gave() {
     stage(scenario(), async |cluster, _| {
         let sites = Sites::start(cluster, false).await;
