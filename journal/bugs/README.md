@@ -16,9 +16,41 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [full-queue-taken-for-loss](full-queue-taken-for-loss.md) | On narrow links with short queues, large commits got a sound node taken for lossy | fixed |
 | [hidden-crowd](hidden-crowd.md) | Many nodes that cannot see that they share cores may keep losing their controller | open |
 | [large-commits-outrun-storage](large-commits-outrun-storage.md) | Many writers of large commits kept storage so far behind that no read was served. A sudden flood still can, and so can smaller commits if storage is slow | partly fixed |
-| [largest-commit-has-no-margin](largest-commit-has-no-margin.md) | On a narrow network with overbooked cores, the largest commit could be too old on every attempt | fixed |
+| [largest-commit-has-no-margin](largest-commit-has-no-margin.md) | On a narrow network with overbooked cores, the largest commit could be too old on every attempt | partly fixed |
 | [lossy-verdict-is-late](lossy-verdict-is-late.md) | A log that lost packets could keep its role for over five seconds | fixed |
 | [moved-coordinator-is-needed](moved-coordinator-is-needed.md) | A coordinator at another address needs an operator if fewer than three stay where they were | open |
+| [assume-gone-splits-cluster](assume-gone-splits-cluster.md) | `declare-lost --assume-gone` of a machine that is only cut off can split a cluster of three or four | a limit |
+| [bad-rows-rebuild-for-ever](bad-rows-rebuild-for-ever.md) | Rows that are bad on every replica leave their nodes `REBUILDING` for ever | open |
+| [client-pem-bypasses-tenants](client-pem-bypasses-tenants.md) | `client.pem` reads and writes all tenants' keys, unless every node has `--tenants-only` | a limit |
+| [forgotten-wiped-node](forgotten-wiped-node.md) | A wiped node that the cluster has forgotten, and whose cluster file names only dead nodes, never joins | open |
+| [growing-end-unbounded](growing-end-unbounded.md) | In a load in key order, nothing bounds what one team takes while a handoff is under way | open |
+| [hostile-scenario-fails](hostile-scenario-fails.md) | On overbooked cores, 12 of the 32 floods of the scenario `hostile` left a hot key under 70% of its commits | open |
+| [journal-damage-closes-store](journal-damage-closes-store.md) | A store that has lost a whole recent record of its journal serves no client | open |
+| [large-commits-starve-others](large-commits-starve-others.md) | On a starved machine, Quillbox kept only 32% and 51% of its rate beside commits of 10 MB | open |
+| [lost-map-or-team-unrecoverable](lost-map-or-team-unrecoverable.md) | `force-recover` cannot help once all copies of the shard map, or all four logs of a team, are lost | open |
+| [memory-budget-passed](memory-budget-passed.md) | A node can take more than `--memory` | open |
+| [no-certificate-revocation](no-certificate-revocation.md) | A leaked certificate of a client, an operator or a node works until it expires or the authority is changed | open |
+| [no-tls-trusts-everyone](no-tls-trusts-everyone.md) | Without TLS, whoever reaches a node's port is trusted as a node, including other users of the same machine | open |
+| [one-certificate-many-clients](one-certificate-many-clients.md) | A plain client's certificate that is used from many hosts counts as many clients, and so gets many shares | open |
+| [peak-not-held](peak-not-held.md) | With default settings, 120 storage machines do not hold 250,000 commits a second | open |
+| [power-cut-waits-for-one-machine](power-cut-waits-for-one-machine.md) | After a power cut of all machines, one absent coordinator or log keeps the cluster down until `declare-lost` | a limit |
+| [promises-list-incomplete](promises-list-incomplete.md) | The list of promises lacked 95, and several had been narrowed to fit a bug | fixed |
+| [readdress-reports-unavailable](readdress-reports-unavailable.md) | With a cluster file that named none of the new addresses, `readdress` succeeded, but said that the cluster was unavailable | fixed |
+| [resolver-ranges-ignore-cost](resolver-ranges-ignore-cost.md) | Long keys on one side can leave one resolver full and another idle for good | open |
+| [salvage-revives-deleted-rows](salvage-revives-deleted-rows.md) | `salvage load` brings back rows that were deleted after their store was last written | open |
+| [slow-syncs-stop-commits](slow-syncs-stop-commits.md) | With syncs of 3 s on every replica, whole seconds pass without a commit | open |
+| [standby-no-witness-split](standby-no-witness-split.md) | After `failover --yes` without a witness, an old primary that runs and hears nothing goes on serving, and all that it commits is dropped | a limit |
+| [standby-one-stream](standby-one-stream.md) | A standby cannot follow a primary at Quillbox's peak | open |
+| [storage-restarts-every-second](storage-restarts-every-second.md) | On a full disk where each failed write undid earlier ones, storage started again every second, and no clear helped | fixed |
+| [superseded-history-keeps-acking](superseded-history-keeps-acking.md) | Machines that `force-recover` did without go on acknowledging commits for as long as they are cut off from the new history | a limit |
+| [superseded-history-unreadable](superseded-history-unreadable.md) | A superseded history can be left with too few logs or stores for `history read-out` and `history choose` | open |
+| [survivable-counts-shared-host](survivable-counts-shared-host.md) | Virtual machines on one host or network disk count as separate machines, unless they are given one `--machine` | a limit |
+| [thousand-processes-miss](thousand-processes-miss.md) | 1,000 processes on one machine did 4,200 of 5,000 saves a second, and took 71 s to restart | open |
+| [undialling-proxy-causes-recovery](undialling-proxy-causes-recovery.md) | A proxy that could open no new connection caused a recovery at its first large payload | fixed |
+| [upgrade-adopts-foreign-store](upgrade-adopts-foreign-store.md) | At the upgrade from protocol 9 or 10, a node takes any store without a header in its folder for its own, and may serve or erase it | open |
+| [upgrade-loses-rollback-witness](upgrade-loses-rollback-witness.md) | In a cluster whose recovery was ever forced, logs that go back in time during the upgrade from protocol 9 or 10 are not noticed | open |
+| [upgrades-break-old-programs](upgrades-break-old-programs.md) | Some steps between releases need a full stop, or a change to programs and scripts | open |
+| [versionstamps-go-back-after-force](versionstamps-go-back-after-force.md) | If the dropped history had leapt by over nine years, versionstamps after `force-recover` can be lower than dropped ones | a limit |
 | [native-deletes-free-no-room](native-deletes-free-no-room.md) | On a full disk, the native engine freed nothing for rows that were deleted one by one | fixed |
 | [native-flushes-fill-the-disk](native-flushes-fill-the-disk.md) | To shorten its journal, the native engine used up the disk's reserve, and then took no more writes | fixed |
 | [native-store-taken-for-blank](native-store-taken-for-blank.md) | RocksDB's engine opened a small native store as an empty one | fixed |
@@ -41,7 +73,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [aborted-commits-memory](aborted-commits-memory.md) | Commits that lost a conflict took all four logs far past their memory | fixed |
 | [ancient-resolves](ancient-resolves.md) | Resolving commits with an old read version starved the logs | fixed |
 | [appends-memory](appends-memory.md) | One small transaction of appends took all replicas far over their memory budget | fixed |
-| [appends-slow-everybody](appends-slow-everybody.md) | One client's small appends to large values, or its atomic additions, slowed all other clients | fixed |
+| [appends-slow-everybody](appends-slow-everybody.md) | One client's small appends to large values, or its atomic additions, slowed all other clients | partly fixed |
 | [applied-twice](applied-twice.md) | One oversized request made the other commits on its connection report "not committed" although they landed | fixed |
 | [atomic-replayed-after-move](atomic-replayed-after-move.md) | After a move away and back and a restart, a replica applied atomic operations twice | fixed |
 | [auto-keeps-two-proxies](auto-keeps-two-proxies.md) | On busy cores, `--proxies auto` left a second proxy that no load had called for | fixed |
@@ -53,7 +85,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [backup-taken-by-clone](backup-taken-by-clone.md) | A copy of a cluster wrote into the original's backup, which then restored a mixture | fixed |
 | [backup-wrong-clock](backup-wrong-clock.md) | One wrong clock made `expire --keep` delete new versions, and `restore --time` give old data | fixed |
 | [bad-cluster-file](bad-cluster-file.md) | A bad cluster file failed the opening of a database, and not its transactions | fixed |
-| [bad-sector](bad-sector.md) | A sector that answers EIO was never repaired or reported, and could stop the cluster | fixed |
+| [bad-sector](bad-sector.md) | A sector that answers EIO was never repaired or reported, and could stop the cluster | partly fixed |
 | [balancing-onto-blank-owners](balancing-onto-blank-owners.md) | Sound shards were moved to the folders that a returning volume then hid | fixed |
 | [blamed-machine-keeps-role](blamed-machine-keeps-role.md) | With as many proxies or resolvers as nodes, a machine that stopped every generation kept its role | fixed |
 | [blank-reply-outruns-survey](blank-reply-outruns-survey.md) | A moved log kept a late member's place if an empty node answered at its own old address, and the last commit was dropped | fixed |
@@ -64,13 +96,13 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [client-keeps-bad-link](client-keeps-bad-link.md) | A client stayed on a lossy link to the proxy, and had no commit for over ten seconds | fixed |
 | [client-status-healthy](client-status-healthy.md) | The C API said `Healthy` of a dead cluster | fixed |
 | [cluster-file-corrected](cluster-file-corrected.md) | A client never read its cluster file again | fixed |
-| [cold-reads-throttle-all](cold-reads-throttle-all.md) | A client that overflowed its own share of cold reads stopped the others' commits | fixed |
+| [cold-reads-throttle-all](cold-reads-throttle-all.md) | A client that overflowed its own share of cold reads stopped the others' commits | partly fixed |
 | [collector-fills-disk](collector-fills-disk.md) | One range clear made the collector fill the disk, and then it could free nothing | fixed |
 | [collectors-stop-each-other](collectors-stop-each-other.md) | Stores that share a disk below its reserve can, rarely, free nothing after a small clear | fixed |
 | [commit-in-doubt-hangs](commit-in-doubt-hangs.md) | A commit in doubt never ended once the cluster refused its client | fixed |
 | [containers-take-no-turns](containers-take-no-turns.md) | Stores in containers that share a disk below its reserve, but no folder of it, could free nothing after a clear | fixed |
 | [copied-label-erases-store](copied-label-erases-store.md) | A node that was given the label of another ran under that id, and erased its store | fixed |
-| [copied-range-outlives-dropped-history](copied-range-outlives-dropped-history.md) | After a forced recovery, a replica kept dropped commits in a range that it had just copied | fixed |
+| [copied-range-outlives-dropped-history](copied-range-outlives-dropped-history.md) | After a forced recovery, a replica kept dropped commits in a range that it had just copied | partly fixed |
 | [copies-fill-narrow-link](copies-fill-narrow-link.md) | On a narrow network with long queues, shard moves made heartbeats late | fixed |
 | [copy-of-dropped-history](copy-of-dropped-history.md) | A store that came back after a forced recovery gave a copier dropped rows, for a moment | fixed |
 | [counter-read-back](counter-read-back.md) | Reading a key after each of many atomic operations was quadratic | fixed |
@@ -103,7 +135,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [false-payloads-memory](false-payloads-memory.md) | Without TLS, frames that passed for payloads could take 512 MiB of a node | fixed |
 | [feed-from-the-future](feed-from-the-future.md) | A feed from a saved version of an earlier cluster skipped commits in silence | fixed |
 | [feed-places](feed-places.md) | One connection could take all feeds and holds, and feeds with holds deadlocked at the limit | fixed |
-| [feed-position-reached-again](feed-position-reached-again.md) | A feed accepts another cluster's version, if its own versions are just passing that number | fixed |
+| [feed-position-reached-again](feed-position-reached-again.md) | A feed accepts another cluster's version, if its own versions are just passing that number | partly fixed |
 | [feeds-cause-recoveries](feeds-cause-recoveries.md) | Change feeds that caught up made nodes hang up on each other | fixed |
 | [feeds-fill-narrow-link](feeds-fill-narrow-link.md) | On a very narrow network, a change feed that catches up fills the links | fixed |
 | [flush-behind-failed-compaction](flush-behind-failed-compaction.md) | A store with no room for a compaction could flush only while that had filled the disk, so no clear reached it | fixed |
@@ -113,7 +145,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [foreign-log-counted](foreign-log-counted.md) | Another cluster's log segments stopped every recovery, or were erased | fixed |
 | [fork-child-aborts](fork-child-aborts.md) | A child of `fork()` that destroyed or reset the handles that it had inherited could abort or hang | fixed |
 | [forced-end-has-no-batch](forced-end-has-no-batch.md) | After a forced recovery that ended just where the stores were, they all waited for ever | fixed |
-| [forced-past-lost-chunks](forced-past-lost-chunks.md) | A forced recovery kept a commit whose first chunks no log had, and no store could pass it | fixed |
+| [forced-past-lost-chunks](forced-past-lost-chunks.md) | A forced recovery kept a commit whose first chunks no log had, and no store could pass it | partly fixed |
 | [undone-run-served](undone-run-served.md) | After all disks were put back from copies, a store of the undone run was served | fixed |
 | [foreign-store-served](foreign-store-served.md) | Another cluster's folder `storage`, put beside a node's identity, was served as the node's own | fixed |
 | [fork-child-waits](fork-child-waits.md) | A child of `fork()` that used the C API waited for ever | fixed |
@@ -128,23 +160,23 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [healthy-while-starved](healthy-while-starved.md) | Status said healthy while starved machines committed nothing | fixed |
 | [held-logs-not-copied](held-logs-not-copied.md) | Held commits were not copied again when their logs were lost, so status stayed DEGRADED until the hold moved | partly fixed |
 | [hidden-proxy](hidden-proxy.md) | A log with any problem hid an unreachable proxy, for up to 48 s | fixed |
-| [history-goes-back](history-goes-back.md) | After `force-recover`, versions were used again: the backup spliced two histories, feeds skipped, and nodes crashed in turn | fixed |
+| [history-goes-back](history-goes-back.md) | After `force-recover`, versions were used again: the backup spliced two histories, feeds skipped, and nodes crashed in turn | partly fixed |
 | [holds-stop-trim](holds-stop-trim.md) | A client could stop the trim point, and its holds were never broken | fixed |
 | [holed-shard-blocks-repairs](holed-shard-blocks-repairs.md) | Whole shards were neither repaired nor moved while an earlier shard of their team had no whole copy | fixed |
-| [hot-keys-at-two-resolvers](hot-keys-at-two-resolvers.md) | Transactions over hot keys at two resolvers hardly committed, and held up all others there | fixed |
+| [hot-keys-at-two-resolvers](hot-keys-at-two-resolvers.md) | Transactions over hot keys at two resolvers hardly committed, and held up all others there | partly fixed |
 | [idempotency-ignored](idempotency-ignored.md) | With `AUTOMATIC_IDEMPOTENCY`, the retry loop could still apply a commit twice | fixed |
 | [idle-logs-read](idle-logs-read.md) | Logs read twice as much from the disk as they checked | fixed |
 | [idle-versions-lag](idle-versions-lag.md) | With a short window, an idle cluster's versions fell behind the clock, and holds were broken late | fixed |
 | [import-erases-source](import-erases-source.md) | `import --overwrite` could erase its own source | fixed |
-| [index-stale-after-change](index-stale-after-change.md) | After an index was added or changed, later saves and deletes left it wrong | fixed |
+| [index-stale-after-change](index-stale-after-change.md) | After an index was added or changed, later saves and deletes left it wrong | partly fixed |
 | [index-stale-after-two-saves](index-stale-after-two-saves.md) | Two saves of one record at once committed a stale index entry | fixed |
 | [inventory-outlives-restart](inventory-outlives-restart.md) | For a second after a restart without its store, a server still counted as a copy | fixed |
 | [keep-six-minutes](keep-six-minutes.md) | `backup expire --keep 6m` kept six minutes, and asked nothing | fixed |
 | [keeper-safe-before-set-aside](keeper-safe-before-set-aside.md) | A running machine was called safe to remove just before it set written-off rows aside | fixed |
 | [key-given-up-by-both](key-given-up-by-both.md) | Two replicas whose reads came and went each gave a key up because the other had just read it | fixed |
 | [large-commit-narrow-network](large-commit-narrow-network.md) | On links of 100 Mbit/s, one commit of 9.5 MB causes recoveries for as long as it is retried | fixed |
-| [large-commit-slow-proxy](large-commit-slow-proxy.md) | A proxy whose own links trickled kept its role, and served no commit of megabytes | fixed |
-| [large-commits-wait-for-room](large-commits-wait-for-room.md) | A large commit waited for the room that other clients' slow proxies had, and was refused | fixed |
+| [large-commit-slow-proxy](large-commit-slow-proxy.md) | A proxy whose own links trickled kept its role, and served no commit of megabytes | partly fixed |
+| [large-commits-wait-for-room](large-commits-wait-for-room.md) | A large commit waited for the room that other clients' slow proxies had, and was refused | partly fixed |
 | [large-sectors](large-sectors.md) | Sectors over 4 KiB stopped the cluster | fixed |
 | [large-tail](large-tail.md) | A recovery with a large tail failed for ever, with every node up | fixed |
 | [last-copy-given-up](last-copy-given-up.md) | The last copy of a key was given up if its disk refused to read it for ten minutes while an atomic operation waited | fixed |
@@ -163,7 +195,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [lone-client-paced](lone-client-paced.md) | One request of a node had the only client's larger commits paced for two seconds. Light work of another client still does | partly fixed |
 | [long-bounds-swell-map](long-bounds-swell-map.md) | With long keys and terabytes of data, the shard map grew too large to read or keep | fixed |
 | [long-keys-memory](long-keys-memory.md) | With long keys, memory grew with the data, even after a restart | fixed |
-| [long-queues-delay-heartbeats](long-queues-delay-heartbeats.md) | On a narrow network with long queues, a commit of megabytes could cause a needless recovery | fixed |
+| [long-queues-delay-heartbeats](long-queues-delay-heartbeats.md) | On a narrow network with long queues, a commit of megabytes could cause a needless recovery | partly fixed |
 | [lost-coordinator-hides-advice](lost-coordinator-hides-advice.md) | A coordinator that was back after it was declared lost kept `status` from naming a missing one | fixed |
 | [manifest-grows](manifest-grows.md) | RocksDB's MANIFEST grew with uptime, and so did the next start | fixed |
 | [many-adds-to-few-keys](many-adds-to-few-keys.md) | 250,000 adds to 50 keys were too many for a commit | fixed |
@@ -171,19 +203,19 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [mapped-range-tuples](mapped-range-tuples.md) | A stored value killed the application that read it by a mapped range, and the id 2^64 - 1 was missed | fixed |
 | [metadata-version-value](metadata-version-value.md) | A client could put 100 kB of its own in `\xff/metadataVersion` | fixed |
 | [mirrored-certificate](mirrored-certificate.md) | One certificate could pass for two clients | fixed |
-| [missed-declaration](missed-declaration.md) | If one coordinator missed a `declare-lost`, a small cluster never elected a controller again. And each restart forgot one | fixed |
+| [missed-declaration](missed-declaration.md) | If one coordinator missed a `declare-lost`, a small cluster never elected a controller again. And each restart forgot one | partly fixed |
 | [missing-certificate](missing-certificate.md) | A node whose certificate was missing served in plain text, and said nothing | fixed |
-| [moved-coordinator-waits](moved-coordinator-waits.md) | A coordinator that comes back from a power cut at another address needed an operator | fixed |
+| [moved-coordinator-waits](moved-coordinator-waits.md) | A coordinator that comes back from a power cut at another address needed an operator | partly fixed |
 | [moved-log-beside-blank-one](moved-log-beside-blank-one.md) | A log that had moved took the place of an erased one, and its own was waited for | fixed |
-| [moved-log-displaces-neighbour](moved-log-displaces-neighbour.md) | A moved log that could not have its own place took that of a late one on its machine, and the last commit was dropped | fixed |
+| [moved-log-displaces-neighbour](moved-log-displaces-neighbour.md) | A moved log that could not have its own place took that of a late one on its machine, and the last commit was dropped | partly fixed |
 | [moved-log-displaces-teammate](moved-log-displaces-teammate.md) | A log that had moved to a teammate's machine took its place, and the last commit was dropped | fixed |
 | [no-ca-certificates](no-ca-certificates.md) | The container could not use S3 | fixed |
 | [node-without-zone](node-without-zone.md) | A node without `--zone` counted as outside its own machine's zone | fixed |
 | [old-client-hangs](old-client-hangs.md) | A client that was too old waited in silence during a rolling upgrade | fixed |
 | [old-log-believed](old-log-believed.md) | A forced recovery dropped commits that a log of 3cd6cf4 only could not read for a while | fixed |
-| [old-manifest-cut-short](old-manifest-cut-short.md) | A store of 3cd6cf4 whose MANIFEST is cut short has its later files deleted | fixed |
+| [old-manifest-cut-short](old-manifest-cut-short.md) | A store of 3cd6cf4 whose MANIFEST is cut short has its later files deleted | partly fixed |
 | [old-nodes-counted](old-nodes-counted.md) | Status counted damaged logs and bad disks while every coordinator still ran 3cd6cf4 | fixed |
-| [oldest-claims-keep-hot-key](oldest-claims-keep-hot-key.md) | A client whose claims all said that they were the oldest kept a hot key from others | fixed |
+| [oldest-claims-keep-hot-key](oldest-claims-keep-hot-key.md) | A client whose claims all said that they were the oldest kept a hot key from others | partly fixed |
 | [one-disk-five-machines](one-disk-five-machines.md) | Containers on one kernel and one disk counted as separate machines | fixed |
 | [only-copy-safe-to-remove](only-copy-safe-to-remove.md) | `exclude` called the only copy of a shard safe to remove, and `force-recover` would not give it back | fixed |
 | [operators-copy-discarded](operators-copy-discarded.md) | A copy of a quarantined store, made beside it, was deleted with it | fixed |
@@ -192,7 +224,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [outage-taken-for-wrong-clock](outage-taken-for-wrong-clock.md) | `restore --time` gave other data for a time in an outage, if a wrong clock had shown that time too | fixed |
 | [passing-read-error-loses-keys](passing-read-error-loses-keys.md) | Seconds of read errors on all three replicas lost a key for good | fixed |
 | [payloads-overflow-logs](payloads-overflow-logs.md) | Large commits through many proxies at once caused recoveries | fixed |
-| [payloads-pass-budget](payloads-pass-budget.md) | Logs and the sequencer held what all proxies had in flight, beyond their memory budget | fixed |
+| [payloads-pass-budget](payloads-pass-budget.md) | Logs and the sequencer held what all proxies had in flight, beyond their memory budget | partly fixed |
 | [power-cut-breaks-holds](power-cut-breaks-holds.md) | A power cut broke holds in a cluster that had made many batches in its life | fixed |
 | [push-then-pop](push-then-pop.md) | A transaction that had pushed could not pop the older items | fixed |
 | [queue-pops-one-item](queue-pops-one-item.md) | Pops at once in one transaction all took the same item | fixed |
@@ -225,10 +257,10 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [worker-needs-delete](worker-needs-delete.md) | Without the right to delete, a backup restarted every second | fixed |
 | [profiles-and-regions](profiles-and-regions.md) | `~/.aws` was not read, and a bucket's region was assumed | fixed |
 | [s3-token-in-status](s3-token-in-status.md) | Clients could read the nodes' S3 session token in an error's text | fixed |
-| [searches-read-large-commits](searches-read-large-commits.md) | Beside large commits, a commit in doubt took so long to resolve that its outcome was forgotten | fixed |
+| [searches-read-large-commits](searches-read-large-commits.md) | Beside large commits, a commit in doubt took so long to resolve that its outcome was forgotten | partly fixed |
 | [second-quarantine-not-served](second-quarantine-not-served.md) | Read errors that passed put shards out of service for good, if those had come to nodes that were rebuilding | fixed |
 | [second-stores-not-repaired](second-stores-not-repaired.md) | Rebuilding nodes whose fresh stores all have bad blocks did not repair each other | fixed |
-| [shard-map-too-long](shard-map-too-long.md) | At 40 TB, size estimates, split points and boundary keys failed at every retry | fixed |
+| [shard-map-too-long](shard-map-too-long.md) | At 40 TB, size estimates, split points and boundary keys failed at every retry | partly fixed |
 | [shell-quoted-keyword](shell-quoted-keyword.md) | The shell took a quoted key for a keyword | fixed |
 | [slow-disk-counted-late](slow-disk-counted-late.md) | Status counted on a disk for over eight seconds after it had begun to crawl | fixed |
 | [slow-names](slow-names.md) | A name that took over 2 s to resolve could never be dialled, and stuck look-ups hung the log | fixed |
@@ -249,7 +281,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [survivable-counts-bad-logs](survivable-counts-bad-logs.md) | Status counted a log with a dead disk or known damage as a copy | fixed |
 | [team-shrinks](team-shrinks.md) | More resolvers silently took a team's fourth log | fixed |
 | [thinning-stalls-storage](thinning-stalls-storage.md) | At half a terabyte, thinning the sample of keys held the thread for over half a second | fixed |
-| [torn-manifest](torn-manifest.md) | A power cut during a flush could leave a store that did not open | fixed |
+| [torn-manifest](torn-manifest.md) | A power cut during a flush could leave a store that did not open | partly fixed |
 | [trickling-controller](trickling-controller.md) | A recovery waited behind the payloads of the controller's own node, if its links trickled | partly fixed |
 | [trickling-sequencer](trickling-sequencer.md) | A sequencer whose links only trickled kept its role, since its complaints waited behind its payloads | fixed |
 | [trim-point-set-back](trim-point-set-back.md) | After a power cut under a hold, status took trimmed batches for lost ones, and lost copies were not made up | fixed |
@@ -268,7 +300,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [unread-log-damage](unread-log-damage.md) | Status counted a log whose damage nobody had read | fixed, as far as it can be |
 | [unread-segment-reused](unread-segment-reused.md) | A log wrote over blocks that it could not read at its start, and that held the last copy of commits | fixed |
 | [unread-tail-dropped](unread-tail-dropped.md) | A recovery dropped the last commits if three logs were blank or could not read them at their start | fixed |
-| [unreadable-key-stops-replicas](unreadable-key-stops-replicas.md) | If no replica could ever read a key that was added to, they stopped serving their other keys too | fixed |
+| [unreadable-key-stops-replicas](unreadable-key-stops-replicas.md) | If no replica could ever read a key that was added to, they stopped serving their other keys too | partly fixed |
 | [until-leaves-hold](until-leaves-hold.md) | `changes --until --hold` did not move the hold, so a periodic reader lost changes | fixed |
 | [upgraded-twice](upgraded-twice.md) | An upgraded node that lost its identity adopted a foreign store without a header, and erased it | fixed |
 | [vital-zones-empty](vital-zones-empty.md) | Without a controller, `vital_zones` said that any zone could be lost | fixed |
@@ -445,7 +477,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [shell-line-ends](shell-line-ends.md) | The shell took a lone carriage return for a space, and refused a script with a byte order mark | fixed |
 | [write-during-on-error-survives](write-during-on-error-survives.md) | A write between the call of `on_error` and its end became part of the retry | fixed |
 | [bad-length-wedges-connection](bad-length-wedges-connection.md) | Without TLS, a few flipped bits left a cluster unavailable for over a minute after its network was mended | fixed |
-| [forgotten-commit-lands-later](forgotten-commit-lands-later.md) | A commit with a read version 1.5 s ahead, and delayed packets, ended as unknown, read as absent, and then landed | fixed |
+| [forgotten-commit-lands-later](forgotten-commit-lands-later.md) | A commit with a read version 1.5 s ahead, and delayed packets, ended as unknown, read as absent, and then landed | partly fixed |
 | [rebooted-machine-stays-empty](rebooted-machine-stays-empty.md) | A machine that returned during its repair got no data for ten minutes | fixed |
 | [short-restart-moves-all-data](short-restart-moves-all-data.md) | A node that was back after 17 of its 20 s lost all its shards while it caught up | fixed |
 | [available-without-a-copy](available-without-a-copy.md) | Without a controller, a node called the cluster available although all owners of a shard were down | fixed |

@@ -1,6 +1,6 @@
 # appends-slow-everybody
 
-**As it stands:** fixed. A proxy takes a heavy client's appends at their worst, and paces them.
+**As it stands:** fixed. A proxy takes a heavy client's appends at their worst, and paces them. What is left of it is [a known issue](../../docs/known-issues.md).
 
 **How it showed.** `sudo scripts/check-promises hostile "attacks=['small-appends']" seconds=15 memory_mib=2048`, at 39c3c95: five nodes with TLS, on eight quiet cores.
 A client with one connection writes 2,048 values of 100 kB. It then keeps 5,000 commits under way, each of 25 `append_if_fits` of one byte to those. A hundred users, on other keys, kept **26%** of their commits, and five on a hot key of their own 7%.

@@ -1,6 +1,6 @@
 # bad-sector
 
-**As it stands:** fixed, in storage and the engine, and in logs and twin files.
+**As it stands:** fixed, in storage and the engine, and in logs and twin files. What is left of it is [a known issue](../../docs/known-issues.md).
 
 ## Storage and the engine
 

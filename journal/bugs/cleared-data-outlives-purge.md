@@ -1,6 +1,6 @@
 # cleared-data-outlives-purge
 
-**As it stands:** fixed for restarts, idle nodes and disks above their reserve. Below it, a store's purge waits for room, and stores that are kept aside stay until they are discarded.
+**As it stands:** fixed for restarts, idle nodes and disks above their reserve. Below it, a store's purge waits for room, and stores that are kept aside stay until they are discarded. What is left of it is [a known issue](../../docs/known-issues.md).
 
 **Found by** a review of the guide's caveats, and of a test that had been eased: it pushed an idle store's purge on with up to 20,000 empty writes.
 

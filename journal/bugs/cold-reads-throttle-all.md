@@ -1,6 +1,6 @@
 # cold-reads-throttle-all
 
-**As it stands:** fixed. Refused reads slow the cluster only if the disk has a standing queue, to which several clients contribute.
+**As it stands:** fixed. Refused reads slow the cluster only if the disk has a standing queue, to which several clients contribute. What is left of it is [a known issue](../../docs/known-issues.md).
 
 **How it showed.** One client sent bursts of bulk scans of an empty range. A hundred other users went from 995 commits a second to 180, with no node over 14% busy, and `status` blamed the disks.
 

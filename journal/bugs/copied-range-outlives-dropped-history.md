@@ -1,6 +1,6 @@
 # copied-range-outlives-dropped-history
 
-**As it stands:** fixed. It gave wrong answers for good: one replica served commits that `force-recover` had dropped, and the others did not.
+**As it stands:** fixed. It gave wrong answers for good: one replica served commits that `force-recover` had dropped, and the others did not. What is left of it is [a known issue](../../docs/known-issues.md).
 
 **How it showed.** It was found by reading, and then shown in the simulator. A store copied a range, in a move or a rebuild, in the seconds whose commits a forced recovery then dropped.
 It went on in the new history, with the dropped rows in that range. If the dropped history had leapt, it instead counted as a copy of a range that it never served.

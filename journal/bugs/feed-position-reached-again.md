@@ -1,6 +1,6 @@
 # feed-position-reached-again
 
-**As it stands:** fixed. A reader saves a *position*, which names its history, and a feed refuses one of another. A bare version is still accepted, and still cannot tell: see the end.
+**As it stands:** fixed. A reader saves a *position*, which names its history, and a feed refuses one of another. A bare version is still accepted, and still cannot tell: see the end. What is left of it is [a known issue](../../docs/known-issues.md).
 
 **How it showed.** A feed took another cluster's version while its own last 30 seconds, or a hold, covered that number. The reader got no sign that its copy was of other data.
 The other cluster had to be level with this one or ahead: it had leapt, a clock was wrong at `init`, the two were founded within 30 seconds of each other, or one was a clone.

@@ -1,6 +1,6 @@
 # forced-past-lost-chunks
 
-**As it stands:** fixed. `force-recover` kept a commit that no store could apply, so it never ended, and no key could be read again. Nothing was erased.
+**As it stands:** fixed. `force-recover` kept a commit that no store could apply, so it never ended, and no key could be read again. Nothing was erased. What is left of it is [a known issue](../../docs/known-issues.md).
 
 **How it showed.** By reading, and then in the simulator. The furthest store was in the middle of a chunked commit. The last log had every batch from there on, but had skipped one with earlier chunks.
 

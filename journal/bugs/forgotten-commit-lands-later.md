@@ -1,6 +1,6 @@
 # forgotten-commit-lands-later
 
-**As it stands:** fixed. A commit with a read version 1.5 s ahead, and delayed packets, ended as unknown, read as absent, and then landed.
+**As it stands:** fixed. A commit with a read version 1.5 s ahead, and delayed packets, ended as unknown, read as absent, and then landed. What is left of it is [a known issue](../../docs/known-issues.md).
 
 **Found by** an independent record of requests under faults, at 252a0406.
 

@@ -1,6 +1,6 @@
 # held-logs-not-copied
 
-**As it stands:** fixed, but for two limits. A retired team whose batches storage or a hold still needs gets three copies again, if some disk has room.
+**As it stands:** fixed, but for two limits. A retired team whose batches storage or a hold still needs gets three copies again, if some disk has room. What is left of it is [a known issue](../../docs/known-issues.md).
 
 **How it showed.** Wide seeds 20 and 41 did not heal under an abandoned hold: status was DEGRADED until the hold moved or was broken, for up to an hour.
 3cd6cf4 lacks the same copies, but its status does not count them ([survivable-counts-bad-logs](survivable-counts-bad-logs.md)).

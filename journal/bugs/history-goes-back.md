@@ -1,6 +1,6 @@
 # history-goes-back
 
-**As it stands:** fixed. A forced recovery leaps over the dropped history's versions. A feed refuses a version within the leap, and a backup that has dropped commits gets a gap and a new snapshot.
+**As it stands:** fixed. A forced recovery leaps over the dropped history's versions. A feed refuses a version within the leap, and a backup that has dropped commits gets a gap and a new snapshot. What is left of it is [a known issue](../../docs/known-issues.md).
 
 **How it showed.** A restore had a dropped commit and lacked a later, acknowledged one, with no gap. A feed from a saved version skipped that commit. With a snapshot under way,
 each node that became the distributor aborted on "a snapshot's versions must not fall".

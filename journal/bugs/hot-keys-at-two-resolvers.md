@@ -1,6 +1,6 @@
 # hot-keys-at-two-resolvers
 
-**As it stands:** fixed, in the client. An exclusive turn is taken at every resolver at which its transaction has lost.
+**As it stands:** fixed, in the client. An exclusive turn is taken at every resolver at which its transaction has lost. What is left of it is [a known issue](../../docs/known-issues.md).
 
 **How it showed.** In the simulator, while we measured what a fix of [wide-conflicts-starve-writers](wide-conflicts-starve-writers.md) costs. Eight honest clients each changed one hot key, another, and both together.
 With one resolver they made about 680 commits a second. With the keys at two resolvers they made 20 to 60, and 3 instead of 210 if each transaction thought for 5 ms. No answer was wrong.

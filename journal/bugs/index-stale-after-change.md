@@ -1,6 +1,6 @@
 # index-stale-after-change
 
-**As it stands:** fixed. `recount` mends the counters and parts that a double save of 3cd6cf4 left, which `reindex` does not.
+**As it stands:** fixed. `recount` mends the counters and parts that a double save of 3cd6cf4 left, which `reindex` does not. What is left of it is [a known issue](../../docs/known-issues.md).
 
 **How it showed.** With words now indexed in lower case, deleting "Milk" left its entry. With an index added, a save wrote no entry if the value had not changed.
 

@@ -1,6 +1,6 @@
 # large-commit-slow-proxy
 
-**As it stands:** fixed. If the proxy's own links to all its logs carried a megabyte a second or so, commits of megabytes failed as too old for as long as that lasted, although another machine could have served them.
+**As it stands:** fixed. If the proxy's own links to all its logs carried a megabyte a second or so, commits of megabytes failed as too old for as long as that lasted, although another machine could have served them. What is left of it is [a known issue](../../docs/known-issues.md).
 
 **How it showed.** In `ledgerline-sim --progress --wide`, on about one seed in three hundred: "did not serve the largest commit within 10s", while status found no fault.
 

@@ -1,6 +1,6 @@
 # large-commits-wait-for-room
 
-**As it stands:** fixed. With several proxies, a large commit waited for the room that other clients' slow proxies had, and after 1.25 s was refused as overloaded. Three slow proxies were enough,
+**As it stands:** fixed. With several proxies, a large commit waited for the room that other clients' slow proxies had, and after 1.25 s was refused as overloaded. Three slow proxies were enough, What is left of it is [a known issue](../../docs/known-issues.md).
 and one if a node of the pipeline had under 200 MiB or so. A refused commit had not happened, and clients retried it.
 
 **How it showed.** It came with the fix of [payloads-pass-budget](payloads-pass-budget.md). The author saw the case of small nodes, and a second reader the other, in the simulator.

@@ -1,6 +1,6 @@
 # largest-commit-has-no-margin
 
-**As it stands:** fixed. On links of 100 Mbit/s, the largest commit needed four of its five seconds. On overbooked cores it could be too old on every attempt. Nothing was written, and no answer was wrong.
+**As it stands:** fixed. On links of 100 Mbit/s, the largest commit needed four of its five seconds. On overbooked cores it could be too old on every attempt. Nothing was written, and no answer was wrong. What is left of it is [a known issue](../../docs/known-issues.md).
 
 **How it showed.** On five real nodes on an overbooked machine, in the scenario `short-queues`, a commit of 9.9 MB was too old eleven times, until its client gave up after a minute. There was no recovery, and small commits went on.
 Where such commits were served, the slowest took 4.9 to 5.0 s. That breaks T10.

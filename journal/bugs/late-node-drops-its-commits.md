@@ -58,3 +58,5 @@ Only a frozen second copy of every store, after every forced recovery, would kee
 
 **Tests.** In `staged/supersession.rs`: `logs_that_join_a_recovery_which_ends_without_them_keep_their_commits_until_discarded`, with the mutant `log-erases-dropped-commits`,
 and `the_commits_of_a_superseded_history_whose_stores_have_left_are_read_from_its_logs`.
+
+**Still open:** [superseded-history-unreadable](superseded-history-unreadable.md).

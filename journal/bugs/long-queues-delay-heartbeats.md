@@ -1,6 +1,6 @@
 # long-queues-delay-heartbeats
 
-**As it stands:** fixed. What logs send to storage, a client's large commit, and copies of shards are all paced. Before, on a narrow network with long queues, a commit of megabytes could cause a needless recovery.
+**As it stands:** fixed. What logs send to storage, a client's large commit, and copies of shards are all paced. Before, on a narrow network with long queues, a commit of megabytes could cause a needless recovery. What is left of it is [a known issue](../../docs/known-issues.md).
 
 **How it showed.** In the simulator, on nine machines with links of 100 Mbit/s and a megabyte of buffer for each connection, once [copies-fill-narrow-link](copies-fill-narrow-link.md) was fixed.
 A commit of 9.5 MB led to a recovery in 4 of 60 runs, and small commits waited for over 2 s in another. With buffers of 256 kB, 60 runs of 60 passed. We have not seen it on real nodes.

@@ -1,6 +1,6 @@
 # missed-declaration
 
-**As it stands:** fixed. Only voters count in the pre-vote, and from cluster version 10 nodes pass declarations on.
+**As it stands:** fixed. Only voters count in the pre-vote, and from cluster version 10 nodes pass declarations on. What is left of it is [a known issue](../../docs/known-issues.md).
 
 **How it showed.** Of three machines, C lost its disk, and was declared lost while B was restarting. With all three up again there was never a controller.
 And after a power cut, a declaration was undone once each node that had heard it had restarted.

@@ -1,6 +1,6 @@
 # moved-coordinator-waits
 
-**As it stands:** fixed, where three coordinators stay where they were. After a power cut they hear from the one or two that have moved. The rest is [moved-coordinator-is-needed](moved-coordinator-is-needed.md).
+**As it stands:** fixed, where three coordinators stay where they were. After a power cut they hear from the one or two that have moved. The rest is [moved-coordinator-is-needed](moved-coordinator-is-needed.md). What is left of it is [a known issue](../../docs/known-issues.md).
 
 **How it showed.** By reading, beside [readdress-refuses](readdress-refuses.md), and then in the simulator. Nothing was lost, but the cluster stayed down until `readdress`.
 

@@ -1,6 +1,6 @@
 # moved-log-displaces-neighbour
 
-**As it stands:** fixed. It is what the fix of [moved-log-displaces-teammate](moved-log-displaces-teammate.md) left. It lost an acknowledged commit, and took two old disks, a late log and a moved one.
+**As it stands:** fixed. It is what the fix of [moved-log-displaces-teammate](moved-log-displaces-teammate.md) left. It lost an acknowledged commit, and took two old disks, a late log and a moved one. What is left of it is [a known issue](../../docs/known-issues.md).
 
 **How it showed.** By reading, and then in the simulator. As in that bug, a log that was behind moved to the machine of a teammate, which had the last copy of a commit and started late.
 But the moved disk could not take its own place: one of the old disks had moved there. So would one that gives no hint, having lost its node id or run 3cd6cf4.

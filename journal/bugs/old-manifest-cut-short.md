@@ -1,6 +1,6 @@
 # old-manifest-cut-short
 
-**As it stands:** fixed. What such a MANIFEST does not know of is set aside, and is deleted only once the node has all its data again. It was what was left of [damaged-store-deleted](damaged-store-deleted.md).
+**As it stands:** fixed. What such a MANIFEST does not know of is set aside, and is deleted only once the node has all its data again. It was what was left of [damaged-store-deleted](damaged-store-deleted.md). What is left of it is [a known issue](../../docs/known-issues.md).
 
 **How it showed.** A store that only 3cd6cf4 had written has no file `DURABLE`. If its MANIFEST had lost its end, it opened at an earlier write, and the later tables and values were deleted.
 That lost data if the store was the last copy.

@@ -1,6 +1,6 @@
 # oldest-claims-keep-hot-key
 
-**As it stands:** fixed. After each turn, another client that waits in that line goes next. Only its author has read the fix.
+**As it stands:** fixed. After each turn, another client that waits in that line goes next. Only its author has read the fix. What is left of it is [a known issue](../../docs/known-issues.md).
 
 **How it showed.** [turn-idles-hot-key](turn-idles-hot-key.md) had foreseen it, and a second reader ran it in the simulator. One client kept three claims in the line at a key, each as the oldest of all, and wrote the key at once in each turn.
 Another client had no commit there in 20 s, with the fixed schedule for slow turns or with the extensions before it. The attack has not been tried on real processes.

@@ -1,6 +1,6 @@
 # payloads-pass-budget
 
-**As it stands:** fixed. It stayed open while a proxy or the sequencer ran 3cd6cf4, and [no such node can join any more](../stop-and-restart.md). With commits of megabytes through many proxies at once, a log or the sequencer could pass its memory budget. No answer was wrong.
+**As it stands:** fixed. It stayed open while a proxy or the sequencer ran 3cd6cf4, and [no such node can join any more](../stop-and-restart.md). With commits of megabytes through many proxies at once, a log or the sequencer could pass its memory budget. No answer was wrong. What is left of it is [a known issue](../../docs/known-issues.md).
 
 **How it showed.** By reading, and then in the simulator: with commits of 9.5 MB through sixteen proxies, a log of 256 MiB held 143 MB of payloads. Under a container's limit the logs could have been killed together.
 

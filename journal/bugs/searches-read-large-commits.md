@@ -1,6 +1,6 @@
 # searches-read-large-commits
 
-**As it stands:** fixed. Beside large commits, a commit in doubt could take half a minute to resolve, and then end with an unknown outcome (1021). No answer was wrong.
+**As it stands:** fixed. Beside large commits, a commit in doubt could take half a minute to resolve, and then end with an unknown outcome (1021). No answer was wrong. What is left of it is [a known issue](../../docs/known-issues.md).
 
 **How it showed.** On real processes, after a proxy had frozen, some writers of 9.9 MB ended 15 or 33 s late, and three commits ended as 1021 ([payloads-pass-budget](payloads-pass-budget.md)).
 In new runs one commit took 38 s. Other runs timed the logs' searches, of which single ones took 7.5 s.

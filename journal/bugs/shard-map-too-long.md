@@ -1,6 +1,6 @@
 # shard-map-too-long
 
-**As it stands:** fixed.
+**As it stands:** fixed. What is left of it is [a known issue](../../docs/known-issues.md).
 
 **How it showed.** With 160,000 shards and a round trip of 2.6 ms, each ended in `TooOld`, even for one boundary key.
 

@@ -17,3 +17,5 @@ if the failure timeout had grown. That takes the rarest lengths of all three, wh
 
 **Another reader,** by running. The test does fail with the fix undone. With writes of 0.8 to 4.8 s from a random moment on, the margin was down after 7.2 s and stayed so, on 19 seeds of 20.
 On the other they took 0.86 s, which the simulator varies by half, so that some were within the limit.
+
+**The limit.** Some lag must remain: [survivable-counts-bad-disks](survivable-counts-bad-disks.md) has the proof.

@@ -18,3 +18,5 @@ It now sends one at once, and the story allows 5 ms. What is left is the time th
 **Second reader,** by reading and by running the story. Nothing was found. It can only lower the margins, and each heartbeat says anew whether the node is leaving.
 
 **Another reader,** by running on 20 seeds. One or two coordinators stopped at a random moment, which could include the controller. From 5 ms on, no status counted on them.
+
+**The limit.** A node counts until its word that it is stopping has arrived: [dead-machine-counted](dead-machine-counted.md) has the proof.

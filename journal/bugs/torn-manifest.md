@@ -1,6 +1,6 @@
 # torn-manifest
 
-**As it stands:** fixed. A store whose MANIFEST has a hole, or whose new MANIFEST has no name, opens as it was before that change, if the file `DURABLE` shows that nothing durable is lost. Otherwise it is corrupt, and stays as it is.
+**As it stands:** fixed. A store whose MANIFEST has a hole, or whose new MANIFEST has no name, opens as it was before that change, if the file `DURABLE` shows that nothing durable is lost. Otherwise it is corrupt, and stays as it is. What is left of it is [a known issue](../../docs/known-issues.md).
 
 **How it showed.** In two of the first twelve runs of the [engine's conformance tests](../engine-conformance.md), a power cut during an append to the MANIFEST left a sound store that gave "checksum mismatch".
 It could not have been read in quarantine either. A power cut strikes all replicas at once, so this could have cost rows. It was seen only on the test's own file system.

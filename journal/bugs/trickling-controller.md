@@ -1,6 +1,6 @@
 # trickling-controller
 
-**As it stands:** fixed, unless every node is such a proxy. If the controller's node was also a proxy, and its links carried only some 30 kB a second, a recovery could stop commits for over ten seconds. No answer was wrong.
+**As it stands:** fixed, unless every node is such a proxy. If the controller's node was also a proxy, and its links carried only some 30 kB a second, a recovery could stop commits for over ten seconds. No answer was wrong. What is left of it is [a known issue](../../docs/known-issues.md).
 
 **How it showed.** In `ledgerline-sim --progress --wide`, on seed 199 at 2b590f4: status waited for "the logs that may hold the last commits", which were all well.
 

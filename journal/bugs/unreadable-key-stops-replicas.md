@@ -1,6 +1,6 @@
 # unreadable-key-stops-replicas
 
-**As it stands:** fixed, once the cluster is at protocol version 10. It was what was left of [bad-sector](bad-sector.md), and the price of the fix of [passing-read-error-loses-keys](passing-read-error-loses-keys.md).
+**As it stands:** fixed, once the cluster is at protocol version 10. It was what was left of [bad-sector](bad-sector.md), and the price of the fix of [passing-read-error-loses-keys](passing-read-error-loses-keys.md). What is left of it is [a known issue](../../docs/known-issues.md).
 
 **How it showed.** The same key was on a bad sector of every replica, and an atomic operation needed its value. Each replica waited for another to read it, and applied nothing later, for any of its shards.
 

@@ -20,3 +20,5 @@ It now [sets those rows aside](../erasing.md), and `ledgerline salvage` brings t
 
 **Second reader.** Tried 178 and 338 lost shards, and a new owner that dies for good (`a_shard_is_written_off_again_if_its_new_owner_dies`). All held.
 That the shard is started empty all the same cannot be fixed: a copy can come back at any moment after the last question, and to give up those that are out of reach is what the operator has agreed to.
+
+**Why the shard still starts empty then.** A run in which the server returns just after the last question, and one in which it never does, give the command the same answers. A further question only moves that moment.
