@@ -114,7 +114,8 @@ async fn a_whole_restore_brings_the_tenants_to_a_new_cluster() {
     .await;
     new.run(&["restore", "--from", url]).await.output();
     assert_eq!(json(&new, &["tenant", "list"]).await[0]["rate_bytes_per_second"], 5_000_000);
-    new.run(&["tenant", "set", "leaked", "--read-all"]).await.fails_with(&["was revoked"]);
+    let revived = new.run(&["tenant", "set", "leaked", "--read-all"]).await;
+    assert!(!revived.success && revived.stderr.contains("was revoked"), "{revived:?}");
     new.run(&["tenant", "revoke", "billing"]).await.output();
     new.run(&["restore", "--from", url, "--overwrite"]).await.output();
     assert_eq!(new.run(&["tenant", "list"]).await.output(), "There are no tenants.\n");
