@@ -12,7 +12,7 @@ use tokio::{
 
 use crate::{Fixture, built, command, eventually, fill, finish, increment};
 
-async fn standby_of(primary: &Fixture) -> Fixture {
+pub async fn standby_of(primary: &Fixture) -> Fixture {
     let standby = Fixture::start(|plan| {
         plan.standby_of = Some(primary.cluster.cluster_file());
         (plan.site_round_trip, plan.base_port) = (Some(Duration::from_millis(20)), 24600);
@@ -33,7 +33,7 @@ async fn local_shell(site: &Fixture, statements: &str) -> crate::Outcome {
     finish(shell).await
 }
 
-async fn replicate(database: &Database) -> u64 {
+pub async fn replicate(database: &Database) -> u64 {
     let present = eventually(database.run(|tx: Transaction| tx.read_version())).await.unwrap();
     assert_eq!(eventually(database.replicated(present)).await, Ok(true));
     present.0
