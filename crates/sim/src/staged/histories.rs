@@ -328,12 +328,22 @@ fn positions_are_checked_and_stay_good_across_a_restart_of_all_nodes() {
         let database = &story.operator.database;
         let own = position(database).await;
         let other = format!("{}@0123456789abcdef", own.version()).parse().unwrap();
-        assert_tells_apart(database, own, other).await;
+        let first = async |after| database.changes(KeyRange::USER, after).next().await.map(drop);
+        let check = async || {
+            assert_eq!(
+                first(own.version().into()).await,
+                Ok(()),
+                "the version is not within reach"
+            );
+            assert_eq!(first(other).await, Err(ChangeFeedError::TooFarBehind(own.version())));
+            assert_eq!(first(own).await, Ok(()));
+        };
+        check().await;
         for node in cluster.nodes() {
             cluster.take_down(&node);
             cluster.bring_up(&node);
         }
-        assert_tells_apart(database, own, other).await;
+        check().await;
         Ok(())
     });
     assert_eq!(report.violation, None);
