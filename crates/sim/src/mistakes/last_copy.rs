@@ -174,7 +174,15 @@ impl Stage<'_> {
                 );
             }
             for (store, _) in &stores {
-                store.load(database, range.clone()).await.map_err(|error| error.to_string())?;
+                let Err(refusal) = store.load(database, range.clone()).await else { continue };
+                // The operator follows its advice on a machine that is gone. Any other refusal is wrong.
+                let (refusal, gone) = (refusal.to_string(), self.cluster.destroyed_machines());
+                let Some(named) = gone.iter().find(|it| refusal.contains(it.name.as_str())) else {
+                    return Err(refusal);
+                };
+                let file = self.cluster.file();
+                _ = crate::untested::declare_lost(database.rpc(), &file, named.name.clone()).await;
+                return Ok(Some(refusal));
             }
             Ok(tally.first_missing(database, range).await?.map(|key| format!("{key} is missing")))
         };
