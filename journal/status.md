@@ -1,33 +1,16 @@
 # Status
 
-**As it stands:** most known losses and wrong answers of 252a0406 are fixed, but not all, and every independent test so far has found new ones.
-The ways to stay down are nearly untouched. No subject is done. [The known issues](../docs/known-issues.md) list what is open, and [the bugs](bugs/README.md) what is fixed.
+**As it stands:** most known losses, wrong answers and plain ways to stay down are fixed, but every independent test has found new ones.
+No subject is done. [The known issues](../docs/known-issues.md) list what is open, and [the bugs](bugs/README.md) what is fixed.
 
 ## Worst first
 
-1. **Acknowledged commits can still be lost.** If [all three logs come back with old disks](bugs/three-old-logs-lose-silently.md), the last two seconds go without notice.
-   A firewall that [forges resets](bugs/firewall-passes-for-stopped.md) lets `force-recover` give up a running machine. A reader of [`changes --hold --until`](bugs/until-moves-hold-past-reader.md) that dies loses what it had buffered.
-2. **Wrong answers remain**, mostly where a cursor or a bare version outlives its history: after [a rollback of all disks](bugs/cursor-survives-disk-rollback.md), [a restore between pages](bugs/sync-cursor-misses-restore.md), or [a switchover after a forced recovery](bugs/switchover-forgets-forced-recovery.md).
-   Also [restore-exits-zero-without-restoring](bugs/restore-exits-zero-without-restoring.md), [import-lock-not-mirrored](bugs/import-lock-not-mirrored.md) and [forgotten-commit-lands-later](bugs/forgotten-commit-lands-later.md). `force-recover` can undo a revocation.
-3. **New bugs keep coming.** Three independent tests of 252a0406 found 17. In the worst, forked Rust workers lost acknowledged commits, which is fixed.
-   Five tests of the fixes found 24 more, some caused by the fixes. Of those, [destroy-breaks-released-programs](bugs/destroy-breaks-released-programs.md), [stray-view-strands-client](bugs/stray-view-strands-client.md) and [unfinalized-sites](bugs/unfinalized-sites.md) are still in.
-4. **Two tests pass by the luck of their seed.** `tenant_floods::beside_scans` fails on about a third of other seeds. Wide seed 24 failed when a hung disk's requests outlasted the test's allowance.
-   Each passes since an unrelated change redrew it, and neither cause is fixed.
-5. **Many open bugs have no test that is expected to fail.** Their files say so.
-
-## By subject
-
-| subject | fixed | not done |
-|---|---|---|
-| Failing seeds | Six of tenants, one of a snapshot, one of progress and wide seed 730200035, each with a story | Wide seed 730200578 is [every-node-starved](bugs/every-node-starved.md). The seeds of `late_nodes_that_are_past`, and those of [the unlanded work](unlanded-work.md), are not traced. 50,000 seeds. `scripts/demo` on a fresh clone |
-| [One node, state or store taken for another](addressees.md) | The twelve bugs of addresses, copied folders, undone runs, forgotten zones | Forged resets and three old logs. Random seeds that start copies are only [a patch](patches/seeds-draw-started-copies.patch) |
-| Clients and layers | Most | The cursors above, and unversioned indexes beside an older release |
-| [The standby](site-fence.md) | 26 of 27 reproducers pass. The other cannot tell | Its rows in the known issues |
-| Backups and restores | 26 of 27 reproducers pass | Feeds across a restore |
-| What the operator is told | All ten, several in part | Snapshots' copies are not repaired |
-| Rights and TLS | All nine, empty prefixes and a tenant's `status` | Revoked names after a restore. The leaks in the known issues |
-| Staying down | An unwritable coordinator, a split by `readdress`, and `force-recover` giving up a live node | All the rest |
-| The tests | Two that had been eased are restored | The others. The rotation still skips a scenario that runs out of time. 95 promises lack a verdict |
+1. **No whole run of `.ci/run` has passed.** `scripts/test` at 80c322e9 failed three tests, and passed the rest. For two, fixes were taken back: [forgotten-commit-lands-later](bugs/forgotten-commit-lands-later.md) and [clear-behind-unwritten-rows](bugs/clear-behind-unwritten-rows.md). The third was a mistake in a story's helper. The suite was not run again.
+2. **Acknowledged commits can still be lost:** [retired-coordinators-revive](bugs/retired-coordinators-revive.md), [restored-twin-votes-twice](bugs/restored-twin-votes-twice.md) and [three old logs](bugs/three-old-logs-lose-silently.md). Feeds still see half-restored keys.
+3. **Fresh seeds still fail.** Of about 50,000 at 80c322e9, two had [snapshot-not-erased](bugs/snapshot-not-erased.md), which should fail one run of CI in eight. In 28, `salvage load` asked for a destroyed machine to be declared lost, in some for the second time. The simulated operator now does that.
+4. **New bugs keep coming.** Three independent tests found 13. The worst, [replaced-node-votes-twice](bugs/replaced-node-votes-twice.md), is fixed, and that fix caused [upgrade-voids-replaced-votes](bugs/upgrade-voids-replaced-votes.md). Three tests of the latest fixes had not given their final reports.
+5. **Several fixes change what operators and programs must do**, as the changelog lists. Versions leap at each cold start, every cursor from before a restore syncs afresh, and a stopped node on another computer needs `--assume-gone`. The outside scenarios have not been adapted to that, and `scripts/rotate` now fails one that runs out of time.
+6. **Many open bugs have no test that is expected to fail.** The reproducers of the two bugs of handshakes could not tell after their fixes, on a busy machine.
 
 ## Gaps in the evidence
 
@@ -58,15 +41,22 @@ The protocol is 12, and the suite upgrades a real build of 252a0406 to it under 
 | cc4e13f4 | A new story's scan has a rate of 1.5 MB a second, for 0.3 | **Weaker.** [The case that failed](bugs/low-rate-scan-stalls-tenant.md) must come back as an expected failure |
 | 5723942a | An expected failure plays four seeds, for one | As strict |
 
-## What the code has passed
+These have no second reader's verdict yet:
 
-No whole run of `.ci/run` has passed. The run at 4da16862 failed two tests, by [forced-flush-takes-last-room](bugs/forced-flush-takes-last-room.md) and [idle-pause-counts-as-late](bugs/idle-pause-counts-as-late.md), and passed all others. Both causes were then mended.
-On the final code these passed: the lints, 795 of 797 stories, the tests of seeds with 3,200 fresh ones, those of the documents, the engine's own, and the unit tests of the server and of backups.
-Of the two longest stories only the failing seed was played again. The other tests were not rerun after the last three small fixes, and `scripts/rotate` has not run, though its scenario passed at 4da16862.
-4,700 more fresh seeds passed at 10ead304.
+| commit | change |
+|---|---|
+| 88093249, d3550105 | Restore the idle purge, and the scan at 300 kB a second, which undoes cc4e13f4 |
+| 4bd164e1 | Beside floods, simulated clocks show a poll's work, so that time slices act |
+| f1d2c557, 46b37d3a, f1dd9ae4, ac94f7a5 | Follow the new rules for holds, cursors and leaps |
+| 3fd2e9f2, bc4a3d3e, 1040290d | Split helpers, and add a case under a lock |
+| e1377869 | A scenario that runs out of time fails |
+| 9098430a, c3461618, ae246e0f, 5b02a808 | Give commands the consent that they now ask for |
+| the two latest | A plain restart's story has its former checks. The simulated operator declares a destroyed machine lost when a load asks |
+
+090d0e80 also narrows one audit's range. Two unit tests went with the rule of failover that they covered.
 
 ## Next
 
-1. Give cursors and versions one rule for their history, and close the other wrong answers above.
-2. Mend the two marginal tests, run the new mutants, and give each open bug its test.
-3. Take up the ways to stay down, and measure what the fixes cost.
+1. Pass `.ci/run`: trace snapshot-not-erased, and play every scenario.
+2. Bring back the two fixes, and finish that of retired coordinators.
+3. Run the mutants and `scripts/demo`, give each open bug its test, and measure what the fixes cost. [The unlanded work](unlanded-work.md) has more tests, and [a patch](patches/seeds-draw-started-copies.patch) has seeds that start copies.

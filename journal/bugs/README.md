@@ -9,7 +9,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [busy-node-taken-for-dead](busy-node-taken-for-dead.md) | On overbooked cores, a node that worked on a large commit could be taken for dead. Under a CPU quota it still can | partly fixed |
 | [busy-queues-slow-hot-key](busy-queues-slow-hot-key.md) | A hot key is hardly served while thousands of transactions wait for a saturated client or cluster | open |
 | [choose-skips-test-of-life](choose-skips-test-of-life.md) | `history choose` and `read-out` went on without frozen logs | fixed |
-| [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | A clear of older rows did not help storage that had no room for the rows before it | fixed |
+| [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | Behind a full window, small clears do not free a full disk | open |
 | [every-node-starved](every-node-starved.md) | Nothing commits while every node gets a processor only once in a second or two | open |
 | [export-replaces-a-file](export-replaces-a-file.md) | After a failed attempt, `export` replaced a file that it had not written | fixed |
 | [full-front-does-not-part](full-front-does-not-part.md) | A lone front that is nearly saturated could get no further proxy | fixed |
@@ -462,6 +462,11 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [import-lock-not-mirrored](import-lock-not-mirrored.md) | Local reads at a standby saw keys half imported, and so did all reads after a failover during an import | fixed |
 | [over-size-cannot-clear](over-size-cannot-clear.md) | A tenant over its size could not clear for minutes after a large commit | fixed |
 | [rate-expires-snapshot](rate-expires-snapshot.md) | A tenant's long scan stopped all its transactions, and ended its own snapshot | fixed |
+| [export-launders-half-written-store](export-launders-half-written-store.md) | A store that `restore --abandon --keep-partial` left half written answers queries once it is exported and imported elsewhere | open |
+| [old-api-keeps-timeout](old-api-keeps-timeout.md) | Below API version 610, a timeout and a retry limit outlive `on_error` | open |
+| [snapshot-not-erased](snapshot-not-erased.md) | A node can keep a snapshot that has ended | open |
+| [upgrade-voids-replaced-votes](upgrade-voids-replaced-votes.md) | During an upgrade, a coordinator whose disk was replaced under 252a0406 has no whole vote, so two failures can stop commits | open |
+| [retired-coordinators-revive](retired-coordinators-revive.md) | After a power cut, four retired machines and one old disk can revive an old cluster, which serves stale reads and takes writes | open |
 | [copy-outlives-its-original](copy-outlives-its-original.md) | A node that had been taken for a copy got no shards although its original was gone for good | fixed |
 | [restored-twin-votes-twice](restored-twin-votes-twice.md) | A coordinator and a replacement on a copy of its disk can both vote, if they have one address and cannot see each other | open |
 | [replaced-node-votes-twice](replaced-node-votes-twice.md) | A machine that hung was replaced under its name and then woke. Both voted, and a partition lost acknowledged commits | fixed |
@@ -477,7 +482,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [shell-line-ends](shell-line-ends.md) | The shell took a lone carriage return for a space, and refused a script with a byte order mark | fixed |
 | [write-during-on-error-survives](write-during-on-error-survives.md) | A write between the call of `on_error` and its end became part of the retry | fixed |
 | [bad-length-wedges-connection](bad-length-wedges-connection.md) | Without TLS, a few flipped bits left a cluster unavailable for over a minute after its network was mended | fixed |
-| [forgotten-commit-lands-later](forgotten-commit-lands-later.md) | A commit with a read version 1.5 s ahead, and delayed packets, ended as unknown, read as absent, and then landed | partly fixed |
+| [forgotten-commit-lands-later](forgotten-commit-lands-later.md) | A commit whose read version was set in the future can land after it has ended as unknown | open |
 | [rebooted-machine-stays-empty](rebooted-machine-stays-empty.md) | A machine that returned during its repair got no data for ten minutes | fixed |
 | [short-restart-moves-all-data](short-restart-moves-all-data.md) | A node that was back after 17 of its 20 s lost all its shards while it caught up | fixed |
 | [available-without-a-copy](available-without-a-copy.md) | Without a controller, a node called the cluster available although all owners of a shard were down | fixed |

@@ -1,6 +1,8 @@
 # forgotten-commit-lands-later
 
-**As it stands:** fixed. A commit with a read version 1.5 s ahead, and delayed packets, ended as unknown, read as absent, and then landed. What is left of it is [a known issue](../../docs/known-issues.md).
+**As it stands:** open. A commit whose read version was set in the future can land after it has ended as unknown.
+
+The fix below was taken back: the C API's test of forgotten commits makes them this way, and needs another first. The test below is expected to fail.
 
 **Found by** an independent record of requests under faults, at 252a0406.
 
