@@ -8,7 +8,7 @@ No subject is done. [The known issues](../docs/known-issues.md) list what is ope
 1. **No whole run of `.ci/run` has passed.** `scripts/test` at 80c322e9 failed three tests, and passed the rest. For two, fixes were taken back: [forgotten-commit-lands-later](bugs/forgotten-commit-lands-later.md) and [clear-behind-unwritten-rows](bugs/clear-behind-unwritten-rows.md). The third was a mistake in a story's helper. The suite was not run again.
 2. **Acknowledged commits can still be lost:** [retired-coordinators-revive](bugs/retired-coordinators-revive.md), [restored-twin-votes-twice](bugs/restored-twin-votes-twice.md) and [three old logs](bugs/three-old-logs-lose-silently.md). Feeds still see half-restored keys.
 3. **Fresh seeds still fail.** Of about 50,000 at 80c322e9, two had [snapshot-not-erased](bugs/snapshot-not-erased.md), which should fail one run of CI in eight. In 28, `salvage load` asked for a destroyed machine to be declared lost, in some for the second time. The simulated operator now does that.
-4. **New bugs keep coming.** Three independent tests found 13. The worst, [replaced-node-votes-twice](bugs/replaced-node-votes-twice.md), is fixed, and that fix caused [upgrade-voids-replaced-votes](bugs/upgrade-voids-replaced-votes.md). Three tests of the latest fixes had not given their final reports.
+4. **New bugs keep coming.** Three independent tests found 13. The worst, [replaced-node-votes-twice](bugs/replaced-node-votes-twice.md), is fixed, and that fix caused [upgrade-voids-replaced-votes](bugs/upgrade-voids-replaced-votes.md). Three tests of the latest fixes had not given their final reports, but had found four more, all open and three caused by the fixes: [rollback-leap-too-short](bugs/rollback-leap-too-short.md), [restart-voids-restore-mark](bugs/restart-voids-restore-mark.md), [until-breaks-own-hold](bugs/until-breaks-own-hold.md), [edit-refuses-restored-cursor](bugs/edit-refuses-restored-cursor.md).
 5. **Several fixes change what operators and programs must do**, as the changelog lists. Versions leap at each cold start, every cursor from before a restore syncs afresh, and a stopped node on another computer needs `--assume-gone`. The outside scenarios have not been adapted to that, and `scripts/rotate` now fails one that runs out of time.
 6. **Many open bugs have no test that is expected to fail.** The reproducers of the two bugs of handshakes could not tell after their fixes, on a busy machine.
 

@@ -27,7 +27,7 @@ A snapshot one version earlier would spare that, and would answer a read at exac
 **Cost.** While it is stuck, storage counts the rows of its window each time that another segment is due. A merged write may have all the deletes of the window at once.
 After an early clear, all that was due must fit in one write, which is a window at most. That is tried every four seconds, and not every second.
 
-**Small clears behind a full window** cannot each be a range of the manifest. So the server *catches up* on whole ranges ([`catch_up`](../../crates/server/src/storage/catch_up/mod.rs)).
+**Small clears behind a full window** cannot each be a range of the manifest. So the server *catches up* on whole ranges (`catch_up`).
 The search also reads the disk's sample of sizes, and finds the runs of keys that the stream makes smaller. For a slice of those at a time, the logs are read from the disk's position to one batch, and the net effect is written as a snapshot at that batch.
 New rows and atomic operations go along, so the ranges stay few. The first write has 16 kB of rows, and the amount doubles while writes succeed. No format changes.
 A slice takes a segment's memory, and a pass over the logs. The server answers no read for up to 30 s and one slice, but with a full window it was too far behind to answer current ones.
