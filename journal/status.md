@@ -5,7 +5,7 @@ No subject is done. [The known issues](../docs/known-issues.md) list what is ope
 
 ## Worst first
 
-1. **No whole run of `.ci/run` has passed.** `scripts/test` at 80c322e9 failed three tests, and passed the rest. For two, fixes were taken back: [forgotten-commit-lands-later](bugs/forgotten-commit-lands-later.md) and [clear-behind-unwritten-rows](bugs/clear-behind-unwritten-rows.md). The third was a mistake in a story's helper. The suite was not run again.
+1. **No whole run of `.ci/run` has passed.** `scripts/test` at 80c322e9 failed three tests, and passed the rest. For two, fixes were taken back: [forgotten-commit-lands-later](bugs/forgotten-commit-lands-later.md) and [clear-behind-unwritten-rows](bugs/clear-behind-unwritten-rows.md). The third was a mistake in a story's helper. Afterwards clippy, the tests of documents, that story, 35 stories of full disks, three of the failing seeds and the two drawn scenarios passed. The suite was not run again.
 2. **Acknowledged commits can still be lost:** [retired-coordinators-revive](bugs/retired-coordinators-revive.md), [restored-twin-votes-twice](bugs/restored-twin-votes-twice.md) and [three old logs](bugs/three-old-logs-lose-silently.md). Feeds still see half-restored keys.
 3. **Fresh seeds still fail.** Of about 50,000 at 80c322e9, two had [snapshot-not-erased](bugs/snapshot-not-erased.md), which should fail one run of CI in eight. In 28, `salvage load` asked for a destroyed machine to be declared lost, in some for the second time. The simulated operator now does that.
 4. **New bugs keep coming.** Three independent tests found 13. The worst, [replaced-node-votes-twice](bugs/replaced-node-votes-twice.md), is fixed, and that fix caused [upgrade-voids-replaced-votes](bugs/upgrade-voids-replaced-votes.md). Three tests of the latest fixes had not given their final reports, but had found four more, all open and three caused by the fixes: [rollback-leap-too-short](bugs/rollback-leap-too-short.md), [restart-voids-restore-mark](bugs/restart-voids-restore-mark.md), [until-breaks-own-hold](bugs/until-breaks-own-hold.md), [edit-refuses-restored-cursor](bugs/edit-refuses-restored-cursor.md).
@@ -41,7 +41,13 @@ The protocol is 12, and the suite upgrades a real build of 252a0406 to it under 
 | cc4e13f4 | A new story's scan has a rate of 1.5 MB a second, for 0.3 | **Weaker.** [The case that failed](bugs/low-rate-scan-stalls-tenant.md) must come back as an expected failure |
 | 5723942a | An expected failure plays four seeds, for one | As strict |
 
-These have no second reader's verdict yet:
+A second reader has read all of the following but the two latest, and found them as strict or stricter, with these exceptions, which are still to be mended:
+
+- **ae246e0f is weaker:** no story rejoins a site with an unsettled import. Nor does one check a backup through a failover in mid-import.
+- **5b02a808 is a little weaker:** it restores anew without checking the faulted restore's rows. 80c322e9 allows any further line of errors.
+- Since e1377869, `hostile` is never drawn.
+- **cc92496d weakened promises P2, X2 and A1** by its table of limits.
+- bfe59469 changed a story's timing outside a commit of its own, and is as strict.
 
 | commit | change |
 |---|---|

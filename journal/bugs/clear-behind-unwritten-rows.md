@@ -2,7 +2,7 @@
 
 **As it stands:** open. Behind a full window, small clears do not free a full disk.
 
-The fix for small clears, 4b55a642, was taken back with its tests, as the likely reason why `an_owner_that_catches_up_on_a_full_disk_does_not_skip_an_ingestion` did not end.
+The fix for small clears, 4b55a642, was taken back with all its new stories. One of them, `an_owner_that_catches_up_on_a_full_disk_does_not_skip_an_ingestion`, did not end beside the later fixes of restores. That is not traced.
 
 **How it shows.** Something other than Ledgerline takes the room that storage needed for commits which were already admitted. Storage then reports a full disk, and a clear of rows that it has written earlier did not help.
 Nor did any clear once its window was full, since it then applies nothing. Nothing is lost. It goes on once space is freed, or nodes are added to which its shards can move.
