@@ -41,7 +41,8 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [slow-syncs-stop-commits](slow-syncs-stop-commits.md) | With syncs of 3 s on every replica, whole seconds pass without a commit | open |
 | [standby-no-witness-split](standby-no-witness-split.md) | After `failover --yes` without a witness, an old primary that runs and hears nothing goes on serving, and all that it commits is dropped | a limit |
 | [standby-one-stream](standby-one-stream.md) | A standby cannot follow a primary at Quillbox's peak | open |
-| [storage-restarts-every-second](storage-restarts-every-second.md) | On a full disk where each failed write undid earlier ones, storage started again every second, and no clear helped | fixed |
+| [storage-restarts-every-second](storage-restarts-every-second.md) | On a full disk where each failed write undid earlier ones, storage started again every second, and no clear helped | open |
+| [restore-refuses-earlier-cursors](restore-refuses-earlier-cursors.md) | After a restore, a cursor from before the restored moment gets `SyncAfresh`, although it could go on | open |
 | [superseded-history-keeps-acking](superseded-history-keeps-acking.md) | Machines that `force-recover` did without go on acknowledging commits for as long as they are cut off from the new history | a limit |
 | [superseded-history-unreadable](superseded-history-unreadable.md) | A superseded history can be left with too few logs or stores for `history read-out` and `history choose` | open |
 | [survivable-counts-shared-host](survivable-counts-shared-host.md) | Virtual machines on one host or network disk count as separate machines, unless they are given one `--machine` | a limit |

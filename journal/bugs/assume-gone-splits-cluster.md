@@ -1,6 +1,6 @@
 # assume-gone-splits-cluster
 
-**As it stands:** a limit. `declare-lost --assume-gone` of a machine that is only cut off can split a cluster of three or four.
+**As it stands:** a limit. `declare-lost --assume-gone` of a machine that is only cut off can split a cluster of three or four. That breaks P2, and naming a frozen machine breaks X2, so it is among the known issues.
 
 **Found by** reading: see [the leads](../leads.md).
 

@@ -1,6 +1,6 @@
 # superseded-history-keeps-acking
 
-**As it stands:** a limit. Machines that `force-recover` did without go on acknowledging commits for as long as they are cut off from the new history.
+**As it stands:** a limit. Machines that `force-recover` did without go on acknowledging commits for as long as they are cut off from the new history. That breaks P2, which has no such exception, so it is among the known issues.
 
 **Found by** reading, in the design of [forced recoveries](../foundings.md).
 

@@ -19,5 +19,5 @@ Among restored changes, it accepts only a cursor whose record has exactly the st
 
 **Test.** `a_cursor_alone_notices_a_restore_between_two_pages`, and the mutant `layers-untagged-cursor-accepted`.
 
-**Cost.** A device whose cursor is older than the restored moment now syncs afresh too, as it did with `changes_since`. So does one, once, whose cursor names a restored record that has been saved since.
+**Cost.** A device whose cursor is older than the restored moment now syncs afresh too, as it did with `changes_since`: that is [restore-refuses-earlier-cursors](restore-refuses-earlier-cursors.md). So does one, once, whose cursor names a restored record that has been saved since.
 A restored change's `at` differs from that of `Slot::change`. A sync from a restored change takes one or two more round trips. Two restores have the same tag once in 16 million times.
