@@ -1,24 +1,27 @@
-//! Finding the range clears that a server with a full disk and a full window would never come to.
+//! Finding the clears that a server with a full disk and a full window would never come to.
 //!
 //! Such a server applies nothing more, so a second cursor reads on in the logs. A range that a batch leaves empty is
 //! known at that batch's version, whatever came before. So it can be cleared on disk at once, as an empty snapshot
 //! that is ahead of the stream, like an [early clear](super::store::early_clears). The server then starts again from
 //! its disk: it refuses older reads of the range, and skips the mutations that had filled its window.
+//!
+//! If it takes many small clears to free enough, the server [catches up](super::catch_up) on their ranges instead.
+//! So does one whose window has room, if early clears have not helped: the rows that go along may not fit.
 
 use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::{Either, pending};
 use ledgerline_engine::SimpleBatch;
-use ledgerline_protocol::shard_map::WrittenOff;
+use ledgerline_protocol::limits::VERSIONS_PER_SECOND;
 use ledgerline_protocol::{Key, KeyRange, Mutation, MutationKind, Version};
-use ledgerline_runtime::{race, yield_now};
+use ledgerline_runtime::race;
 
+use super::catch_up::{Gains, Plan, Stream};
 use super::range_map::{RangeMap, RangeSet};
 use super::shared::Shared;
-use super::size_sample;
+use super::size_sample::{self, SizeSample};
 use super::store::Manifest;
-use crate::cursor::{Cursor, Unhurried};
 
 /// The manifest lists each range. The smallest are given up.
 const RANGES_MAX: usize = 64;
@@ -26,17 +29,25 @@ const RANGES_MAX: usize = 64;
 const SEGMENT_DIVISOR: usize = 4;
 /// The search then goes on for this long, since clears often come together.
 const LINGER: Duration = Duration::from_secs(1);
-const MUTATIONS_IN_A_STEP: usize = 256;
+/// While the window has room, early clears get so long, since they need no new start.
+const EARLY_CLEAR_VERSIONS: u64 = 30 * VERSIONS_PER_SECOND;
 
 /// Ranges, each with a version at which it was empty.
 pub type Emptied = RangeMap<Version>;
 
+#[derive(Clone)]
+pub enum Found {
+    Emptied(Emptied),
+    Shrinking(Plan),
+}
+
 /// Waits until there are clears that are worth it. `None` if the logs do not give the next entry.
-pub async fn find(shared: &Shared) -> Option<Emptied> {
-    let Manifest { position, held, .. } = shared.store.borrow().manifest();
+pub async fn find(shared: &Shared, durable: Manifest) -> Option<Found> {
+    let on_disk = SizeSample::read(&*shared.engine).await.ok()?;
+    let mut gains = Gains::new(&on_disk, &shared.store.borrow().sizes);
+    drop(on_disk);
+    let Manifest { position: applied, held, .. } = shared.store.borrow().manifest();
     let worthwhile = (shared.store.borrow().segment_bytes_max() / SEGMENT_DIVISOR) as u64;
-    let ranges = RangeSet::from_iter(held.ranges().cloned().chain([WrittenOff::KEYS]));
-    let mut cursor = Cursor::after(shared.host.clone(), position.number, ranges.ranges().collect());
     let weigh = |range: &KeyRange, version| {
         let (store, mut bytes) = (shared.store.borrow(), 0);
         let is_older = |(key, _): &(&[u8], u64)| held.get(key).is_some_and(|it| it < version);
@@ -46,29 +57,38 @@ pub async fn find(shared: &Shared) -> Option<Emptied> {
         });
         bytes
     };
-    let (reader, mut clears) = (Unhurried::default(), Clears::default());
-    let mut deadline = pin!(Either::Left(pending()));
+    let mut stream = Stream::after(shared, durable.position, held.ranges());
+    let (mut clears, mut target) = (Clears::default(), durable.position);
+    let (mut deadline, mut worthwhile_since) = (pin!(Either::Left(pending())), None);
     loop {
         let is_over = async {
             deadline.as_mut().await;
-            None
+            Some(true)
         };
-        let Some(entries) = race(is_over, async { Some(cursor.next(&reader).await) }).await else {
-            return Some(clears.emptied(&ranges));
-        };
-        for entry in &entries.ok()? {
-            for (index, mutation) in entry.mutations.iter().enumerate() {
-                // The clear of a write-off must spare this store's rows, and so must all later ones.
-                if WrittenOff::KEYS.contains(mutation.key) {
-                    return pending().await;
-                }
-                clears.on_mutation(mutation, entry.batch_id.version, weigh);
-                if index % MUTATIONS_IN_A_STEP == 0 {
-                    yield_now().await;
-                }
+        if race(is_over, async { stream.wait().await.map(|()| false) }).await? {
+            if clears.bytes() >= worthwhile {
+                return Some(Found::Emptied(clears.emptied(&held.within([&KeyRange::ALL]))));
+            } else if let Some(ranges) = gains.shrinking(worthwhile) {
+                return Some(Found::Shrinking(Plan { ranges, target }));
             }
+            deadline.set(Either::Left(pending()));
+            continue;
         }
-        if clears.bytes() >= worthwhile && matches!(*deadline, Either::Left(_)) {
+        let batch = stream.next().await?;
+        target = batch.id;
+        for mutation in batch.mutations() {
+            if target > applied {
+                clears.on_mutation(mutation, target.version, weigh);
+            }
+            gains.on_mutation(mutation, target.version, &durable.held);
+            stream.pace(mutation.key.len()).await;
+        }
+        let is_worthwhile = clears.bytes().max(gains.cleared_bytes()) >= worthwhile;
+        worthwhile_since = worthwhile_since.or(Some(target.version)).filter(|_| is_worthwhile);
+        let is_due = |since| {
+            shared.store.borrow().is_full() || target.version.since(since) >= EARLY_CLEAR_VERSIONS
+        };
+        if worthwhile_since.is_some_and(is_due) && matches!(*deadline, Either::Left(_)) {
             deadline.set(Either::Right(shared.host.runtime.sleep(LINGER)));
         }
     }

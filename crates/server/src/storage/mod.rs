@@ -15,6 +15,7 @@
 mod applier;
 mod assignment;
 mod cache_size;
+mod catch_up;
 mod copy;
 mod follow;
 mod gate;
@@ -452,7 +453,8 @@ impl Storage {
             return Err(EngineError::Corrupt(error.into()).into());
         }
         let last_snapshot = self.engine.get(vec![store::Store::LAST_SNAPSHOT_KEY.into()]);
-        let (sizes, last_snapshot) = futures::try_join!(self.load_sizes(), last_snapshot)?;
+        let (sizes, last_snapshot) =
+            futures::try_join!(SizeSample::read(&*self.engine), last_snapshot)?;
         Ok(Tasks::run(&self.host.runtime, async |tasks| {
             let host = self.host.clone();
             let bytes = host.settings.memory(Share::Window);
@@ -486,14 +488,6 @@ impl Storage {
             .wait_until(|latest| latest.as_ref().is_some_and(|latest| !latest.ranges.is_empty()))
             .await;
         Manifest { position: cursor::watermark(&self.host).await, ..Manifest::default() }
-    }
-
-    async fn load_sizes(&self) -> Result<SizeSample, EngineError> {
-        let everything = Limit { rows: usize::MAX, bytes: usize::MAX };
-        let rows = self.engine.scan(size_sample::STORED, Direction::Forward, everything).await?;
-        let mut sizes = SizeSample::new();
-        rows.iter().for_each(|(key, value)| sizes.load(key, value));
-        Ok(sizes)
     }
 }
 

@@ -11,7 +11,8 @@ use ledgerline_protocol::stored::{self, FormatError};
 use ledgerline_protocol::{BatchId, Version};
 use ledgerline_runtime::{probe, provoke, race, yield_now};
 
-use super::look_ahead::{self, Emptied};
+use super::catch_up;
+use super::look_ahead::{self, Found};
 use super::range_map::RangeSet;
 use super::shared::{Ending, Shared};
 use super::store::{Manifest, Source, Unwritten, early_clears, merged};
@@ -22,6 +23,8 @@ use crate::halt::Halt;
 use crate::pacing::drain_rate::DrainMeter;
 
 const COLLECTING_TIME: Duration = Duration::from_secs(3);
+/// A stuck server whose window has room searches the logs for clears after so long.
+const LOOK_AHEAD_AFTER: Duration = Duration::from_secs(10);
 const ROWS_COUNTED_IN_A_STEP: usize = 1024;
 
 pub fn encode_manifest(manifest: &Manifest) -> Vec<u8> {
@@ -57,13 +60,16 @@ pub struct Persister {
     disk_error: RefCell<Option<EngineError>>,
     meter: RefCell<DrainMeter>,
     /// What [`look_ahead`] has found, for the write that is stuck.
-    emptied: RefCell<Emptied>,
+    found: RefCell<Option<Found>>,
+    /// The position that the server started from.
+    start: Version,
 }
 
 impl Persister {
     pub fn new(shared: Rc<Shared>, durable: Manifest) -> Self {
-        let (is_synced, disk_error, meter, emptied) = Default::default();
-        Self { shared, durable: RefCell::new(durable), is_synced, disk_error, meter, emptied }
+        let (is_synced, disk_error, meter, found) = Default::default();
+        let start = durable.position.version;
+        Self { shared, durable: RefCell::new(durable), is_synced, disk_error, meter, found, start }
     }
 
     /// See [`DrainMeter::backlog`].
@@ -106,9 +112,8 @@ impl Persister {
     }
 
     async fn look_ahead_while_stuck<T>(&self) -> T {
-        let Shared { host, store, is_quarantined, .. } = &*self.shared;
-        let is_stuck =
-            || *self.disk_error.borrow() == Some(EngineError::DiskFull) && store.borrow().is_full();
+        let Shared { host, is_quarantined, .. } = &*self.shared;
+        let is_stuck = || *self.disk_error.borrow() == Some(EngineError::DiskFull);
         loop {
             // A quarantined store collects no garbage, and one of another founding may be of another history.
             let may_look = || !is_quarantined && is_stuck() && self.shared.is_of_own_founding();
@@ -117,17 +122,31 @@ impl Persister {
                 self.shared.wait_for(|_| (!is_stuck()).then_some(())).await;
                 None
             };
-            let found = race(is_freed, Box::pin(look_ahead::find(&self.shared))).await;
-            self.emptied.replace(found.unwrap_or_default());
-            self.shared.wait_for(|_| self.emptied.borrow().is_empty().then_some(())).await;
+            let find = async {
+                let is_full = self.shared.wait_for(|store| store.is_full().then_some(()));
+                _ = host.runtime.timeout(LOOK_AHEAD_AFTER, is_full).await;
+                Box::pin(look_ahead::find(&self.shared, self.durable())).await
+            };
+            self.found.replace(race(is_freed, find).await);
+            self.shared.wait_for(|_| self.found.borrow().is_none().then_some(())).await;
             host.runtime.sleep(DISK_RETRY_AFTER).await;
         }
     }
 
     /// Writes what [`look_ahead`] has found. Once that may be on disk, the server must start again.
     async fn clear_ahead(&self, on_disk: &[u8]) -> Option<Ending> {
-        let emptied = Some(self.emptied.borrow().clone()).filter(|it| !it.is_empty())?;
-        let (batch, manifest) = look_ahead::write(&emptied, known_manifest(on_disk))?;
+        let (found, on_disk) = (self.found.borrow().clone()?, known_manifest(on_disk));
+        let (batch, manifest) = match found {
+            Found::Emptied(emptied) => {
+                self.found.take();
+                look_ahead::write(&emptied, on_disk)?
+            }
+            Found::Shrinking(plan) => {
+                Box::pin(catch_up::run(&self.shared, self, on_disk, plan)).await;
+                self.found.take();
+                return self.shared.is_suspect.get().then_some(Ending::ClearedAhead);
+            }
+        };
         // The engine is about to lose rows that reads at the window's versions need.
         self.shared.is_suspect.set(true);
         _ = self.write(Arc::new(batch), encode_manifest(&manifest), true).await;
@@ -226,7 +245,7 @@ impl Persister {
             };
             on_disk = Some(metadata);
             self.disk_error.take();
-            self.emptied.take();
+            self.found.take();
             self.is_synced.set(must_sync);
             if must_sync {
                 assert!(
@@ -248,12 +267,17 @@ impl Persister {
     /// A busy server cuts its segments short. If it made each durable, the engine would have many
     /// small files to merge. So it syncs once a window, as any other server does. A drop is never left
     /// unsynced, or the old copy could be taken for a new one of the same range.
+    ///
+    /// A failed write can undo the unsynced ones before it, and the server then starts again. So it syncs all of its
+    /// first window. Otherwise a full disk would send it back to the same place for ever.
     fn can_share_next_sync(&self, Unwritten { segment, source, .. }: &Unwritten) -> bool {
         let Source::Stream { position, dropped, .. } = source else { return false };
         let unsynced_versions = position.version.since(self.durable.borrow().position.version);
+        let window_versions = self.shared.host.settings.window_versions;
         dropped.is_empty()
             && segment.bytes() >= self.shared.store.borrow().segment_bytes_max()
-            && unsynced_versions < self.shared.host.settings.window_versions
+            && unsynced_versions < window_versions
+            && self.durable_position().version.since(self.start) >= window_versions
     }
 
     async fn write(
@@ -294,6 +318,24 @@ impl Persister {
             }
         }
         Err(error)
+    }
+}
+
+impl catch_up::Disk for Persister {
+    async fn write_durably(
+        &self,
+        batch: Arc<dyn Batch>,
+        metadata: Vec<u8>,
+    ) -> Result<(), EngineError> {
+        self.write(batch, metadata, true).await
+    }
+
+    fn encode(manifest: &Manifest) -> Vec<u8> {
+        encode_manifest(manifest)
+    }
+
+    async fn collect(&self) -> Result<(), EngineError> {
+        self.let_engine_collect().await
     }
 }
 

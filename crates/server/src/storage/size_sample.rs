@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included};
 use std::ops::Range;
 
+use ledgerline_engine::{Direction, Engine, EngineError, Limit};
 use ledgerline_protocol::{KEYSPACE_END, KeyRange, codec};
 use rustc_hash::FxHashSet;
 
@@ -76,6 +77,14 @@ impl SizeSample {
         }
     }
 
+    pub async fn read(engine: &dyn Engine) -> Result<Self, EngineError> {
+        let everything = Limit { rows: usize::MAX, bytes: usize::MAX };
+        let rows = engine.scan(STORED, Direction::Forward, everything).await?;
+        let mut sizes = Self::new();
+        rows.iter().for_each(|(key, value)| sizes.load(key, value));
+        Ok(sizes)
+    }
+
     /// Takes in the rows of [`STORED`], in order.
     pub fn load(&mut self, stored_key: &[u8], value: &[u8]) {
         let Ok(number) = value.try_into().map(u64::from_le_bytes) else { return };
@@ -95,7 +104,10 @@ impl SizeSample {
     }
 
     /// The sampled keys of `range`, and the bytes that each stands for.
-    pub fn weights(&self, range: &KeyRange) -> impl Iterator<Item = (&[u8], u64)> + Clone {
+    pub fn weights(
+        &self,
+        range: &KeyRange,
+    ) -> impl Iterator<Item = (&[u8], u64)> + Clone + use<'_> {
         let rows = self.range(&range.begin..&range.end);
         rows.map(|(key, size)| (&key[..], self.unit_at(key).max(*size)))
     }

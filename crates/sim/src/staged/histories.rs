@@ -35,11 +35,13 @@ use super::{
     supersession::enrol,
 };
 use crate::{
+    audit,
     backup::{BackupDrill, request},
     cluster::{Cluster, Machine},
     dropped_history,
     model::History,
     operator::Operator,
+    probes,
     run::run,
     scenario::Scenario,
     story::Story,
@@ -962,6 +964,10 @@ async fn force_recovery_past(
 
 async fn assert_store_comes_round(cluster: &Rc<Cluster>, database: &Database, ahead: &Machine) {
     cluster.restore_power(ahead);
+    assert_store_has_kept(cluster, database, ahead).await;
+}
+
+async fn assert_store_has_kept(cluster: &Cluster, database: &Database, ahead: &Machine) {
     let mut last = None;
     for _ in 0..200 {
         commit(database).await;
@@ -980,6 +986,72 @@ fn a_store_that_is_ahead_of_a_forced_recovery_does_not_serve_what_was_dropped() 
         let database = force_recovery_past(cluster, story, &ahead).await;
         assert_store_comes_round(cluster, &database, &ahead).await;
     });
+}
+
+/// Its position is in the history that is kept, and only the range that it has caught up on is not.
+#[test]
+fn a_store_that_has_caught_up_on_a_full_disk_does_not_serve_what_a_forced_recovery_dropped() {
+    let mut scenario = ten_machines();
+    scenario.settings.memory_bytes = 4 << 20;
+    // With more servers, the key could move away before the store has caught up.
+    scenario.machines[3..].fill(vec![NodeClass::Pipeline]);
+    for is_absent in [false, true] {
+        play(scenario.clone(), async move |cluster, story| {
+            let (database, logs) = (&story.operator.database, logs(cluster, story).await);
+            let shards = database.run(|tx| tx.locations(KeyRange::single(b"k"))).await.unwrap();
+            let ahead = cluster.machine_at(&shards[0].addresses[0]).unwrap();
+            let write_around = async |rows: std::ops::Range<usize>, value: Option<[u8; 1000]>| {
+                let write = async |tx: Transaction| {
+                    for key in rows.clone().flat_map(|row| [format!("j{row}"), format!("l{row}")]) {
+                        value.map_or_else(|| tx.clear(&key), |value| tx.set(&key, value));
+                    }
+                    Ok(())
+                };
+                database.run(write).await.unwrap()
+            };
+            set(database, "kept").await;
+            ahead.nodes[0].drive.borrow().corrupt_engine(Fault::RoomInAll(500_000));
+            for first in (0..1000).step_by(25) {
+                write_around(first..first + 25, Some([7; 1000])).await;
+            }
+            commit(database).await;
+            let kept = audit::read_all(database, KeyRange::USER).await.unwrap();
+            cluster.sleep(SECOND).await;
+            let others = cluster.machines().into_iter().filter(|it| it.id != ahead.id);
+            let others = Vec::from_iter(others.map(|machine| (image(&machine), machine)));
+            set(database, "dropped").await;
+            write_around(0..1000, None).await;
+            let writes = || probes::count("storage: caught up on a range ahead of the stream");
+            let (key, dropped) = (KeyRange::single(b"k"), ("k".into(), "dropped".into()));
+            while !image(&ahead).rows(&key).await.contains(&dropped) {
+                let before = writes();
+                while writes() == before {
+                    cluster.sleep(SECOND / 1000).await;
+                }
+            }
+            assert!(writes() > 0, "the store had room");
+            cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
+
+            ahead.nodes[0].drive.borrow().set_trouble(None);
+            others.iter().for_each(|(disk, machine)| put_in(machine, disk));
+            logs[..3].iter().for_each(|log| put_in(log, &DiskImage::default()));
+            others.iter().for_each(|(_, machine)| cluster.restore_power(machine));
+            let database = if is_absent {
+                force_recovery_past(cluster, story, &ahead).await
+            } else {
+                cluster.restore_power(&ahead);
+                cluster.sleep(10 * SECOND).await;
+                let database = force_recovery(cluster).await;
+                assert_store_has_kept(cluster, &database, &ahead).await;
+                cluster.cut_power(&ahead);
+                database
+            };
+            assert_store_comes_round(cluster, &database, &ahead).await;
+            while audit::check_replicas(cluster, &database, &kept).await.unwrap().is_some() {
+                cluster.sleep(SECOND).await;
+            }
+        });
+    }
 }
 
 #[test]

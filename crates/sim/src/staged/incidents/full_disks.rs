@@ -8,7 +8,7 @@ use ledgerline_engine::Fault;
 use ledgerline_protocol::{KeyRange, MutationKind};
 use ledgerline_runtime::race;
 
-use super::{SECOND, application, stage};
+use super::{SECOND, application, margins::stage_at_length, stage};
 use crate::{
     cluster::{Cluster, Node},
     scenario::Scenario,
@@ -336,5 +336,121 @@ fn a_clear_ahead_of_a_full_window_loses_nothing_and_repeats_nothing() {
         let own = |(key, _): &(&[u8], u8)| key.starts_with(b"row/") || *key == b"counter";
         let expected: [(&[u8], u8); 3] = [(b"counter", 44), (b"row/counter", 2), (b"row/new", 9)];
         assert_eq!(Vec::from_iter(rows.into_iter().filter(own)), expected);
+    });
+}
+
+/// One server has room for little more than the one in `step` of so many `rows` that `clear` spares. The others fill
+/// its disk and its window. Counters among them are added to before and after.
+struct Overfilled {
+    rows: usize,
+    step: usize,
+    /// The rows are written in the order of its multiples.
+    stride: usize,
+    clear: fn(&Transaction, String),
+    /// The server's power is cut so many times, at random, while it makes room.
+    power_cuts: usize,
+}
+
+impl Overfilled {
+    const SINGLE_KEYS: Self =
+        Self { rows: 2000, step: 10, stride: 1, clear: |tx, key| tx.clear(key), power_cuts: 0 };
+
+    fn expect_room(self, mut scenario: Scenario) {
+        let Self { rows, step, stride, clear, power_cuts } = self;
+        scenario.settings.memory_bytes = 4 << 20;
+        stage_at_length(scenario, async move |cluster, _| {
+            let key = |row: usize| format!("row/{row:04}/");
+            let add = |tx: &Transaction| {
+                [200, 1000]
+                    .iter()
+                    .for_each(|row| tx.atomic(MutationKind::Add, key(*row) + "~", [1]))
+            };
+            let room = Fault::RoomInAll((rows / step + 300) * 1000);
+            cluster.nodes()[0].drive.borrow().corrupt_engine(room);
+            for first in (0..rows).step_by(50) {
+                write(cluster, |tx| {
+                    (first..first + 50)
+                        .for_each(|it| tx.set(key(it * stride % rows), vec![7; 1000]));
+                    add(tx);
+                })
+                .await;
+            }
+            cluster.sleep(5 * SECOND).await;
+            write(cluster, |tx| {
+                (0..rows).filter(|row| row % step != 0).for_each(|row| clear(tx, key(row)));
+                tx.set(key(1), [9]);
+                add(tx);
+            })
+            .await;
+            for _ in 0..power_cuts {
+                cluster.sleep(cluster.rng.pick(&[3, 4, 5]) * SECOND).await;
+                cluster.cut_power(&cluster.machines()[0]);
+                cluster.restore_power(&cluster.machines()[0]);
+            }
+            cluster.sleep(5 * SECOND).await;
+            write(cluster, |tx| _ = (tx.set(key(3), [8]), add(tx))).await;
+            cluster.sleep(90 * SECOND).await;
+
+            let image = cluster.nodes()[0].drive.borrow().image();
+            let found = image.rows(&KeyRange::new("row/", "row0")).await;
+            let found =
+                found.iter().map(|(key, value)| (String::from_utf8_lossy(key).into(), value[0]));
+            let (found, count) = (Vec::<(String, u8)>::from_iter(found), (rows / 50 + 2) as u8);
+            assert!(found.contains(&(key(3), 8)), "storage is still stuck");
+            let mut expected = Vec::from_iter((0..rows).step_by(step).map(|row| (key(row), 7)));
+            expected.extend([(key(1), 9), (key(3), 8)]);
+            expected.extend([200, 1000].map(|row| (key(row) + "~", count)));
+            expected.sort();
+            assert_eq!(found, expected);
+        });
+    }
+}
+
+#[test]
+fn clears_of_single_keys_free_storage_whose_window_is_full() {
+    Overfilled::SINGLE_KEYS.expect_room(Scenario::calm(3));
+}
+
+#[test]
+fn small_range_clears_in_a_chunked_commit_free_storage_whose_window_is_full() {
+    let mut scenario = Scenario::calm(3);
+    (scenario.settings.batch_bytes, scenario.settings.chunked_bytes_min) = (8 << 10, 8 << 10);
+    let clear = |tx: &Transaction, key: String| tx.clear_range(&key, format!("{key}z"));
+    Overfilled { clear, ..Overfilled::SINGLE_KEYS }.expect_room(scenario);
+}
+
+#[test]
+fn thousands_of_clears_between_unwritten_rows_free_storage_whose_window_is_full() {
+    Overfilled { rows: 8000, step: 2, stride: 3001, ..Overfilled::SINGLE_KEYS }
+        .expect_room(Scenario::calm(3));
+}
+
+#[test]
+fn power_cuts_while_storage_catches_up_on_cleared_ranges_lose_nothing_and_repeat_nothing() {
+    Overfilled { rows: 4000, step: 4, stride: 3001, power_cuts: 4, ..Overfilled::SINGLE_KEYS }
+        .expect_room(Scenario::calm(3));
+}
+
+/// The segments before the one that has no room are full, and share a sync that never comes.
+#[test]
+fn storage_whose_failed_write_undoes_earlier_ones_does_not_start_again_for_ever() {
+    let mut scenario = Scenario::calm(3);
+    scenario.settings.memory_bytes = 4 << 20;
+    stage(scenario, async |cluster, _| {
+        cluster.sleep(12 * SECOND).await;
+        let node = &cluster.nodes()[0];
+        node.drive.borrow().corrupt_engine(Fault::RoomInAll(600_000));
+        for row in 0..40 {
+            write(cluster, |tx| tx.set(format!("row/{row:02}"), vec![7; 50_000])).await;
+        }
+        let stored = async || {
+            let image = node.drive.borrow().image();
+            image.rows(&KeyRange::new("row/", "row0")).await.len()
+        };
+        cluster.sleep(8 * SECOND).await;
+        assert!(stored().await > 0, "storage has made none of the rows that fit durable");
+        write(cluster, |tx| _ = (tx.clear_range("row/", "row0"), tx.set("row/last", ""))).await;
+        cluster.sleep(25 * SECOND).await;
+        assert_eq!(stored().await, 1, "storage has not come to the clear");
     });
 }

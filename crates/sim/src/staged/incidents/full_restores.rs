@@ -8,11 +8,13 @@ use ledgerline_backup::{
     restore::{Leftovers, Moment, Phase, Request, Sizes, abandon_with, restore, statuses},
 };
 use ledgerline_client::{
-    ChangeFeedError, Database, Options,
+    ChangeFeedError, Database, Options, Transaction,
     admin::{Refounding, WriteOff},
 };
+use ledgerline_engine::Fault;
 use ledgerline_protocol::{
     KeyRange, MutationKind, ProtocolRange, Version,
+    locks::RESTORE_KEYS,
     messages::control::Configure,
     shard_map::{SHARDS, Shard},
     status::NodeClass,
@@ -22,6 +24,7 @@ use ledgerline_runtime::race;
 use super::{
     SECOND, application,
     last_copies::{users_shard, with_owners_and_spares, with_owners_and_spares_on},
+    margins::stage_at_length,
     play_in_parallel,
     restores::Site,
     seed, stage, stage_on,
@@ -160,6 +163,45 @@ fn owners_whose_disks_go_back_to_before_an_ingestion_copy_its_rows() {
         drill.assert_replicas_have(&drill.rows).await;
     });
     assert!(probes.contains_key("storage: had missed ingested rows"));
+}
+
+/// The owner catches up past records whose rows it lacks, and which lie among the keys that were cleared.
+#[test]
+fn an_owner_that_catches_up_on_a_full_disk_does_not_skip_an_ingestion() {
+    let mut scenario = scenario();
+    scenario.settings.shard_bytes_max = 16 << 20;
+    stage_at_length(scenario, async |cluster, story| {
+        let drill = Drill::new(cluster, story).await;
+        drill.begin(0).await;
+        cluster.sleep(3 * SECOND).await;
+        let owner = &drill.first_owners().await[0];
+        let image = owner.nodes[0].drive.borrow().image();
+        let system = drill.site.database.with_options(Options::system());
+        for value in [Some([7; 1000]), None] {
+            for first in 0..10 {
+                let write_past_the_lock = async |tx: Transaction| {
+                    tx.get(RESTORE_KEYS.begin).await?;
+                    for key in (first..500).step_by(10).map(|row| format!("k{row:03}/")) {
+                        value.map_or_else(|| tx.clear(&key), |value| tx.set(&key, value));
+                    }
+                    Ok(())
+                };
+                system.run(write_past_the_lock).await.unwrap();
+            }
+        }
+        cluster.bucket.limit_file_reads(Some(4));
+        cluster.sleep(3 * SECOND).await;
+        assert!(probes::count("storage: ingested rows") > 0);
+
+        restart_with(cluster, owner, &image);
+        owner.nodes[0].drive.borrow().corrupt_engine(Fault::RoomInAll(200_000));
+        while probes::count("storage: caught up on a range ahead of the stream") == 0 {
+            cluster.sleep(SECOND).await;
+        }
+        owner.nodes[0].drive.borrow().set_trouble(None);
+        assert!(drill.end().await.is_none());
+        drill.assert_replicas_have(&drill.rows).await;
+    });
 }
 
 #[test]
