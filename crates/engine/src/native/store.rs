@@ -170,10 +170,16 @@ impl Store {
         self.debt_bytes.load(Relaxed)
     }
 
+    /// If the budget falls, this waits for the step that is under way, and then frees the memory.
     pub fn set_budget(&self, budget: Budget) {
         let mut writer = self.writer.lock();
-        writer.budget = budget;
+        let earlier = std::mem::replace(&mut writer.budget, budget);
         writer.fit_caches();
+        drop(writer);
+        if budget.memory_bytes < earlier.memory_bytes {
+            let outcome = Upkeep::begin(self, &|| {}).give_back_memory();
+            self.after_step(outcome);
+        }
     }
 
     pub fn metadata(&self) -> Option<Vec<u8>> {

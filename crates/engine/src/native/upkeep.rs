@@ -143,6 +143,24 @@ impl<'a> Upkeep<'a> {
             || (may_flush && self.split_large()?))
     }
 
+    /// Shrinks the layers after the budget has fallen, and says whether it had to. They were cut for the larger budget,
+    /// so this also leaves room for the run and the new layer that a step makes of the largest.
+    pub fn give_back_memory(&mut self) -> Result<bool> {
+        let mut has_worked = false;
+        while self.store.is_sound()
+            && self.failure.is_none()
+            && self.has_room_to_flush(self.store.folder.free_bytes()?)
+        {
+            let largest = self.index.partitions.read().iter().map(|it| it.layer.bytes()).max();
+            if !self.shrink_layers(self.memory_limit().saturating_sub(2 * largest.unwrap_or(0)))? {
+                break;
+            }
+            has_worked = true;
+        }
+        self.fit_caches();
+        Ok(has_worked)
+    }
+
     /// About how much must be flushed to bring the journal within `bytes_max`.
     fn bytes_to_shorten(&self, bytes_max: u64) -> u64 {
         let kept = self.journal.first_within(bytes_max);
