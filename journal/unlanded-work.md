@@ -2,7 +2,7 @@
 
 **As it stands:** its fixes of bugs are being brought over one by one. Its features and speed work are kept in [a patch](patches/unlanded-work.patch), with [its journal](patches/unlanded-work-journal.patch). Both apply to 252a0406.
 
-CI refused it for one fresh seed, 1799490161757200, in which a node did not erase a snapshot. Its commits are gone, and only its final tree was kept. That seed has not been traced.
+CI refused it for one fresh seed, 1799490161757200, in which a node did not erase a snapshot. Its commits are gone, and only its final tree was kept. Main had [such a bug too](bugs/snapshot-not-erased.md).
 
 | it had | now |
 |---|---|
@@ -13,6 +13,7 @@ CI refused it for one fresh seed, 1799490161757200, in which a node did not eras
 | Restored tests of shares and of an engine's memory, and a test of damage that failed by chance | Brought over |
 | Restored tests of floods, idle purges, a lap's position and commits of 50 kB | Not yet: they need its changes to pacing and to the collector |
 | Fixes for [slow handshakes](bugs/handshakes-feed-recoveries.md) and [lost SYNs](bugs/overload-looks-like-broken-link.md) | Brought over |
-| Fixes for busy logs, and for clears behind a full window | Not yet |
+| A fix for [clears behind a full window](bugs/clear-behind-unwritten-rows.md) | Brought over |
+| A fix for busy logs | See [idle-pause-counts-as-late](bugs/idle-pause-counts-as-late.md) |
 | Outside checkers and scenarios for two sites and for tenants | Not yet |
 | Four wide seeds that stalled | One had an excluded machine that became a log again. Two had stalls of over a second on every node, like [every-node-starved](bugs/every-node-starved.md). One was not traced. None has been staged on main |

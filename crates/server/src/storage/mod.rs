@@ -129,7 +129,7 @@ impl Storage {
         tasks.spawn(stores.clone().finish_upgrade());
         let set_aside = Rc::new(SetAside::new(stores.clone()));
         tasks.spawn(set_aside.clone().finish_moves(host.runtime.clone()));
-        let saved = SavedSnapshots::new(host.clone(), &*engine, disk.clone());
+        let saved = SavedSnapshots::new(host.clone(), tasks.clone(), &*engine, disk.clone());
         let snapshots =
             SnapshotRequests::start(host.clone(), tasks.clone(), database.clone(), saved);
         let quarantine = Quarantine::new(

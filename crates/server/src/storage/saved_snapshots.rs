@@ -12,6 +12,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::channel::oneshot;
 use ledgerline_client::Database;
 use ledgerline_engine::{
     Direction, Engine, EngineError, Limit, Rows, SNAPSHOT_MEMORY_DIVISOR, Snapshots,
@@ -19,7 +20,7 @@ use ledgerline_engine::{
 use ledgerline_protocol::messages::storage::ReadError;
 use ledgerline_protocol::snapshots::{Snapshot, SnapshotId};
 use ledgerline_protocol::{Key, KeyRange, Version, key_after, stored};
-use ledgerline_runtime::{Disk, Instant, Signal, probe};
+use ledgerline_runtime::{Disk, Instant, Signal, Tasks, probe};
 use tokio::sync::{Mutex, OnceCell};
 
 use super::gate::{self, Case, Permit, Scope};
@@ -38,6 +39,7 @@ const READ_BACK_PAGE: Limit = Limit { rows: 10_000, bytes: 1 << 20 };
 
 pub struct SavedSnapshots {
     host: Rc<Host>,
+    tasks: Tasks,
     files: Rc<dyn Snapshots>,
     disk: Arc<dyn Disk>,
     saved: RefCell<BTreeMap<SnapshotId, Rc<Saved>>>,
@@ -66,9 +68,9 @@ pub fn ranges_at(held: &RangeMap<Version>, id: SnapshotId) -> RangeSet {
 }
 
 impl SavedSnapshots {
-    pub fn new(host: Rc<Host>, live: &dyn Engine, disk: Arc<dyn Disk>) -> Self {
+    pub fn new(host: Rc<Host>, tasks: Tasks, live: &dyn Engine, disk: Arc<dyn Disk>) -> Self {
         let (saved, added, custody) = Default::default();
-        Self { host, files: live.snapshots(), disk, saved, added, custody }
+        Self { host, tasks, files: live.snapshots(), disk, saved, added, custody }
     }
 
     /// Each with the disk space that it holds.
@@ -92,15 +94,23 @@ impl SavedSnapshots {
     }
 
     /// The live store must be at the snapshot's version. If its disk fails, this copy is lost.
-    pub async fn save(&self, id: SnapshotId) {
+    ///
+    /// The disk goes on saving if the caller is dropped, as when its store is erased. So a task of the node waits for it.
+    pub async fn save(self: &Rc<Self>, id: SnapshotId) {
         probe("storage: began to save a snapshot");
-        let outcome = self.files.save(&id.to_string()).await;
-        if let Err(error) = &outcome {
-            tracing::warn!(%error, %id, "storage cannot save a snapshot");
-        }
-        // Even a failure may have left files.
-        self.saved.borrow_mut().entry(id).or_default().is_incomplete.set(outcome.is_err());
-        self.added.set(());
+        let (this, saving) = (self.clone(), self.files.save(&id.to_string()));
+        let (ended, end) = oneshot::channel();
+        self.tasks.spawn(async move {
+            let outcome = saving.await;
+            if let Err(error) = &outcome {
+                tracing::warn!(%error, %id, "storage cannot save a snapshot");
+            }
+            // Even a failure may have left files.
+            this.saved.borrow_mut().entry(id).or_default().is_incomplete.set(outcome.is_err());
+            this.added.set(());
+            _ = ended.send(());
+        });
+        _ = end.await;
     }
 
     pub async fn ranges(&self, id: SnapshotId) -> Result<Rc<RangeSet>, ReadError> {

@@ -194,6 +194,37 @@ fn a_different_bad_block_in_each_copy_loses_no_row_and_a_row_that_is_lost_is_an_
     });
 }
 
+#[test]
+fn a_snapshot_whose_store_is_quarantined_while_it_is_saved_is_erased_at_its_end() {
+    stage(scenario(3), async |cluster, story| {
+        let (database, node) = (&story.operator.database, &cluster.nodes()[0]);
+        // A founder would start its next store at the first batch, and come to the snapshot again.
+        cluster.take_down(node);
+        erase(&cluster.machines()[0]);
+        cluster.bring_up(node);
+        story.heal().await.unwrap();
+        cluster.sleep(5 * SECOND).await;
+        let (snapshot, _) = take(database, "a").await;
+        node.drive.borrow().set_trouble(Some(DiskTrouble::Slow(SECOND / 50)));
+        while probes::count("storage: began to save a snapshot") < 3 {
+            cluster.sleep(Duration::from_micros(20)).await;
+        }
+        node.drive.borrow().set_trouble(Some(DiskTrouble::Slow(SECOND)));
+        while copies_on_disk(cluster) < 3 {
+            cluster.sleep(Duration::from_micros(20)).await;
+        }
+        // The files are there, and the disk has yet to say so.
+        node.drive.borrow().set_trouble(None);
+        node.drive.borrow().corrupt_engine(Fault::CorruptRange("k".into().."l".into()));
+        _ = check(database, |_| {}).await;
+        snapshot.delete().await.unwrap();
+        story.heal().await.unwrap();
+        cluster.sleep(10 * SECOND).await;
+        assert_eq!(probes::count("storage: began to save a snapshot"), 3);
+        assert_eq!(copies_on_disk(cluster), 0);
+    });
+}
+
 /// Gives one copy of a new snapshot a bad block.
 async fn take_and_damage(cluster: &Cluster, database: &Database) -> Snapshot {
     let (snapshot, _) = take(database, "a").await;
