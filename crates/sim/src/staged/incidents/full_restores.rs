@@ -1,5 +1,6 @@
 //! Restores of all keys, whose rows go to storage past the logs.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
 use futures::future::join;
@@ -24,7 +25,7 @@ use ledgerline_runtime::race;
 use super::{
     SECOND, application,
     last_copies::{users_shard, with_owners_and_spares, with_owners_and_spares_on},
-    margins::stage_at_length,
+    margins::stage_at_length_on,
     play_in_parallel,
     restores::Site,
     seed, stage, stage_on,
@@ -166,11 +167,18 @@ fn owners_whose_disks_go_back_to_before_an_ingestion_copy_its_rows() {
 }
 
 /// The owner catches up past records whose rows it lacks, and which lie among the keys that were cleared.
+/// On some seeds it has so few of those keys that an early clear frees its disk.
 #[test]
 fn an_owner_that_catches_up_on_a_full_disk_does_not_skip_an_ingestion() {
+    static HAS_CAUGHT_UP: AtomicBool = AtomicBool::new(false);
+    play_in_parallel(seed()..seed() + 4, |seed| ingest_behind_a_full_disk(seed, &HAS_CAUGHT_UP));
+    assert!(HAS_CAUGHT_UP.load(Relaxed), "no owner had to catch up");
+}
+
+fn ingest_behind_a_full_disk(seed: u64, has_caught_up: &'static AtomicBool) {
     let mut scenario = scenario();
     scenario.settings.shard_bytes_max = 16 << 20;
-    stage_at_length(scenario, async |cluster, story| {
+    stage_at_length_on(seed, scenario, async |cluster, story| {
         let drill = Drill::new(cluster, story).await;
         drill.begin(0).await;
         cluster.sleep(3 * SECOND).await;
@@ -195,7 +203,11 @@ fn an_owner_that_catches_up_on_a_full_disk_does_not_skip_an_ingestion() {
 
         restart_with(cluster, owner, &image);
         owner.nodes[0].drive.borrow().corrupt_engine(Fault::RoomInAll(200_000));
-        while probes::count("storage: caught up on a range ahead of the stream") == 0 {
+        for _ in 0..100 {
+            if probes::count("storage: caught up on a range ahead of the stream") > 0 {
+                has_caught_up.store(true, Relaxed);
+                break;
+            }
             cluster.sleep(SECOND).await;
         }
         owner.nodes[0].drive.borrow().set_trouble(None);
