@@ -395,6 +395,9 @@ async fn start_from_snapshots(cluster: &Rc<Cluster>, story: &Story, after: Durat
             cluster.restore_power(machine);
         }
     }
+    let off = addresses(&[&logs[..], &stores].concat());
+    let on = Vec::from_iter(addresses(&machines).into_iter().filter(|it| !off.contains(it)));
+    seed_with_some_of(cluster, &on);
     cluster.sleep(5 * SECOND).await;
     // After a power cut, coordinators wait for those of them that are missing.
     for late in logs.iter().chain(&stores) {
@@ -406,8 +409,23 @@ async fn start_from_snapshots(cluster: &Rc<Cluster>, story: &Story, after: Durat
     Late { founding: before.founding.id, logs, stores }
 }
 
+/// If the cluster file names none of `nodes`, puts some first in it, as the commands advise.
+fn seed_with_some_of(cluster: &Cluster, nodes: &[Address]) {
+    let seeds = cluster.file().seeds;
+    if !nodes.iter().any(|node| seeds.contains(node)) {
+        cluster.set_seeds(&[&nodes[..3], &seeds].concat());
+    }
+}
+
 async fn plan_force(cluster: &Rc<Cluster>) -> Refounding {
-    Refounding::force(Operator::new(cluster).database.rpc(), &cluster.file(), &[]).await.unwrap()
+    let (operator, file) = (Operator::new(cluster), cluster.file());
+    match Refounding::force(operator.database.rpc(), &file, &[]).await {
+        Err(error) if error.to_string().contains("fewer than three machines answer") => {
+            Refounding::force(operator.database.rpc(), &file, &addresses(&cluster.machines())).await
+        }
+        plan => plan,
+    }
+    .unwrap()
 }
 
 /// Whether each of the `machines` is of founding `id`.
@@ -421,7 +439,7 @@ async fn are_of(cluster: &Rc<Cluster>, machines: &[Rc<Machine>], id: FoundingId)
 
 #[test]
 fn late_nodes_that_are_past_the_branch_point_stay_out_and_their_history_is_taken_back() {
-    on_seeds(4, separate_roles(), async |cluster, story| {
+    on_seeds(40, separate_roles(), async |cluster, story| {
         let Late { founding, logs, stores } =
             start_from_snapshots(cluster, story, 20 * SECOND).await;
         carry_out(cluster, plan_force(cluster).await).await;
@@ -430,11 +448,15 @@ fn late_nodes_that_are_past_the_branch_point_stay_out_and_their_history_is_taken
         restore_power(cluster, &late);
         cluster.sleep(30 * SECOND).await;
         assert_reads(&new, "old").await;
+        assert_reads(&application(cluster), "old").await;
         assert_eq!(are_of(cluster, &late, founding).await, [true; 5]);
 
         let (operator, file) = (Operator::new(cluster), cluster.file());
         let histories = Histories::survey(operator.database.rpc(), &file, &addresses(&late)).await;
-        carry_out(cluster, Refounding::choose(&histories.unwrap(), &file, founding).unwrap()).await;
+        let plan = Refounding::choose(&histories.unwrap(), &file, founding).unwrap();
+        let nodes = plan.nodes().to_vec();
+        carry_out(cluster, plan).await;
+        seed_with_some_of(cluster, &nodes);
         assert_reads(&application(cluster), "dropped").await;
     });
 }
