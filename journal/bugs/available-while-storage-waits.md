@@ -25,4 +25,6 @@ A feed takes nothing for lost while the cluster is unavailable, so one whose log
 
 **A new controller** judges only the holders of the shard map, until the distributor has reported to it. `ledgerline status` now asks again for up to four seconds, until it has (`a_change_of_controller_does_not_make_a_cluster_without_a_shard_available`).
 
-**Left.** The metrics and the console do not wait like that: `a_new_controller_calls_no_cluster_without_a_shard_available` is expected to fail. A store that restarts blank counts for about 200 ms. Three lagging destinations of one move still make `status` say unavailable.
+So do the console and the C API's status. The metrics cannot wait, and give 0 until then: `a_new_controller_calls_no_cluster_without_a_shard_available` was expected to fail. It tests their rule, and not the page.
+
+**Left.** A store that restarts blank counts for about 200 ms. Three lagging destinations of one move still make `status` say unavailable.

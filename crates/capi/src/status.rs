@@ -39,7 +39,7 @@ struct Survey {
 
 pub async fn json(connection: &Connection) -> Value {
     let client = &connection.client;
-    let status = admin::status(client.rpc(), &connection.cluster_file()).await;
+    let status = admin::settled_status(client.rpc(), &connection.cluster_file()).await;
     let (coordinators, survey) = join!(coordinators(connection), async {
         Ok::<_, admin::AdminError>(Survey::take(client, status?).await)
     });

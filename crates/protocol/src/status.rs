@@ -459,6 +459,13 @@ impl Status {
         self.available && !self.refuses_writes
     }
 
+    /// Whether it is called available by somebody who has yet to hear where the shards are, as during a change of
+    /// controller.
+    pub fn is_only_hopeful(&self) -> bool {
+        let is_final = self.is_quorum_lost || self.redacted_health.is_some();
+        self.available && self.distribution.is_none() && !is_final
+    }
+
     /// How the backup is doing, if one is running.
     pub fn backup(&self) -> Option<&BackupReport> {
         let mut up = self.nodes.iter().filter(|node| node.down_for.is_none());

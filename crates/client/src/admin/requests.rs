@@ -105,15 +105,12 @@ pub async fn status(rpc: &Rpc, cluster: &ClusterFile) -> Result<Status, AdminErr
     best_answer(rpc, answers, |status| status.available && status.waiting_for.is_none(), rank).await
 }
 
-/// Like [`status`], but asks again for a moment while the cluster is called available by somebody who has yet to
-/// hear where the shards are, as during a change of controller.
+/// Like [`status`], but asks again for a moment while the answer [is only hopeful](Status::is_only_hopeful).
 pub async fn settled_status(rpc: &Rpc, cluster: &ClusterFile) -> Result<Status, AdminError> {
     let deadline = rpc.runtime().now() + TIME_LIMIT;
     loop {
         let seen = status(rpc, cluster).await?;
-        let is_final = seen.is_quorum_lost || seen.redacted_health.is_some();
-        let is_hopeful = seen.available && seen.distribution.is_none() && !is_final;
-        if !is_hopeful || rpc.runtime().now() >= deadline {
+        if !seen.is_only_hopeful() || rpc.runtime().now() >= deadline {
             return Ok(seen);
         }
         rpc.runtime().sleep(POLL).await;

@@ -124,7 +124,7 @@ async fn status(
     mut known: BTreeSet<Address>,
 ) -> Result<Status, String> {
     let rpc = database.rpc();
-    let mut status = admin::status(rpc, file).await.map_err(|error| error.to_string())?;
+    let mut status = admin::settled_status(rpc, file).await.map_err(|error| error.to_string())?;
     if status.available || status.nodes.len() > 1 {
         return Ok(status);
     }

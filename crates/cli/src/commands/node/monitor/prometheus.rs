@@ -166,7 +166,7 @@ impl Page<'_> {
             (
                 "available",
                 "Whether commits and all reads can succeed.",
-                status.is_fully_available().into(),
+                (status.is_fully_available() && !status.is_only_hopeful()).into(),
             ),
             (
                 "failures_survivable",
