@@ -9,7 +9,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [busy-node-taken-for-dead](busy-node-taken-for-dead.md) | On overbooked cores, a node that worked on a large commit could be taken for dead. Under a CPU quota it still can | partly fixed |
 | [busy-queues-slow-hot-key](busy-queues-slow-hot-key.md) | A hot key is hardly served while thousands of transactions wait for a saturated client or cluster | open |
 | [choose-skips-test-of-life](choose-skips-test-of-life.md) | `history choose` and `read-out` went on without frozen logs | fixed |
-| [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | Behind a full window, small clears do not free a full disk | open |
+| [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | A clear of older rows did not help storage that had no room for the rows before it | fixed |
 | [every-node-starved](every-node-starved.md) | Nothing commits while every node gets a processor only once in a second or two | open |
 | [export-replaces-a-file](export-replaces-a-file.md) | After a failed attempt, `export` replaced a file that it had not written | fixed |
 | [full-front-does-not-part](full-front-does-not-part.md) | A lone front that is nearly saturated could get no further proxy | fixed |
@@ -41,7 +41,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [slow-syncs-stop-commits](slow-syncs-stop-commits.md) | With syncs of 3 s on every replica, whole seconds pass without a commit | open |
 | [standby-no-witness-split](standby-no-witness-split.md) | After `failover --yes` without a witness, an old primary that runs and hears nothing goes on serving, and all that it commits is dropped | a limit |
 | [standby-one-stream](standby-one-stream.md) | A standby cannot follow a primary at Quillbox's peak | open |
-| [storage-restarts-every-second](storage-restarts-every-second.md) | On a full disk where each failed write undid earlier ones, storage started again every second, and no clear helped | open |
+| [storage-restarts-every-second](storage-restarts-every-second.md) | On a full disk where each failed write undid earlier ones, storage started again every second, and no clear helped | fixed |
 | [restore-refuses-earlier-cursors](restore-refuses-earlier-cursors.md) | After a restore, a cursor from before the restored moment gets `SyncAfresh`, although it could go on | open |
 | [superseded-history-keeps-acking](superseded-history-keeps-acking.md) | Machines that `force-recover` did without go on acknowledging commits for as long as they are cut off from the new history | a limit |
 | [superseded-history-unreadable](superseded-history-unreadable.md) | A superseded history can be left with too few logs or stores for `history read-out` and `history choose` | open |
@@ -463,13 +463,15 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [import-lock-not-mirrored](import-lock-not-mirrored.md) | Local reads at a standby saw keys half imported, and so did all reads after a failover during an import | fixed |
 | [over-size-cannot-clear](over-size-cannot-clear.md) | A tenant over its size could not clear for minutes after a large commit | fixed |
 | [rate-expires-snapshot](rate-expires-snapshot.md) | A tenant's long scan stopped all its transactions, and ended its own snapshot | fixed |
+| [story-draws-seeds-of-one-side](story-draws-seeds-of-one-side.md) | A story of late nodes failed on 4 seeds of 57, by a fault of its own | fixed |
+| [memory-given-back-late](memory-given-back-late.md) | After its budget fell, the engine could pass it by the buffers of a step of upkeep | fixed |
 | [edit-refuses-restored-cursor](edit-refuses-restored-cursor.md) | A cursor from after an import gets `SyncAfresh` once its own record is saved again | open |
 | [until-breaks-own-hold](until-breaks-own-hold.md) | A run of `changes --hold --until` that outlasts `--hold-limit` fails with a broken hold | open |
 | [restart-voids-restore-mark](restart-voids-restore-mark.md) | After a cold start, `expire` can delete a running restore's files | open |
 | [rollback-leap-too-short](rollback-leap-too-short.md) | If versions are ahead of twice the clock, as after a restore, disks that are put back can leap too little, and an undone cursor is accepted | open |
 | [export-launders-half-written-store](export-launders-half-written-store.md) | A store that `restore --abandon --keep-partial` left half written answers queries once it is exported and imported elsewhere | open |
 | [old-api-keeps-timeout](old-api-keeps-timeout.md) | Below API version 610, a timeout and a retry limit outlive `on_error` | open |
-| [snapshot-not-erased](snapshot-not-erased.md) | A node can keep a snapshot that has ended | open |
+| [snapshot-not-erased](snapshot-not-erased.md) | A node kept a snapshot that had ended, until it restarted | fixed |
 | [upgrade-voids-replaced-votes](upgrade-voids-replaced-votes.md) | During an upgrade, a coordinator whose disk was replaced under 252a0406 has no whole vote, so two failures can stop commits | open |
 | [retired-coordinators-revive](retired-coordinators-revive.md) | After a power cut, four retired machines and one old disk can revive an old cluster, which serves stale reads and takes writes | open |
 | [copy-outlives-its-original](copy-outlives-its-original.md) | A node that had been taken for a copy got no shards although its original was gone for good | fixed |
