@@ -146,7 +146,7 @@ def lost_shards(folder):
     db, rows = rig.database(), {b"row/%04d" % n: os.urandom(10_000) for n in range(1500)}
     for key, value in rows.items():
         db[key] = value
-    sleep(5)
+    sleep(15)  # Shards are balanced six seconds after a load in key order. Their owners must be noted after that.
     rig.settle()
     rig.demand("X13", min(rig.holders("storage")) >= 5, "a node of the pipeline class holds shards")
 
