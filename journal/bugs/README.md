@@ -35,6 +35,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [peak-not-held](peak-not-held.md) | With default settings, 120 storage machines do not hold 250,000 commits a second | open |
 | [power-cut-waits-for-one-machine](power-cut-waits-for-one-machine.md) | After a power cut of all machines, one absent coordinator or log keeps the cluster down until `declare-lost` | a limit |
 | [promises-list-incomplete](promises-list-incomplete.md) | The list of promises lacked 95, and several had been narrowed to fit a bug | fixed |
+| [lost-shards-notes-moving-owners](lost-shards-notes-moving-owners.md) | The scenario `lost-shards` could expect the loss of a shard that had just moved | fixed |
 | [readdress-reports-unavailable](readdress-reports-unavailable.md) | With a cluster file that named none of the new addresses, `readdress` succeeded, but said that the cluster was unavailable | fixed |
 | [resolver-ranges-ignore-cost](resolver-ranges-ignore-cost.md) | Long keys on one side can leave one resolver full and another idle for good | open |
 | [salvage-revives-deleted-rows](salvage-revives-deleted-rows.md) | `salvage load` brings back rows that were deleted after their store was last written | open |
