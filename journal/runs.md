@@ -23,6 +23,7 @@ Only the last was built. The others failed on paper.
 
 - The inquiry asks the told state's coordinators and logs, and the node's own logs (`node/runs.rs`). A log that has committed beyond the batch after which the told run began refutes it.
 - A coordinator of a diverged run counts as a blank one, so that it does not hold up the others after a power cut. Its node is told to stop only once the cluster commits.
+- A run that began from a generation which the cluster had already replaced [stops when it meets that cluster](bugs/retired-coordinators-revive.md).
 - A folder that is neither proven nor refuted makes a cold start wait, and `status` names it. The same disks result if all the others went back in time, and then going on would drop commits in silence. Nothing is adopted or erased meanwhile.
 
 ## Cost

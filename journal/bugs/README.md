@@ -444,6 +444,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [client-outlives-undone-run](client-outlives-undone-run.md) | A client of a run that was undone is refused, and told to restart | fixed |
 | [erased-clone-takes-logs](erased-clone-takes-logs.md) | A node that runs on a copy of a running node's folder is kept free of roles and shards | fixed |
 | [one-copied-folder-ends-cluster](one-copied-folder-ends-cluster.md) | From cluster version 12, a folder from a copy that has run is kept out | fixed |
+| [retired-coordinators-revive](retired-coordinators-revive.md) | Retired coordinators and one old disk bring back an earlier state. It now stops when it meets the later one, but serves until then | open |
 | [three-old-logs-lose-silently](three-old-logs-lose-silently.md) | A commit of the last two seconds before a power cut is lost without notice, if all three logs that had it come back with old disks | open |
 | [misdialled-seed-stays](misdialled-seed-stays.md) | A new node whose seeds' names led to itself for a moment never joined | fixed |
 | [abandoned-restore-serves-half](abandoned-restore-serves-half.md) | `restore --abandon` unlocked keys that were half written | fixed |
@@ -474,7 +475,6 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [old-api-keeps-timeout](old-api-keeps-timeout.md) | Below API version 610, a timeout and a retry limit outlive `on_error` | open |
 | [snapshot-not-erased](snapshot-not-erased.md) | A node kept a snapshot that had ended, until it restarted | fixed |
 | [upgrade-voids-replaced-votes](upgrade-voids-replaced-votes.md) | During an upgrade, a coordinator whose disk was replaced under 252a0406 has no whole vote, so two failures can stop commits | open |
-| [retired-coordinators-revive](retired-coordinators-revive.md) | After a power cut, four retired machines and one old disk can revive an old cluster, which serves stale reads and takes writes | open |
 | [copy-outlives-its-original](copy-outlives-its-original.md) | A node that had been taken for a copy got no shards although its original was gone for good | fixed |
 | [restored-twin-votes-twice](restored-twin-votes-twice.md) | A coordinator and a replacement on a copy of its disk can both vote, if they have one address and cannot see each other | open |
 | [replaced-node-votes-twice](replaced-node-votes-twice.md) | A machine that hung was replaced under its name and then woke. Both voted, and a partition lost acknowledged commits | fixed |

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_protocol::{Address, Process, limits::COPIES, shard_map::Replica};
+use ledgerline_protocol::{Address, ClusterState, Process, limits::COPIES, shard_map::Replica};
 
 pub fn start_or_declare_lost(silent: &[&Process]) -> String {
     format!(
@@ -118,5 +118,15 @@ pub fn on_other_run<'a>(nodes: impl IntoIterator<Item = &'a Address>) -> String 
          move its folder away, and start it with an empty one. Otherwise give the others their \
          newest disks",
         Vec::from_iter(nodes.into_iter().map(|node| node.as_str())).join(" and of ")
+    )
+}
+
+/// Why a node has stopped on meeting the `later` cluster state.
+pub fn on_revived_run(later: &ClusterState) -> String {
+    format!(
+        "old data folders have brought back a state that this cluster had left behind, and this node \
+         took part. The cluster goes on with the coordinators {}, without what was committed here \
+         since. Stop each node that says this, move its folder away, and start it with an empty one",
+        Vec::from_iter(later.coordinators.addresses().map(Address::as_str)).join(", ")
     )
 }

@@ -82,6 +82,8 @@ pub struct OtherRuns {
     /// Those that wait for an inquiry, each with a cluster state.
     pub unproven: BTreeMap<Option<GenerationId>, Arc<ClusterState>>,
     pub refuted: BTreeSet<Option<GenerationId>>,
+    /// One that says that the node's own run was revived, and waits for `node::revival` to check it.
+    pub ahead: Option<Arc<ClusterState>>,
 }
 
 impl Host {
@@ -230,8 +232,17 @@ impl Host {
             Descent::Unproven => {
                 _ = self.other_runs.update(|it| it.unproven.insert(told.run(), told))
             }
-            Descent::Diverged => _ = self.other_runs.update(|it| it.refuted.insert(told.run())),
+            Descent::Diverged => self.other_runs.update(|runs| {
+                runs.refuted.insert(told.run());
+                if self.is_overtaken_by(&told) {
+                    runs.ahead = Some(told);
+                }
+            }),
         }
+    }
+
+    pub fn is_overtaken_by(&self, other: &ClusterState) -> bool {
+        self.cluster_state().is_some_and(|own| own.is_overtaken_by(other))
     }
 
     /// Takes in a cluster state that is known to be chosen in this cluster, keeping the hints that are known.

@@ -182,15 +182,12 @@ impl<'a> ViewFollower<'a> {
         }
     }
 
-    /// A node's folder may be from a copy of the cluster. So only a node that has heard a controller can take
-    /// the client into another run, or turn it away.
+    /// A node's folder may be from a copy of the cluster. So only a node that has heard a controller can give the
+    /// client its first view, take it into another run, or turn it away.
     fn believes(&self, view: &Arc<View>) -> Result<bool, RpcError> {
         let theirs = &view.cluster_state;
         let own = self.view.get().filter(|own| own.cluster_state.founding.id == theirs.founding.id);
-        let descent = match own {
-            Some(own) => own.cluster_state.descent(theirs),
-            None => theirs.run().map_or(Descent::Direct, |_| Descent::Unproven),
-        };
+        let descent = own.map_or(Descent::Unproven, |own| own.cluster_state.descent(theirs));
         if descent == Descent::Diverged && view.controller.is_some() {
             return Err(RpcError::Refused(OTHER_RUN.into()));
         }
@@ -222,7 +219,7 @@ impl<'a> ViewFollower<'a> {
         });
         let refusals: Vec<_> = refusals.collect();
         let from_seeds = refusals.iter().filter(|(node, _)| self.seeds().contains(node)).count();
-        let is_refused = self.view.read(Option::is_none)
+        let is_refused = self.view.read(Option::is_none) && sources.unproven.is_none()
             || refusals.len() > candidates.len() / 2
             || from_seeds > self.seeds().len() / 2;
         let refusal = refusals.first().filter(|_| is_refused);

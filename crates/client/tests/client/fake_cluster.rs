@@ -354,6 +354,7 @@ impl World {
         View {
             map_holders: [0, 1, 2].map(address).into(),
             is_beyond_memory: self.is_beyond_memory,
+            controller: Some(address(0)),
             ..View::without_hints(Arc::new(cluster_state))
         }
     }

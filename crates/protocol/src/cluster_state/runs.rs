@@ -72,6 +72,21 @@ impl ClusterState {
         }
     }
 
+    /// Whether one of our runs began from a generation that `other` had already replaced, in the last run that both
+    /// share. Only running logs can have done that, so `other` is no copy of ours: we have dropped what it went on to.
+    pub fn is_overtaken_by(&self, other: &Self) -> bool {
+        let shared = self.runs.iter().map(|it| it.first_generation).rfind(|&it| other.has_run(it));
+        let left_at = |state: &Self| {
+            let mut runs = state.runs.iter().map(|it| it.first_generation);
+            runs.find(|&it| Some(it) > shared).map(|it| it.ordinal)
+        };
+        let reached = left_at(other).map_or(other.ordinal(), |next| next.saturating_sub(1));
+        self.founding.id == other.founding.id
+            && other.records_runs()
+            && (shared.is_some() || self.runs.len().max(other.runs.len()) < RUNS_MAX)
+            && left_at(self).is_some_and(|own| own <= reached)
+    }
+
     pub fn descent(&self, other: &Self) -> Descent {
         match other.descent_of_id(self.id()) {
             Descent::Diverged => Descent::Diverged,
@@ -125,6 +140,19 @@ mod tests {
             state.generation = Some(Generation { sequencer, proxies, resolvers, logs });
         }
         state
+    }
+
+    #[test]
+    fn only_the_side_that_left_a_shared_run_at_an_earlier_generation_is_overtaken() {
+        for (behind, ahead) in [("r1", "rr"), ("r1rrrr2", "rr3"), ("r1r2", "r1rr3")] {
+            assert!(after(behind).is_overtaken_by(&after(ahead)), "{behind} {ahead}");
+            assert!(!after(ahead).is_overtaken_by(&after(behind)), "{ahead} {behind}");
+        }
+        let forgetful = format!("r{}", "1".repeat(RUNS_MAX + 2));
+        for (a, b) in [("r1", "r2rrr"), ("r1", "r1rr2"), ("r", "r1r"), ("r1", &forgetful)] {
+            assert!(!after(a).is_overtaken_by(&after(b)), "{a} {b}");
+            assert!(!after(b).is_overtaken_by(&after(a)), "{b} {a}");
+        }
     }
 
     #[test]

@@ -24,7 +24,7 @@ use ledgerline_protocol::{
     messages::coordinator::{Answer, AskCoordinator, CoordinatorReply, Question},
 };
 use ledgerline_rpc::Responder;
-use ledgerline_runtime::{Disk, Tasks, probe};
+use ledgerline_runtime::{Disk, Instant, Tasks, probe};
 
 use crate::{health::DiskHealth, host::Host, twin_file::TwinFile};
 
@@ -38,6 +38,9 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 const MOVED_WAIT: Duration = Duration::from_secs(1);
 /// How long a question from a later run waits for this node to believe in that run.
 const PROOF_WAIT: Duration = Duration::from_millis(300);
+/// Blank members may have been retired and erased. In this time a node that has started asks its seeds and old role
+/// holders, and a controller of later coordinators tells the seeds: see `node::membership`.
+const SUCCESSORS_WAIT: Duration = Duration::from_millis(2500);
 const SAVE_RETRY: Duration = Duration::from_secs(2);
 const CATCH_UP_RETRY: Duration = Duration::from_millis(50);
 
@@ -45,6 +48,7 @@ const CATCH_UP_RETRY: Duration = Duration::from_millis(50);
 pub struct Coordinator {
     host: Rc<Host>,
     tasks: Tasks,
+    started: Instant,
     acceptor: RefCell<Option<Acceptor>>,
     /// The file, and the register that it holds.
     saved: Mutex<(TwinFile<Register>, Option<Register>)>,
@@ -90,6 +94,7 @@ impl Coordinator {
         });
         let this = Rc::new(Self {
             disk_health: DiskHealth::new(host.runtime.clone(), "coordinator"),
+            started: host.runtime.now(),
             host,
             tasks: tasks.clone(),
             last_candidates: RefCell::default(),
@@ -305,6 +310,14 @@ impl Coordinator {
         }
     }
 
+    /// Whether it is too early to catch up from these `answers`, since the epoch may be over without a trace in them.
+    fn awaits_successors(&self, acceptor: &Acceptor, answers: &[Answer]) -> bool {
+        let voters = answers.iter().filter(|answer| answer.caught_up).count();
+        self.host.runtime.now() - self.started < SUCCESSORS_WAIT
+            && voters < acceptor.coordinators().majority()
+            && (acceptor.register.is_blank || answers.iter().any(|answer| answer.is_blank))
+    }
+
     /// Asks the other members once. See [`Acceptor::catch_up_if_confirmed`] for the boots.
     async fn catch_up(
         &self,
@@ -331,8 +344,10 @@ impl Coordinator {
         loop {
             let mut unconfirmed = None;
             let caught_up = self.with_acceptor(cluster_state, |acceptor| {
-                unconfirmed =
-                    acceptor.catch_up_if_confirmed(heard, &answers, &silent, &lost, &moved);
+                if !self.awaits_successors(acceptor, &answers) {
+                    unconfirmed =
+                        acceptor.catch_up_if_confirmed(heard, &answers, &silent, &lost, &moved);
+                }
                 acceptor.caught_up
             });
             if caught_up == Some(true) {

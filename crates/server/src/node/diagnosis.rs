@@ -55,6 +55,7 @@ impl Node {
 
     pub(super) async fn status(&self, GetStatus { forwarded }: GetStatus) -> Status {
         let stopped = self.host.rpc.cluster_identity().standing().and_then(|it| it.why_stopped());
+        let stopped = stopped.or(self.overtaken_by.get().map(|it| advice::on_revived_run(&it)));
         if let Some(controller) = self.controller.get().filter(|_| stopped.is_none()) {
             controller.await_roll_call().await;
             return controller.status();

@@ -18,6 +18,7 @@ mod old_release;
 mod pipeline;
 mod relay;
 mod report;
+mod revival;
 mod router;
 mod runs;
 mod seek;
@@ -133,6 +134,7 @@ pub async fn run(
             load: Load::new(&runtime).into(),
             leaving: handle.leaving,
             remembered: Signal::default(),
+            overtaken_by: Signal::default(),
             any_founding: host.rpc.unaffiliated(),
             relay_rpc: host.rpc.separate(),
             relayed_resolves: ClientLines::new(1),
@@ -155,7 +157,7 @@ pub async fn run(
         futures::join!(node.check_address(), node.ask_contacts(&identity.contacts)).0?;
         tasks.spawn(node.clone().spread_standing());
         tasks.spawn(node.clone().stay_member());
-        tasks.spawn(node.clone().inquire_into_runs());
+        tasks.spawn(race(node.clone().inquire_into_runs(), node.clone().stop_if_revived()));
         tasks.spawn(stalls::watch(node.host.clone()));
         tasks.spawn(watchdog::run(node.host.clone()));
         tasks.spawn(probes::run(node.host.clone(), tasks.clone()));
@@ -290,7 +292,7 @@ impl Node {
             }
         };
         let served = serve_movable::<Inspected>(runtime, identity, intake, accepted, access, route);
-        grant.while_valid(std::pin::pin!(served)).await
+        self.close_when_overtaken(grant.while_valid(std::pin::pin!(served))).await
     }
 
     /// Calls between the node's roles stay on its thread.

@@ -14,8 +14,8 @@ use ledgerline_protocol::{
             FollowView, GetFounding, GetMetrics, GetStatus, Heartbeat, Identify, Identity, Learn,
             Padding, Probe, ReportDistribution, Seek, StillAlive, Survey, TimeSample,
         },
-        coordinator::AskCoordinator,
-        log::ReadDropped,
+        coordinator::{AskCoordinator, Question},
+        log::{ReadDropped, Seal},
         proxy::{Commit, GetReadVersion, ResolveCommits},
         resolver::{AwaitTurn, CheckBatch, Prove},
         sequencer::{AdvanceVersion, BorrowRoom, FollowWatermark, GetWatermark, Order},
@@ -36,6 +36,14 @@ const BACKED_UP_RETRY: Duration = Duration::from_millis(100);
 impl Node {
     pub(super) fn route(self: &Rc<Self>, incoming: Incoming) -> Option<()> {
         match incoming.tag() {
+            FollowView::TAG
+            | GetStatus::TAG
+            | GetMetrics::TAG
+            | GetFounding::TAG
+            | AskAboutRun::TAG
+            | Survey::TAG
+            | Identify::TAG => self.answer(incoming),
+            _ if self.overtaken_by.read(Option::is_some) => self.route_when_overtaken(incoming),
             // Drop the request at once: if it waited, it could be of another founding than the node
             // then joins.
             30.. if self.host.rpc.founding().is_none() => None,
@@ -91,6 +99,21 @@ impl Node {
             }
             _ => self.answer(incoming),
         }
+    }
+
+    /// After a power cut, the later cluster needs this node's word that it has none of its votes and batches.
+    fn route_when_overtaken(&self, incoming: Incoming) -> Option<()> {
+        match incoming.tag() {
+            Seal::TAG => self.log.handle(incoming),
+            AskCoordinator::TAG => {
+                let (ask, reply): (AskCoordinator, _) = incoming.call()?;
+                if ask.question == Question::Inspect {
+                    self.coordinator.on_ask(ask, reply);
+                }
+            }
+            _ => return None,
+        }
+        Some(())
     }
 
     fn route_to_sequencer(&self, incoming: Incoming) -> Option<()> {
@@ -235,6 +258,12 @@ impl Node {
     }
 
     async fn feed_views(self: Rc<Self>, feed: Feed<FollowView>) {
+        if let Some(later) = self.overtaken_by.get() {
+            if !feed.is_backed_up() && feed.send(&View::without_hints(later)).await.is_ok() {
+                _ = feed.while_open(std::future::pending::<()>()).await;
+            }
+            return;
+        }
         let mut sent = None;
         loop {
             let newer =

@@ -30,6 +30,8 @@ pub(super) struct Node {
     pub(super) leaving: Signal<bool>,
     /// The cluster state that is on disk.
     pub(super) remembered: Signal<Option<Arc<ClusterState>>>,
+    /// The cluster state for which this node has [stopped](super::revival).
+    pub(super) overtaken_by: Signal<Option<Arc<ClusterState>>>,
     /// Connections that name no founding, and so reach nodes of other foundings.
     pub(super) any_founding: Rpc,
     /// The connections for the requests that it relays.

@@ -19,7 +19,7 @@ use crate::{
     world::DiskImage,
 };
 
-async fn set(database: &Database, value: &str) {
+pub(super) async fn set(database: &Database, value: &str) {
     let set = async |transaction: Transaction| {
         transaction.set("k", value);
         Ok(())
@@ -27,23 +27,23 @@ async fn set(database: &Database, value: &str) {
     database.run(set).await.unwrap();
 }
 
-async fn expect(cluster: &Cluster, story: &Story, value: &str) {
+pub(super) async fn expect(cluster: &Cluster, story: &Story, value: &str) {
     let database = application(cluster);
     let read = story.within(20 * SECOND, "serve", database.run(|tx| tx.get("k"))).await;
     assert_eq!(read.unwrap().unwrap().as_deref(), Some(value.as_bytes()));
 }
 
-fn images(cluster: &Cluster) -> Vec<DiskImage> {
+pub(super) fn images(cluster: &Cluster) -> Vec<DiskImage> {
     cluster.nodes().iter().map(|node| node.drive.borrow().image()).collect()
 }
 
-fn restart_with(cluster: &Rc<Cluster>, node: &Rc<Node>, image: &DiskImage) {
+pub(super) fn restart_with(cluster: &Rc<Cluster>, node: &Rc<Node>, image: &DiskImage) {
     cluster.take_down(node);
     node.drive.borrow_mut().restore(image);
     cluster.bring_up(node);
 }
 
-fn restart_all_with(cluster: &Rc<Cluster>, images: &[DiskImage]) {
+pub(super) fn restart_all_with(cluster: &Rc<Cluster>, images: &[DiskImage]) {
     cluster.nodes().iter().zip(images).for_each(|(node, image)| restart_with(cluster, node, image));
 }
 
@@ -59,7 +59,7 @@ async fn run_a_copy(cluster: &Rc<Cluster>, restarts: usize) -> [Vec<DiskImage>; 
     [original, images(cluster)]
 }
 
-async fn waiting_for(cluster: &Cluster, story: &Story) -> String {
+pub(super) async fn waiting_for(cluster: &Cluster, story: &Story) -> String {
     let status = admin::status(story.operator.database.rpc(), &cluster.file()).await;
     status.unwrap().waiting_for.unwrap_or_default()
 }
