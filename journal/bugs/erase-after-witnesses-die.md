@@ -10,4 +10,4 @@
 The node sees the same in both runs, and so erases in both. Asking again, a shorter time or more witnesses only move that moment. And the same three failures a second after the erasure lose the range under any rule.
 Only a node that never erases is safe, and then no move would free a disk.
 
-**Tests.** None can be expected to fail, since no behaviour would pass. The model in `crates/models/src/erasing.rs` checks what is promised, and the mutant `gate-old-answers-count` the ten seconds.
+**Tests.** `the_gate_keeps_the_last_copy_when_both_witnesses_have_just_died` is expected to fail. Its model, in `crates/models/src/erasing.rs`, also checks what is promised, and the mutant `gate-old-answers-count` the ten seconds.

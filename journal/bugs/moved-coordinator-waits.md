@@ -1,6 +1,6 @@
 # moved-coordinator-waits
 
-**As it stands:** fixed, where three coordinators stay where they were. After a power cut they hear from the one or two that have moved. The rest is [moved-coordinator-is-needed](moved-coordinator-is-needed.md). What is left of it is [a known issue](../../docs/known-issues.md).
+**As it stands:** fixed, where three coordinators stay where they were. After a power cut they hear from the one or two that have moved. The rest is [moved-coordinator-is-needed](moved-coordinator-is-needed.md). An old copy at another address counts as an old disk, which is [a known issue](../../docs/known-issues.md) that has no fix: see the end.
 
 **How it showed.** By reading, beside [readdress-refuses](readdress-refuses.md), and then in the simulator. Nothing was lost, but the cluster stayed down until `readdress`.
 
@@ -27,3 +27,9 @@ On real processes, a coordinator moved in a power cut before `finalize`, and com
 
 One thing has changed, by reading. An old copy at another address used to be ignored, and now is an old disk whenever its original is a second late. With two more, that is beyond P1.
 It cannot be told from a member that has moved, so the operator's guide now says to count it.
+
+**Why no node can notice.** Take two histories, in each of which D and E stop first. In one, A, B and C go on and confirm a commit. After a power cut, A and B come back with their disks of before it, C stays off, and a copy of C's disk
+of before it starts at another address. In the other, the power fails before that commit, and C's disk is moved. The five nodes that run have the same bytes in both, and C's address is silent in both.
+The guide promises that the second needs no command, so the cluster also goes on in the first. The only trace is on C, and no wait is long enough for a machine that is off.
+
+`an_old_copy_of_a_coordinator_beside_two_old_disks_loses_nothing` plays the first history, and is expected to fail.

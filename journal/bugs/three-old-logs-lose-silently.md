@@ -1,6 +1,6 @@
 # three-old-logs-lose-silently
 
-**As it stands:** open. A commit of the last two seconds before a power cut is lost without notice, if all three logs that had it come back with old disks. No node has a trace of it.
+**As it stands:** no fix is possible. A commit of the last two seconds before a power cut is lost without notice, if all three logs that had it come back with old disks. No node has a trace of it.
 
 **How it showed.** An independent test on real processes froze one log, committed, cut the power, and put back the disks of the other three.
 

@@ -44,6 +44,8 @@ enum Trouble {
     /// Blocks go bad, and nothing has read them yet. Every node stays an owner.
     HiddenDamage,
     WriteOff,
+    /// Disks are lost faster than answers age.
+    LossesAtOnce,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -385,7 +387,7 @@ impl Model for Erasing {
                     inquiry: None,
                     ..nodes[node]
                 };
-                state.has_lately_lost_a_disk = true;
+                state.has_lately_lost_a_disk = !self.meets(Trouble::LossesAtOnce);
             }
             Action::Damage(node) => nodes[node].live = Some(Rows::Damaged),
             Action::TimePasses => {
@@ -464,6 +466,13 @@ fn the_gate_never_lets_the_last_copy_go() {
     for troubles in each.into_iter().chain(together) {
         Erasing { troubles, flaw: None }.assert_safe();
     }
+}
+
+/// Known issue: erase-after-witnesses-die.
+#[test]
+#[should_panic(expected = "the last copy of the rows is never erased")]
+fn the_gate_keeps_the_last_copy_when_both_witnesses_have_just_died() {
+    Erasing { troubles: &[Trouble::LossesAtOnce], flaw: None }.assert_safe();
 }
 
 macro_rules! needed {

@@ -10,7 +10,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::{BLOCK_BYTES, race};
 
-use super::{SECOND, application, seed, stage, stage_on};
+use super::{SECOND, application, other_runs::images, seed, stage, stage_on};
 use crate::{
     cluster::{Cluster, Machine},
     operator::Operator,
@@ -659,6 +659,27 @@ fn old_copies_and_old_disks_of_two_coordinators_lose_nothing_in_a_power_cut() {
             read_back_and_write(cluster, story).await;
         });
     }
+}
+
+/// Known issue: moved-coordinator-waits. No machine that runs has a trace of the commit.
+#[test]
+#[should_panic(expected = "a confirmed commit is gone")]
+fn an_old_copy_of_a_coordinator_beside_two_old_disks_loses_nothing() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let mut machines = cluster.machines();
+        machines[3..].iter().for_each(|machine| cluster.cut_power(machine));
+        let disks = images(cluster);
+        write(&application(cluster)).await;
+        machines[..3].iter().for_each(|machine| cluster.cut_power(machine));
+        machines[2] = move_disk(cluster, &machines[2]);
+        for (machine, image) in machines.iter().zip(&disks) {
+            machine.nodes[0].drive.borrow_mut().restore(image);
+            cluster.restore_power(machine);
+        }
+        let database = application(cluster);
+        let read = story.within(20 * SECOND, "serve", database.run(|tx| tx.get("kept"))).await;
+        assert_ne!(read, Ok(Ok(None)), "a confirmed commit is gone");
+    });
 }
 
 #[test]
