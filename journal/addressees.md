@@ -38,7 +38,7 @@ Their read versions take two round trips. A read needs no check, since any serve
 ## What it does not cover
 
 - A node of protocol 11 neither names an addressee nor checks one. The rule holds once every node runs this release, finalized or not. A command of protocol 11 can still be misled.
-- Two running nodes with the same `--address` both pass. One stops if it finds the other there (`node/address.rs`), and [only one disk has a vote](bugs/replaced-node-votes-twice.md).
+- Two running nodes with the same `--address` both pass. One stops if it finds the other there (`node/address.rs`), and [only one boot has a vote](bugs/restored-twin-votes-twice.md).
 - A newcomer weighs its seeds' foundings by address. It already goes on with whichever seeds answer, so a seed that leads to another's node adds no outcome.
 
 ## Tests

@@ -445,7 +445,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [erased-clone-takes-logs](erased-clone-takes-logs.md) | A node that runs on a copy of a running node's folder is kept free of roles and shards | fixed |
 | [one-copied-folder-ends-cluster](one-copied-folder-ends-cluster.md) | From cluster version 12, a folder from a copy that has run is kept out | fixed |
 | [retired-coordinators-revive](retired-coordinators-revive.md) | Retired coordinators and one old disk bring back an earlier state. It now stops when it meets the later one, but serves until then | open |
-| [three-old-logs-lose-silently](three-old-logs-lose-silently.md) | A commit of the last two seconds before a power cut is lost without notice, if all three logs that had it come back with old disks | open |
+| [three-old-logs-lose-silently](three-old-logs-lose-silently.md) | A commit of the last two seconds before a power cut is lost without notice, if all three logs that had it come back with old disks | no fix is possible |
 | [misdialled-seed-stays](misdialled-seed-stays.md) | A new node whose seeds' names led to itself for a moment never joined | fixed |
 | [abandoned-restore-serves-half](abandoned-restore-serves-half.md) | `restore --abandon` unlocked keys that were half written | fixed |
 | [expire-from-breaks-restore](expire-from-breaks-restore.md) | An expiry with `--from`, or at another cluster, could delete the files of a running restore. It still can if the restore may not write to the backup's store | partly fixed |
@@ -474,9 +474,10 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [export-launders-half-written-store](export-launders-half-written-store.md) | A store that `restore --abandon --keep-partial` left half written answers queries once it is exported and imported elsewhere | open |
 | [old-api-keeps-timeout](old-api-keeps-timeout.md) | Below API version 610, a timeout and a retry limit outlive `on_error` | open |
 | [snapshot-not-erased](snapshot-not-erased.md) | A node kept a snapshot that had ended, until it restarted | fixed |
-| [upgrade-voids-replaced-votes](upgrade-voids-replaced-votes.md) | During an upgrade, a coordinator whose disk was replaced under 252a0406 has no whole vote, so two failures can stop commits | open |
+| [upgrade-voids-replaced-votes](upgrade-voids-replaced-votes.md) | During an upgrade, a coordinator whose disk was replaced under 252a0406 had no whole vote, so two failures could stop commits | fixed |
 | [copy-outlives-its-original](copy-outlives-its-original.md) | A node that had been taken for a copy got no shards although its original was gone for good | fixed |
-| [restored-twin-votes-twice](restored-twin-votes-twice.md) | A coordinator and a replacement on a copy of its disk can both vote, if they have one address and cannot see each other | open |
+| [restored-twin-votes-twice](restored-twin-votes-twice.md) | A coordinator and a replacement on a copy of its disk could both vote, if they had one address and could not see each other | fixed |
+| [zone-margin-counts-substitute](zone-margin-counts-substitute.md) | While a coordinator had a new disk, `status` did not name a zone that had become vital | fixed |
 | [replaced-node-votes-twice](replaced-node-votes-twice.md) | A machine that hung was replaced under its name and then woke. Both voted, and a partition lost acknowledged commits | fixed |
 | [old-disk-blamed-for-silent-machine](old-disk-blamed-for-silent-machine.md) | With one old disk and one machine gone, `status` called a folder one of another run, and never named the machine | fixed |
 | [approximate-size-misleads](approximate-size-misleads.md) | A loader that commits at an approximate size of 5 MB, half of the limit, got 2101 | fixed |

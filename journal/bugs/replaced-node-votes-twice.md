@@ -16,7 +16,7 @@ And a node that had once reached itself at its address never looked again.
 
 **Cost.** One election after a coordinator's disk is replaced, and a connection every three seconds on each node.
 
-**What is left:** [restored-twin-votes-twice](restored-twin-votes-twice.md).
+**Later.** [restored-twin-votes-twice](restored-twin-votes-twice.md) added that mechanism.
 
 **Tests.** `a_substitute_and_the_machine_that_it_replaced_cannot_both_complete_a_majority` and `a_coordinator_on_a_new_disk_adds_to_the_margin_only_in_a_new_epoch` failed without their parts of the fix.
 `a_node_stops_once_its_address_leads_to_its_replacement` is on real processes. The mutant is `votes-count-substitutes`.

@@ -25,6 +25,7 @@ mod handover;
 mod register;
 mod sites;
 mod subscription;
+mod twins;
 
 use std::{fmt::Debug, hash::Hash};
 

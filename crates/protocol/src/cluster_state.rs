@@ -64,6 +64,13 @@ pub struct ClusterState {
 }
 
 impl ClusterState {
+    /// Whether the coordinator at `place`, which answers as `boot`, is a [substitute](Coordinators::is_substitute)
+    /// that must wait for a new epoch. A controller of protocol 11 begins none for it, so until the upgrade is
+    /// finalized only its tenure keeps out the machine that it has replaced.
+    pub fn has_partial_vote(&self, place: usize, boot: BootId) -> bool {
+        self.cluster_version >= 12 && self.coordinators.is_substitute(place, boot)
+    }
+
     /// The cluster state that founds an empty cluster.
     pub fn first(coordinators: Coordinators) -> Self {
         Self {

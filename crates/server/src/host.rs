@@ -166,7 +166,8 @@ impl Host {
 
     /// The request that puts `question` to a coordinator.
     pub fn ask_coordinator(&self, known: Arc<ClusterState>, question: Question) -> AskCoordinator {
-        AskCoordinator { known, question, asker: self.info.process.machine.clone() }
+        let asker = self.info.process.machine.clone();
+        AskCoordinator { known, question, asker, tenures: Vec::new() }
     }
 
     /// Takes in a controller's view, unless a newer one is known, or it is of another founding or has diverged.

@@ -59,7 +59,7 @@ pub use settings::Settings;
 pub mod modelled {
     pub use crate::{
         controller::{ending, paxos::votes},
-        coordinator::acceptor,
+        coordinator::{acceptor, tenure},
     };
 }
 

@@ -147,9 +147,11 @@ impl<'a> Redundancy<'a> {
         let has_room =
             |it: &NodeStatus| it.report.disk_free_bytes >= self.status.disk_reserve_bytes;
         let substitutes =
-            voters.clone().filter(|it| coordinators.is_substitute(it.0, it.1)).count();
-        let votes =
-            voters.count().checked_sub(coordinators.votes_needed())?.saturating_sub(substitutes);
+            voters.clone().filter(|it| self.cluster_state.has_partial_vote(it.0, it.1)).count();
+        let (voters, needed) = (voters.count(), coordinators.votes_needed());
+        // Partial votes count only while no member is missing.
+        let has_all = voters >= needed.max(coordinators.members.len());
+        let votes = (voters - substitutes).checked_sub(needed).or(has_all.then_some(0))?;
         let machines = self.machines(has_room).checked_sub(COPIES)?;
         Some(votes.min(machines).min(self.copies_of_batches().checked_sub(1)?))
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, BootId, ClusterState, Machine};
+use crate::{Ballot, BootId, ClusterState, Machine, codec::Since};
 
 /// Any question to a coordinator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -14,6 +14,18 @@ pub struct AskCoordinator {
     pub known: Arc<ClusterState>,
     pub question: Question,
     pub asker: Machine,
+    /// Those that the asker knows, if it is a member that has a claim to make or to pass on.
+    #[serde(with = "Since::<12>")]
+    pub tenures: Vec<Tenure>,
+}
+
+/// A boot's claim to a coordinator's seat, which ends all lower ones. The default is that of the appointed boot.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Tenure {
+    pub number: u64,
+    pub boot: BootId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -55,14 +67,23 @@ pub struct Answer {
     pub is_blank: bool,
     pub promised: Ballot,
     pub accepted: Proposal,
+    /// The highest that it knows for each seat. A voter's own is among them.
+    #[serde(with = "Since::<12>")]
+    pub tenures: Vec<Tenure>,
 }
 
 impl Answer {
+    /// Whether `tenures` show that a later boot has claimed the seat at `place`, for which this one has answered.
+    /// That cannot be told of a node of protocol 11, which makes no claims.
+    pub fn is_superseded(&self, place: usize, tenures: &[Tenure]) -> bool {
+        self.tenures.get(place).is_some_and(|own| Some(own) < tenures.get(place))
+    }
+
     /// As of a member that has an empty disk, and has been told of its `appointment`.
     pub fn blank(appointment: Arc<ClusterState>) -> Self {
-        let (boot, promised) = Default::default();
+        let (boot, promised, tenures) = Default::default();
         let accepted = Proposal { ballot: promised, cluster_state: appointment };
-        Self { boot, caught_up: false, is_blank: true, promised, accepted }
+        Self { boot, caught_up: false, is_blank: true, promised, accepted, tenures }
     }
 }
 

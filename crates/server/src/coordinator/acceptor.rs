@@ -27,7 +27,7 @@ use std::sync::Arc;
 use ledgerline_protocol::{
     Ballot, BootId, ClusterState, Coordinators, Machine, NodeId,
     limits::COPIES,
-    messages::coordinator::{Answer, Proposal, Question},
+    messages::coordinator::{Answer, Proposal, Question, Tenure},
 };
 
 /// What must be durable before it shows in an answer.
@@ -40,6 +40,8 @@ pub struct Register {
     /// The node's disk is not the one that was appointed, and has not caught up since. This is
     /// stored, or an empty disk would pass for a good one after one more restart.
     pub is_blank: bool,
+    /// The highest known claim to each seat: see [`super::tenure`].
+    pub tenures: Vec<Tenure>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -57,6 +59,7 @@ impl Acceptor {
         let accepted = Proposal { ballot: Ballot::default(), cluster_state: cluster_state.clone() };
         let is_blank = !cluster_state.coordinators.disks.contains(&disk);
         let register = Register {
+            tenures: vec![Tenure::default(); cluster_state.coordinators.members.len()],
             appointment: cluster_state,
             promised: Ballot::default(),
             accepted,
@@ -74,7 +77,7 @@ impl Acceptor {
     }
 
     pub fn answer(&mut self, question: &Question) -> Answer {
-        let Register { promised, accepted, is_blank, .. } = &mut self.register;
+        let Register { promised, accepted, is_blank, tenures, .. } = &mut self.register;
         match question {
             _ if !self.caught_up => {}
             Question::Prepare(ballot) => *promised = (*ballot).max(*promised),
@@ -94,6 +97,7 @@ impl Acceptor {
             is_blank: *is_blank,
             promised,
             accepted,
+            tenures: tenures.clone(),
         }
     }
 

@@ -1,7 +1,8 @@
 //! The coordinator: keeps one copy of the register in which the cluster state is chosen.
-//! The rules are in [`acceptor`]; this gives them a disk and a network.
+//! The rules are in [`acceptor`] and [`tenure`]; this gives them a disk and a network.
 
 pub mod acceptor;
+pub mod tenure;
 
 use std::{
     cell::{Cell, RefCell},
@@ -15,17 +16,19 @@ use std::{
 use acceptor::{Acceptor, Register};
 use futures::{
     StreamExt,
+    future::join_all,
     lock::Mutex,
     stream::{self, FuturesUnordered},
 };
 use ledgerline_protocol::{
     Ballot, BootId, ClusterState, Descent, Machine, NodeId, Process,
     limits::COPIES,
-    messages::coordinator::{Answer, AskCoordinator, CoordinatorReply, Question},
+    messages::coordinator::{Answer, AskCoordinator, CoordinatorReply, Question, Tenure},
 };
 use ledgerline_rpc::Responder;
 use ledgerline_runtime::{Disk, Instant, Tasks, probe};
 
+use self::tenure::Round;
 use crate::{health::DiskHealth, host::Host, twin_file::TwinFile};
 
 /// How long a candidate's question waits for this node to notice that the controller is gone.
@@ -42,6 +45,7 @@ const PROOF_WAIT: Duration = Duration::from_millis(300);
 /// holders, and a controller of later coordinators tells the seeds: see `node::membership`.
 const SUCCESSORS_WAIT: Duration = Duration::from_millis(2500);
 const SAVE_RETRY: Duration = Duration::from_secs(2);
+const TELL_TENURES_EVERY: Duration = Duration::from_secs(1);
 const CATCH_UP_RETRY: Duration = Duration::from_millis(50);
 
 /// Runs on every node, and does nothing until a cluster state names the node.
@@ -105,6 +109,7 @@ impl Coordinator {
             saved: Mutex::new((file, register)),
         });
         tasks.spawn(this.clone().stay_caught_up());
+        tasks.spawn(this.clone().tell_tenures());
         Ok(this)
     }
 
@@ -148,7 +153,7 @@ impl Coordinator {
     /// `None` if this node is no member, cannot save its answer, or must not help the asker.
     async fn ask_coordinator(
         &self,
-        AskCoordinator { known, question, asker }: AskCoordinator,
+        AskCoordinator { known, question, asker, tenures }: AskCoordinator,
     ) -> Option<CoordinatorReply> {
         self.host.learn(known.clone());
         if self.host.descent(&known) == Descent::Unproven {
@@ -188,7 +193,10 @@ impl Coordinator {
         {
             return None;
         }
-        let answer = |acceptor: &mut Acceptor| acceptor.answer(&question);
+        let answer = |acceptor: &mut Acceptor| {
+            acceptor.hear_of(&tenures, self.place_in(&cluster_state));
+            acceptor.answer(&question)
+        };
         let has_moved =
             cluster_state.coordinators.has_moved(self.host.info.id, self.host.address());
         let answer = match has_moved && question == Question::Inspect {
@@ -220,6 +228,41 @@ impl Coordinator {
         register.is_blank |= is_forgetful;
         let mut acceptor = Acceptor::restarted(register, info.process.boot);
         (acceptor.coordinators().epoch == epoch).then(|| acceptor.answer(&Question::Inspect))
+    }
+
+    fn place_in(&self, cluster_state: &ClusterState) -> Option<usize> {
+        cluster_state.coordinators.addresses().position(|it| it == self.host.address())
+    }
+
+    /// The question that tells another member the tenures that this one knows.
+    fn inspection(&self, cluster_state: &Arc<ClusterState>) -> Option<AskCoordinator> {
+        let tenures = self.with_acceptor(cluster_state, |it| it.register.tenures.clone())?;
+        let inspect = self.host.ask_coordinator(cluster_state.clone(), Question::Inspect);
+        Some(AskCoordinator { tenures, ..inspect })
+    }
+
+    /// Tells each member the highest claim to its seat, once. If that is a dead boot's, the member has no vote until
+    /// it claims again, which it can do only while most of the others are up.
+    async fn tell_tenures(self: Rc<Self>) {
+        let (host, mut told) = (&self.host, Vec::<Tenure>::new());
+        loop {
+            host.runtime.sleep(TELL_TENURES_EVERY).await;
+            let cluster_state = host.cluster_state().filter(|_| self.voting().is_some());
+            let Some(inspect) = cluster_state.and_then(|it| self.inspection(&it)) else { continue };
+            told.resize(inspect.tenures.len(), Tenure::default());
+            let seats = inspect.known.coordinators.addresses().zip(&inspect.tenures).zip(&mut told);
+            let tell = seats.map(async |((member, &tenure), told)| {
+                if tenure.number > 0
+                    && tenure != *told
+                    && let reply = host.rpc.call(member, &inspect)
+                    && let Ok(Ok(CoordinatorReply::Answer(_))) =
+                        host.runtime.timeout(CATCH_UP_TIMEOUT, reply).await
+                {
+                    *told = tenure;
+                }
+            });
+            join_all(tell).await;
+        }
     }
 
     fn note_candidate(&self, machine: &Machine) {
@@ -311,26 +354,26 @@ impl Coordinator {
     }
 
     /// Whether it is too early to catch up from these `answers`, since the epoch may be over without a trace in them.
-    fn awaits_successors(&self, acceptor: &Acceptor, answers: &[Answer]) -> bool {
-        let voters = answers.iter().filter(|answer| answer.caught_up).count();
+    fn awaits_successors(&self, acceptor: &Acceptor, answers: &[(usize, Answer)]) -> bool {
+        let voters = answers.iter().filter(|(_, answer)| answer.caught_up).count();
         self.host.runtime.now() - self.started < SUCCESSORS_WAIT
             && voters < acceptor.coordinators().majority()
-            && (acceptor.register.is_blank || answers.iter().any(|answer| answer.is_blank))
+            && (acceptor.register.is_blank || answers.iter().any(|(_, answer)| answer.is_blank))
     }
 
-    /// Asks the other members once. See [`Acceptor::catch_up_if_confirmed`] for the boots.
+    /// Asks the other members once. See [`Acceptor::take_seat`] for the boots.
     async fn catch_up(
         &self,
         cluster_state: &Arc<ClusterState>,
         heard: &[BootId],
     ) -> Option<Vec<BootId>> {
-        let inspect = self.host.ask_coordinator(cluster_state.clone(), Question::Inspect);
+        let (inspect, place) = (self.inspection(cluster_state)?, self.place_in(cluster_state)?);
         let lost = self.host.lost.get().coordinators;
+        let mut round = Round { place, heard: heard.to_vec(), lost, ..Round::default() };
         let (members, rpc, inspect) =
             (&cluster_state.coordinators.members, &self.host.rpc, &inspect);
-        let mut silent = Vec::from_iter(0..members.len());
-        silent.retain(|&place| members[place].address != *self.host.address());
-        let in_place = FuturesUnordered::from_iter(silent.iter().map(|&place| {
+        let others = (0..members.len()).filter(|&other| other != place);
+        let in_place = FuturesUnordered::from_iter(others.map(|place| {
             let reply = rpc.call(&members[place].address, inspect);
             async move { (Asked::Member(place), reply.await) }
         }));
@@ -340,13 +383,12 @@ impl Coordinator {
             (Asked::Moved(disk, process), reply)
         });
         let mut replies = stream::select(in_place, FuturesUnordered::from_iter(elsewhere));
-        let (mut answers, mut moved) = (Vec::new(), Vec::new());
         loop {
             let mut unconfirmed = None;
             let caught_up = self.with_acceptor(cluster_state, |acceptor| {
-                if !self.awaits_successors(acceptor, &answers) {
-                    unconfirmed =
-                        acceptor.catch_up_if_confirmed(heard, &answers, &silent, &lost, &moved);
+                if !self.awaits_successors(acceptor, &round.answers) {
+                    let now = self.host.runtime.unix_time().as_millis() as u64;
+                    unconfirmed = acceptor.take_seat(&round, now);
                 }
                 acceptor.caught_up
             });
@@ -362,16 +404,14 @@ impl Coordinator {
                 Some((Asked::Member(place), Ok(CoordinatorReply::Superseded(other))))
                     if self.host.descent(&other) == Descent::Diverged =>
                 {
-                    answers.push(Answer::blank(cluster_state.clone()));
-                    silent.retain(|&other| other != place);
+                    round.answers.push((place, Answer::blank(cluster_state.clone())));
                 }
                 Some((Asked::Member(place), Ok(CoordinatorReply::Answer(answer)))) => {
-                    answers.push(answer);
-                    silent.retain(|&other| other != place);
+                    round.answers.push((place, answer));
                 }
                 // Another boot at that address may have another disk.
                 Some((Asked::Moved(disk, process), Ok(CoordinatorReply::Answer(answer)))) => {
-                    moved.extend((answer.boot == process.boot).then_some((disk, answer)));
+                    round.moved.extend((answer.boot == process.boot).then_some((disk, answer)));
                 }
                 Some((_, Ok(CoordinatorReply::Superseded(newer)))) => {
                     self.host.learn(newer);

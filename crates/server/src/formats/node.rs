@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Address, Ballot, BootId, ClusterId, FoundingId, NodeId, codec,
-    messages::coordinator::Proposal,
+    Address, Ballot, BootId, ClusterId, FoundingId, NodeId, ProtocolVersion, codec,
+    messages::coordinator::{Proposal, Tenure},
     stored::{FormatError, Stored},
 };
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,7 @@ use crate::{
 
 /// The version of both formats that is only their base layout.
 const BASE_VERSION: u8 = 7;
+const TENURES_SINCE: ProtocolVersion = 12;
 
 #[derive(Serialize, Deserialize)]
 pub struct IdentityLayout {
@@ -130,6 +131,13 @@ pub struct RegisterLayout {
     base: BaseRegisterLayout,
     appointment: AdditionsLayout,
     accepted_state: AdditionsLayout,
+    tenures: Vec<TenureLayout>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct TenureLayout {
+    number: u64,
+    boot: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -144,8 +152,10 @@ pub struct BaseRegisterLayout<F: LoadFounding = FoundingLayout> {
 impl<F: LoadFounding> BaseRegisterLayout<F> {
     fn load(self) -> Option<Register> {
         let Self { appointment, promised, accepted_ballot, accepted_state, is_blank } = self;
+        let appointment = Arc::new(appointment.load()?);
         Some(Register {
-            appointment: Arc::new(appointment.load()?),
+            tenures: vec![Tenure::default(); appointment.coordinators.members.len()],
+            appointment,
             promised: promised.into(),
             accepted: Proposal {
                 ballot: accepted_ballot.into(),
@@ -162,8 +172,8 @@ impl Stored for Register {
     type Layout = RegisterLayout;
 
     fn to_layout(&self) -> RegisterLayout {
-        let Self { appointment, promised, accepted: Proposal { ballot, cluster_state }, is_blank } =
-            self;
+        let Self { appointment, promised, accepted, is_blank, tenures } = self;
+        let Proposal { ballot, cluster_state } = accepted;
         let base = BaseRegisterLayout {
             appointment: (&**appointment).into(),
             promised: (*promised).into(),
@@ -172,19 +182,26 @@ impl Stored for Register {
             is_blank: *is_blank,
         };
         let (appointment, accepted_state) = ((&**appointment).into(), (&**cluster_state).into());
-        RegisterLayout { base, appointment, accepted_state }
+        let tenures = tenures.iter().map(|it| TenureLayout { number: it.number, boot: it.boot.0 });
+        RegisterLayout { base, appointment, accepted_state, tenures: tenures.collect() }
     }
 
     fn from_layout(layout: RegisterLayout) -> Option<Self> {
         let mut register = layout.base.load()?;
         layout.appointment.add_to(Arc::make_mut(&mut register.appointment));
         layout.accepted_state.add_to(Arc::make_mut(&mut register.accepted.cluster_state));
-        Some(register)
+        let load = |TenureLayout { number, boot }| Tenure { number, boot: BootId(boot) };
+        register.tenures = layout.tenures.into_iter().map(load).collect();
+        (register.tenures.len() == register.appointment.coordinators.members.len())
+            .then_some(register)
     }
 
     fn encode_earlier(&self) -> Option<Vec<u8>> {
-        let RegisterLayout { base, appointment, accepted_state } = self.to_layout();
-        let is_base = appointment.is_empty() && accepted_state.is_empty();
+        let RegisterLayout { base, appointment, accepted_state, tenures } = self.to_layout();
+        // While the release before may have to read the register, tenures last only as long as the node runs.
+        let needs_tenures = self.accepted.cluster_state.cluster_version >= TENURES_SINCE
+            && tenures.iter().any(|it| it.number > 0);
+        let is_base = appointment.is_empty() && accepted_state.is_empty() && !needs_tenures;
         is_base.then(|| codec::encode(&(BASE_VERSION, base)))
     }
 

@@ -23,7 +23,7 @@ use ledgerline_protocol::{
     lineage::{Branch, BranchKind, BranchPoint},
     locks::{RangeLock, RangeLocks},
     messages::{
-        coordinator::Proposal,
+        coordinator::{Proposal, Tenure},
         log::{Batch, ChunkedCommit, Stripe},
     },
     shard_map::{self, DistributorLock, Move, Replica, Shard},
@@ -316,8 +316,10 @@ fn store_header() {
 fn register() {
     let ballot = |round| Ballot { round, boot: BootId(round + 100) };
     let accepted = Proposal { ballot: ballot(5), cluster_state: cluster_state(31) };
-    let register =
-        Register { appointment: cluster_state(30), promised: ballot(6), accepted, is_blank: true };
+    let appointment = cluster_state(30);
+    let seats = 1..=appointment.coordinators.members.len() as u64;
+    let tenures = seats.map(|number| Tenure { number, boot: BootId(number + 200) }).collect();
+    let register = Register { appointment, promised: ballot(6), accepted, is_blank: true, tenures };
     assert_eq!(stored::decode(&stored::encode(&register)).as_ref(), Ok(&register));
     check(&[register], &[]);
 }

@@ -74,7 +74,7 @@ impl Proposer<'_> {
         let (voters, _) = lost.quorum(known);
         let mut replies: FuturesUnordered<_> =
             voters.into_iter().map(|member| ask(member, &question, None)).collect();
-        let mut votes = Votes::new(self.ballot, &known.coordinators, &lost.coordinators);
+        let mut votes = Votes::new(self.ballot, known, &lost.coordinators);
 
         let gather = async {
             while let Some((member, round, reply)) = replies.next().await {
