@@ -5,12 +5,13 @@ use std::{collections::BTreeSet, rc::Rc};
 use ledgerline_client::Transaction;
 use ledgerline_protocol::{KeyRange, Zone, status::NodeClass};
 
-use super::{SECOND, application, seed, stage};
+use super::{SECOND, application, other_runs::restart_with, seed, stage};
 use crate::{
     audit,
     cluster::{Cluster, Machine},
     scenario::Scenario,
     scenario_of,
+    staged::inspect::{status, view},
     story::Story,
     world::DiskImage,
 };
@@ -138,5 +139,30 @@ fn a_client_reads_in_its_own_zone_while_it_can() {
 
         machines_in(cluster, &zone).iter().for_each(|machine| cluster.cut_power(machine));
         read_everything().await;
+    });
+}
+
+/// A spare machine keeps restarting, which puts off the epoch in which the new disk has a whole vote.
+#[test]
+fn a_zone_with_two_coordinators_is_vital_while_a_third_has_a_new_disk() {
+    stage(in_three_zones(9), async |cluster, story| {
+        fill(cluster, story).await;
+        let coordinators = view(story).cluster_state.coordinators.clone();
+        let votes = |it: &Rc<Machine>| coordinators.includes(&it.nodes[0].address);
+        let (voters, spares): (Vec<_>, Vec<_>) = cluster.machines().into_iter().partition(votes);
+        let has_two = |zone: &Zone| voters.iter().filter(|it| zone_of(it) == *zone).count() == 2;
+        let spare = spares.iter().find(|it| has_two(&zone_of(it))).unwrap();
+        let zone = zone_of(spare);
+        let emptied = voters.iter().rfind(|it| zone_of(it) != zone).unwrap();
+        restart_with(cluster, &emptied.nodes[0], &DiskImage::default());
+        for _ in 0..40 {
+            cluster.take_down(&spare.nodes[0]);
+            cluster.bring_up(&spare.nodes[0]);
+            cluster.sleep(SECOND / 2).await;
+            let status = status(story).await;
+            let is_vital = status.waiting_for.is_some() || status.vital_zones.contains(&zone);
+            let is_renewed = view(story).cluster_state.coordinators.epoch > coordinators.epoch;
+            assert!(is_vital || is_renewed, "status says that the zone can be lost");
+        }
     });
 }
