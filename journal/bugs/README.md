@@ -454,9 +454,15 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [server-waits-under-restore-lock](server-waits-under-restore-lock.md) | A server whose logs had lost an entry waited for a restore's end before it copied afresh | fixed |
 | [import-from-other-site-erases](import-from-other-site-erases.md) | `import --overwrite` from the cluster's other site erased the rows that it was to copy | fixed |
 | [backup-has-half-import](backup-has-half-import.md) | If an import died before an upgrade was finalized, all later versions of a backup had its keys half written | fixed |
-| [was-dropped-forgets-leap](was-dropped-forgets-leap.md) | `was_dropped` misses versions to which a lost primary had leapt, once its successor has a new standby and leaps past them | open |
+| [was-dropped-forgets-leap](was-dropped-forgets-leap.md) | `was_dropped` missed versions to which a lost primary had leapt, once its successor had a new standby and leapt past them | fixed |
+| [failover-forgets-gap](failover-forgets-gap.md) | A failover just after a leap forgot the versions that it had passed | fixed |
+| [forced-failover-undoes-revocation](forced-failover-undoes-revocation.md) | `failover --force` undid a confirmed revocation | fixed |
+| [backup-lacks-suspended-tenants](backup-lacks-suspended-tenants.md) | A backup stored no table of tenants while they were suspended | fixed |
+| [large-commit-waits-for-itself](large-commit-waits-for-itself.md) | At a busy proxy, a tenant's large commit waited for its own bytes | fixed |
+| [feeds-starve-their-tenant](feeds-starve-their-tenant.md) | Several busy feeds kept their tenant's transactions from beginning | fixed |
+| [commands-hang-at-detached-standby](commands-hang-at-detached-standby.md) | `backup` and `export` hung at a standby that got nothing | fixed |
 | [other-sites-position-unchecked](other-sites-position-unchecked.md) | A feed's position from the other site was not checked against a rollback of all disks | fixed |
-| [standby-cannot-repair](standby-cannot-repair.md) | A standby that hears nothing from its primary cannot move or repair shards | open |
+| [standby-cannot-repair](standby-cannot-repair.md) | A standby that hears nothing from its primary repairs shards only once it is stopped | partly fixed |
 | [remote-durability-hangs](remote-durability-hangs.md) | Commits that wait for both sites do so from a failover until a standby is seeded | open |
 | [clone-takes-over-backup](clone-takes-over-backup.md) | A clone that runs while its original is off takes over the backup, and the original's stops | open |
 | [expire-deletes-too-much](expire-deletes-too-much.md) | In an earlier release's backup, `expire --from --keep` takes a leap of the versions for time, if the clock jumped as far at that moment | open |

@@ -8,6 +8,6 @@
 
 **Fix.** Notices and failovers are taken in order, and a failover ends every open stretch.
 
-**Test.** `a_failover_ends_an_imports_stretch_before_the_next_import_does`.
+**Since then** [an import's lock outlasts a failover](import-lock-not-mirrored.md), and ends with a notice. That has replaced this rule.
 
-**Since then** [an import's lock outlasts a failover](import-lock-not-mirrored.md), and ends with a notice. That has replaced this rule and its test.
+**Test.** `a_standbys_backup_has_no_half_import_and_all_later_commits_after_a_failover`, which was written after that.

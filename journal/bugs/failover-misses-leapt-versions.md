@@ -12,4 +12,4 @@
 
 **Test.** `a_failover_drops_the_versions_to_which_the_old_primary_had_leapt`.
 
-**Cost.** Such a leap takes a recovery. If the old site never rejoins, another standby is attached, and the primary then leaps past the lost versions, `was_dropped` no longer knows them: no site that is left has ever seen them.
+**Cost.** Such a leap takes a recovery. Later leaps are [recorded by notices](was-dropped-forgets-leap.md).

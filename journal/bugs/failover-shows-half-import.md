@@ -8,6 +8,6 @@
 
 **Fix.** Every failover ends the stretches before it.
 
-**Test.** `a_failover_ends_an_imports_stretch_that_no_notice_follows`, which was not run without the fix.
+**Since then** [an import's lock outlasts a failover](import-lock-not-mirrored.md), and ends with a notice. That has replaced this rule.
 
-**Since then** [an import's lock outlasts a failover](import-lock-not-mirrored.md), and ends with a notice. That has replaced this rule and its test.
+**Test.** `a_standbys_backup_has_no_half_import_and_all_later_commits_after_a_failover`, which was written after that.

@@ -6,7 +6,7 @@
 
 **Cause.** The table of tenants is data like any other, and nothing that is left need know of the dropped commit.
 
-**Fix.** A system key names the last forced recovery under which the table was approved. While that is not the present one, nodes refuse all tenants, and the backup keeps the table that it has. `tenant resume` approves it. Each change of a tenant writes the key if it is missing, and so does the distributor, for a table from an earlier release, a restore or the other site.
+**Fix.** A system key names the last forced recovery under which the table was approved. While that is not the present one, nodes refuse all tenants. `tenant resume` approves it. Each change of a tenant writes the key if it is missing, and so does the distributor, for a table from an earlier release, a restore or the other site.
 
 **Option that lost.** To confirm a revocation only once every store has it on disk. That does not cover disks that were put back, or `history choose`.
 

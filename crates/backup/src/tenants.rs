@@ -19,6 +19,8 @@ pub struct TenantTable {
     pub tenants: BTreeMap<String, Tenant>,
     /// The names that were revoked, whose certificates are still valid.
     pub revoked: BTreeSet<String>,
+    /// The table may lack a revocation, and grants nothing until an operator has approved it.
+    pub is_suspended: bool,
 }
 
 impl TenantTable {
@@ -34,6 +36,9 @@ impl TenantTable {
             if stamp.is_none() {
                 let write = self.tenants.iter().map(|(name, it)| tx.write_tenant(name, Some(it)));
                 futures::future::try_join_all(write).await?;
+                if self.is_suspended {
+                    tx.suspend_tenants();
+                }
             }
             let unused = self.revoked.iter().filter(|name| !present.contains_key(*name));
             unused.for_each(|name| tx.mark_revoked(name));
@@ -47,30 +52,32 @@ impl Stored for TenantTable {
     const NAME: &'static str = "backup-tenants";
     const VERSION: u8 = 2;
     /// Version 1 has only the first list.
-    type Layout = (Vec<(String, TenantLayout)>, Vec<String>);
+    type Layout = (Vec<(String, TenantLayout)>, Vec<String>, bool);
 
     fn to_layout(&self) -> Self::Layout {
         let tenants = self.tenants.iter().map(|(name, tenant)| (name.clone(), tenant.to_layout()));
-        (tenants.collect(), self.revoked.iter().cloned().collect())
+        (tenants.collect(), self.revoked.iter().cloned().collect(), self.is_suspended)
     }
 
-    fn from_layout((tenants, revoked): Self::Layout) -> Option<Self> {
+    fn from_layout((tenants, revoked, is_suspended): Self::Layout) -> Option<Self> {
         let tenants = tenants.into_iter().map(|(name, it)| Some((name, Tenant::from_layout(it)?)));
         Some(Self {
             tenants: tenants.collect::<Option<_>>()?,
             revoked: BTreeSet::from_iter(revoked),
+            is_suspended,
         })
     }
 
     fn encode_earlier(&self) -> Option<Vec<u8>> {
-        self.revoked.is_empty().then(|| codec::encode(&(1_u8, self.to_layout().0)))
+        (self.revoked.is_empty() && !self.is_suspended)
+            .then(|| codec::encode(&(1_u8, self.to_layout().0)))
     }
 
     fn decode_earlier(
         version: u8,
         layout: &[u8],
     ) -> Option<std::result::Result<Self, FormatError>> {
-        let table = || Self::from_layout((codec::decode(layout).ok()?, Vec::new()));
+        let table = || Self::from_layout((codec::decode(layout).ok()?, Vec::new(), false));
         (version == 1).then(|| table().ok_or(FormatError::malformed::<Self>()))
     }
 }

@@ -1,14 +1,14 @@
 use std::{sync::Arc, time::Duration};
 
 use ledgerline_protocol::{
-    Address, ClusterFile, Version, View, Zone, messages::control::Configure,
+    Address, ClusterFile, Gap, Version, View, Zone, messages::control::Configure,
     messages::sequencer::AdvanceVersion, site::SiteChange,
 };
 use ledgerline_rpc::{Rpc, RpcError};
 use ledgerline_runtime::{Runtime, Signal};
 
 use crate::{
-    BodyError, Error, ErrorKind, Options, Result, Transaction, cluster::Cluster,
+    BodyError, Error, ErrorKind, Options, Result, SystemKeys, Transaction, cluster::Cluster,
     connection::Connection,
 };
 
@@ -119,23 +119,26 @@ impl Database {
     /// Returns the request's failure, if any.
     async fn ask_to_leap(&self, view: &View, past: Version) -> Option<RpcError> {
         // The site that a failover has replaced may have used any of those versions.
-        if let Some(site) = view.cluster_state.site().filter(|it| it.began_by_failover())
-            && let to = site.landing_beyond(past)
+        let site = view.cluster_state.site().filter(|it| it.dropped_stretches().next().is_some());
+        let landing = site.map(|it| it.landing_beyond(past)).filter(|to| *to < AdvanceVersion::MAX);
+        if let Some((site, to)) = site.filter(|it| it.began_by_failover()).zip(landing)
             && view.cluster_state.cluster_version >= 12
-            && to < AdvanceVersion::MAX
         {
             let request = Configure::Site(SiteChange::Leap { attachment: site.attachment, to });
             return self.rpc().call(view.controller.as_ref()?, &request).await.err();
         }
         let generation = view.cluster_state.generation.as_ref()?;
-        let request = AdvanceVersion { generation: generation.id(), to: past.plus(1) };
+        let to = landing.unwrap_or(past.plus(1));
+        let request = AdvanceVersion { generation: generation.id(), to };
         self.rpc().call(&generation.sequencer.address, &request).await.err()
     }
 
     /// Waits until the standby too has all commits up to `version`, after which no failover to it drops them.
     /// False if one has dropped `version` first. It is an error if the cluster has no standby.
     pub async fn replicated(&self, version: Version) -> Result<bool> {
-        self.cluster().other_site.replicated(version).await
+        let other_site = &self.cluster().other_site;
+        let is_kept = other_site.replicated(version).await?;
+        Ok(is_kept && !(other_site.is_long_past(version) && self.is_in_gap(version).await?))
     }
 
     /// Has every commit wait until it is [replicated](Self::replicated). One that a failover drops meanwhile counts
@@ -146,7 +149,25 @@ impl Database {
 
     /// Whether a failover has dropped `version`, so that what was read or committed there may be gone.
     pub async fn was_dropped(&self, version: Version) -> Result<bool> {
-        self.run(|_| self.cluster().other_site.was_dropped(version)).await
+        let is_listed = self.run(|_| self.cluster().other_site.was_dropped(version)).await?;
+        Ok(is_listed || self.is_in_gap(version).await?)
+    }
+
+    /// Whether this cluster is a site, and its history has leapt over `version`, at either site.
+    #[doc(hidden)]
+    pub async fn is_in_gap(&self, version: Version) -> Result<bool> {
+        Ok(self.gaps_of_sites().await?.iter().any(|gap| gap.contains(version)))
+    }
+
+    pub(crate) async fn gaps_of_sites(&self) -> Result<Vec<Gap>> {
+        let state = async || self.view().wait_for(Option::clone).await.cluster_state.clone();
+        if state().await.site().is_none() {
+            return Ok(Vec::new());
+        }
+        let reader = self.with_options(Options { system_keys: SystemKeys::Read, ..self.options });
+        let mut gaps = reader.run(async |tx| tx.recorded_gaps().await).await?;
+        gaps.extend(state().await.gaps());
+        Ok(gaps)
     }
 
     /// A transaction to commit and retry by hand. Most callers want [`Self::run`].

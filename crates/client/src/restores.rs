@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use ledgerline_protocol::{
-    ClusterState, codec, key_after, limits::VERSIONS_PER_SECOND, tenants::RESTORE_NOTICES,
+    ClusterState, Gap, codec, key_after, limits::VERSIONS_PER_SECOND, tenants::RESTORE_NOTICES,
 };
 
 use crate::{
@@ -35,6 +35,11 @@ impl RestoreNotice {
         key.put_bytes(0, Versionstamp::BYTES);
         key.put_u32_le(NOTICES.begin.len() as u32);
         transaction.set_versionstamped_key(key, self.encode());
+    }
+
+    /// Its key, for a role that adds it to the batch at `version`. No transaction there has the `index`.
+    pub fn key(version: Version, index: u16) -> Vec<u8> {
+        [&NOTICES.begin[..], &Versionstamp { version, index }.to_bytes()].concat()
     }
 
     /// The value of its row.
@@ -114,9 +119,7 @@ impl Restores {
                     _ => known.through,
                 }
             };
-            let first =
-                Versionstamp { version: after.map_or(Version(0), |it| it.plus(1)), index: 0 };
-            let begin = [&NOTICES.begin[..], &first.to_bytes()].concat();
+            let begin = RestoreNotice::key(after.map_or(Version(0), |it| it.plus(1)), 0);
             let rows = Box::pin(read(KeyRange::new(begin, key_after(RestoreNotice::READABLE_KEY))))
                 .await?;
             self.learn(rows, after, at).ok_or(Error::CorruptRestoreNotice)?;
@@ -167,6 +170,13 @@ impl Transaction {
     /// It seldom takes a request, and never conflicts.
     pub async fn continuity(&self, range: &KeyRange, since: Version) -> Result<Continuity> {
         Ok(self.history(range, since).await?.0)
+    }
+
+    /// The gaps that have a notice. Those include the other site's, and the ones that the cluster state has forgotten.
+    #[doc(hidden)]
+    pub async fn recorded_gaps(&self) -> Result<Vec<Gap>> {
+        let rows = self.get_range(NOTICES).await?.rows.into_iter();
+        Ok(rows.filter_map(|row| RestoreNotice::decode(row)?.1.gap()).collect())
     }
 
     /// The version at which a restore, an import or a write-off last touched `range`.

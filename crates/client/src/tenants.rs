@@ -43,10 +43,19 @@ impl Database {
         self.with_options(Options::system()).run(async |tx| tx.tenants().await).await
     }
 
-    /// Whether a forced recovery has suspended all tenants, as of `tx`, which needs access to system keys.
+    /// Whether all tenants are suspended, since a revocation may have been dropped, as of `tx`, which needs access to system keys.
     pub async fn are_tenants_suspended(&self, tx: &Transaction) -> Result<bool> {
         let Some(approved) = tx.get(APPROVAL_KEY).await? else { return Ok(false) };
         Ok(approved[..] != self.approval().await)
+    }
+
+    /// Has this site refuse all tenants, until [`Self::resume_tenants`].
+    pub async fn suspend_tenants(&self) -> Result<()> {
+        let suspend = async |tx: Transaction| {
+            tx.suspend_tenants();
+            Ok(())
+        };
+        self.with_options(Options::system()).run(suspend).await
     }
 
     /// Ends a suspension. First repeat the revocations that the forced recovery has dropped.
@@ -159,6 +168,11 @@ impl Transaction {
         }
         self.set_versionstamped_value(STAMP_KEY, BARE_STAMP);
         Ok(())
+    }
+
+    /// Lasts until [`Database::resume_tenants`]. Takes access to system keys.
+    pub fn suspend_tenants(&self) {
+        self.set(APPROVAL_KEY, "");
     }
 
     /// Keeps a name that has no record from getting one, unless it is reinstated. Takes access to system keys.

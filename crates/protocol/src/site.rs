@@ -179,7 +179,7 @@ pub enum SiteChange {
     /// New addresses for the peer or the witness.
     Readdress(Remote),
     /// Keeps a standby from taking over, so that the site which has handed over can take the role back. Since
-    /// protocol 12, as is the next.
+    /// protocol 12, as are the next ones.
     CallOff {
         attachment: u64,
         epoch: u64,
@@ -188,6 +188,11 @@ pub enum SiteChange {
     Leap {
         attachment: u64,
         to: Version,
+    },
+    /// Has a standby give up following. It can then commit its own keys without the primary.
+    Stop {
+        attachment: u64,
+        epoch: u64,
     },
 }
 
@@ -325,6 +330,18 @@ impl Site {
         self.landing_beyond(own.max(used.plus(LEAP_MIN << (self.epoch % 2))))
     }
 
+    /// Where the versions go on, if they leap as this record takes the place of the `old` one at `end`. A standby
+    /// that stops must not use those that its primary is about to.
+    pub fn leap_after(&self, old: Option<&Self>, end: Version) -> Option<Version> {
+        let has_left = |old: &Self| {
+            old.is_standby() && self.role == SiteRole::Stopped && self.dropped == old.dropped
+        };
+        match old.is_some_and(has_left) {
+            true => Some(self.landing_beyond(end.plus(LEAP_MIN))),
+            false => Some(self.began).filter(|began| *began > end),
+        }
+    }
+
     /// Where this site's leap past `version` ends. The other site's would end elsewhere.
     pub fn landing_beyond(&self, version: Version) -> Version {
         version.plus(1 + (self.attachment ^ self.founding.0) % (LEAP_MIN / 2))
@@ -423,6 +440,9 @@ impl SiteChange {
                 due_if(site.role == SiteRole::Standby).map(|_| false)
             }
             CallOff { attachment, epoch } => due_if(is_at(attachment, epoch) && site.is_standby()),
+            Stop { attachment, epoch } => {
+                due_if(is_at(attachment, epoch) && !site.is_primary()).map(|_| site.is_standby())
+            }
             Leap { to, .. } if to >= AdvanceVersion::MAX => Err(NO_ROOM),
             Leap { attachment, to }
                 if attachment == site.attachment && site.began_by_failover() =>
@@ -477,6 +497,7 @@ impl SiteChange {
                 Site { epoch: epoch + 1, role: SiteRole::Primary, ..old }
             }
             CallOff { epoch, .. } => Site { epoch: epoch + 2, role: SiteRole::Standby, ..old? },
+            Stop { .. } => old?.stopped(end),
             Leap { to, .. } if to <= end => return None,
             Leap { to, .. } => {
                 let mut site = old?;

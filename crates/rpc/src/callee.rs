@@ -361,7 +361,7 @@ impl Session {
         if frame.header.tag == P::Request::TAG
             && let Ok(request) = self.admit(frame.version, body)
         {
-            frame.body = Body::Prepared(Box::new(P::prepare(request, self.trust)));
+            frame.body = Body::Prepared(Box::new(P::prepare(request, self.trust)), body.len());
         } else if body.len() <= SMALL_FRAME_BYTES_MAX {
             frame.body = Body::Encoded(Bytes::copy_from_slice(body));
         }
@@ -384,8 +384,12 @@ impl Session {
         } else if self.trust == Trust::Operator {
             self.log_command(&request);
         }
-        self.access.meter.iter().for_each(|meter| meter.on_request::<R>(body.len()));
         Ok(request)
+    }
+
+    /// A request counts only once a role opens it. One that waits for its tenant's rate must not wait for its own bytes.
+    fn on_opened<R: Request>(&self, bytes: usize) {
+        self.access.meter.iter().for_each(|meter| meter.on_request::<R>(bytes));
     }
 
     /// Logs the first of each kind, since one command may send millions.
@@ -799,9 +803,10 @@ impl Incoming {
 
     /// Likewise, for the call that [`serve_movable`] was told to prepare.
     pub fn prepared<P: Prepared>(self) -> Option<(P, Responder<P::Request>)> {
-        let Body::Prepared(prepared) = self.body else {
+        let Body::Prepared(prepared, bytes) = self.body else {
             return self.call().map(|(request, reply)| (P::prepare(request, reply.trust()), reply));
         };
+        self.ticket.session.on_opened::<P::Request>(bytes);
         let prepared = prepared.downcast().expect("request opened as another");
         Some((*prepared, Responder { ticket: self.ticket, request: PhantomData }))
     }
@@ -822,7 +827,10 @@ impl Incoming {
         assert_eq!(self.tag, R::TAG, "request opened as another");
         let Body::Encoded(body) = &self.body else { panic!("a prepared request opened as plain") };
         match self.ticket.session.admit(self.version, body) {
-            Ok(request) => Some((request, self.ticket)),
+            Ok(request) => {
+                self.ticket.session.on_opened::<R>(body.len());
+                Some((request, self.ticket))
+            }
             Err(Stopped::Answered(reply)) => {
                 let mut ticket = self.ticket;
                 ticket.session.reply::<R>(ticket.id, &reply);

@@ -37,7 +37,8 @@ pub(crate) struct Received {
 
 pub(crate) enum Body {
     Encoded(Bytes),
-    Prepared(Box<dyn Any + Send>),
+    /// With its size as it came.
+    Prepared(Box<dyn Any + Send>, usize),
 }
 
 impl Received {

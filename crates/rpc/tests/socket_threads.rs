@@ -1,6 +1,6 @@
 //! Real connections, while both their ends move between the node's thread and its socket threads.
 
-use std::{cell::Cell, rc::Rc, time::Duration};
+use std::{cell::Cell, rc::Rc, sync::Arc, time::Duration};
 
 use bytes::{Buf, Bytes};
 use futures::{
@@ -8,8 +8,13 @@ use futures::{
     future::{join, join_all},
     stream,
 };
-use ledgerline_protocol::{Address, ClusterId, Trust, messages::control::Padding};
-use ledgerline_rpc::{ClusterIdentity, Incoming, Intake, Peer, Prepared, Rpc, serve_movable};
+use ledgerline_protocol::{
+    Address, ClusterId, CommitId, Trust, Version,
+    messages::{control::Padding, proxy::Commit},
+};
+use ledgerline_rpc::{
+    Access, ClusterIdentity, Incoming, Intake, Meter, Peer, Prepared, Rpc, serve_movable,
+};
 use ledgerline_runtime::{
     Listener, Runtime, Tasks, is_socket_thread, race,
     real::{TcpListener, node_runtime},
@@ -155,4 +160,58 @@ async fn the_last_bytes_arrive_before_a_moving_socket_closes() {
         }
     };
     runtime.timeout(PATIENCE, race(move_at_random(&runtime), exchanges)).await.unwrap();
+}
+
+/// Whether a socket thread has prepared the commit.
+struct Origin(bool);
+
+impl Prepared for Origin {
+    type Request = Commit;
+
+    fn prepare(_: Commit, _: Trust) -> Self {
+        Self(is_socket_thread())
+    }
+}
+
+#[tokio::test]
+async fn a_commit_counts_against_its_tenants_rate_only_once_it_is_opened() {
+    let runtime = node_runtime(None, 2);
+    runtime.use_socket_threads(true);
+    let mut listener = TcpListener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+    let address = Address::new(listener.local_address().unwrap().to_string());
+    let (meter, was_moved) = (Arc::new(Meter::new(None)), Rc::new(Cell::new(false)));
+    let access = Access { meter: Some(meter.clone()), ..Access::default() };
+    let moved = was_moved.clone();
+    let handle = move |incoming: Incoming| {
+        let before = meter.usage().written_bytes;
+        moved.set(incoming.prepared::<Origin>().unwrap().0.0);
+        assert!(meter.usage().written_bytes > before, "it was charged while it could still wait");
+    };
+    let serve = async {
+        let (identity, intake) =
+            (ClusterIdentity::of_node(CLUSTER, address.clone()), Intake::new(1 << 30));
+        let accepted = listener.accept().await.unwrap();
+        serve_movable::<Origin>(&runtime, &identity, &intake, accepted, access, handle).await
+    };
+    let (reads, writes, mutations, priority) = Default::default();
+    let (id, read_version) = (CommitId { client: 1, attempt: 1 }, Version(1));
+    let commit = Commit {
+        ordinal: 0,
+        priority,
+        holds_turn: false,
+        tag: None,
+        id,
+        read_version,
+        reads,
+        writes,
+        mutations,
+    };
+    let send = async {
+        let peer = Rpc::new(runtime.clone(), CLUSTER).peer(&address);
+        while !was_moved.get() {
+            _ = peer.call(&commit).await;
+        }
+    };
+    runtime.timeout(PATIENCE, race(serve, send)).await.unwrap();
+    assert!(was_moved.get());
 }

@@ -213,6 +213,11 @@ impl ChangeFeeds {
         let open = async || CommitReader::after(&self.host, self.rpc.clone(), after, &range).await;
         let reader = race(persist(open), self.give_up_if_lost(feed, after)).await?;
         self.check_history(after)?;
+        // Only a notice tells of the other site's gaps. No batch has a version in one.
+        if reader.origin != after {
+            let Ok(is_in_gap) = self.database.is_in_gap(after).await else { return Ok(()) };
+            (!is_in_gap).then_some(()).ok_or(TooFarBehind)?;
+        }
         let mut reader = reader.sharing(&self.fetching);
         if feed.send(&Ok(self.stretch(Vec::new(), after))).await.is_err() {
             return Ok(());
@@ -267,23 +272,22 @@ impl ChangeFeeds {
                     return Ok(());
                 }
                 reservation.resize(reader.bytes());
-                self.keep_to_rate(feed, sent_bytes, version).await;
+                self.keep_to_rate(feed, version).await;
                 (sent, sent_at) = (version, runtime.now());
             }
         }
     }
 
-    /// Pauses a tenant's feed that has just sent `bytes`, and everything `through` some version.
-    async fn keep_to_rate(&self, feed: &Feed<FollowChanges>, bytes: usize, through: Version) {
+    /// Pauses a tenant's feed that has just sent everything `through` some version.
+    async fn keep_to_rate(&self, feed: &Feed<FollowChanges>, through: Version) {
         let Some(rights) = feed.rights() else { return };
-        let mut pause = self.tenants.feed_pause(&rights.name, bytes);
-        while !pause.is_zero() {
-            self.host.runtime.sleep(pause.min(KEEP_ALIVE)).await;
-            pause = pause.saturating_sub(KEEP_ALIVE);
-            if !pause.is_zero() {
+        let keep_client = async {
+            loop {
+                self.host.runtime.sleep(KEEP_ALIVE).await;
                 _ = feed.send(&Ok(Changes { through, ..Changes::default() })).await;
             }
-        }
+        };
+        race(self.tenants.pace_feed(&rights.name), keep_client).await
     }
 
     /// The node has read the logs as far as `through`, and so knows that version's generation.

@@ -138,7 +138,7 @@ impl Backup {
             Self::Status { cluster, json } => {
                 show_status(&cluster.connect_available().await?, json).await
             }
-            Self::Stop { cluster, now } => stop(&cluster.connect_as_operator().await?, now).await,
+            Self::Stop { cluster, now } => stop(&cluster.connect_to_change().await?, now).await,
             Self::Verify(source) => {
                 verify(&source.load(ClusterArgs::connect_available).await?.0).await
             }
@@ -152,7 +152,7 @@ impl Start {
         let rate = self.snapshot_rate.map(|rate| rate.as_u64().try_into()).transpose();
         let rate = rate.context("--snapshot-rate cannot be 0")?;
         let place = self.key.place(&self.to)?;
-        let database = self.cluster.connect_as_operator().await?;
+        let database = self.cluster.connect_to_change().await?;
         if let Location::Folder(folder) = Location::parse(&self.to)? {
             std::fs::create_dir_all(&folder).with_context(|| folder.display().to_string())?;
         }

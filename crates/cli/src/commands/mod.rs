@@ -34,7 +34,10 @@ use std::{net::SocketAddr, path::PathBuf};
 
 use anyhow::{Error, Result, ensure};
 use clap::{Args, Parser};
-use ledgerline_client::{Database, admin::AdminError};
+use ledgerline_client::{
+    Database,
+    admin::{AdminError, SiteAdmin},
+};
 use ledgerline_protocol::{Address, ClusterFile, FoundingId, status::Status};
 use ledgerline_rpc::RpcError;
 use ledgerline_runtime::real::Tls;
@@ -263,6 +266,23 @@ impl ClusterArgs {
         );
         self.connect_available().await
     }
+
+    /// Likewise, for a command that commits.
+    async fn connect_to_change(&self) -> Result<Database> {
+        let database = self.connect_as_operator().await?;
+        refuse_stalled_standby(&database, &self.load()?.0).await?;
+        Ok(database)
+    }
+}
+
+/// A commit there would wait for as long as the primary sends nothing, which may be for ever.
+async fn refuse_stalled_standby(database: &Database, file: &ClusterFile) -> Result<()> {
+    let view = database.view().wait_for(Clone::clone).await;
+    if let Some(site) = view.cluster_state.configuration.site.clone().filter(|it| it.is_standby()) {
+        let status = SiteAdmin::new(database.runtime(), file.into()).status_with(site).await;
+        ensure!(!status.is_stalled(), "{}", status::standby::describe(&status));
+    }
+    Ok(())
 }
 
 struct Cluster {

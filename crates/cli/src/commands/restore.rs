@@ -188,6 +188,9 @@ impl Restore {
         }
         if may_get_tenants && has_tenants().await.unwrap_or(false) {
             say!("Restored the backup's newest table of tenants: see `ledgerline tenant list`.")?;
+            if super::tenant::are_suspended(&database).await.unwrap_or(false) {
+                say!("{}", super::tenant::SUSPENSION)?;
+            }
         }
         Ok(say!(
             "{} {keys} as of {moment}, from {} of files, in {:.1} s.",

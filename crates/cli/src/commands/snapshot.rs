@@ -70,7 +70,7 @@ impl Snapshot {
 impl Create {
     async fn run(self) -> Result<()> {
         let (range, name) = (self.range.for_snapshot()?, &self.name);
-        let database = self.cluster.connect_as_operator().await?;
+        let database = self.cluster.connect_to_change().await?;
         let version = database.create_snapshot(name, range, self.keep).await?.version().0;
         if self.json {
             let seconds = self.keep.as_secs_f64();
@@ -103,7 +103,7 @@ impl List {
 
 impl Delete {
     async fn run(self) -> Result<()> {
-        let database = self.cluster.connect_as_operator().await?;
+        let database = self.cluster.connect_to_change().await?;
         let mut all = Vec::from_iter(database.snapshots().await?.into_iter().map(|it| it.snapshot));
         all.retain(|it| snapshots::label(it) == self.name && it.ended.is_none());
         ensure!(!all.is_empty(), "there is no snapshot `{}`", self.name.escape_debug());

@@ -11,10 +11,10 @@ use ledgerline_client::admin::{AdminError, SiteAdmin};
 use ledgerline_protocol::site::{Remote, Site, Witness};
 use ledgerline_runtime::{Runtime, real};
 
-use super::{ClusterArgs, status::standby};
+use super::{ClusterArgs, status::standby, tenant::SUSPENSION};
 use crate::{
     files,
-    terminal::{Consent, Progress, say},
+    terminal::{Consent, Progress, note, say},
 };
 
 const LAG_MAX_DEFAULT: Duration = Duration::from_secs(2);
@@ -48,17 +48,17 @@ pub enum Standby {
         cluster: ClusterArgs,
         #[command(flatten)]
         consent: Consent,
-        /// Go on without the witness's consent, at a site that has stopped, or beside a primary that it cannot follow
+        /// Go on without the witness's consent, at a site that has stopped, or beside a primary that it cannot follow. Suspends the tenants
         #[arg(long)]
         force: bool,
     },
-    /// Have this primary go on without a standby
+    /// Have this primary go on without a standby. With --force, have this standby stop following
     Detach {
         #[command(flatten)]
         cluster: ClusterArgs,
         #[command(flatten)]
         consent: Consent,
-        /// Go on without the witness's consent
+        /// Go on without the witness's consent, or at a standby
         #[arg(long)]
         force: bool,
     },
@@ -104,8 +104,16 @@ impl Standby {
                     "The standby will get no more commits. To attach it again copies everything."
                 )?;
                 consent.ask("detach")?;
-                open(&cluster)?.1.detach(force).await?;
-                Ok(say!("This cluster has no standby now.")?)
+                let admin = open(&cluster)?.1;
+                let was_primary = admin.site().await?.is_some_and(|site| site.is_primary());
+                admin.detach(force).await?;
+                Ok(match was_primary {
+                    true => say!("This cluster has no standby now."),
+                    false => say!(
+                        "This site has stopped following, and keeps its copy. Its primary awaits \
+                         it until you attach it again, or detach it there too."
+                    ),
+                }?)
             }
             Self::Readdress { cluster, file } => {
                 open(&cluster)?.1.readdress(remote(&file)?).await?;
@@ -176,11 +184,15 @@ async fn show_status(site: &SiteAdmin, json: bool, wait: bool) -> Result<()> {
         status = ask().await?;
     }
     drop(progress);
+    let dropped = site.dropped(&status.site).await.unwrap_or_else(|error| {
+        note(format_args!("The list of dropped versions may lack later leaps: {error}"));
+        status.site.dropped_stretches().collect()
+    });
     if json {
-        return Ok(say!("{:#}", standby::json(&status))?);
+        return Ok(say!("{:#}", standby::json(&status, dropped))?);
     }
     say!("{}", standby::describe(&status))?;
-    for (kept, resumed) in status.site.dropped_stretches() {
+    for (kept, resumed) in dropped {
         say!("A failover has dropped the versions between {kept} and {resumed}.")?;
     }
     Ok(())
@@ -198,13 +210,17 @@ async fn fail_over(site: &SiteAdmin, consent: Consent, is_forced: bool) -> Resul
     if status.site.witness.is_none() || is_forced {
         say!(
             "You vouch that the other site has stopped, or that no client can reach it. Otherwise \
-             it goes on as a primary until it hears from this one, and all that it commits is lost."
+             it goes on as a primary until it hears from this one, and all that it commits is lost. If \
+             it has detached this site, so are the revocations of tenants since then."
         )?;
     }
     consent.ask("failover")?;
     let promoted = site.fail_over(is_forced).await?;
     if status.site.witness.is_some() && promoted.witness.is_none() {
         say!("This site has no witness now. Name one when you attach the other site again.")?;
+    }
+    if is_forced && site.are_tenants_suspended().await.unwrap_or(false) {
+        say!("{SUSPENSION}")?;
     }
     announce(&promoted)
 }

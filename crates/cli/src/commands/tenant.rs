@@ -111,7 +111,7 @@ impl TenantCommand {
             }
             Self::List { cluster, json } => list(&connect(&cluster).await?, json).await,
             Self::Resume { cluster } => {
-                let database = cluster.connect_as_operator().await?;
+                let database = cluster.connect_to_change().await?;
                 ensure!(are_suspended(&database).await?, "the tenants are not suspended");
                 database.resume_tenants().await?;
                 // By then every node that serves tenants has read the table again.
@@ -164,7 +164,7 @@ async fn connect(args: &ClusterArgs) -> Result<Cluster> {
     Ok(Cluster { database, file: args.load()?.0 })
 }
 
-async fn are_suspended(database: &Database) -> Result<bool> {
+pub(super) async fn are_suspended(database: &Database) -> Result<bool> {
     let system = database.with_options(Options::system());
     Ok(system.run(async |tx| system.are_tenants_suspended(&tx).await).await?)
 }
@@ -175,9 +175,11 @@ async fn are_suspended(database: &Database) -> Result<bool> {
 async fn confirm_end_of_old_rights(cluster: &Cluster, version: Version) -> Result<bool> {
     tokio::join!(confirm(cluster, version), tokio::time::sleep(LEASE)).0?;
     let site = cluster.status().await?.configuration.site;
-    let Some(site) = site.filter(|it| it.is_primary() && it.peer.is_some()) else {
+    let Some(site) = site.filter(|it| it.is_primary()) else { return Ok(true) };
+    if site.peer.is_none() {
+        note("A site that was out of reach when it was detached keeps the old rights.");
         return Ok(true);
-    };
+    }
     let admin = SiteAdmin::new(cluster.database.runtime(), (&cluster.file).into());
     if admin.peer_confirms_tenants(&site, version).await {
         return Ok(true);

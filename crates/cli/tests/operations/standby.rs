@@ -130,3 +130,28 @@ async fn a_lost_primary_is_replaced_and_rejoins_with_tls() {
     west.run(&["standby", "failover", "--yes"]).await.fails_with(&["runs as a primary"]);
     assert_eq!(increment(&database).await, 4);
 }
+
+#[tokio::test]
+async fn a_detached_standby_refuses_what_it_cannot_commit_until_it_has_stopped() {
+    let (east, folder) = (Fixture::start(|_| {}).await, TempDir::new().unwrap());
+    east.shell("set kept here").await.output();
+    let west = standby_of(&east).await;
+    east.run(&["standby", "detach", "--yes"]).await.output();
+    eventually(async {
+        while !west.run(&["standby", "status"]).await.stdout.contains("detach --force") {
+            sleep(Duration::from_millis(200)).await;
+        }
+    })
+    .await;
+    let file = folder.path().join("rows.jsonl");
+    let export = async || {
+        let mut export = command(&["export", "--to", file.to_str().unwrap(), "--cluster"]);
+        export.arg(west.cluster.cluster_file()).env("LEDGERLINE_SITE", "local");
+        finish(export).await
+    };
+    export().await.fails_with(&["detach --force"]);
+    west.run(&["backup", "stop", "--now"]).await.fails_with(&["detach --force"]);
+    west.run(&["standby", "detach", "--yes", "--force"]).await.output();
+    export().await.output();
+    assert!(std::fs::read_to_string(&file).unwrap().contains("kept"));
+}

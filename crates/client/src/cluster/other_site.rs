@@ -191,13 +191,33 @@ impl OtherSite {
         site.ok_or_else(|| Error::Rejected("the cluster has no standby to wait for".into()))
     }
 
-    /// The outcome of a commit that counts only once it is at both sites.
-    pub async fn settle(&self, stamp: Versionstamp) -> Result<Versionstamp, Rejection> {
+    /// The outcome of a commit that counts only once it is at both sites. It was sent to the site `sent_to`.
+    pub async fn settle(
+        &self,
+        stamp: Versionstamp,
+        sent_to: &Site,
+    ) -> Result<Versionstamp, Rejection> {
+        // Only a notice would tell whether a primary that has a new standby has leapt over that version.
+        let may_have_leapt = |site: &Site| {
+            let last = site.dropped.last().filter(|it| !sent_to.dropped.contains(it));
+            site.attachment != sent_to.attachment
+                && last.is_some_and(|&(_, resumed)| resumed < stamp.version)
+                && self.is_long_past(stamp.version)
+        };
         match self.replicated(stamp.version).await {
+            Ok(true) if site_in(&self.view.get()).is_some_and(may_have_leapt) => {
+                Err(Error::CommitUnresolved("both sites have been replaced".into()).into())
+            }
             Ok(true) => Ok(stamp),
             Ok(false) => Err(Error::Interrupted.into()),
             Err(_) => Err(Error::CommitUnresolved("its standby was detached".into()).into()),
         }
+    }
+
+    /// If not, the standby's progress itself shows that no leap has passed `version`: after a failover, each ends far off.
+    pub fn is_long_past(&self, version: Version) -> bool {
+        let reached = self.progress.read(|progress| progress.as_ref()?.version);
+        reached.is_none_or(|it| it.time_since(version) > DOUBT_AFTER)
     }
 
     /// Waits until `version` is at both sites. False if a failover has dropped it.
@@ -212,8 +232,9 @@ impl OtherSite {
                     self.is_awaited.set(true);
                 }
                 let progress = progress.as_ref().filter(|it| it.version_for(&site).is_some())?;
-                let reached = progress.shared_with(&self.view.get()?.cluster_state)?;
-                (reached >= version).then_some(Some(!site.has_dropped(version)))
+                let primary = self.view.get()?.cluster_state.clone();
+                let reached = progress.shared_with(&primary)?;
+                (reached >= version).then(|| Some(!primary.has_dropped(version)))
             });
             let dropped = async {
                 self.runtime.sleep(DOUBT_AFTER).await;

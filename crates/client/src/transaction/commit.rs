@@ -183,11 +183,11 @@ impl Sealed {
                         return Ok(Ok(None));
                     }
                     let other_site = &context.cluster().other_site;
-                    let waits = other_site.do_commits_wait();
                     other_site.check_still_dropped(&context.shared.state.lock().failovers)?;
-                    if waits {
-                        Box::pin(other_site.primary_with_standby()).await?;
-                    }
+                    let paired = match other_site.do_commits_wait() {
+                        true => Some(Box::pin(other_site.primary_with_standby()).await?),
+                        false => None,
+                    };
                     let outcome = loop {
                         let spare =
                             selectors.take().map(|it| (it, writes.clone(), mutations.clone()));
@@ -215,9 +215,9 @@ impl Sealed {
                             (outcome, _) => break outcome,
                         }
                     };
-                    let outcome = match outcome {
-                        Ok(stamp) if waits => Box::pin(other_site.settle(stamp)).await,
-                        outcome => outcome,
+                    let outcome = match (outcome, paired) {
+                        (Ok(stamp), Some(site)) => Box::pin(other_site.settle(stamp, &site)).await,
+                        (outcome, _) => outcome,
                     };
                     if outcome.is_err() {
                         let failovers = other_site.failovers_after(read_version);

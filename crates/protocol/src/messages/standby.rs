@@ -98,6 +98,9 @@ pub struct Progress {
 }
 
 impl Progress {
+    /// The one trouble with which a standby still commits its own keys.
+    pub const SHORT_OF_DISK: &str = "the standby is short of disk: give it more, or add nodes";
+
     /// How far the standby of the primary that has the record `site` has got, if this is from that one.
     pub fn version_for(&self, site: &Site) -> Option<Version> {
         self.version.filter(|_| (self.attachment, self.epoch) == (site.attachment, site.epoch))

@@ -58,7 +58,7 @@ pub struct Session<'a> {
     /// The number of the last snapshot that was usable in the manifest last stored, or else found.
     last_usable: Cell<Option<u64>>,
     /// The stamp of the table of tenants that this session has stored.
-    tenants_stamp: RefCell<Option<(Value, bool)>>,
+    tenants_stamp: RefCell<Option<((Value, bool), bool)>>,
     /// The manifest has the locks of restores up to this version.
     locks_noted: Cell<Version>,
 }
@@ -316,18 +316,17 @@ impl Session<'_> {
     }
 
     /// Commits that a manifest with all that is known so far may be stored. Returns the stamp of the table of
-    /// tenants, to spare a transaction.
-    async fn announce(&self) -> Result<Option<Value>> {
+    /// tenants and whether that is suspended, to spare a transaction.
+    async fn announce(&self) -> Result<Option<(Value, bool)>> {
         let stamp = Cell::new(None);
         let announce = transact(self.backup, self.job, Some(self.epoch), async |tx, _| {
             let tenants_stamp = tx.snapshot().get(STAMP_KEY);
             let mut announced = Announcements::read(tx).await?;
-            // A suspended table may lack a revocation that the stored one has.
             stamp.set(match tenants_stamp.await? {
-                Some(_) if self.backup.database.are_tenants_suspended(&tx.snapshot()).await? => {
-                    None
+                Some(it) => {
+                    Some((it, self.backup.database.are_tenants_suspended(&tx.snapshot()).await?))
                 }
-                found => found,
+                None => None,
             });
             announced.announce(self.epoch, tx.read_version().await?, self.found);
             announced.write(tx);
@@ -337,17 +336,30 @@ impl Session<'_> {
         Ok(stamp.take())
     }
 
-    async fn store_tenants(&self, stamp: Option<Value>, manifest: &mut Manifest) -> Result<()> {
+    async fn store_tenants(
+        &self,
+        stamp: Option<(Value, bool)>,
+        manifest: &mut Manifest,
+    ) -> Result<()> {
         let is_upgraded = self.backup.is_upgraded();
+        // Protocol 11 could not read that a table is suspended.
+        let stamp = stamp.filter(|(_, is_suspended)| is_upgraded || !is_suspended);
         let stamp = stamp.map(|stamp| (stamp, is_upgraded));
         if stamp.is_some() && self.tenants_stamp.replace(stamp.clone()) != stamp {
             let read = async |tx: Transaction| {
-                futures::try_join!(tx.read_version(), tx.tenants(), tx.revoked_tenants())
+                let is_suspended = self.backup.database.are_tenants_suspended(&tx);
+                futures::try_join!(
+                    tx.read_version(),
+                    tx.tenants(),
+                    tx.revoked_tenants(),
+                    is_suspended
+                )
             };
-            let (version, tenants, mut revoked) = self.backup.database.run(read).await?;
+            let (version, tenants, mut revoked, is_suspended) =
+                self.backup.database.run(read).await?;
             revoked.retain(|_| is_upgraded);
-            let object =
-                self.writer.put_tenants(version, &TenantTable { tenants, revoked }).await?;
+            let table = TenantTable { tenants, revoked, is_suspended };
+            let object = self.writer.put_tenants(version, &table).await?;
             self.manifest.borrow_mut().tenants = Some(object.name);
         }
         manifest.tenants =

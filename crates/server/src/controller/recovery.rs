@@ -222,7 +222,8 @@ impl Controller {
             assert_eq!(machines.len(), team.len(), "two logs of a team share a machine");
         }
         let site = self.next_site(cluster_state, ending.end().version);
-        let failover = site.as_ref().map(|it| it.began).filter(|it| *it > ending.end().version);
+        let failover =
+            site.as_ref().and_then(|it| it.leap_after(cluster_state.site(), ending.end().version));
         let leap = is_forced.then(|| history::leap_after(ending.end(), founding));
         let leap = leap
             .or(failover.map(|version| BatchId { number: ending.end().number.next(), version }));

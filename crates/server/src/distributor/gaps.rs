@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 
 use ledgerline_client::{Database, RestoreNotice, Result, Transaction};
-use ledgerline_protocol::{Gap, tenants::RESTORE_NOTICES};
+use ledgerline_protocol::Gap;
 
 use crate::host::Host;
 
@@ -18,8 +18,7 @@ impl RecordedGaps {
             return Ok(());
         }
         let record = async |tx: Transaction| {
-            let rows = tx.get_range(RESTORE_NOTICES).await?.rows.into_iter();
-            let known = Vec::from_iter(rows.filter_map(|row| RestoreNotice::decode(row)?.1.gap()));
+            let known = tx.recorded_gaps().await?;
             let new = gaps.iter().filter(|&&gap| !known.iter().any(|it| it.covers(gap)));
             new.for_each(|&gap| RestoreNotice::of_gap(gap).write(&tx));
             Ok(())

@@ -17,29 +17,23 @@ use futures::future::join;
 use ledgerline_backup::restore::MirroredNotices;
 use ledgerline_client::{Database, Options, Transaction, admin::send_change, sites::Distant};
 use ledgerline_protocol::{
-    BatchId, GenerationId, KEYSPACE_END, Key, Mutation, MutationKind, Mutations, Version, holds,
-    limits::COPIES,
+    BatchId, GenerationId, KEYSPACE_END, Key, Mutation, MutationKind, Version, holds,
     locks::RangeLocks,
     messages::{
         control::{Configure, GetStatus, Space},
-        log::{Payload, PayloadId, Stage},
         sequencer::Dropped,
         standby::{Acknowledge, Mirrored, Progress, Ship, Shipment},
     },
     site::{SEEDING_KEY, SOURCE_KEY, Site, SiteChange},
 };
-use ledgerline_rpc::{Peer, RpcError, Seed};
+use ledgerline_rpc::{RpcError, Seed};
 use ledgerline_runtime::{Instant, probe, race};
 
 use super::{InFlight, Sequencer};
 
-/// No proxy has this number.
-const PROXY: usize = usize::MAX;
 /// A round has about one full payload's bytes. One with far more waits until it is alone.
 const ROUNDS_IN_FLIGHT_MAX: usize = 16;
 const FULL_PAYLOADS_OF_A_LARGE_ROUND: usize = 3;
-/// A fourth log with more than this unread goes without.
-const UNSENT_BYTES_MAX: usize = 32 << 20;
 /// An idle primary sends four batches a second. A node that is silent for this long is left for another, which gets
 /// twice as long, up to the limit.
 const SILENCE: Duration = Duration::from_millis(1500);
@@ -245,9 +239,7 @@ impl Follower {
             if space == Space::Enough {
                 return self.set_trouble(None);
             }
-            self.set_trouble(Some(
-                "the standby is short of disk: give it more, or add nodes".into(),
-            ));
+            self.set_trouble(Some(Progress::SHORT_OF_DISK.into()));
             if space == Space::Low
                 && (batches.iter().all(|batch| batch.mutations.iter().all(is_clear))
                     || pending.read(|it| it.has_ready())
@@ -307,7 +299,8 @@ impl Follower {
             self.follows_from.update(|from| from.or(Some(batch.version)));
             let team = sequencer.logs.team_of(batch_id.number);
             let own = sequencer.pending.update(|pending| pending.take(team));
-            sequencer.commit_batch(batch_id, Some(self.stage(team, batch_id, batch)), own)
+            let mirrored = sequencer.stage(batch_id, batch.mutations, batch.commits);
+            sequencer.commit_batch(batch_id, Some(mirrored), own)
         }));
         let end = self.last.get();
         sequencer.in_flight.update(|rounds| rounds.push_back(InFlight { end, answers: None }));
@@ -321,29 +314,6 @@ impl Follower {
                 host.runtime.sleep(pause).await;
             }
         }
-    }
-
-    /// Sends the logs a payload in which each commit has the index that it had at the primary. Returns its id, and
-    /// how many indexes it takes.
-    fn stage(&self, team: usize, batch_id: BatchId, batch: Mirrored) -> (PayloadId, u16) {
-        let sequencer = &self.sequencer;
-        let count = batch.commits.iter().map(|(_, index)| index + 1).max().unwrap_or(1);
-        let mut transactions = vec![(None, Mutations::default()); count.into()];
-        transactions[0].1 = batch.mutations;
-        for (id, index) in batch.commits {
-            transactions[usize::from(index)].0 = Some(id);
-        }
-        let stage = Stage {
-            generation: sequencer.generation(),
-            id: PayloadId { proxy: PROXY, sequence: batch_id.number.0 },
-            settled_below: sequencer.watermark().number.0,
-            payload: Payload { transactions, chunked_commit: None },
-        };
-        let mut logs = Vec::from_iter(&sequencer.teams[team]);
-        let behind = logs.iter().position(|log| log.unsent_bytes() > UNSENT_BYTES_MAX);
-        behind.filter(|_| logs.len() > COPIES).map(|behind| logs.remove(behind));
-        Peer::notify(logs, &stage);
-        (stage.id, count)
     }
 
     /// Has the controller end this generation with `change`, once all that has come is durable.

@@ -17,6 +17,7 @@
 
 mod follow;
 mod loans;
+mod own_payloads;
 mod pending;
 mod resolvers;
 mod round;
@@ -270,15 +271,19 @@ impl Sequencer {
             self.in_flight.wait_until(|rounds| rounds.len() < rounds_max).await;
             let (now, window_versions) = (runtime.now(), self.host.settings.window_versions);
             self.resolvers.borrow_mut().update_routing(clock.last.version, window_versions);
+            let previous = clock.last.version;
             let batch_ids = self.teams.iter().map(|_| clock.next(now, self.version_min.get()));
             let batches = self.pending.update(|pending| {
                 batch_ids
-                    .map(|batch_id| (batch_id, pending.take(self.logs.team_of(batch_id.number))))
+                    .map(|batch_id| match self.ends_gap(batch_id) {
+                        true => (batch_id, Vec::new()),
+                        false => (batch_id, pending.take(self.logs.team_of(batch_id.number))),
+                    })
                     .collect()
             });
             let round = InFlight { end: clock.last, answers: None };
             self.in_flight.update(|rounds| rounds.push_back(round));
-            self.tasks.spawn(self.commit_round(batches));
+            self.tasks.spawn(self.commit_round(previous, batches));
         }
     }
 

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, rc::Rc};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use ledgerline_protocol::{
-    BatchId,
+    BatchId, Version,
     limits::COPIES,
     messages::{
         log::{Append, Decision, LogError, PayloadId},
@@ -32,12 +32,15 @@ impl Sequencer {
     /// Sends the batches to the resolvers now, by the present routing. The future does the rest.
     pub(super) fn commit_round(
         self: &Rc<Self>,
+        mut previous: Version,
         batches: Vec<(BatchId, Vec<Request>)>,
     ) -> impl Future<Output = ()> + use<> {
         let (end, _) = *batches.last().expect("a batch for each team");
-        let answers = batches
-            .into_iter()
-            .map(|(batch_id, requests)| self.commit_batch(batch_id, None, requests));
+        let answers = batches.into_iter().map(|(batch_id, requests)| {
+            let notice =
+                self.stage_gap(std::mem::replace(&mut previous, batch_id.version), batch_id);
+            self.commit_batch(batch_id, notice, requests)
+        });
         self.end_round(end, answers.collect())
     }
 
@@ -53,18 +56,18 @@ impl Sequencer {
     /// The future ends once the batch is durable, with the answers that are due when it is committed.
     /// Losers too are answered only then, so that their retry sees what beat them.
     ///
-    /// At a standby, the batch begins with a `mirrored` payload of so many transactions, which are not checked.
+    /// The batch may begin with a payload of the sequencer's [own](super::own_payloads), of so many transactions, which are not checked.
     pub(super) fn commit_batch(
         self: &Rc<Self>,
         batch_id: BatchId,
-        mirrored: Option<(PayloadId, u16)>,
+        own: Option<(PayloadId, u16)>,
         mut requests: Vec<Request>,
     ) -> impl Future<Output = Vec<Answer>> + use<> {
         self.return_misrouted(&mut requests);
         if requests.len() > 1 && provoke("sequencer: took one of a batch's payloads for late") {
             requests[0].order.deadline = Some(Default::default());
         }
-        let (late, first_indexes) = match mirrored {
+        let (late, first_indexes) = match own {
             Some((_, taken)) => pending::number_after(taken, &mut requests, batch_id.version),
             None => pending::number(&mut requests, batch_id.version),
         };
@@ -77,7 +80,7 @@ impl Sequencer {
         requests.iter().for_each(|request| stages.sequence.record(now - request.arrival));
         let orders = first_indexes.iter().copied().zip(requests.iter().map(|it| &it.order));
         let check = self.check(batch_id, &Vec::from_iter(orders));
-        self.clone().decide(batch_id, mirrored.map(|it| it.0), requests, first_indexes, check)
+        self.clone().decide(batch_id, own.map(|it| it.0), requests, first_indexes, check)
     }
 
     /// Takes out the payloads whose shares were not made for the present routing.
@@ -94,15 +97,14 @@ impl Sequencer {
     async fn decide(
         self: Rc<Self>,
         batch_id: BatchId,
-        mirrored: Option<PayloadId>,
+        own: Option<PayloadId>,
         requests: Vec<Request>,
         first_indexes: Vec<u16>,
         check: impl Future<Output = BTreeMap<u16, Abort>>,
     ) -> Vec<Answer> {
         let stages = &self.host.metrics.stages;
         let mut aborts = self.host.timed(&stages.resolve, check).await;
-        let payloads =
-            mirrored.into_iter().chain(requests.iter().map(|it| it.order.payload)).collect();
+        let payloads = own.into_iter().chain(requests.iter().map(|it| it.order.payload)).collect();
         let decision = Decision { batch_id, payloads, aborted: aborts.keys().copied().collect() };
         self.host.timed(&stages.append, self.append(decision)).await;
 

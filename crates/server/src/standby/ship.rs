@@ -7,7 +7,7 @@
 use std::{future::pending, time::Duration};
 
 use futures::future::join;
-use ledgerline_client::Scan;
+use ledgerline_client::{RestoreNotice, Scan};
 use ledgerline_protocol::{
     GenerationId, KEYSPACE_END, Key, KeyRange, Mutation, MutationKind, Mutations, MutationsBuilder,
     Version, codec, key_after,
@@ -93,7 +93,7 @@ impl SiteService {
                 });
             }
             let mut batch = mirrored(source_of(committed.version), committed);
-            reached = batch.version;
+            let mut unrecorded_above = std::mem::replace(&mut reached, batch.version);
             if std::mem::take(&mut is_first) {
                 batch.mutations = with_page(&batch.mutations, &ask, &Page::default());
             } else if *seeded_to < *KEYSPACE_END && reached >= next_page_at {
@@ -107,8 +107,12 @@ impl SiteService {
                     probe("standby: shipped a page of rows");
                     batch.mutations = with_page(&batch.mutations, &ask, &page);
                     seeded_to = page.next;
+                    if *seeded_to == *KEYSPACE_END {
+                        unrecorded_above = Version(0);
+                    }
                 }
             }
+            self.add_gaps(&mut batch, unrecorded_above);
             bytes += batch.mutations.packed().len();
             batches.push(batch);
             if !reader.has_more()
@@ -122,6 +126,22 @@ impl SiteService {
                 follows = source_of(reached);
                 feed.send_in(turn, shipment, bytes).await.ok()?;
             }
+        }
+    }
+
+    /// Adds the notices of the gaps that end `above` some version. The primary records a gap only after its leap, and
+    /// may be lost in between.
+    fn add_gaps(&self, batch: &mut Mirrored, above: Version) {
+        let Some(state) = self.host.cluster_state() else {
+            return;
+        };
+        let version = batch.version;
+        let gaps = state.gaps().filter(|gap| above < gap.resumed && gap.resumed <= version);
+        for (gap, index) in gaps.zip((0..=u16::MAX).rev()) {
+            let (key, notice) = (RestoreNotice::key(version, index), RestoreNotice::of_gap(gap));
+            let value = notice.encode();
+            let row = Mutation::new(MutationKind::Set, &key, &value);
+            batch.mutations = batch.mutations.iter().chain([row]).collect();
         }
     }
 

@@ -32,6 +32,8 @@ use super::ledger::pay;
 /// New transactions wait from a smaller debt than reads and commits do, so that those under way can finish.
 const DEBT_TO_BEGIN_MAX: Duration = Duration::from_millis(500);
 const DEBT_MAX: Duration = Duration::from_secs(1);
+const FEED_DEBT_MAX: Duration = Duration::from_millis(650);
+pub const FEED_DELAY: Duration = Duration::from_millis(250);
 /// What a tenant that is over its size may commit through one node. Clears alone would not do, since layers write
 /// rows as they delete.
 const TRICKLE_BYTES_PER_SECOND: u64 = 32 << 10;
@@ -159,14 +161,13 @@ impl Account {
         Ok(())
     }
 
-    /// The pause grows with the debt. Where that holds transactions back, a feed still gets half the rate, and so
-    /// keeps up with its tenant's own commits.
-    pub(super) fn feed_pause(&self, bytes: usize) -> Duration {
+    /// `None` if a feed may send at once. Otherwise it waits until this is zero, and then for [`FEED_DELAY`]. The debt
+    /// thus falls far enough for transactions to begin, however many feeds there are. And transactions, which keep it
+    /// near their own limit, do not keep feeds from their turn.
+    pub(super) fn feed_wait(&self) -> Option<Duration> {
         self.charge();
-        let now = self.runtime.now();
-        let debt = self.paid_at.get() - now;
-        let cost = pay(now, now, bytes as u64, self.tenant.borrow().rate) - now;
-        cost.mul_f64(debt.div_duration_f64(DEBT_TO_BEGIN_MAX / 2)).min(debt)
+        let debt = self.paid_at.get() - self.runtime.now();
+        (debt + FEED_DELAY > FEED_DEBT_MAX).then(|| debt.saturating_sub(FEED_DEBT_MAX))
     }
 
     fn is_limited(&self) -> bool {

@@ -4,7 +4,7 @@
 //! - A connection's rights never change. When the tenant's do, the node hangs up, which ends its feeds and watches.
 //! - A node that has not read the table within its [`LEASE`] hangs up on all tenants, since any may have been revoked.
 //!   [`ConfirmTenants`] tells an operator which nodes have a change, whatever their clocks do.
-//! - After a forced recovery the table grants nothing, until an operator has approved it again.
+//! - After a forced recovery or failover the table grants nothing, until an operator has approved it again.
 
 mod account;
 mod ledger;
@@ -144,7 +144,7 @@ impl Tenants {
             account = self.accounts.borrow().get(tenant).cloned();
             access.rights = account.as_ref().and_then(|account| account.rights.get());
             access.refusal = self.is_suspended.get().then(|| {
-                "tenants are suspended after a forced recovery, until `ledgerline tenant resume`".into()
+                "tenants are suspended here, since a revocation may be missing, until `ledgerline tenant resume`".into()
             });
         } else if accepted.trust == Trust::Client && self.host.settings.serves_only_tenants {
             access.refusal = Some("this node takes no client certificate but a tenant's".into());
@@ -187,9 +187,15 @@ impl Tenants {
         all
     }
 
-    /// How long a feed of `tenant` is to wait after it has sent `bytes`.
-    pub fn feed_pause(&self, tenant: &str, bytes: usize) -> Duration {
-        self.accounts.borrow().get(tenant).map_or(Duration::ZERO, |it| it.feed_pause(bytes))
+    /// Ends once a feed of `tenant` may send more.
+    pub async fn pace_feed(&self, tenant: &str) {
+        let wait = || self.accounts.borrow().get(tenant)?.feed_wait();
+        if wait().is_some() {
+            while let Some(wait) = wait().filter(|it| !it.is_zero()) {
+                self.host.runtime.sleep(wait.min(REPORT_EVERY)).await;
+            }
+            self.host.runtime.sleep(account::FEED_DELAY).await;
+        }
     }
 
     pub fn stored_bytes(&self) -> BTreeMap<String, u64> {

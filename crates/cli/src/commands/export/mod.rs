@@ -134,6 +134,11 @@ impl Export {
         wanted: &KeyRange,
     ) -> Result<(Contents, Snapshot)> {
         let is_client = self.cluster.load()?.1.is_some_and(|tls| tls.kind() == Trust::Client);
+        if self.snapshot.is_none() {
+            // The client is then at the site that it will use.
+            database.run(|tx| tx.read_version()).await?;
+            super::refuse_stalled_standby(database, &self.cluster.load()?.0).await?;
+        }
         let snapshot = match &self.snapshot {
             Some(name) => database.snapshot(name).await?,
             None if is_client => database.take_snapshot(wanted.clone()).await?,

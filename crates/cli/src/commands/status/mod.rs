@@ -89,7 +89,8 @@ impl ShowStatus {
         match &answer {
             Ok(status) if self.json => {
                 let mut json = json::status(status);
-                json["standby"] = sites.as_ref().map(standby::json).into();
+                json["standby"] =
+                    sites.as_ref().map(|it| standby::json(it, it.site.dropped_stretches())).into();
                 json["unfinished_restore"] = restore.into();
                 say!("{json:#}")?
             }

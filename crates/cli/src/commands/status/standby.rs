@@ -2,8 +2,12 @@
 
 use bytesize::ByteSize;
 use ledgerline_client::admin::StandbyStatus;
-use ledgerline_protocol::{messages::standby::Progress, site::Site};
+use ledgerline_protocol::{Version, messages::standby::Progress, site::Site};
 use serde_json::{Value, json};
+
+const STALL: &str = "Until it follows again it commits nothing, so it cannot repair shards, or start \
+    a backup or an export. If that cannot wait, have it stop following for good, with `ledgerline \
+    standby detach --force` at this site";
 
 pub fn role(site: &Site) -> &'static str {
     match site {
@@ -37,15 +41,23 @@ pub fn describe(status @ StandbyStatus { site, progress }: &StandbyStatus) -> St
         Some(_) => "has yet to hear from the primary".into(),
     };
     match site.is_primary() {
+        true if site.began_by_failover() && site.peer.is_some() => format!(
+            "This site is the primary. Its standby {standby}. Commits that wait for both sites do \
+             so until the other is attached again. `ledgerline standby detach` ends them."
+        ),
+        false if status.is_stalled() => format!("This site is a standby. It {standby}. {STALL}."),
         true => format!("This site is the primary. Its standby {standby}."),
         false => format!("This site is a standby. It {standby}."),
     }
 }
 
-pub fn json(status @ StandbyStatus { site, progress }: &StandbyStatus) -> Value {
+pub fn json(
+    status @ StandbyStatus { site, progress }: &StandbyStatus,
+    dropped: impl IntoIterator<Item = (Version, Version)>,
+) -> Value {
     let progress = progress.as_ref();
     let dropped =
-        site.dropped_stretches().map(|(after, before)| json!({"after": after, "before": before}));
+        dropped.into_iter().map(|(after, before)| json!({"after": after, "before": before}));
     json!({
         "role": role(site),
         "ready": status.is_ready(),

@@ -4,7 +4,7 @@
 
 mod promotion;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use ledgerline_protocol::{
     KeyRange, Version, View, holds,
@@ -54,6 +54,12 @@ impl StandbyStatus {
         self.progress.as_ref().is_some_and(|it| {
             it.version_for(&self.site).is_some() && it.lag.is_some() && it.trouble.is_none()
         })
+    }
+
+    /// Whether this site is a standby that can commit nothing, since it gets no batches.
+    pub fn is_stalled(&self) -> bool {
+        let trouble = self.progress.as_ref().and_then(|it| it.trouble.as_deref());
+        self.site.is_standby() && trouble.is_some_and(|it| it != Progress::SHORT_OF_DISK)
     }
 }
 
@@ -205,6 +211,13 @@ impl SiteAdmin {
         if own.is_none() && status.configuration.locks.held().count() > 0 {
             return refuse("a restore is under way, or an import: wait for it");
         }
+        // The standby would serve by a table that may lack a revocation.
+        if primary.are_tenants_suspended().await? {
+            return refuse(
+                "the primary's tenants are suspended: see `ledgerline tenant list` there",
+            );
+        }
+        let was_site = own.is_some();
         let past = status.version.plus(if own.is_none() { LEAD_VERSIONS } else { 0 });
         primary.database().advance_version_past(past).await.or_else(|it| refuse(it.to_string()))?;
         if let Some(site) = &primarys {
@@ -218,7 +231,12 @@ impl SiteAdmin {
             return refuse(SiteChange::HAS_DATA);
         }
         let (replacing, primary) = (own.map(|it| it.attachment), primary.remote.clone());
-        self.change(SiteChange::Follow { replacing, primary, of }, CHANGE_TIMEOUT).await.map(drop)
+        self.change(SiteChange::Follow { replacing, primary, of }, CHANGE_TIMEOUT).await?;
+        // The table that was suspended here is being replaced.
+        if was_site && self.are_tenants_suspended().await? {
+            self.database().resume_tenants().await.or_else(|error| refuse(error.to_string()))?;
+        }
+        Ok(())
     }
 
     /// Tells the witness that the primary is alone for good, so that it lets no failover through.
@@ -248,18 +266,71 @@ impl SiteAdmin {
     }
 
     /// Has this primary forget its standby and its witness. `is_forced` does without the witness's consent.
+    /// At a standby it is needed, and that site then stops following for good, and keeps its copy.
     pub async fn detach(&self, is_forced: bool) -> Result<()> {
         let site = self.own_record().await?;
-        if !site.is_primary() {
-            return refuse("this site is not the primary: give the primary's cluster file");
+        if !site.is_primary() && is_forced {
+            return self.stop(&site).await;
+        } else if !site.is_primary() {
+            return refuse(
+                "this site is not the primary: give the primary's cluster file. To have this \
+                 site stop following all the same, add --force",
+            );
         }
         self.release_witness(&site).await.or_else(|why| is_forced.then_some(()).ok_or(why))?;
+        _ = self.runtime.timeout(VIEW_TIMEOUT, self.suspend_tenants_of_peer(&site)).await;
         self.change(SiteChange::Detach { attachment: site.attachment }, CHANGE_TIMEOUT).await?;
         let release = async |tx: Transaction| {
             tx.clear(holds::key(holds::STANDBY));
             Ok(())
         };
         self.database().run(release).await.or_else(|error| refuse(error.to_string()))
+    }
+
+    /// It will hear of no more revocations, and can commit this only while it still follows.
+    async fn suspend_tenants_of_peer(&self, site: &Site) -> Option<()> {
+        let peer = self.peer(site)?;
+        self.database().tenants().await.ok().filter(|table| !table.is_empty())?;
+        peer.site()
+            .await
+            .ok()?
+            .filter(|it| !it.is_primary() && it.attachment == site.attachment)?;
+        peer.database().suspend_tenants().await.ok()
+    }
+
+    async fn stop(&self, site: &Site) -> Result<()> {
+        if site.is_standby() && !self.can_stop().await? {
+            return refuse("this site's upgrade must first be finalized");
+        }
+        let stop = SiteChange::Stop { attachment: site.attachment, epoch: site.epoch };
+        if site.is_standby() {
+            self.change(stop, CHANGE_TIMEOUT).await?;
+        }
+        Ok(())
+    }
+
+    async fn can_stop(&self) -> Result<bool> {
+        let view = super::newest_view(&self.nodes.rpc().unaffiliated(), &self.file()).await?;
+        Ok(view.cluster_state.cluster_version >= 12)
+    }
+
+    pub async fn are_tenants_suspended(&self) -> Result<bool> {
+        let database = self.database();
+        let read = database.run(async |tx| database.are_tenants_suspended(&tx).await);
+        read.await.or_else(|error| refuse(error.to_string()))
+    }
+
+    /// The stretches of versions that failovers have dropped, in order. The `site`'s record lacks those that a later
+    /// leap has passed.
+    pub async fn dropped(&self, site: &Site) -> Result<Vec<(Version, Version)>> {
+        let mut all = BTreeSet::from_iter(site.dropped_stretches());
+        if let Some(&(first, _)) = all.first().filter(|_| site.exact_from.is_some()) {
+            let database = self.database();
+            let read = self.runtime.timeout(VIEW_TIMEOUT, database.gaps_of_sites()).await;
+            let Ok(Ok(gaps)) = read else { return refuse("this site cannot be read") };
+            all.extend(gaps.iter().filter(|it| it.kept > first).map(|it| (it.kept, it.resumed)));
+        }
+        Ok(all.into_iter().collect())
     }
 
     /// Whether every node of this primary's other site goes by the tenants' rights as of `version`.

@@ -115,7 +115,7 @@ impl SiteAdmin {
     }
 
     /// Makes this site the primary, by a switchover if the other still takes part. `is_forced` does without the
-    /// witness's consent, and replaces a running primary that this site cannot follow.
+    /// witness's consent, and replaces a running primary that this site cannot follow. It suspends the tenants.
     pub async fn fail_over(&self, is_forced: bool) -> Result<Arc<Site>> {
         let (reached, followed_at) = (Signal::new(None), Signal::new(self.runtime.now()));
         let watch = self.nodes.follow_progress(|progress| {
@@ -170,11 +170,30 @@ impl SiteAdmin {
         {
             other.admin.change(call_off, CHANGE_TIMEOUT).await?;
         }
+        if is_forced {
+            self.suspend_tenants(&site).await?;
+        }
         let site = self.change(fail_over(drops_witness), CHANGE_TIMEOUT).await?;
         if let Some(other) = running {
             _ = other.admin.tell(other.site.clone(), self, &site, VIEW_TIMEOUT).await;
         }
         Ok(site)
+    }
+
+    /// The other site may have confirmed a revocation after it had given this one up. To commit the suspension
+    /// before it serves any tenant as the primary, this site first stops following.
+    async fn suspend_tenants(&self, site: &Site) -> Result<()> {
+        let database = self.database();
+        let table = self.runtime.timeout(VIEW_TIMEOUT, database.tenants()).await;
+        if matches!(table, Ok(Ok(table)) if table.is_empty()) || !self.can_stop().await? {
+            return Ok(());
+        }
+        self.stop(site).await?;
+        database.suspend_tenants().await.or_else(|error| {
+            refuse(format!(
+                "this site has stopped, but its tenants are not suspended: {error}. Try again"
+            ))
+        })
     }
 
     async fn look_for_peer(&self, site: &Site) -> Option<Sighting> {

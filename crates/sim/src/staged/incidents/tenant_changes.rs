@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use ledgerline_client::{ChangeFeedError, Error, KeySelector, Options, Tenant};
 use ledgerline_protocol::{
-    KeyRange,
+    KeyRange, Trust,
     messages::control::{Configure, GetStatus},
     status::{NodeClass, health::is_healthy},
     stored, tenants,
@@ -11,7 +11,10 @@ use ledgerline_protocol::{
 use ledgerline_runtime::race;
 
 use super::{
-    SECOND, stage,
+    SECOND,
+    restores::Site,
+    stage,
+    standby::sites::Sites,
     tenants::{SECRET, assert_denied, connect, set_tenant, write, writer_of},
 };
 use crate::{scenario::Scenario, staged::inspect::links_between, world::Link};
@@ -313,5 +316,32 @@ fn a_tenant_stays_connected_to_a_node_whose_links_are_slow() {
             assert_eq!(ping.await, Ok(Ok(())));
             cluster.sleep(SECOND / 20).await;
         }
+    });
+}
+
+#[test]
+fn a_backup_has_a_suspended_table_and_its_restore_grants_nothing_unasked() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        let site = Site::new(cluster, story);
+        for name in ["kept", "revoked"] {
+            set_tenant(story, name, &writer_of("m/")).await;
+        }
+        site.database.suspend_tenants().await.unwrap();
+        site.start_backup(3600 * SECOND).await;
+        site.database.revoke_tenant("revoked").await.unwrap();
+        site.backed_up().await;
+        let table = site.catalog().await.tenants().await.unwrap();
+        assert_eq!(Vec::from_iter(table.tenants.keys()), ["kept"]);
+        assert_eq!(Vec::from_iter(&table.revoked), ["revoked"]);
+
+        let sites = Sites::start(cluster, false).await;
+        assert!(table.restore(&sites.local(1, Trust::Operator)).await.unwrap());
+        let kept = connect(&sites.clusters[1], "kept");
+        let refusal = kept.run(|tx| tx.get("m/x")).await.unwrap_err();
+        assert!(refusal.to_string().contains("suspended"), "{refusal}");
+
+        site.database.resume_tenants().await.unwrap();
+        site.backed_up().await;
+        assert!(!site.catalog().await.tenants().await.unwrap().is_suspended);
     });
 }

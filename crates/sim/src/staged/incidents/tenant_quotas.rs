@@ -1,5 +1,7 @@
 //! One tenant cannot use up what all need, or pass its rate.
 
+use std::cell::Cell;
+
 use futures::future::join_all;
 use ledgerline_client::Tenant;
 use ledgerline_protocol::KeyRange;
@@ -79,5 +81,58 @@ fn an_open_feed_keeps_to_its_tenants_rate_and_lets_its_transactions_pass() {
         };
         race(write_thrice_the_rate, race(follow, get)).await;
         assert!((6 * RATE..16 * RATE).contains(&bytes), "it got {bytes} bytes in ten seconds");
+    });
+}
+
+#[test]
+fn many_busy_feeds_let_their_tenants_transactions_begin() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        set_tenant(story, "own", &Tenant { rate: Some(200_000), ..writer_of("m/") }).await;
+        let own = connect(cluster, "own");
+        let start = own.run(|tx| tx.read_version()).await.unwrap();
+        let follow = async |_| {
+            let mut feed = connect(cluster, "own").changes(KeyRange::prefix(b"m/"), start);
+            loop {
+                feed.next().await.unwrap();
+            }
+        };
+        let load = async {
+            loop {
+                write(&story.operator.database, |tx| tx.set("m/x", [7; 10_000])).await.unwrap();
+                cluster.sleep(SECOND / 20).await;
+            }
+        };
+        let get = async {
+            for _ in 0..20 {
+                cluster.sleep(SECOND / 2).await;
+                let get = story.within(6 * SECOND, "serve a get", own.run(|tx| tx.get("m/none")));
+                get.await.unwrap().unwrap();
+            }
+        };
+        race(get, race(load, async { _ = join_all((0..6).map(follow)).await })).await;
+    });
+}
+
+#[test]
+fn a_feed_keeps_up_with_a_tenant_that_commits_all_that_its_rate_allows() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        set_tenant(story, "own", &Tenant { rate: Some(200_000), ..writer_of("m/") }).await;
+        let (own, written) = (connect(cluster, "own"), Cell::new(0));
+        let start = own.run(|tx| tx.read_version()).await.unwrap();
+        let (mut feed, mut seen) = (own.changes(KeyRange::prefix(b"m/"), start), 0);
+        let follow = async {
+            loop {
+                let commits = feed.next().await.unwrap().commits;
+                seen += commits.iter().flat_map(|it| it.mutations.iter()).count();
+            }
+        };
+        let flood = async |_| loop {
+            write(&own, |tx| tx.set("m/x", [7; 5_000])).await.unwrap();
+            written.update(|it| it + 1);
+        };
+        let floods = async { _ = join_all((0..8).map(flood)).await };
+        race(cluster.sleep(30 * SECOND), race(follow, floods)).await;
+        let written = written.get();
+        assert!(written > 300 && seen > written * 3 / 4, "it got {seen} of {written} commits");
     });
 }

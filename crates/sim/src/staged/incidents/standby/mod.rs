@@ -11,6 +11,7 @@ mod moving_clients;
 mod repairs;
 mod returns;
 pub(super) mod sites;
+mod tenants;
 mod unfinalized;
 
 use std::time::Duration;
