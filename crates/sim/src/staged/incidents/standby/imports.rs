@@ -4,16 +4,19 @@ use std::future::pending;
 
 use ledgerline_backup::{
     Error,
-    restore::{ImportWriter, Moment},
+    restore::{ImportWriter, Moment, abandon},
 };
 use ledgerline_client::{Database, Error::Locked};
 use ledgerline_protocol::{Trust, Version};
 use ledgerline_runtime::{Signal, race};
 
 use super::{SECOND, assert_same_rows, mishaps::set, scenario, sites::Sites, stage_at_length};
-use crate::staged::incidents::{
-    imports::{import, row},
-    restores::Site,
+use crate::{
+    staged::incidents::{
+        imports::{import, row},
+        restores::{Site, keys},
+    },
+    world::BucketTrouble,
 };
 
 /// Has an import die after its first row.
@@ -88,4 +91,72 @@ fn a_standbys_backup_restores_a_version_from_within_an_import() {
         primary.restore(Moment::Version(within), true).await.unwrap();
         assert_eq!(primary.rows().await, before);
     });
+}
+
+/// Returns once the standby has replaced a primary that was lost within an import.
+async fn fail_over_within_an_import(sites: &Sites) {
+    import_half(&sites.local(0, Trust::Operator)).await;
+    sites.sleep(3 * SECOND).await;
+    sites.cut_power(0);
+    sites.admin(1).fail_over(false).await.unwrap();
+}
+
+#[test]
+fn a_site_that_failed_within_an_import_rejoins_only_once_that_is_settled() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        sites.attach(1).await;
+        fail_over_within_an_import(&sites).await;
+        sites.restore_power(0);
+        sites.until_stopped(0).await;
+        let (old, new) = (sites.admin(0), sites.admin(1));
+        let plan = old.plan_attachment(&new).await.unwrap();
+        let refusal = old.attach(&new, plan, None).await.unwrap_err().to_string();
+        assert!(refusal.contains("import is unfinished"), "{refusal}");
+        for site in [0, 1] {
+            let local = sites.local(site, Trust::Client);
+            let read = local.runtime().timeout(3 * SECOND, local.run(|tx| tx.get("k1"))).await;
+            assert!(!matches!(read, Ok(Ok(_))), "site {site} shows keys half imported");
+        }
+
+        // The old site still has its own record of the import, and its lock.
+        import_whole(&sites.local(1, Trust::Operator)).await;
+        sites.attach(0).await;
+        assert_same_rows(&sites).await;
+        sites.persist(async || old.switch_over().await).await;
+        set(&sites.application(0), "k3").await;
+        assert_eq!(sites.application(0).run(|tx| tx.get("k1")).await, Ok(None));
+    });
+}
+
+#[test]
+fn a_standbys_backup_has_no_half_import_and_all_later_commits_after_a_failover() {
+    for is_store_down in [false, true] {
+        stage_at_length(scenario(), async move |cluster, _| {
+            let sites = Sites::start(cluster, false).await;
+            sites.attach(1).await;
+            let database = sites.local(1, Trust::Operator);
+            let standby = Site { cluster: sites.clusters[1].clone(), database };
+            set(&sites.application(0), "k0").await;
+            assert_same_rows(&sites).await;
+            let before = standby.rows().await;
+            standby.start_backup(3600 * SECOND).await;
+            standby.cluster.bucket.set_trouble(is_store_down.then_some(BucketTrouble::Refusing));
+            fail_over_within_an_import(&sites).await;
+            let within = set(&sites.application(1), "other").await;
+            abandon(&standby.database, &keys()).await.unwrap().unwrap();
+            let between = set(&sites.application(1), "k-between").await;
+            let settled = standby.rows().await;
+            import_whole(&standby.database).await;
+            let imported = standby.rows().await;
+            standby.cluster.bucket.set_trouble(None);
+            let after = standby.backed_up().await;
+
+            sites.admin(1).detach(false).await.unwrap();
+            for (version, rows) in [(within, before), (between, settled), (after, imported)] {
+                standby.restore(Moment::Version(version), true).await.unwrap();
+                assert_eq!(standby.rows().await, rows, "as of {version}");
+            }
+        });
+    }
 }
