@@ -90,6 +90,8 @@ enum Action {
     Failover(usize),
     /// The next step of a failover that the other site answers.
     AnsweredFailover(usize),
+    /// `detach --force` at a standby, and the first step of a forced failover.
+    Stop(usize),
     Hear(usize),
     Deliver(usize, usize),
     Acknowledge(usize),
@@ -163,7 +165,9 @@ impl Sites {
             }
             state.last_failover = Some((at, site.began));
         }
-        own.end = own.end.max(site.began);
+        let leap =
+            site.leap_after(Some(&own.site), own.end).filter(|_| site.role == SiteRole::Stopped);
+        own.end = leap.unwrap_or(own.end).max(site.began);
         (own.limit, own.said, own.site) = (site.began.plus(LAG_MAX), None, site);
         Some(())
     }
@@ -208,8 +212,12 @@ impl Model for Sites {
             (true, true) => (3, 3, 3),
             (true, false) => (3, 5, 0),
         };
-        let is_command =
-            |it: &&_| matches!(it, SiteChange::HandOver { .. } | SiteChange::FailOver { .. });
+        let is_command = |it: &&_| {
+            matches!(
+                it,
+                SiteChange::HandOver { .. } | SiteChange::FailOver { .. } | SiteChange::Stop { .. }
+            )
+        };
         let commands = state.requests.iter().flatten().filter(is_command).count();
         for (at, Cluster { site, .. }) in state.clusters.iter().enumerate() {
             actions.push(Action::Hear(at));
@@ -222,6 +230,7 @@ impl Model for Sites {
                     Action::Switchover(at),
                     Action::Failover(at),
                     Action::AnsweredFailover(at),
+                    Action::Stop(at),
                 ]);
             }
             if site.is_primary() && state.acknowledged.len() < commits_max {
@@ -276,6 +285,13 @@ impl Model for Sites {
                 self.fail_over(&mut state, at)?;
             }
             Action::AnsweredFailover(at) => self.fail_over_answered(&mut state, at)?,
+            Action::Stop(at) => {
+                state.was_site_silent = true;
+                state.send(
+                    at,
+                    SiteChange::Stop { attachment, epoch: old.clusters[at].site.epoch },
+                )?;
+            }
             Action::Hear(at) => {
                 let (from, theirs) = (ClusterId(1 - at as u64), old.clusters[1 - at].site.clone());
                 let news = SiteChange::Heard { from, theirs: theirs.into() };

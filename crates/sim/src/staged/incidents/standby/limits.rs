@@ -1,29 +1,11 @@
 //! What one site can know or do without the other.
 
 use ledgerline_client::Options;
-use ledgerline_protocol::{KeyRange, Trust, Version};
+use ledgerline_protocol::{KeyRange, Trust, site::LEAP_MIN};
 
-use super::{SECOND, mishaps::set, scenario, sites::Sites, stage, stage_at_length};
-
-/// Known issue: was-dropped-forgets-leap.
-#[test]
-#[should_panic(expected = "a dropped version passes for kept")]
-fn a_version_to_which_a_lost_primary_had_leapt_stays_dropped_beside_a_new_standby() {
-    stage_at_length(scenario(), async |cluster, _| {
-        let (sites, far) = (Sites::start(cluster, false).await, Version(1 << 52));
-        sites.attach(1).await;
-        cluster.network.cut(&sites.between_nodes());
-        sites.local(0, Trust::Operator).advance_version_past(far).await.unwrap();
-        let version = set(&sites.application(0), "dropped").await;
-        sites.cut_power(0);
-        sites.admin(1).fail_over(false).await.unwrap();
-        sites.admin(1).detach(false).await.unwrap();
-        Sites::start(&sites.clusters[1], false).await.attach(1).await;
-        sites.local(1, Trust::Operator).advance_version_past(version).await.unwrap();
-        let is_dropped = sites.application(1).was_dropped(version).await.unwrap();
-        assert!(is_dropped, "a dropped version passes for kept");
-    });
-}
+use super::{
+    SECOND, assert_same_rows, mishaps::set, scenario, sites::Sites, stage, stage_at_length,
+};
 
 #[test]
 fn a_primary_whose_disks_went_back_refuses_a_lost_position_that_its_standby_gave() {
@@ -64,6 +46,44 @@ fn a_standby_that_hears_nothing_can_commit_what_a_repair_needs() {
         });
         let outcome = operator.runtime().timeout(10 * SECOND, commit).await;
         assert!(matches!(outcome, Ok(Ok(()))), "the standby cannot change its own keys");
+    });
+}
+
+#[test]
+fn a_standby_that_is_told_to_stop_repairs_its_shards_and_takes_a_snapshot() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        sites.attach(1).await;
+        let kept = set(&sites.application(0), "kept").await;
+        assert_same_rows(&sites).await;
+        cluster.network.cut(&sites.between_nodes());
+        let missed = set(&sites.application(0), "missed").await;
+        let (admin, local) = (sites.admin(1), sites.local(1, Trust::Operator));
+        let owners = async || {
+            let shards = local.run(|tx| tx.locations(KeyRange::single(b"kept"))).await.unwrap();
+            shards[0].addresses.clone()
+        };
+        let (lost, standby) = (owners().await[0].clone(), &sites.clusters[1]);
+        standby.take_down(standby.nodes().iter().find(|it| it.address == lost).unwrap());
+        while !admin.status().await.is_ok_and(|it| it.is_stalled()) {
+            sites.sleep(SECOND).await;
+        }
+        admin.detach(false).await.unwrap_err();
+        admin.detach(true).await.unwrap();
+        while owners().await.contains(&lost) {
+            sites.sleep(SECOND).await;
+        }
+        let copy = local.create_snapshot("copy", KeyRange::USER, 600 * SECOND).await.unwrap();
+        assert!(copy.begin().get("kept").await.unwrap().is_some());
+        assert!(copy.version().since(kept) > LEAP_MIN, "it uses the primary's versions");
+        admin.fail_over(false).await.unwrap_err();
+
+        cluster.network.heal(&sites.between_nodes());
+        sites.attach(1).await;
+        assert_same_rows(&sites).await;
+        let application = sites.application(0);
+        assert_eq!(application.was_dropped(missed).await, Ok(false));
+        assert_eq!(application.was_dropped(copy.version()).await, Ok(true));
     });
 }
 

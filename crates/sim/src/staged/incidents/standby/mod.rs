@@ -4,6 +4,7 @@ mod backups;
 mod commands;
 mod fence;
 mod imports;
+mod leaps;
 mod ledger;
 mod limits;
 mod mishaps;
