@@ -181,6 +181,10 @@ fn restore_version(
             rig.note(format!("{error}"));
             // The restore may have finished without its command, before the logs' oldest commit.
             let consent = error.to_string().contains("without its command").then_some("--yes");
+            if consent.is_some() {
+                // A second restore would hide what the first has left.
+                rig.runtime.block_on(rig.recorder.read_restored(version));
+            }
             rig.command(&[&command[..], consent.as_slice()].concat())
         });
     }
