@@ -114,8 +114,11 @@ async fn a_whole_restore_brings_the_tenants_to_a_new_cluster() {
     .await;
     new.run(&["restore", "--from", url]).await.output();
     assert_eq!(json(&new, &["tenant", "list"]).await[0]["rate_bytes_per_second"], 5_000_000);
-    let revived = new.run(&["tenant", "set", "leaked", "--read-all"]).await;
-    assert!(!revived.success && revived.stderr.contains("was revoked"), "{revived:?}");
+    let mut revived = new.run(&["tenant", "set", "leaked", "--read-all"]).await;
+    let (note, refusal) = revived.stderr.split_once('\n').unwrap();
+    assert!(note.contains("does not use TLS"), "{revived:?}");
+    revived.stderr = refusal.into();
+    revived.fails_with(&["was revoked"]);
     new.run(&["tenant", "revoke", "billing"]).await.output();
     new.run(&["restore", "--from", url, "--overwrite"]).await.output();
     assert_eq!(new.run(&["tenant", "list"]).await.output(), "There are no tenants.\n");
