@@ -1,5 +1,5 @@
-//! Data folders and backups that the real builds of old releases wrote. `scripts/write-old-data` made
-//! the archives, and says what is in them. They are never changed.
+//! Data folders, backups and exports that the real builds of old releases wrote. `scripts/write-old-data` and
+//! `scripts/write-old-exports` made the archives, and say what is in them. They are never changed.
 
 mod writer;
 
@@ -33,9 +33,7 @@ impl OldCluster {
     async fn unpack(name: &str) -> Self {
         let _addresses = lock_addresses(name).await;
         let dir = TempDir::new().unwrap();
-        let mut tar = Command::new("tar");
-        tar.arg("-xJf").arg(Path::new(ARCHIVES).join(format!("{name}.tar.xz"))).current_dir(&dir);
-        finish(tar).await.output();
+        unpack_into(&dir, name).await;
         let plan = Plan::for_test(LEDGERLINE, dir.path());
         let file: ClusterFile =
             fs::read_to_string(plan.nodes_cluster_file()).unwrap().parse().unwrap();
@@ -93,6 +91,12 @@ impl Drop for OldCluster {
             eprintln!("node {index}:\n{log}");
         }
     }
+}
+
+async fn unpack_into(dir: &TempDir, name: &str) {
+    let mut tar = Command::new("tar");
+    tar.arg("-xJf").arg(Path::new(ARCHIVES).join(format!("{name}.tar.xz"))).current_dir(dir);
+    finish(tar).await.output();
 }
 
 /// Folders name their nodes' addresses, so one test on this machine at a time can run them.
@@ -190,4 +194,21 @@ async fn a_cluster_of_252a0406_that_was_killed_goes_on() {
 #[tokio::test]
 async fn a_cluster_of_252a0406_goes_on_after_a_forced_recovery_new_addresses_and_a_quarantine() {
     check_opens("252a0406-recovered").await;
+}
+
+/// No earlier release had `export`.
+#[tokio::test]
+async fn the_exports_of_252a0406_load_whole() {
+    let (dir, target) = (TempDir::new().unwrap(), Fixture::start(|_| {}).await);
+    unpack_into(&dir, "252a0406-stopped").await;
+    unpack_into(&dir, "252a0406-exports").await;
+    let (database, expected) = (target.cluster.database(), dir.path().join("expected"));
+    let [rows, records] =
+        ["rows", "records"].map(|it| fs::read_to_string(expected.join(it)).unwrap());
+    for export in ["jsonl", "parquet", "one.jsonl", "one.parquet"] {
+        let path = dir.path().join("exports").join(export);
+        target.run(&["import", "--overwrite", "--from", path.to_str().unwrap()]).await.output();
+        assert_same(&eventually(writer::list_rows(database)).await, &rows, export);
+        assert_same(&eventually(writer::list_records(database)).await, &records, export);
+    }
 }
