@@ -475,8 +475,8 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [memory-given-back-late](memory-given-back-late.md) | After its budget fell, the engine could pass it by the buffers of a step of upkeep | fixed |
 | [edit-refuses-restored-cursor](edit-refuses-restored-cursor.md) | A cursor from after an import gets `SyncAfresh` once its own record is saved again | open |
 | [until-breaks-own-hold](until-breaks-own-hold.md) | A run of `changes --hold --until` that outlasts `--hold-limit` fails with a broken hold | open |
-| [restart-voids-restore-mark](restart-voids-restore-mark.md) | After a cold start, `expire` can delete a running restore's files | open |
-| [rollback-leap-too-short](rollback-leap-too-short.md) | If versions are ahead of twice the clock, as after a restore, disks that are put back can leap too little, and an undone cursor is accepted | open |
+| [restart-voids-restore-mark](restart-voids-restore-mark.md) | After a cold start, `expire` could delete a running restore's files | fixed |
+| [rollback-leap-too-short](rollback-leap-too-short.md) | If versions were ahead of twice the clock, as after a restore, disks that were put back could leap too little, and an undone cursor was accepted | fixed |
 | [export-launders-half-written-store](export-launders-half-written-store.md) | A store that `restore --abandon --keep-partial` left half written answers queries once it is exported and imported elsewhere | open |
 | [old-api-keeps-timeout](old-api-keeps-timeout.md) | Below API version 610, a timeout and a retry limit outlive `on_error` | open |
 | [snapshot-not-erased](snapshot-not-erased.md) | A node kept a snapshot that had ended, until it restarted | fixed |

@@ -6,7 +6,7 @@
 
 **Cause.** Ages were differences of versions.
 
-**Fix.** The distributor notes the present under `\xff/leaps` every five seconds, with each stretch that took no time (`server/src/cursor/leaps.rs`), so its successor knows them too. The samples that move the trim point expire later by the length of a leap.
+**Fix.** The distributor notes the present under `\xff/leaps` every five seconds, with each stretch that took no time (`client/src/leaps.rs`), so its successor knows them too. The samples that move the trim point expire later by the length of a leap.
 
 **Tests.** `a_hold_lasts_for_twenty_seconds_across_a_leap`, `a_short_outage_of_the_store_leaves_no_gap_across_a_leap`, `the_logs_keep_twenty_seconds_across_a_leap_without_a_hold`, `a_new_distributor_breaks_a_hold_from_before_a_leap_when_it_is_due`.
 Random seeds leapt only at their end, and their checks allow a gap and `TooFarBehind`.

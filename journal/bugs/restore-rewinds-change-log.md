@@ -37,4 +37,4 @@ A client that is cut off during the notice is safe: its trust ends at a version,
 So either the device says when it last synced, or the restore gives its rows new stamps, and is then no longer exact. The same goes for a device that has slept through two restores, if the second is of a backup
 that is not the cluster's latest: backups hold no notices. `changes_since` notices both.
 
-**Limits.** Restores by 7f152596 left no notice. If the old cluster's versions ran ahead of the time of day, and the new one has already passed the backup's, the restore does not leap: a cursor from the old cluster is then refused only until the new one reaches it.
+**Limits.** Restores by 7f152596 left no notice. If the old cluster has run on after the restore, or had an import after its backup, a cursor from there is refused only until the new one reaches it. [Its cold starts are allowed for](rollback-leap-too-short.md).

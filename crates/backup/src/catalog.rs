@@ -9,9 +9,7 @@ use futures::{
     Stream, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use ledgerline_protocol::{
-    KeyRange, Mutation, MutationKind, Version, codec, limits::VERSIONS_PER_SECOND,
-};
+use ledgerline_protocol::{KeyRange, Mutation, MutationKind, Version, codec};
 use ledgerline_runtime::Runtime;
 
 use crate::{
@@ -23,7 +21,7 @@ use crate::{
 
 const READS_AT_ONCE: usize = 16;
 /// A restore's mark lapses once the backup has gone on for a week, since its cluster may be gone.
-const MARK_VERSIONS_MAX: u64 = 7 * 24 * 3600 * VERSIONS_PER_SECOND;
+const MARK_AGE_MAX: Duration = Duration::from_hours(7 * 24);
 
 type Pages<'a> = BoxStream<'a, (Version, Result<Vec<Entry>>)>;
 
@@ -127,6 +125,12 @@ impl Catalog {
         }
         self.manifest.clock.iter().for_each(|(newest, _)| clock.push(*newest));
         Ok(clock)
+    }
+
+    /// When a version was committed, since 1970, if the backup tells.
+    pub async fn time_of(&self, version: Version) -> Result<Option<Duration>> {
+        // Only the reading before it, on whichever page, shows whether a leap lies between it and the next.
+        Ok(self.clock(Version(0)).await?.time_at(version))
     }
 
     /// The last version committed by a time since 1970, to within about a tenth of a second. It errs
@@ -250,9 +254,13 @@ impl Catalog {
 
     /// The oldest version that a restore into any cluster has marked as needed, and the name of that mark.
     pub async fn oldest_marked(&self) -> Result<Option<(Version, String)>> {
-        let (marks, highest) =
-            (self.repository.restore_marks().await?, self.manifest.highest_version());
-        let valid = marks.iter().filter(|it| highest.since(it.placed) < MARK_VERSIONS_MAX);
+        let marks = self.repository.restore_marks().await?;
+        if marks.is_empty() {
+            return Ok(None);
+        }
+        let clock = self.clock(Version(0)).await?;
+        let valid_from = clock.count_back(self.manifest.highest_version(), MARK_AGE_MAX);
+        let valid = marks.iter().filter(|it| it.placed >= valid_from);
         Ok(valid.map(|it| (it.needed, it.name())).min())
     }
 

@@ -184,8 +184,13 @@ impl Clock {
     /// When a version was committed, since 1970. In doubt it errs late, so that the time names no
     /// earlier version.
     pub fn time_at(&self, version: Version) -> Option<Duration> {
-        let after = self.readings.iter().find(|reading| reading.version >= version);
-        Some(Duration::from_micros(after.or(self.readings.last())?.time_at(version)))
+        let (earlier, later) =
+            self.readings.split_at(self.readings.partition_point(|it| it.version < version));
+        let after = later.first().or(earlier.last())?;
+        // Counting back from the next reading would take a leap between them for time.
+        let before = earlier.last().filter(|before| !before.agrees_with(*after));
+        let forwards = before.map_or(0, |it| it.time_at(version).min(after.unix_micros));
+        Some(Duration::from_micros(forwards.max(after.time_at(version))))
     }
 }
 

@@ -9,7 +9,8 @@ use std::{
     time::Duration,
 };
 
-use ledgerline_client::{Database, Options, Transaction};
+use futures::TryFutureExt;
+use ledgerline_client::{Database, Leaps, Options, Transaction};
 use ledgerline_protocol::{
     MutationKind, Version, holds,
     stored::{self, Stored},
@@ -112,17 +113,19 @@ pub struct Status {
     pub version: Version,
     /// A version that the worker has yet to [`secure`].
     pub securing: Option<Version>,
+    pub leaps: Leaps,
 }
 
 impl Status {
     /// `None` if no backup was ever started.
     pub async fn read(tx: &Transaction) -> Result<Option<Self>> {
         let securing = tx.get(SECURING_KEY);
-        let (job, progress) =
-            futures::try_join!(read_key(tx, JOB_KEY), read_key(tx, PROGRESS_KEY))?;
+        let leaps = Leaps::read(tx).err_into();
+        let (job, progress, leaps) =
+            futures::try_join!(read_key(tx, JOB_KEY), read_key(tx, PROGRESS_KEY), leaps)?;
         let (progress, version) = (progress.unwrap_or_default(), tx.read_version().await?);
         let securing = securing.await?.and_then(|it| Some(u64::from_be_bytes(*it.first_chunk()?)));
-        Ok(job.map(|job| Self { job, progress, version, securing: securing.map(Version) }))
+        Ok(job.map(|job| Self { job, progress, version, securing: securing.map(Version), leaps }))
     }
 
     /// Like [`Progress::check_stored`], if `catalog` is of this backup, in the job's own place.
@@ -143,7 +146,7 @@ impl Status {
     /// The commits that would be lost with the cluster, as a time. `None` while nothing can be
     /// restored.
     pub fn lag(&self) -> Option<Duration> {
-        Some(self.version.time_since(self.progress.restorable_to()?))
+        Some(self.leaps.age(self.progress.restorable_to()?))
     }
 }
 

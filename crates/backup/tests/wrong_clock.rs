@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::executor::block_on;
 use ledgerline_backup::{
-    Catalog, Error, Writer,
+    Catalog, Error, Repository, Writer,
     manifest::{ClockReading, Manifest},
 };
 use ledgerline_protocol::{Key, SYSTEM_BEGIN, Version};
@@ -20,6 +20,10 @@ const START: u64 = 20_000 * DAY;
 /// A backup of a hundred seconds. `moment` gives the version and the worker's time after so many
 /// microseconds.
 fn backup(moment: impl Fn(u64) -> (u64, u64)) -> Catalog {
+    backup_in(store::repository(), moment)
+}
+
+fn backup_in(repository: Repository, moment: impl Fn(u64) -> (u64, u64)) -> Catalog {
     let mut manifest = Manifest { logged_through: Some(Version(0)), ..Manifest::default() };
     let first = store::file("ranges", Version(0), 0);
     manifest.add_range(Key::new(), Key::from_static(SYSTEM_BEGIN), first);
@@ -27,7 +31,6 @@ fn backup(moment: impl Fn(u64) -> (u64, u64)) -> Catalog {
         manifest.logged_through = Some(Version(version));
         manifest.add_clock(ClockReading::new(Version(version), unix_micros));
     }
-    let repository = store::repository();
     block_on(Writer::new(repository.clone(), 1).put_manifest(&manifest)).unwrap();
     block_on(Catalog::load(repository)).unwrap()
 }
@@ -151,6 +154,25 @@ fn a_time_is_in_doubt_although_the_clock_was_wrong_when_the_backup_began() {
     });
     let outcome = block_on(catalog.version_at(time(1840 * SECOND)));
     assert!(outcome.is_err(), "took the wrong clock's word: {outcome:?}");
+}
+
+#[test]
+fn a_version_beside_or_within_a_leap_has_a_time_between_those_of_its_neighbours() {
+    let catalog = backup(|at| (at + if at > 50 * SECOND { DAY } else { 0 }, START + at));
+    let versions = [50 * SECOND, 50 * SECOND + 9, DAY / 2, DAY + 51 * SECOND];
+    let times = versions.map(|it| block_on(catalog.time_of(Version(it))).unwrap().unwrap());
+    assert_eq!(times, [50 * SECOND, 50 * SECOND + 9, 51 * SECOND, 51 * SECOND].map(time));
+}
+
+#[test]
+fn a_restores_mark_lapses_with_time_and_not_with_a_leap() {
+    let is_marked = |moment: fn(u64) -> (u64, u64)| {
+        let repository = store::repository_with(&["restoring/00000000000000000000-7-1"]);
+        block_on(backup_in(repository, moment).oldest_marked()).unwrap().is_some()
+    };
+    assert!(is_marked(|at| (at + if at > 50 * SECOND { 30 * DAY } else { 0 }, START + at)));
+    assert!(is_marked(|at| (6000 * at, START + 6000 * at)), "just under a week");
+    assert!(!is_marked(|at| (6100 * at, START + 6100 * at)));
 }
 
 /// Known issue: expire-deletes-too-much.

@@ -37,6 +37,7 @@ mod error;
 pub mod founding;
 #[doc(hidden)]
 pub mod handover;
+mod leaps;
 #[cfg(feature = "real")]
 mod open;
 mod options;
@@ -56,6 +57,8 @@ pub use change_feed::{ChangeFeed, ChangeFeedError};
 pub use cluster::Location;
 pub use database::Database;
 pub use error::{BodyError, Error, ErrorKind, Result};
+#[doc(hidden)]
+pub use leaps::{LEAP_MIN, Leaps};
 pub use ledgerline_protocol::{
     Address, ClusterFile, Key, KeyRange, Mutation, MutationKind, Value, Version, Versionstamp,
     Zone, key_after,

@@ -61,6 +61,9 @@ pub struct ClusterState {
     /// The zone of each machine on which only some nodes name it.
     #[serde(with = "Since::<12>")]
     pub shared_zones: BTreeMap<Machine, Zone>,
+    /// When the current generation was chosen, in microseconds since 1970 by its controller's clock.
+    #[serde(with = "Since::<12>")]
+    pub recovered_at_micros: u64,
 }
 
 impl ClusterState {
@@ -84,6 +87,7 @@ impl ClusterState {
             generation: None,
             runs: Vec::new(),
             shared_zones: BTreeMap::new(),
+            recovered_at_micros: 0,
         }
     }
 

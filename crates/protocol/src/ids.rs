@@ -122,7 +122,8 @@ impl Version {
         self.0.saturating_sub(earlier.0)
     }
 
-    /// How far this is ahead of `earlier`, as a time.
+    /// How far this is ahead of `earlier`, as a time. A leap counts too, and every cold start makes one. So this is
+    /// for the window and for a reader's lag. For anything that outlasts a recovery, ask the client's `Leaps`.
     pub fn time_since(self, earlier: Self) -> Duration {
         Duration::from_secs_f64(self.since(earlier) as f64 / VERSIONS_PER_SECOND as f64)
     }

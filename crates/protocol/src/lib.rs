@@ -30,6 +30,7 @@ pub mod status;
 pub mod stored;
 pub mod tag;
 pub mod tenants;
+pub mod version_line;
 
 pub use cluster_file::{ClusterFile, ClusterFileError};
 pub use cluster_state::{

@@ -372,6 +372,9 @@ pub struct NamedHold {
     /// As in [`crate::holds::key`].
     pub name: String,
     pub version: Version,
+    /// For how long the cluster has run since that version.
+    #[serde(with = "crate::codec::Since::<12>")]
+    pub age: Option<Duration>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -8,8 +8,8 @@
 //! - A new cluster's versions begin at twice the time of day. Versions rise no faster than time, so
 //!   an earlier cluster's are lower by at least its age, even if it still runs.
 //! - A forced recovery leaps over those that the dropped history can have used.
-//! - A recovery that rests on disks cannot tell whether those were put back. So it leaps to twice the
-//!   time of day again, which no history that began earlier from the same disks has reached.
+//! - A recovery that rests on disks cannot tell whether those were put back. So it leaps to a
+//!   [line](ledgerline_protocol::version_line) that no history which began earlier from the same disks has reached.
 //!
 //! A version of another history then lies where this one has none: before its first batch, within
 //! such a leap, or, if a clock was wrong or the other history has leapt further, in the future.
@@ -17,21 +17,13 @@
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    BatchId, ClusterState, Founding, Version, messages::sequencer::AdvanceVersion,
+    BatchId, ClusterState, Founding, Version,
+    messages::sequencer::AdvanceVersion,
+    version_line::{line_above, versions_in},
 };
 
-/// The start of 2025, since 1970. Counting from there keeps versions exact in JSON for longer.
-pub const VERSION_EPOCH: Duration = Duration::from_secs(1_735_689_600);
 /// Nearly nine years of versions.
 pub const FORCED_LEAP_MIN: u64 = ledgerline_protocol::site::LEAP_MIN;
-/// Versions that are ahead of the time of day are brought into step with it modulo this, of about two years.
-const RUN_LEAP_MAX: u64 = 1 << 46;
-
-/// The least version of a new cluster's first batch.
-pub fn first_version(unix_time: Duration) -> Version {
-    let micros = 2 * unix_time.saturating_sub(VERSION_EPOCH).as_micros();
-    Version(micros.min((AdvanceVersion::MAX.0 / 2).into()) as u64)
-}
 
 /// The empty batch that follows the `end` of a generation whose recovery was forced. The leap
 /// depends on the founding, since a recovery may be forced twice from the same disks.
@@ -41,9 +33,18 @@ pub fn leap_after(end: BatchId, founding: &Founding) -> BatchId {
 }
 
 /// The empty batch that follows `end` at the start of a run, unless the versions have no room for that.
-pub fn leap_into_run(end: BatchId, unix_time: Duration) -> Option<BatchId> {
-    let behind = first_version(unix_time).0.wrapping_sub(end.version.0) % RUN_LEAP_MAX;
-    let leap = BatchId { number: end.number.next(), version: end.version.plus(behind.max(1)) };
+pub fn leap_into_run(
+    cluster_state: &ClusterState,
+    end: BatchId,
+    unix_time: Duration,
+) -> Option<BatchId> {
+    let opening = cluster_state.generation.as_ref()?.logs.opening.version;
+    let recovered_at = Duration::from_micros(cluster_state.recovered_at_micros);
+    let passed = versions_in(unix_time.saturating_sub(recovered_at));
+    // The disks may have been copied at any time since that recovery. An undone history may have gone on from
+    // `end` ever since, or have leapt to the line that was above the generation when it opened.
+    let reached = end.version.plus(passed.max(1)).max(opening.plus(2 * passed));
+    let leap = BatchId { number: end.number.next(), version: line_above(reached, unix_time) };
     (end != BatchId::ORIGIN && leap.version < AdvanceVersion::MAX).then_some(leap)
 }
 

@@ -46,8 +46,7 @@ mod twin_file;
 mod watchdog_state;
 
 pub use controller::pipeline_nodes_wanted;
-pub use cursor::Leaps;
-pub use history::{VERSION_EPOCH, first_version};
+pub use ledgerline_protocol::version_line::{VERSION_EPOCH, first_version};
 pub use metrics::COMMIT_STEPS;
 use metrics::{Histogram, Metrics};
 pub use node::{Exit, Hardware, NodeError, NodeHandle, NodeOptions, Observation, run};

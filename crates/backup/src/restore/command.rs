@@ -84,7 +84,7 @@ pub async fn restore(
     let Restore { goal, bytes, .. } = outcome?;
     let (version, had_finished) = (goal.version, matches!(resumed, Some((_, Phase::Finished))));
     // A version's time is only for the reader, so nothing fails for want of it.
-    let time = catalog.clock(version).await.unwrap_or_default().time_at(version);
+    let time = catalog.time_of(version).await.unwrap_or_default();
     // A driver of protocol 11 leaves this to the command.
     goal.tenants(catalog).await?.restore(database).await?;
     mark_reported(database, id).await?;
@@ -208,7 +208,7 @@ async fn submit(
     let snapshot = catalog.manifest.snapshot_for(version);
     let snapshot =
         snapshot.ok_or_else(|| catalog.not_restorable(format!("version {version}")))?.number;
-    let time = catalog.clock(version).await?.time_at(version);
+    let time = catalog.time_of(version).await?;
     let goal = Goal { backup: catalog.id, range, into_prefix, version, snapshot, sizes };
     let (id, phase_began) =
         (database.runtime().random().max(1), database.run(|tx| tx.read_version()).await?);

@@ -84,7 +84,7 @@ async fn plan(
 
 async fn begin_writing(database: &Database, catalog: &Catalog, restore: &Restore) -> Result<()> {
     let (highest, version) = (catalog.manifest.highest_version(), restore.goal.version);
-    let time = catalog.clock(version).await?.time_at(version);
+    let time = catalog.time_of(highest).await?;
     // An expiry that began before the restore's mark may still be deleting files that have been verified.
     let floor = catalog.repository.expired_below().await?;
     if catalog

@@ -6,9 +6,9 @@
 use std::{ops::Range, time::Duration};
 
 use futures::future::join_all;
-use ledgerline_client::{Database, Scan, Transaction, admin::shard_at};
+use ledgerline_client::{Database, Leaps, Scan, Transaction, admin::shard_at};
 use ledgerline_protocol::{
-    Key, KeyRange, MutationKind, Mutations, MutationsBuilder, codec,
+    Key, KeyRange, MutationKind, Mutations, MutationsBuilder, Version, codec,
     holds::HOLDS,
     ingest::{Ingest, Record},
     limits::COPIES,
@@ -24,6 +24,8 @@ use crate::{Result, job::as_system};
 
 /// A row counts as at least this large, since a server takes in a chunk without a pause.
 const ROW_BYTES_MIN: usize = 256;
+/// A follower whose time a leap of the versions has cut short is expected for this long after it.
+const AWAY_AFTER_LEAP_MAX: Duration = Duration::from_mins(1);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The rows of a range file, in chunks that each have all the rows of a key range. A chunk is given as
@@ -98,7 +100,12 @@ pub async fn note_expected_follower(database: &Database, id: u64) -> Result<()> 
     let note = async |tx: Transaction| {
         let until = tx.snapshot().get(FOLLOWED_UNTIL_KEY).await?;
         let until = until.and_then(|it| Some(u64::from_le_bytes(*it.first_chunk()?)));
-        if until >= Some(tx.read_version().await?.0) {
+        let leaps = Leaps::read(&tx).await?;
+        let is_ahead = |until: Version| {
+            until >= leaps.noted
+                || leaps.has_skipped(until) && leaps.age(until) < AWAY_AFTER_LEAP_MAX
+        };
+        if until.map(Version).is_some_and(is_ahead) {
             tx.set(key(FOLLOWED, &[id]), []);
         }
         Ok(())

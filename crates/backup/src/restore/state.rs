@@ -16,7 +16,7 @@
 use std::{num::NonZeroU32, time::Duration};
 
 use futures::future::try_join_all;
-use ledgerline_client::{Database, Error as Refusal, ErrorKind, Pending, Transaction};
+use ledgerline_client::{Database, Error as Refusal, ErrorKind, Leaps, Pending, Transaction};
 use ledgerline_protocol::{KeyRange, Version, stored};
 
 use super::{
@@ -281,11 +281,7 @@ impl Status {
         let parts = Part::read_all(tx, restore.id).await?;
         let shares = parts.iter().map(|part| part.done_bytes as f64 / part.bytes.max(1) as f64);
         let done = shares.fold(0.0, |sum, share| sum + share) / parts.len().max(1) as f64;
-        Ok(Self {
-            done,
-            elapsed: tx.read_version().await?.time_since(restore.phase_began),
-            restore,
-        })
+        Ok(Self { done, elapsed: Leaps::read(tx).await?.age(restore.phase_began), restore })
     }
 
     /// What the rest of the present phase will take, at its pace so far.

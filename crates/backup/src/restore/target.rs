@@ -4,11 +4,15 @@ use std::time::Duration;
 
 use ledgerline_client::{Database, RestoreNotice, Transaction};
 use ledgerline_protocol::{
-    METADATA_VERSION_KEY, Version, Versionstamp, limits::VERSIONS_PER_SECOND, shard_map::WrittenOff,
+    METADATA_VERSION_KEY, Version, Versionstamp,
+    limits::VERSIONS_PER_SECOND,
+    shard_map::WrittenOff,
+    version_line::{line_above, versions_in},
 };
 
 use super::{
     exclusions, ingest, lock,
+    plan::Goal,
     state::{FORECASTS, Part, Phase, Restore, clear_under},
 };
 use crate::{Error, Result, compare::has_rows, job};
@@ -16,6 +20,8 @@ use crate::{Error, Result, compare::has_rows, job};
 /// If versions must leap, they go a day past where the source's cluster would be by now. Readers of
 /// change feeds and change logs may have saved any version that it has given out.
 const LEAP_MARGIN: u64 = 24 * 3600 * VERSIONS_PER_SECOND;
+/// An age that is too high by less than this does not send the versions to the next line.
+const AGE_DOUBT: Duration = Duration::from_mins(1);
 
 /// Raises the versions above the source's `highest`, which it had at `time` since 1970. Then locks
 /// the keys, clears them, and tells clients so.
@@ -25,16 +31,9 @@ pub(super) async fn begin_writing(
     highest: Version,
     time: Option<Duration>,
 ) -> Result<()> {
-    let present = database.run(|tx| tx.read_version()).await?;
     exclusions::check_site(database, restore)?;
     ingest::note_expected_follower(database, restore.id).await?;
-    if present <= highest {
-        let age =
-            time.map_or(0, |time| database.runtime().unix_time().saturating_sub(time).as_secs());
-        database
-            .advance_version_past(highest.plus(age * VERSIONS_PER_SECOND + LEAP_MARGIN))
-            .await?;
-    }
+    leap_past_source(database, restore, highest, time).await?;
     let target = &restore.goal.target();
     lock::place(database, restore).await?;
     if !restore.may_overwrite && !has_rows(database, target.clone(), &[]).await? {
@@ -58,6 +57,34 @@ pub(super) async fn begin_writing(
         write_notice(tx, restore).await
     });
     begin.await.map(drop)
+}
+
+async fn leap_past_source(
+    database: &Database,
+    restore: &Restore,
+    highest: Version,
+    time: Option<Duration>,
+) -> Result<()> {
+    let read = async |tx: Transaction| {
+        Ok::<_, Error>((tx.read_version().await?, is_of_own_backup(&tx, &restore.goal).await?))
+    };
+    let ((present, is_own), now) = (database.try_run(read).await?, database.runtime().unix_time());
+    let age = time.map_or(Duration::ZERO, |time| now.saturating_sub(time));
+    let by_running = highest.plus(age.as_secs() * VERSIONS_PER_SECOND);
+    // A cold start of the source has leapt to the line that was above it, which is rising still.
+    let line = line_above(highest.plus(2 * versions_in(age.saturating_sub(AGE_DOUBT))), now);
+    let reached = if present <= highest {
+        by_running.plus(LEAP_MARGIN).max(line)
+    } else if !is_own {
+        line
+    } else {
+        return Ok(());
+    };
+    Ok(database.advance_version_past(reached).await?)
+}
+
+async fn is_of_own_backup(tx: &Transaction, goal: &Goal) -> Result<bool> {
+    Ok(job::Status::read(&tx.snapshot()).await?.is_some_and(|it| it.job.id == goal.backup))
 }
 
 pub(super) async fn finish(database: &Database, id: u64) -> Result<()> {
@@ -93,8 +120,7 @@ async fn check_not_written_off(tx: &Transaction, restore: &Restore) -> Result<()
 
 /// Rows count as this cluster's own if they keep their keys, and are from its last backup.
 async fn write_notice(tx: &Transaction, Restore { goal, phase, .. }: &Restore) -> Result<()> {
-    let own = job::Status::read(&tx.snapshot()).await?.map(|it| it.job.id);
-    let is_foreign = own != Some(goal.backup) || goal.target() != goal.range;
+    let is_foreign = !is_of_own_backup(tx, goal).await? || goal.target() != goal.range;
     let is_finished = *phase == Phase::Finished;
     RestoreNotice { range: goal.target(), version: goal.version, is_finished, is_foreign }
         .write(tx);

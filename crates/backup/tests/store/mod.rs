@@ -25,10 +25,15 @@ struct Memory(Mutex<BTreeMap<String, Bytes>>);
 
 /// A backup that has only its id.
 pub fn repository() -> Repository {
+    repository_with(&[])
+}
+
+/// Likewise, and empty objects with these names.
+pub fn repository_with(names: &[&str]) -> Repository {
     let id = stored::with_checksum(stored::encode(&Label { id: BackupId(1), key_check: None }));
-    Repository::new(Arc::new(Memory(Mutex::new(
-        [("backup".into(), compress_prepend_size(&id).into())].into(),
-    ))))
+    let objects = names.iter().map(|name| (*name, &[][..])).chain([("backup", &id[..])]);
+    let objects = objects.map(|(name, bytes)| (name.into(), compress_prepend_size(bytes).into()));
+    Repository::new(Arc::new(Memory(Mutex::new(objects.collect()))))
 }
 
 pub fn file(folder: &str, version: Version, serial: u64) -> Object {

@@ -8,9 +8,8 @@ use std::{
 use anyhow::{Context, Result};
 use clap::Args;
 use ledgerline_backup::{Catalog, job, restore};
-use ledgerline_client::{Database, Options};
+use ledgerline_client::{Database, Leaps, Options};
 use ledgerline_protocol::Version;
-use ledgerline_server::Leaps;
 
 use super::{
     ClusterArgs,
@@ -53,7 +52,8 @@ impl Expire {
         if let (Some(database), Some(keep)) = (&database, self.before.keep) {
             let system = database.with_options(Options::system());
             let leaps = system.run(async |tx| Leaps::read(&tx).await).await?;
-            before = before.min(count_back(&leaps, catalog.newest()?, keep));
+            // The readings of earlier releases miss a leap that came with a jump of the clock of the same size.
+            before = before.min(leaps.count_back(catalog.newest()?, keep));
         }
         let before = spare_restores(database.as_ref(), &catalog, before).await?;
         let (kept, oldest) = (catalog.oldest_kept(before)?, *catalog.windows()[0].start());
@@ -100,27 +100,4 @@ async fn spare_restores(
         before = needed;
     }
     Ok(before)
-}
-
-/// The version that lies `span` before `end`, if the cluster's leaps take no time. The readings of
-/// earlier releases miss a leap that came with a jump of the clock of the same size.
-fn count_back(leaps: &Leaps, end: Version, span: Duration) -> Version {
-    let start = end.minus(span.as_micros() as u64);
-    leaps.skipped.iter().rev().fold(start, |start, &(from, to)| {
-        if start < to { start.minus(to.min(end).since(from)) } else { start }
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_leap_is_no_part_of_the_time_that_is_kept() {
-        let skipped = [(10, 1000), (1005, 2000), (3000, 4000)];
-        let skipped = skipped.map(|(from, to)| (Version(from), Version(to))).into();
-        let leaps = Leaps { noted: Version(4001), skipped };
-        let start = |span| count_back(&leaps, Version(2010), Duration::from_micros(span)).0;
-        assert_eq!([4, 12, 20, 99].map(start), [2006, 1003, 5, 0]);
-    }
 }

@@ -174,7 +174,7 @@ impl Restore {
         drop(line);
         let restored = match outcome {
             Err(Error::EndsEarlier(end)) => {
-                let time = catalog.clock(end).await.unwrap_or_default().time_at(end);
+                let time = catalog.time_of(end).await.unwrap_or_default();
                 bail!("the backup ends earlier, at {}", backup::moment(end, time))
             }
             outcome => outcome?,

@@ -109,3 +109,17 @@ async fn no_flipped_bit_in_the_header_of_a_parquet_page_makes_an_import_panic() 
         assert!(stderr.contains("nothing was written") && !stderr.contains("panicked"), "{stderr}");
     }
 }
+
+#[tokio::test]
+async fn a_leap_of_the_versions_does_not_backdate_the_export_of_a_snapshot() {
+    let desk = Desk::new().await;
+    let database = desk.fixture.cluster.database();
+    let began = database.runtime().unix_time().as_secs();
+    desk.fixture.run(&["snapshot", "create", "own"]).await.output();
+    let taken = database.snapshot("own").await.unwrap().version();
+    database.advance_version_past(taken.plus(1 << 40)).await.unwrap();
+    desk.export("out", &["--snapshot", "own"]).await.output();
+    let contents = fs::read(desk.path("out/_export.json")).unwrap();
+    let dated = serde_json::from_slice::<Value>(&contents).unwrap()["unix_seconds"].as_u64();
+    assert!(dated > Some(began - 60), "{dated:?} is before {began}");
+}

@@ -328,6 +328,7 @@ impl World {
         let proxies = self.proxies.iter().copied().map(process).collect();
         let cluster_state = ClusterState {
             runs: Vec::new(),
+            recovered_at_micros: 0,
             shared_zones: Default::default(),
             revision: self.ordinal,
             cluster_version: ledgerline_protocol::codec::PROTOCOL_VERSION,

@@ -8,6 +8,7 @@
 use std::{
     cell::{Cell, RefCell},
     convert::Infallible,
+    time::Duration,
 };
 
 use ledgerline_backup::{
@@ -16,7 +17,7 @@ use ledgerline_backup::{
     manifest::Manifest,
     tenants::TenantTable,
 };
-use ledgerline_client::Transaction;
+use ledgerline_client::{Leaps, Transaction};
 use ledgerline_protocol::{
     Value, Version, holds,
     messages::backup::{RunTask, Task, WriterId},
@@ -73,8 +74,9 @@ pub async fn run(backup: &Backup, job: &Job) -> Result<()> {
         // A backup that is resumed has no hold, and the store may be down from the start.
         if tx.get(holds::key(holds::BACKUP)).await?.is_none() {
             let settings = &backup.host.settings;
-            let kept_from = present.minus(settings.log_retention_versions);
-            let needed = kept_from.max(progress.restorable_to().unwrap_or_default());
+            let (leaps, kept) = (Leaps::read(tx).await?, settings.log_retention_versions);
+            let is_kept = |end: &Version| leaps.age(*end) <= Duration::from_micros(kept);
+            let needed = progress.restorable_to().filter(is_kept).unwrap_or(present.minus(kept));
             _ = place_hold(tx, holds::BACKUP, needed, settings).await?;
         }
         Ok(())

@@ -9,7 +9,7 @@ use std::{cell::RefCell, collections::BTreeMap, convert::Infallible, time::Durat
 use futures::{TryStreamExt, stream};
 use ledgerline_backup::{Error, Result, manifest::Object};
 use ledgerline_protocol::{
-    Key, KeyRange,
+    Key, KeyRange, Version,
     messages::backup::{Task, TaskReport},
 };
 use ledgerline_runtime::race;
@@ -73,10 +73,17 @@ impl Session<'_> {
         Snapshot { session: self, data_bytes, workers, bytes_per_second: rate, waiting }
     }
 
+    /// The time that the log covers from `version` on.
+    fn logged_since(&self, version: Version) -> Duration {
+        let end = self.manifest.borrow().logged_through.unwrap_or_default();
+        let status = self.backup.status.borrow();
+        status.as_ref().map_or(Duration::ZERO, |(it, _)| it.leaps.time_between(version, end))
+    }
+
     fn is_snapshot_due(&self) -> bool {
         let manifest = self.manifest.borrow();
         let Some(last) = manifest.current_snapshot() else { return true };
-        let age = manifest.logged_through.unwrap_or_default().time_since(last.first);
+        let age = self.logged_since(last.first);
         let log_bytes_max =
             (LOG_RATIO_MAX * last.bytes).max(LOG_FILES_MIN * self.backup.file_bytes() as u64);
         manifest.unfinished.is_some()
@@ -167,7 +174,7 @@ impl Snapshot<'_> {
         let manifest = self.session.manifest.borrow();
         let Some((begun, _)) = &manifest.unfinished else { return true };
         let done = (begun.bytes as f64 / self.data_bytes.max(1) as f64).min(1.0);
-        let age = manifest.logged_through.unwrap_or_default().time_since(begun.first);
+        let age = self.session.logged_since(begun.first);
         age <= DURATION.mul_f64(done) + SLACK
     }
 }

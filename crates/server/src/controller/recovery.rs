@@ -101,6 +101,9 @@ impl Controller {
         if let Some(version) = finalize.filter(|&version| self.objection_to(version).is_none()) {
             next.cluster_version = version;
         }
+        if !next.records_runs() {
+            next.recovered_at_micros = 0;
+        }
         let copied = self.host.runtime.now();
         let generation = next.ordinal();
         probe("controller: about to swap the cluster state");
@@ -231,7 +234,8 @@ impl Controller {
         let may_reuse_versions = ending.rests_on_disks
             && cluster_state.records_runs()
             && site.as_ref().or(cluster_state.site()).is_none_or(|site| site.is_primary());
-        let into_run = || history::leap_into_run(ending.end(), self.host.runtime.unix_time());
+        let unix_time = self.host.runtime.unix_time();
+        let into_run = || history::leap_into_run(cluster_state, ending.end(), unix_time);
         let leap = leap.or(may_reuse_versions.then(into_run).flatten());
         let logs = LogSet {
             generation: id,
@@ -245,6 +249,7 @@ impl Controller {
         if ending.rests_on_disks && !is_forced {
             next.begin_run(Run { first_generation: id, after: ending.end() });
         }
+        next.recovered_at_micros = unix_time.as_micros() as u64;
         if let Some(site) = site {
             tracing::warn!(role = ?site.role, epoch = site.epoch, from = %site.began, "the site's record changes");
             next.configuration.site = Some(site.into());

@@ -11,7 +11,7 @@ use ledgerline_protocol::{
     stored, tenants,
 };
 
-use super::leaps::Leaps;
+use super::Leaps;
 use crate::Settings;
 
 /// The most holds of change feeds, since the distributor reads them all, again and again. The

@@ -14,17 +14,17 @@
 mod chunks;
 mod commits;
 mod hold;
-mod leaps;
 mod position;
 mod reader;
 mod seek;
 mod subscription;
 
+pub use ledgerline_client::{LEAP_MIN, Leaps};
+
 pub use self::{
     chunks::{Assembler, Chunks},
     commits::CommitReader,
     hold::{change_hold, place_hold},
-    leaps::{LEAP_MIN, Leaps},
     position::Cursor,
     reader::{Hedges, NoEntry, Reader},
     seek::{Unhurried, is_other_batch, last_readable, trim_samples, was_trimmed, watermark},

@@ -43,6 +43,7 @@ impl From<&ClusterState> for ClusterStateLayout {
             retired,
             generation,
             runs: _,
+            recovered_at_micros: _,
             shared_zones: _,
         } = state;
         let lock = |RangeLock { id, range, lifted_at }| {
@@ -103,6 +104,7 @@ impl<F: LoadFounding> ClusterStateLayout<F> {
                 None => None,
             },
             runs: Vec::new(),
+            recovered_at_micros: 0,
             shared_zones: Default::default(),
         })
     }
@@ -114,14 +116,16 @@ pub struct AdditionsLayout {
     /// Each run's first generation, and the batch after which it began.
     runs: Vec<(GenerationIdLayout, BatchIdLayout)>,
     shared_zones: Vec<(String, String)>,
+    recovered_at_micros: u64,
 }
 
 impl From<&ClusterState> for AdditionsLayout {
-    fn from(ClusterState { runs, shared_zones, .. }: &ClusterState) -> Self {
+    fn from(ClusterState { runs, shared_zones, recovered_at_micros, .. }: &ClusterState) -> Self {
         let names = |(machine, zone): (&Machine, &Zone)| (machine.to_string(), zone.to_string());
         Self {
             runs: runs.iter().map(|run| (run.first_generation.into(), run.after.into())).collect(),
             shared_zones: shared_zones.iter().map(names).collect(),
+            recovered_at_micros: *recovered_at_micros,
         }
     }
 }
@@ -132,7 +136,8 @@ impl AdditionsLayout {
     }
 
     pub fn add_to(self, state: &mut ClusterState) {
-        let Self { runs, shared_zones } = self;
+        let Self { runs, shared_zones, recovered_at_micros } = self;
+        state.recovered_at_micros = recovered_at_micros;
         for (generation, after) in runs {
             state.runs.push(Run { first_generation: generation.into(), after: after.into() });
         }

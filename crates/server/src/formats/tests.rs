@@ -250,6 +250,7 @@ fn cluster_state(revision: u64) -> Arc<ClusterState> {
         }),
         runs: vec![Run { first_generation: generation_id(2), after: batch_id(35) }],
         shared_zones: [(Machine::new("m7"), Zone::new("z7"))].into(),
+        recovered_at_micros: 36,
     })
 }
 
@@ -296,7 +297,7 @@ fn an_identity_of_version_6_keeps_its_parent_and_the_rest_of_its_cluster_state()
     let mut expected = ClusterState { founding, ..ClusterState::clone(&cluster_state(30)) };
     expected.configuration.locks.0.clear();
     expected.configuration.site = None;
-    (expected.runs, expected.shared_zones) = Default::default();
+    (expected.runs, expected.shared_zones, expected.recovered_at_micros) = Default::default();
     assert_eq!(identity.cluster_state.as_deref(), Some(&expected));
 }
 

@@ -36,6 +36,7 @@ use ledgerline_protocol::{
         sequencer::{AdvanceVersion, Dropped, FollowWatermark, GetWatermark, Order, Ordered},
     },
     routing::Routing,
+    version_line,
 };
 use ledgerline_rpc::{Feed, Peer, Responder};
 use ledgerline_runtime::{Instant, Pacer, Signal, Tasks, probe, provoke};
@@ -47,7 +48,6 @@ use self::{
 };
 use crate::{
     health::{Complainer, Laggards},
-    history,
     host::Host,
     pacing::rounds,
 };
@@ -118,7 +118,7 @@ impl Sequencer {
         let pending = Pending::new(logs.teams.len(), batch_bytes, is_local);
         let routing = Routing::first(revision, generation.resolvers.clone(), logs.opening.version);
         let version_min = match logs.opening {
-            BatchId::ORIGIN => history::first_version(host.runtime.unix_time()),
+            BatchId::ORIGIN => version_line::first_version(host.runtime.unix_time()),
             _ => Version(0),
         };
         let this = Rc::new(Self {

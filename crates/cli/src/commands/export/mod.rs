@@ -157,9 +157,9 @@ impl Export {
         let mut bounds = database.run(|tx| tx.split_points(range.clone(), part_bytes)).await?;
         bounds.sort();
         bounds.dedup();
-        let age = database.run(|tx| tx.read_version()).await?.time_since(snapshot.version());
-        // A leap of the versions would make the snapshot seem older than it can be.
-        let age = age.min(snapshot.record().keep);
+        let listed = if self.snapshot.is_some() { database.snapshots().await? } else { Vec::new() };
+        let listed = listed.iter().find(|it| it.snapshot.id == snapshot.record().id);
+        let age = listed.map_or(Duration::ZERO, |it| it.age);
         let contents = Contents {
             layout: LAYOUT,
             format,

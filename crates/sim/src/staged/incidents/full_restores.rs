@@ -25,6 +25,7 @@ use ledgerline_runtime::race;
 use super::{
     SECOND, application,
     last_copies::{users_shard, with_owners_and_spares, with_owners_and_spares_on},
+    leaps,
     margins::stage_at_length_on,
     play_in_parallel,
     restores::Site,
@@ -435,12 +436,27 @@ fn ingested_rows_do_not_overtake_a_snapshot_that_has_yet_to_be_saved() {
 
 #[test]
 fn a_feed_that_was_away_during_a_restore_gets_every_row() {
+    restore_while_a_feed_is_away(false);
+}
+
+#[test]
+fn a_feed_that_was_away_during_a_cold_start_and_a_restore_gets_every_row() {
+    restore_while_a_feed_is_away(true);
+}
+
+fn restore_while_a_feed_is_away(starts_cold: bool) {
     let mut scenario = scenario();
     scenario.settings.log_retention_versions = 30_000_000;
-    stage(scenario, async |cluster, story| {
+    stage(scenario, async move |cluster, story| {
+        if starts_cold {
+            leaps::age(&story.operator.database).await;
+        }
         let (drill, reader) = (Drill::new(cluster, story).await, application(cluster));
         let saved = reader.position_at(present(&reader).await).await.unwrap();
         cluster.sleep(3 * SECOND).await;
+        if starts_cold {
+            leaps::cold_start(cluster, &reader).await;
+        }
         drill.restore().await.unwrap();
         let (mut feed, end) = (reader.changes(KeyRange::USER, saved), present(&reader).await);
         let mut sets = 0;

@@ -1,19 +1,20 @@
 //! How old a version is.
 //!
-//! Versions tell the time, except that a restore, an import or a forced recovery makes them leap.
-//! So the distributor notes the present every few seconds, under a system key. When that has moved
+//! Versions tell the time, except that a cold start, a restore, an import, a failover or a forced recovery makes
+//! them leap. So the distributor notes the present every few seconds, under a system key. When that has moved
 //! much further than usual, the stretch between does not count as age. An age is then wrong by at
-//! most one such step for each leap.
+//! most one such step for each leap. Whatever turns versions into time across a recovery does so here.
 
 use std::time::Duration;
 
-use ledgerline_client::{Result, Transaction};
 use ledgerline_protocol::{
     Version,
     limits::VERSIONS_PER_SECOND,
     stored::{self, Stored},
 };
 use serde::{Deserialize, Serialize};
+
+use crate::{Result, Transaction};
 
 const NOTED_EVERY: u64 = 5 * VERSIONS_PER_SECOND;
 /// Versions that have moved by more than this at once count as having leapt.
@@ -67,8 +68,25 @@ impl Leaps {
 
     /// The time for which the cluster has run since `version`.
     pub fn age(&self, version: Version) -> Duration {
-        let skipped = self.skipped.iter().map(|&(from, to)| to.since(from.max(version)));
-        skipped.fold(self.noted, Version::minus).time_since(version)
+        self.time_between(version, self.noted)
+    }
+
+    /// The time for which the cluster ran from `start` to `end`.
+    pub fn time_between(&self, start: Version, end: Version) -> Duration {
+        let skipped = self.skipped.iter().map(|&(from, to)| to.min(end).since(from.max(start)));
+        skipped.fold(end, Version::minus).time_since(start)
+    }
+
+    /// The version from which the cluster ran for `span` until `end`.
+    pub fn count_back(&self, end: Version, span: Duration) -> Version {
+        let start = end.minus(span.as_micros().try_into().unwrap_or(u64::MAX));
+        self.skipped.iter().rev().fold(start, |start, &(from, to)| {
+            if start < to { start.minus(to.min(end).since(from)) } else { start }
+        })
+    }
+
+    pub fn has_skipped(&self, version: Version) -> bool {
+        self.skipped.iter().any(|&(from, to)| (from..=to).contains(&version))
     }
 }
 
@@ -108,5 +126,14 @@ mod tests {
         (2..200).for_each(|count| _ = leaps.advance(at(1000 * count)));
         assert_eq!(leaps.skipped.len(), LEAPS_MAX);
         assert_eq!(leaps.age(at(0)).as_secs(), 15 + 5 * (LEAPS_MAX as u64 - 1));
+    }
+
+    #[test]
+    fn a_leap_is_no_part_of_the_time_that_is_kept() {
+        let skipped = [(10, 1000), (1005, 2000), (3000, 4000)];
+        let skipped = skipped.map(|(from, to)| (Version(from), Version(to))).into();
+        let leaps = Leaps { noted: Version(4001), skipped };
+        let start = |span| leaps.count_back(Version(2010), Duration::from_micros(span)).0;
+        assert_eq!([4, 12, 20, 99].map(start), [2006, 1003, 5, 0]);
     }
 }
