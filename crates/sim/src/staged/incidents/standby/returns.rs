@@ -6,6 +6,7 @@ use ledgerline_protocol::{
     KeyRange, Trust, Version,
     messages::control::Configure,
     site::{SiteChange, SiteRole},
+    version_line::{first_version, line_above},
 };
 
 use super::{
@@ -17,12 +18,14 @@ fn a_primary_whose_disks_went_back_is_found_out_although_it_uses_the_standbys_ve
     stage(scenario(), async |cluster, _| {
         let sites = Sites::start(cluster, false).await;
         sites.attach(1).await;
-        // The versions are then where the restart will leap to, as if the clocks had gone back with the disks.
         let early = sites.local(0, Trust::Operator);
         let restart = early.runtime().unix_time() + 23 * SECOND;
-        early.advance_version_past(ledgerline_server::first_version(restart)).await.unwrap();
+        early.advance_version_past(first_version(restart)).await.unwrap();
         sites.sleep(2 * SECOND).await;
         let images = Vec::from_iter(cluster.nodes().iter().map(|it| it.drive.borrow().image()));
+        // The versions are then where the restart will leap to, and the old disks have no trace of that.
+        let landing = line_above(first_version(restart).plus(1), restart);
+        early.advance_version_past(landing).await.unwrap();
         sites.sleep(20 * SECOND).await;
         let before = sites.application(0);
         let position = before.position_at(set(&before, "forgotten").await).await.unwrap();
