@@ -98,6 +98,20 @@ impl Cluster {
         self.tokio.block_on(async { tokio::time::timeout(time_limit, crash).await }).unwrap();
     }
 
+    /// Ends the first generation, and waits until its logs are trimmed, which takes over half a minute.
+    pub fn forget_first_commits(&mut self) {
+        self.lose_requests(|| {});
+        let trimmed = async {
+            let database = self.nodes.database();
+            let first = database.run(|tx| tx.read_version()).await.unwrap();
+            while database.position_at(first).await.is_ok() {
+                tokio::time::sleep(Duration::from_millis(500)).await;
+            }
+        };
+        let time_limit = Duration::from_secs(TIME_LIMIT_SECONDS);
+        self.tokio.block_on(async { tokio::time::timeout(time_limit, trimmed).await }).unwrap();
+    }
+
     /// Freezes all nodes while a client is made to `send`, and then kills them and starts them again.
     pub fn lose_requests(&mut self, send: impl FnOnce()) {
         let all = 0..self.nodes.nodes().len();

@@ -104,6 +104,7 @@ fn the_standard_retry_loop_commits_exactly_once_through_crashes() {
 #[test]
 fn a_forgotten_commit_is_not_retried_under_any_option() {
     let mut cluster = Cluster::start();
+    cluster.forget_first_commits();
     let mut outcomes = (0..10).map(|_| {
         let mut client = python_script(&cluster, TESTS, "idempotency.py");
         let mut client = client.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
@@ -118,7 +119,7 @@ fn a_forgotten_commit_is_not_retried_under_any_option() {
         next_line()
     });
     // A commit that had not been sent yet is never in doubt.
-    let outcome = outcomes.find(|it| !it.contains("1020") && !it.contains("1009")).unwrap();
+    let outcome = outcomes.find(|it| !it.contains("1020") && !it.contains("1007")).unwrap();
     assert_eq!(outcome, "[(1022, 1022), (1022, 1022), (1022, 1022)]");
 }
 
