@@ -278,6 +278,12 @@ impl ReadVersions {
         Some(round.read_early(base, count, &self.read_queue))
     }
 
+    /// Whether the cluster has got as far as `version`. It asks, unless it has just heard so.
+    pub async fn has_reached(&self, version: Version, priority: Priority) -> Result<bool> {
+        let known = self.early_reads.lock().base(self.runtime().now());
+        Ok(known >= Some(version) || self.ask(priority).get().await? >= version)
+    }
+
     /// Lets early reads be at `version`, which must be committed.
     pub fn on_committed(&self, version: Version) {
         let now = self.runtime().now();

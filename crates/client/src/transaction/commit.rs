@@ -177,6 +177,13 @@ impl Sealed {
                         watched = Some((read_version, values.await?));
                     }
                     let has_writes = !(mutations.is_empty() && writes.is_empty());
+                    // No fence could stop an attempt whose caller has set a read version that is still to come.
+                    if has_writes && context.source.is_some() {
+                        let read_versions = &context.cluster().read_versions;
+                        if !Box::pin(read_versions.has_reached(read_version, priority)).await? {
+                            return Err(Error::FutureVersion);
+                        }
+                    }
                     // An attempt that was abandoned meanwhile must not land behind its successor's back.
                     context.with_attempt(|it| it.check_history(context.cluster()))??;
                     if !has_writes {
