@@ -8,8 +8,8 @@
 
 **Cause.** That device passed the same cursor as one that began afresh after the restore: see [restore-rewinds-change-log](restore-rewinds-change-log.md).
 
-**Fix.** `changes` gives out each restored change with a tag: its stamp is lowered by up to 256 versions, by an amount that depends on the restore (`layers/src/records/restore_tag.rs`).
-Among restored changes, it accepts only a cursor whose record has exactly the stamp that the tag hides. Any other gets `SyncAfresh`.
+**Fix.** `changes` gives out each restored change with a tag: its stamp is lowered by up to 1,535 versions, in a way that depends on the restore (`layers/src/records/restore_tag.rs`).
+Among restored changes, it accepts only a cursor whose record has exactly the stamp that the tag hides, or [has been saved since](edit-refuses-restored-cursor.md) and which has the restore's mark. Any other gets `SyncAfresh`.
 
 | not taken | why |
 |---|---|
@@ -19,5 +19,5 @@ Among restored changes, it accepts only a cursor whose record has exactly the st
 
 **Test.** `a_cursor_alone_notices_a_restore_between_two_pages`, and the mutant `layers-untagged-cursor-accepted`.
 
-**Cost.** A device whose cursor is older than the restored moment now syncs afresh too, as it did with `changes_since`: that is [restore-refuses-earlier-cursors](restore-refuses-earlier-cursors.md). So does one, once, whose cursor names a restored record that has been saved since.
+**Cost.** A device whose cursor is older than the restored moment now syncs afresh too, as it did with `changes_since`: that is [restore-refuses-earlier-cursors](restore-refuses-earlier-cursors.md).
 A restored change's `at` differs from that of `Slot::change`. A sync from a restored change takes one or two more round trips. Two restores have the same tag once in 16 million times.

@@ -48,8 +48,8 @@ impl<R: Record> RecordStore<R> {
             return page;
         };
         if let Some(cursor) = cursor.filter(|&cursor| tag.applies_to(cursor)) {
-            let untagged = tag.taken_off(cursor);
-            if Box::pin(self.stamp_of(tx, cursor.id)).await? == Some(untagged.stamp) {
+            let now = Box::pin(self.stamp_of(tx, cursor.id)).await?;
+            if let Some(untagged) = now.and_then(|now| tag.taken_off(cursor, now)) {
                 page = Box::pin(page_after(Some(untagged))).await;
             } else if synced_at.is_none() {
                 return Err(Error::SyncAfresh);

@@ -5,12 +5,18 @@ use std::rc::Rc;
 use ledgerline_client::{
     Database, KeyRange, Options, RestoreNotice, Tenant, Transaction, Version, admin::WriteOff,
 };
-use ledgerline_layers::{Error, tuple::Subspace};
+use ledgerline_layers::{Error, records::RecordStore, tuple::Subspace};
 use ledgerline_protocol::Trust;
 
 use super::{
-    super::{last_copies::with_owners_and_spares, standby::sites::Sites, write_offs::lose},
+    super::{
+        last_copies::with_owners_and_spares,
+        standby::sites::Sites,
+        tenants::{connect, set_tenant, writer_of},
+        write_offs::lose,
+    },
     SECOND, application,
+    cases::Text,
     devices::{Device, PREFIX, notes},
     stage,
 };
@@ -281,6 +287,55 @@ fn a_cursor_alone_notices_a_restore_between_two_pages() {
         announce(database, again).await;
         let outcome = notes.1.changes(&database.begin(), cursor, 1).await;
         assert!(matches!(outcome, Err(Error::SyncAfresh)), "after a second restore: {outcome:?}");
+    });
+}
+
+#[test]
+fn an_edit_of_a_cursors_own_record_ends_it_only_if_it_is_from_before_the_restore() {
+    stage(Scenario::calm(3), async |_, story| {
+        let database = &story.operator.database;
+        let notes = notes(database);
+        for id in 1..=3 {
+            notes.save(id, "milk").await;
+        }
+        let sync = async |cursor| notes.1.changes(&database.begin(), cursor, 9).await;
+        let mut syncs = Vec::new();
+        for _ in 0..2 {
+            syncs.push(sync(None).await.unwrap());
+            let version = database.run(|tx| tx.read_version()).await.unwrap();
+            announce(
+                database,
+                RestoreNotice { version, ..RestoreNotice::abandoned(KeyRange::USER) },
+            )
+            .await;
+        }
+        let fresh = sync(None).await.unwrap();
+        assert!(fresh.is_sorted_by(|a, b| a.at < b.at));
+        notes.save(2, "tea").await;
+        let rest = sync(Some(fresh[1].at)).await.expect("a good cursor is refused");
+        assert!(Vec::from_iter(rest.iter().map(|it| it.at.id)).ends_with(&[3, 2]), "{rest:?}");
+        for earlier in syncs {
+            assert!(matches!(sync(Some(earlier[1].at)).await, Err(Error::SyncAfresh)));
+        }
+    });
+}
+
+/// Known issue: unseen-destroy-keeps-cursors.
+#[test]
+#[should_panic(expected = "an undone cursor has got")]
+fn a_tenants_cursor_ends_with_an_enclosing_store_that_it_may_not_read() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        set_tenant(story, "own", &writer_of("notes/")).await;
+        let own = &connect(cluster, "own");
+        let device = Device::after_saving(own, 1).await;
+        let outer = RecordStore::<Text>::new(Subspace::from_bytes(&b"no"[..]));
+        let destroy = story.operator.database.run(async |tx| {
+            outer.destroy(&tx);
+            Ok(())
+        });
+        destroy.await.unwrap();
+        assert_eq!(notes(own).1.changes(&own.begin(), None, 9).await.unwrap(), []);
+        device.assert_is_refused(own).await;
     });
 }
 
