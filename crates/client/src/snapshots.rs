@@ -76,7 +76,7 @@ impl Snapshot {
 
     /// Keeps it for its whole time again, from now. For a named one, it takes an operator's certificate.
     pub async fn renew(&self) -> Result<()> {
-        self.database.manage_snapshots(ManageSnapshots::Renew(self.record().id)).await.map(drop)
+        self.database.change_snapshot(ManageSnapshots::Renew(self.record().id)).await
     }
 
     /// Frees its disk space now. Reads that are under way may fail.
@@ -94,7 +94,8 @@ impl Database {
         keep: Duration,
     ) -> Result<Snapshot> {
         snapshots::check_name(name).map_err(Error::Snapshot)?;
-        Ok(self.open_snapshot(self.new_record(Some(name.into()), range, keep).await?, None))
+        let record = self.new_record(Some(name.into()), range, keep);
+        Ok(self.open_snapshot(self.in_time(record, Error::CommitTimedOut).await?, None))
     }
 
     /// An unnamed snapshot of `range` as it is now, which lasts until its last handle and transaction are dropped.
@@ -114,7 +115,8 @@ impl Database {
     ) -> Result<(Snapshot, BoxFuture<'static, ()>)> {
         let ((answer, answered), (receipt, received)) = (oneshot::channel(), oneshot::channel());
         self.runtime().spawn(self.clone().create_unnamed(range, answer, received));
-        let record = answered.await.unwrap_or(Err(Error::Cancelled))?;
+        let answered = answered.map(|it| it.unwrap_or(Err(Error::Cancelled)));
+        let record = self.in_time(answered, Error::TimedOut).await?;
         _ = receipt.send(());
         let (lease, dropped) = oneshot::channel();
         let work = self.clone().keep_lease(record.id, race(dropped.map(drop), end));
@@ -132,12 +134,24 @@ impl Database {
 
     /// Oldest first, with those that have lately ended.
     pub async fn snapshots(&self) -> Result<Vec<ListedSnapshot>> {
-        self.manage_snapshots(ManageSnapshots::List).await
+        self.in_time(self.manage_snapshots(ManageSnapshots::List), Error::TimedOut).await
     }
 
     /// Does nothing if the snapshot has ended. For a named one, it takes an operator's certificate.
     pub async fn delete_snapshot(&self, id: SnapshotId) -> Result<()> {
-        self.manage_snapshots(ManageSnapshots::Delete(id)).await.map(drop)
+        self.change_snapshot(ManageSnapshots::Delete(id)).await
+    }
+
+    async fn change_snapshot(&self, request: ManageSnapshots) -> Result<()> {
+        self.in_time(self.manage_snapshots(request), Error::CommitTimedOut).await.map(drop)
+    }
+
+    /// Fails with `late` once the database's timeout is up.
+    async fn in_time<T>(&self, call: impl Future<Output = Result<T>>, late: Error) -> Result<T> {
+        match self.options().timeout {
+            Some(timeout) => self.runtime().timeout(timeout, call).await.unwrap_or(Err(late)),
+            None => call.await,
+        }
     }
 
     async fn new_record(
@@ -189,15 +203,17 @@ impl Database {
         let renewing = async {
             loop {
                 self.runtime().sleep(RENEW_EVERY).await;
-                let all =
-                    self.manage_snapshots(ManageSnapshots::Renew(id)).await.unwrap_or_default();
+                // A refusal may pass before the lease has run out, as that of a tenant who is reinstated does.
+                let Ok(all) = self.manage_snapshots(ManageSnapshots::Renew(id)).await else {
+                    continue;
+                };
                 if !all.iter().any(|it| it.snapshot.id == id && it.snapshot.ended.is_none()) {
                     break;
                 }
             }
         };
         race(end, renewing).await;
-        _ = self.runtime().timeout(LEASE, self.delete_snapshot(id)).await;
+        _ = self.runtime().timeout(LEASE, self.manage_snapshots(ManageSnapshots::Delete(id))).await;
     }
 
     async fn manage_snapshots(&self, request: ManageSnapshots) -> Result<Vec<ListedSnapshot>> {

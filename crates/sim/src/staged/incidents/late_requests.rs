@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use futures::{FutureExt, future::join_all};
-use ledgerline_client::Options;
+use ledgerline_client::{Error, Options};
 use ledgerline_protocol::{KeyRange, holds::HOLDS};
 
 use super::{SECOND, application, margins::stage_at_length, stage};
@@ -103,5 +103,22 @@ fn a_neglected_read_of_a_snapshot_holds_up_no_other() {
         assert!((&mut neglected).now_or_never().is_none());
         let read = story.within(5 * SECOND, "read the snapshot", snapshot.begin().get("second"));
         assert_eq!(read.await.unwrap(), Ok(None));
+    });
+}
+
+#[test]
+fn a_call_about_snapshots_ends_at_the_databases_timeout() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        let options = Options { timeout: Some(2 * SECOND), ..Options::default() };
+        let client = application(cluster).with_options(options);
+        let snapshot = client.take_snapshot(KeyRange::USER).await.unwrap();
+        cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
+        let calls = async {
+            let taken = client.take_snapshot(KeyRange::USER).await;
+            [taken.err(), client.snapshots().await.err(), snapshot.delete().await.err()]
+        };
+        let errors = story.within(7 * SECOND, "time out", calls).await.unwrap();
+        assert_eq!(errors, [Error::TimedOut, Error::TimedOut, Error::CommitTimedOut].map(Some));
+        cluster.machines().iter().for_each(|machine| cluster.restore_power(machine));
     });
 }

@@ -12,6 +12,7 @@ use ledgerline_runtime::race;
 
 use super::{
     SECOND,
+    margins::stage_at_length,
     restores::Site,
     stage,
     standby::sites::Sites,
@@ -343,5 +344,23 @@ fn a_backup_has_a_suspended_table_and_its_restore_grants_nothing_unasked() {
         site.database.resume_tenants().await.unwrap();
         site.backed_up().await;
         assert!(!site.catalog().await.tenants().await.unwrap().is_suspended);
+    });
+}
+
+#[test]
+fn an_unnamed_snapshot_outlasts_a_renewal_that_was_refused() {
+    stage_at_length(Scenario::calm(3), async |cluster, story| {
+        set_tenant(story, "own", &writer_of("m/")).await;
+        let (own, operator) = (connect(cluster, "own"), &story.operator.database);
+        let snapshot = own.take_snapshot(KeyRange::prefix(b"m/")).await.unwrap();
+        operator.revoke_tenant("own").await.unwrap();
+        cluster.sleep(12 * SECOND).await;
+        operator.reinstate_tenant("own", &writer_of("m/")).await.unwrap();
+        cluster.sleep(70 * SECOND).await;
+        let listed = operator.snapshots().await.unwrap();
+        let is_kept = listed
+            .iter()
+            .any(|it| it.snapshot.id == snapshot.record().id && it.snapshot.ended.is_none());
+        assert!(is_kept, "the snapshot has ended while it was in use");
     });
 }
