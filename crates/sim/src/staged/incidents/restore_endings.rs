@@ -119,9 +119,7 @@ fn expire_beside_a_restore(is_stored: fn(&str) -> bool) {
     });
 }
 
-/// Known issue: feeds-see-half-restored-keys.
 #[test]
-#[should_panic(expected = "a feed shows locked keys")]
 fn a_feed_shows_nothing_of_a_restore_until_it_has_finished() {
     stage(scenario(), async |cluster, story| {
         let site = Site::with_stopped_backup(cluster, story).await;
