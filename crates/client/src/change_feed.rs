@@ -13,7 +13,9 @@ use ledgerline_protocol::{
 };
 use ledgerline_rpc::{Replies, RpcError};
 
-use crate::{Address, Database, Error, KeyRange, Position, Version, backoff::Backoff};
+use crate::{
+    Address, Database, Error, KeyRange, Position, Version, backoff::Backoff, withheld::Withheld,
+};
 
 /// A node reports progress several times a second even when nothing changes. One that is silent for
 /// this long is left, and each one after it gets twice as long, up to the limit.
@@ -26,7 +28,7 @@ const DROPS_BEFORE_ANY_NODE: u32 = 8;
 pub enum ChangeFeedError {
     #[error(
         "the reader is too far behind: the cluster no longer has all changes after version {0}, \
-         or that version is of another cluster, is from before an `init` or a restore of all keys, or was dropped by `force-recover`. Read the keys afresh, and follow them from that read's version"
+         or that version is of another cluster, is from before an `init` or a large restore, or was dropped by `force-recover`. Read the keys afresh, and follow them from that read's version"
     )]
     TooFarBehind(Version),
     #[error("a change feed's range must hold some key, and lie below \\xff")]
@@ -38,7 +40,8 @@ pub enum ChangeFeedError {
 }
 
 /// Every mutation that is committed to a key range, once and in order. It waits out failures and
-/// recoveries, and never skips anything.
+/// recoveries, and never skips anything. It also waits out a restore or an import of any of its keys, and
+/// then gives all of that at once. Beyond 256 MiB of changes meanwhile, it fails as too far behind.
 ///
 /// ```
 /// # use ledgerline_client::{ChangeFeedError, Database, KeyRange, Position};
@@ -69,6 +72,10 @@ struct Follower {
     range: KeyRange,
     /// How far the caller has got.
     position: Position,
+    /// How far the nodes have got. The changes between the two are `withheld`, or `ready`.
+    reached: Position,
+    withheld: Withheld,
+    shows_restores: bool,
     /// Whether some node has found that position in its history.
     is_confirmed: bool,
     source: Option<Source>,
@@ -97,11 +104,31 @@ impl Database {
             retries: Retries::default(),
             range,
             position,
+            reached: position,
+            withheld: Withheld::default(),
+            shows_restores: false,
             is_confirmed: false,
             source: None,
             ready: None,
         };
         ChangeFeed { position: None, follower: Some(follower), receiving: None }
+    }
+
+    /// Like [`Self::changes`], but gives the writes of a restore or an import as they come, however many.
+    /// Its reader sees those keys half written.
+    pub fn changes_within_restores(
+        &self,
+        range: KeyRange,
+        after: impl Into<Position>,
+    ) -> ChangeFeed {
+        let mut feed = self.changes(range, after);
+        feed.follower.iter_mut().for_each(|follower| follower.shows_restores = true);
+        feed
+    }
+
+    /// Whether a restore or an import had some of `range` half written at `version`, which has been committed.
+    pub async fn was_restoring(&self, range: &KeyRange, version: Version) -> Result<bool, Error> {
+        self.judge_notices(range, version, |known| known.is_restoring(range, version)).await
     }
 
     /// The position at a read version or a commit's version that has just come from this database.
@@ -136,16 +163,28 @@ impl Database {
 
     /// Like [`Self::release_changes`], but returns false if there is known to be no such hold.
     pub async fn release_existing_hold(&self, name: &str) -> Result<bool, ChangeFeedError> {
-        let inquiry = HoldChanges { spares_existing: true, ..hold_request(name, None) };
-        match self.change_hold(inquiry).await {
+        match self.change_hold(hold_inquiry(name)).await {
             Err(ChangeFeedError::Hold(HoldError::Exists(_) | HoldError::Broken(_))) => {
                 self.release_changes(name).await.map(|()| true)
             }
-            // A node of protocol 11 takes the inquiry for a release.
-            outcome => outcome.map(|()| {
-                self.view().get().is_some_and(|it| it.cluster_state.cluster_version < 12)
-            }),
+            outcome => outcome.map(|()| !self.answers_inquiries()),
         }
+    }
+
+    /// Why a hold was broken, if it was and the cluster can tell.
+    pub async fn broken_hold(&self, name: &str) -> Option<HoldError> {
+        if !self.answers_inquiries() {
+            return None;
+        }
+        match self.change_hold(hold_inquiry(name)).await {
+            Err(ChangeFeedError::Hold(broken @ HoldError::Broken(_))) => Some(broken),
+            _ => None,
+        }
+    }
+
+    /// A node of protocol 11 takes an inquiry for a release.
+    fn answers_inquiries(&self) -> bool {
+        self.view().get().is_some_and(|it| it.cluster_state.cluster_version >= 12)
     }
 
     async fn change_hold(&self, mut request: HoldChanges) -> Result<(), ChangeFeedError> {
@@ -191,6 +230,10 @@ impl Database {
 
 fn hold_request(name: &str, version: Option<Version>) -> HoldChanges {
     HoldChanges { name: name.into(), version, sent_at: None, spares_existing: false }
+}
+
+fn hold_inquiry(name: &str) -> HoldChanges {
+    HoldChanges { spares_existing: true, ..hold_request(name, None) }
 }
 
 impl ChangeFeed {
@@ -240,7 +283,7 @@ impl ChangeFeed {
 
 impl Follower {
     async fn open(&self) -> Result<Source, ChangeFeedError> {
-        let Self { database, retries, range, position, .. } = self;
+        let Self { database, retries, range, reached, .. } = self;
         if range.is_empty() || !KeyRange::USER.covers(range) {
             return Err(ChangeFeedError::BadRange);
         }
@@ -251,38 +294,62 @@ impl Follower {
         }
         let site = database.rpc().cluster_identity().cluster();
         let node = database.feed_node(range, retries).await?;
-        let request = FollowChanges { range: range.clone(), after: position.version };
+        let request = FollowChanges { range: range.clone(), after: reached.version };
         let replies = database.rpc().peer(&node).paced_stream(&request);
         Ok(Source { site, node, replies, is_checked: false })
     }
 
     /// Takes in one reply, or gives up on one node.
     async fn receive(&mut self) -> Result<(), ChangeFeedError> {
+        let outcome = self.receive_stretch().await;
+        // The next call begins at the caller's position.
+        outcome.map_err(|error| {
+            (self.source, self.reached, self.withheld) = (None, self.position, Withheld::default());
+            match error {
+                ChangeFeedError::TooFarBehind(_) => {
+                    ChangeFeedError::TooFarBehind(self.position.version)
+                }
+                error => error,
+            }
+        })
+    }
+
+    async fn receive_stretch(&mut self) -> Result<(), ChangeFeedError> {
         self.source.take_if(|it| it.site != self.database.rpc().cluster_identity().cluster());
         if self.source.is_none() {
             self.source = Some(self.open().await?);
         }
-        let (source, after) = (self.source.as_mut().expect("just opened"), self.position.version);
+        let (source, after) = (self.source.as_mut().expect("just opened"), self.reached.version);
         let Some(reply) = source.next(&self.database, after, &mut self.retries).await else {
             self.source = None;
             return Ok(());
         };
-        let (changes, generation_before) = reply.inspect_err(|_| self.source = None)?;
+        let (changes, generation_before) = reply?;
         let source = self.source.as_mut().expect("it has replied");
         if let Some(generation) = generation_before.filter(|_| !source.is_checked) {
-            if !self.position.may_be_of(generation) {
-                self.source = None;
+            if !self.reached.may_be_of(generation) {
                 return Err(ChangeFeedError::TooFarBehind(after));
             }
-            self.position = Position::new(after, generation);
+            self.reached = Position::new(after, generation);
+            if self.position.version == after {
+                self.position = self.reached;
+            }
             (source.is_checked, self.is_confirmed) = (true, true);
         }
         // Without progress, the node may be waiting for logs that are gone, and will say if they are.
         if changes.through != after {
             match changes.generation.filter(|_| source.is_checked) {
                 Some(generation) => {
-                    let position = Position::new(changes.through, generation);
-                    (self.ready, self.retries) = (Some((changes, position)), Retries::default());
+                    self.reached = Position::new(changes.through, generation);
+                    self.retries = Retries::default();
+                    if !self.withheld.push(changes) {
+                        return Err(ChangeFeedError::TooFarBehind(after));
+                    }
+                    if self.shows_restores
+                        || self.withheld.is_whole(&self.database, &self.range).await?
+                    {
+                        self.ready = Some((self.withheld.take(), self.reached));
+                    }
                 }
                 None => self.source = None,
             }

@@ -52,6 +52,7 @@ mod snapshot_check;
 mod snapshots;
 mod tenants;
 mod transaction;
+mod withheld;
 
 pub use change_feed::{ChangeFeed, ChangeFeedError};
 pub use cluster::Location;

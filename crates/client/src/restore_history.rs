@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ledgerline_protocol::{Gap, KeyRange, Version};
+use ledgerline_protocol::{Gap, Key, KeyRange, Version};
 use parking_lot::Mutex;
 
 const GAP_PREFIX: &[u8] = b"\xff/gap/";
@@ -40,6 +40,17 @@ impl RestoreNotice {
         Self { range, version: Version(0), is_finished: true, is_foreign: true }
     }
 
+    /// Says that an import's source had left `range` half written, up to its version `through`. It is written just
+    /// before the import's last notice. To protocol 11 it only repeats that the import is under way.
+    pub fn half_written_at_source(range: KeyRange, through: Version) -> Self {
+        Self { range, version: through, is_finished: false, is_foreign: false }
+    }
+
+    /// Among an import's notices, this tells [those of its source](Self::half_written_at_source) from the others.
+    pub fn may_be_of_source(&self) -> bool {
+        !self.is_finished && !self.is_foreign
+    }
+
     /// Its range is empty, so that it means nothing to protocol 11, and the range's bounds hold the gap's end.
     pub fn of_gap(Gap { kept, resumed }: Gap) -> Self {
         let bound = [GAP_PREFIX, &resumed.0.to_be_bytes()].concat();
@@ -70,8 +81,18 @@ pub(crate) struct Known {
 }
 
 impl Known {
+    /// Any tenant may follow the empty key, and is shown nothing of it.
     pub fn is_readable(&self, range: &KeyRange) -> bool {
-        self.readable.as_ref().is_none_or(|ranges| ranges.iter().any(|it| it.intersects(range)))
+        *range == KeyRange::single(b"")
+            || self
+                .readable
+                .as_ref()
+                .is_none_or(|ranges| ranges.iter().any(|it| it.intersects(range)))
+    }
+
+    /// Whether the notices have been read, and not by a tenant.
+    pub fn is_of_all_keys(&self) -> bool {
+        self.through.is_some() && self.readable.is_none()
     }
 
     pub fn last_notice(&self, range: &KeyRange, at: Version) -> Option<Version> {
@@ -83,10 +104,7 @@ impl Known {
 
     /// The worst that has happened to any part of `range`. A notice says nothing of the keys beside its own.
     pub fn continuity(&self, range: &KeyRange, since: Version, at: Version) -> Continuity {
-        let bounds = self.notices.iter().flat_map(|(_, it)| [&it.range.begin, &it.range.end]);
-        let starts =
-            BTreeSet::from_iter(bounds.filter(|key| range.contains(key)).chain([&range.begin]));
-        let parts = starts.into_iter().map(|key| self.continuity_of_key(key, since, at));
+        let parts = self.starts(range).into_iter().map(|key| self.walk_back(key, since, at).0);
         let worst = parts.max_by_key(|it| (*it == Continuity::Restoring, *it as u8));
         let is_dropped =
             self.notices.iter().filter_map(|it| it.1.gap()).any(|it| it.contains(since));
@@ -96,27 +114,57 @@ impl Known {
         }
     }
 
-    fn continuity_of_key(&self, key: &[u8], since: Version, at: Version) -> Continuity {
-        let notices = self.notices.iter().rev().filter(|(_, it)| it.range.contains(key));
-        // Walks back through the history that the range has now, which skips what was rewound.
+    pub fn is_restoring(&self, range: &KeyRange, at: Version) -> bool {
+        self.continuity(range, at, at) == Continuity::Restoring
+    }
+
+    /// See [`Database::half_written`](crate::Database::half_written).
+    pub fn half_written(&self, range: &KeyRange, at: Version) -> Vec<(KeyRange, Version)> {
+        let starts = self.starts(range);
+        let ends = starts.iter().skip(1).copied().chain([&range.end]);
+        let parts = starts.iter().zip(ends).filter_map(|(&begin, end)| {
+            let through = self.walk_back(begin, Version(0), at).1?;
+            Some((KeyRange::new(begin.clone(), end.clone()), through))
+        });
+        parts.collect()
+    }
+
+    /// Cuts `range` into parts of which no notice tells two keys apart.
+    fn starts<'a>(&'a self, range: &'a KeyRange) -> BTreeSet<&'a Key> {
+        let bounds = self.notices.iter().flat_map(|(_, it)| [&it.range.begin, &it.range.end]);
+        bounds.filter(|key| range.contains(key)).chain([&range.begin]).collect()
+    }
+
+    /// Walks back through the history that `key` has now, which skips what was rewound. If that ends at a mixture
+    /// of versions, it also returns the last version whose rows may be incomplete.
+    fn walk_back(&self, key: &[u8], since: Version, at: Version) -> (Continuity, Option<Version>) {
+        let mut notices =
+            self.notices.iter().rev().filter(|(_, it)| it.range.contains(key)).peekable();
         let (mut reached, mut continuity) = (at, Continuity::Unbroken);
-        for (committed, notice) in notices {
+        while let Some((committed, notice)) = notices.next() {
             if *committed > reached {
                 continue;
             } else if !notice.is_finished && reached == at {
-                return Continuity::Restoring;
+                return (Continuity::Restoring, Some(at));
             } else if (*committed..=reached).contains(&since) {
                 // A later version than these is from the cluster that the backup was taken of.
                 break;
             } else if notice.version == Version(0) {
-                return Continuity::Abandoned;
+                return (Continuity::Abandoned, Some(committed.minus(1)));
             } else if since > notice.version {
-                return Continuity::Rewound;
+                return (Continuity::Rewound, None);
+            } else if let Some((_, before)) = notices.peek()
+                // The first notice of a restore has the same version as its last.
+                && before.may_be_of_source()
+                && notice.is_finished
+                && (since..notice.version).contains(&before.version)
+            {
+                return (Continuity::Abandoned, Some(before.version));
             }
             continuity = Continuity::Restored;
             reached = if notice.is_foreign { Version(0) } else { notice.version };
         }
-        continuity
+        (continuity, None)
     }
 }
 
@@ -163,6 +211,23 @@ mod tests {
         let known = Known { through: Some(Version(10)), notices, readable: None };
         let check = |end| known.continuity(&KeyRange::new("b", end), Version(0), Version(10));
         assert_eq!(["m", "n"].map(check), [Restored, Abandoned]);
+    }
+
+    #[test]
+    fn an_import_inherits_what_its_source_had_left_half_written_and_no_more() {
+        let (all, part) = (KeyRange::new("a", "z"), KeyRange::new("b", "c"));
+        let last = RestoreNotice { version: Version(20), ..RestoreNotice::abandoned(all.clone()) };
+        let notices = vec![
+            (Version(30), RestoreNotice { is_finished: false, ..last.clone() }),
+            (Version(31), RestoreNotice::half_written_at_source(part.clone(), Version(9))),
+            (Version(32), last),
+        ];
+        let known = Known { through: Some(Version(40)), notices, readable: None };
+        let check = |since| known.continuity(&all, Version(since), Version(40));
+        assert_eq!([0, 9, 10, 35].map(check), [Abandoned, Abandoned, Restored, Unbroken]);
+        assert_eq!(known.half_written(&all, Version(40)), [(part, Version(9))]);
+        let is_restoring = |at| known.is_restoring(&all, Version(at));
+        assert_eq!([29, 30, 31, 32].map(is_restoring), [false, true, true, false]);
     }
 
     /// As on a standby, which is filled from another cluster's backup every night.

@@ -7,22 +7,24 @@
 //! for [`Restores::LEASE_VERSIONS`], and a restore waits as long between its first notice and its first row.
 //! Until then the range is empty, so a client that has not heard yet finds nothing to act on.
 
-use std::time::Duration;
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::{Buf, BufMut};
 use ledgerline_protocol::{
-    ClusterState, Gap, codec, key_after, limits::VERSIONS_PER_SECOND, tenants::RESTORE_NOTICES,
+    Gap, View, codec, key_after, limits::VERSIONS_PER_SECOND, tenants::RESTORE_NOTICES,
 };
 
 use crate::{
     Continuity, Database, Error, Key, KeyRange, RestoreNotice, Restores, Result, SystemKeys,
-    Transaction, Value, Version, Versionstamp, restore_history::Known,
+    Transaction, Value, Version, Versionstamp, cluster::Cluster, restore_history::Known,
 };
 
 /// A notice's key is this prefix and its versionstamp. Notices are never changed or removed.
 const NOTICES: KeyRange = RESTORE_NOTICES;
 const FORMAT: u8 = 1;
 const LEASE_POLL_EVERY: Duration = Duration::from_millis(50);
+
+type Rows = Vec<(Key, Value)>;
 
 impl RestoreNotice {
     /// A tenant is shown only the notices of the ranges that it may read, and those can change. So if its scan ends
@@ -79,24 +81,23 @@ impl Restores {
     /// For how long a client trusts that there is no new notice.
     pub const LEASE_VERSIONS: u64 = VERSIONS_PER_SECOND / 2;
 
-    /// What restores have done to `range` between `since` and `at`. If its copy of the notices is too
-    /// old, it calls `read` for the rows at `at` of a range of system keys.
-    pub async fn continuity<E: From<Error>, F: Future<Output = Result<Vec<(Key, Value)>, E>>>(
+    /// The first half of [`Self::history`].
+    pub async fn continuity<E: From<Error>, F: Future<Output = Result<Rows, E>>>(
         &self,
         range: &KeyRange,
         since: Version,
         at: Version,
         read: impl Fn(KeyRange) -> F,
     ) -> Result<Continuity, E> {
-        Ok(self.history(range, since, at, read).await?.0)
+        Ok(self.history(range, since..at, read).await?.0)
     }
 
-    /// Likewise, with the version of the last notice about `range`.
-    pub async fn history<E: From<Error>, F: Future<Output = Result<Vec<(Key, Value)>, E>>>(
+    /// What restores have done to `range` between `since` and `at`, and the version of the last notice about it.
+    /// If its copy of the notices is too old, it calls `read` for the rows at `at` of a range of system keys.
+    pub async fn history<E: From<Error>, F: Future<Output = Result<Rows, E>>>(
         &self,
         range: &KeyRange,
-        since: Version,
-        at: Version,
+        Range { start: since, end: at }: Range<Version>,
         read: impl Fn(KeyRange) -> F,
     ) -> Result<(Continuity, Option<Version>), E> {
         let mut has_read = false;
@@ -119,21 +120,14 @@ impl Restores {
                     _ => known.through,
                 }
             };
-            let begin = RestoreNotice::key(after.map_or(Version(0), |it| it.plus(1)), 0);
-            let rows = Box::pin(read(KeyRange::new(begin, key_after(RestoreNotice::READABLE_KEY))))
-                .await?;
+            let rows = Box::pin(read(notices_after(after))).await?;
             self.learn(rows, after, at).ok_or(Error::CorruptRestoreNotice)?;
             has_read = true;
         }
     }
 
     /// Takes in the `rows` that were committed between `after` and `at`. `None` if one cannot be decoded.
-    fn learn(
-        &self,
-        mut rows: Vec<(Key, Value)>,
-        after: Option<Version>,
-        at: Version,
-    ) -> Option<()> {
+    fn learn(&self, mut rows: Rows, after: Option<Version>, at: Version) -> Option<()> {
         let readable = rows.pop_if(|(key, _)| *key == RestoreNotice::READABLE_KEY);
         let readable = readable.map(|(_, ranges)| codec::decode(&ranges)).transpose().ok()?;
         let news: Vec<_> = rows.into_iter().map(RestoreNotice::decode).collect::<Option<_>>()?;
@@ -148,11 +142,61 @@ impl Restores {
         Some(())
     }
 
-    /// Forgets the notices if they were read in a history that has been dropped.
-    fn forget_dropped(&self, cluster_state: &ClusterState) {
+    /// Forgets the notices if they were read in a history that has been dropped. Returns the view that it went by.
+    async fn forget_dropped(&self, cluster: &Cluster) -> Arc<View> {
+        let view = cluster.view.wait_for(Clone::clone).await;
         let known = &mut *self.0.lock();
-        if known.through.is_some_and(|through| cluster_state.has_dropped(through)) {
+        if known.through.is_some_and(|through| view.cluster_state.has_dropped(through)) {
             *known = Known::default();
+        }
+        view
+    }
+}
+
+fn notices_after(after: Option<Version>) -> KeyRange {
+    let begin = RestoreNotice::key(after.map_or(Version(0), |it| it.plus(1)), 0);
+    KeyRange::new(begin, key_after(RestoreNotice::READABLE_KEY))
+}
+
+impl Database {
+    /// The parts of `range` that had been left half written at `version`, each with the last version whose rows
+    /// may be incomplete. `version` must have been committed.
+    pub async fn half_written(
+        &self,
+        range: &KeyRange,
+        version: Version,
+    ) -> Result<Vec<(KeyRange, Version)>> {
+        self.judge_notices(range, version, |known| known.half_written(range, version)).await
+    }
+
+    /// Gives `judge` every notice about `range` up to `version`, which has been committed. It trusts no lease.
+    pub(crate) async fn judge_notices<T>(
+        &self,
+        range: &KeyRange,
+        version: Version,
+        judge: impl FnOnce(&Known) -> T,
+    ) -> Result<T> {
+        let (restores, mut has_read) = (&self.connection.restores, false);
+        loop {
+            restores.forget_dropped(&self.connection.cluster).await;
+            let after = {
+                let known = restores.0.lock();
+                if known.through >= Some(version) && known.is_readable(range) {
+                    return Ok(judge(&known));
+                }
+                known.through
+            };
+            if std::mem::replace(&mut has_read, true) {
+                // This fails if the range is not readable. Otherwise a standby's read version has lagged.
+                self.run(|tx| async move { tx.continuity(range, version).await }).await?;
+                self.runtime().sleep(LEASE_POLL_EVERY).await;
+            }
+            let read = self.run(|tx| async move {
+                let at = tx.read_version().await?;
+                Ok((tx.read_notices(notices_after(after), at).await?, at))
+            });
+            let (rows, at) = read.await?;
+            restores.learn(rows, after, at).ok_or(Error::CorruptRestoreNotice)?;
         }
     }
 }
@@ -184,24 +228,22 @@ impl Transaction {
         Ok(self.history(range, Version(0)).await?.1)
     }
 
+    async fn read_notices(&self, notices: KeyRange, at: Version) -> Result<Rows> {
+        let reader = self.beside(at);
+        reader.configure(|options| options.system_keys = SystemKeys::Read);
+        Ok(reader.get_range(notices).await?.rows)
+    }
+
     async fn history(
         &self,
         range: &KeyRange,
         since: Version,
     ) -> Result<(Continuity, Option<Version>)> {
         let (at, connection) = (self.read_version().await?, self.connection());
-        let read = |notices| async move {
-            let reader = self.beside(at);
-            reader.configure(|options| options.system_keys = SystemKeys::Read);
-            Result::<_>::Ok(reader.get_range(notices).await?.rows)
-        };
-        let cluster_state = connection
-            .cluster
-            .view
-            .wait_for(|view| Some(view.as_ref()?.cluster_state.clone()))
-            .await;
-        connection.restores.forget_dropped(&cluster_state);
-        let mut history = connection.restores.history(range, since, at, read).await?;
+        let read = |notices| self.read_notices(notices, at);
+        let cluster_state =
+            &connection.restores.forget_dropped(&connection.cluster).await.cluster_state;
+        let mut history = connection.restores.history(range, since..at, read).await?;
         // Restored rows may have the stamps of any history, so then only the notices count.
         if history.0 == Continuity::Unbroken && (since > at || cluster_state.has_dropped(since)) {
             history.0 = Continuity::Rewound;

@@ -1,8 +1,8 @@
 //! Enforces the [locks](ledgerline_protocol::locks) of restores, for proxies and storage servers.
 
 use ledgerline_protocol::{
-    Configuration, ConflictRange, KeyRange, Trust,
-    locks::RESTORE_KEYS,
+    Configuration, ConflictRange, KeyRange, Trust, Version,
+    locks::{RESTORE_KEYS, RangeLocks},
     messages::{
         proxy::Commit,
         storage::{Get, Scan},
@@ -29,6 +29,16 @@ pub fn forbid_commit(host: &Host, commit: &Commit, trust: Trust) -> bool {
 
 pub fn forbid_get(host: &Host, get: &Get) -> bool {
     with_locks(host, |locks| locks.hidden_at(get.version).any(|range| range.contains(&get.key)))
+}
+
+/// Whether a restore may have had `key` half written at `version`.
+pub fn hide(host: &Host, key: &[u8], version: Version) -> bool {
+    with_locks(host, |it| it.locks.hidden_at(version).any(|range| range.contains(key)))
+}
+
+pub async fn until_lifted(host: &Host, key: &[u8]) {
+    let is_free = |locks: &RangeLocks| locks.held().all(|lock| !lock.range.contains(key));
+    host.wait_for_cluster_state(|it| is_free(&it.configuration.locks).then_some(())).await
 }
 
 /// If `scan` reaches a locked key: the part of its range that comes first, which may be empty.

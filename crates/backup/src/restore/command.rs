@@ -157,7 +157,7 @@ pub async fn precedent(
 /// Whether the logs show that nothing has been committed to `range` after the version `reached`.
 async fn is_unchanged(database: &Database, range: KeyRange, mut reached: Version) -> Result<bool> {
     let present = database.run(|tx| tx.read_version()).await?;
-    let mut feed = database.changes(range, reached);
+    let mut feed = database.changes_within_restores(range, reached);
     while reached < present {
         match feed.next().await {
             Ok(changes) if changes.commits.is_empty() => reached = changes.through,

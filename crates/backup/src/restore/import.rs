@@ -105,6 +105,16 @@ impl ImportWriter {
         settle(&self.database, commit).await
     }
 
+    /// Passes on that the source had left `range` half written, `through` one of its versions.
+    pub async fn note_half_written(&self, range: &KeyRange, through: Version) -> Result<()> {
+        let commit = async |tx: Transaction| {
+            self.check(&tx, Phase::Writing).await?;
+            RestoreNotice::half_written_at_source(range.clone(), through).write(&tx);
+            Ok(())
+        };
+        settle(&self.database, commit).await
+    }
+
     async fn finish(&self, database: &Database) -> Result<()> {
         database.try_run(async |tx| self.check(&tx, Phase::Writing).await).await?;
         lock::check_held(database, self.id).await?;

@@ -27,7 +27,8 @@ impl MirroredNotices {
     pub fn find(previous: Version, version: Version, mutations: &Mutations) -> Option<Self> {
         let rows = mutations.iter().filter(|it| RESTORE_NOTICES.contains(it.key));
         let rows = rows.map(|it| (Key::copy_from_slice(it.key), Key::copy_from_slice(it.operand)));
-        let notices = Vec::from_iter(rows.filter_map(RestoreNotice::decode).map(|it| it.1));
+        let notices = rows.filter_map(RestoreNotice::decode).map(|it| it.1);
+        let notices = Vec::from_iter(notices.filter(|it| !it.may_be_of_source()));
         (!notices.is_empty()).then_some(Self { previous, version, notices })
     }
 

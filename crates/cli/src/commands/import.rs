@@ -77,6 +77,10 @@ impl Import {
         let (exported, parts) = (contents.range()?, contents.parts(&self.from)?);
         let range = exported.intersection(&self.range.range()?);
         let range = range.with_context(|| format!("the export has only the keys {exported}"))?;
+        let mut half_written = Vec::new();
+        for part in &contents.half_written {
+            half_written.extend(part.range()?.intersection(&range).map(|it| (it, part.through)));
+        }
         let target = self.cluster.connect_as_operator().await?;
         let version = contents.snapshot.version;
         let import = self.import(&range, version, Some(contents.time(&self.from)?));
@@ -96,6 +100,9 @@ impl Import {
                 })
             });
             ensure!(found? == totals, "the export has changed since it was checked");
+            for (part, through) in &half_written {
+                writer.note_half_written(part, *through).await?;
+            }
             Ok(())
         };
         import.run(&target, load).await?;

@@ -86,6 +86,77 @@ async fn a_run_that_ends_at_a_version_holds_what_it_has_printed_and_refuses_a_la
 }
 
 #[tokio::test]
+async fn a_run_that_outlasts_the_limit_of_its_hold_ends_at_its_version_and_keeps_a_hold() {
+    // The logs keep 30 s in any case, so no shorter run can find its hold broken for good.
+    let limit = ["--hold-limit", "32s"].map(String::from);
+    let fixture = Fixture::start(|plan| plan.node_arguments = limit.into()).await;
+    let database = fixture.cluster.database();
+    let after = eventually(database.run(|tx| tx.read_version())).await.unwrap();
+    let until = after.plus(50_000_000).to_string();
+    let run = ["changes", "--hold", "job", "--after", &after.to_string(), "--until", &until];
+    fixture.run(&run).await.output();
+    let hold = hold_of_job(database).await;
+    assert!(hold.version > after && hold.broken.is_none(), "{hold:?}");
+}
+
+#[tokio::test]
+async fn a_refused_run_leaves_no_hold() {
+    let fixture = Fixture::start(|_| {}).await;
+    let present = eventually(fixture.cluster.database().run(|tx| tx.read_version())).await.unwrap();
+    let foreign = format!("{present}@0123456789abcdef");
+    fixture
+        .run(&["changes", "--hold", "job", "--after", &foreign])
+        .await
+        .fails_with(&["too far behind"]);
+    fixture
+        .run(&["changes", "--hold", "job", "--release"])
+        .await
+        .fails_with(&["no change feed has"]);
+}
+
+#[tokio::test]
+async fn a_run_fails_if_the_cluster_has_leapt_over_its_end() {
+    let mut fixture = Fixture::start(|_| {}).await;
+    let database = fixture.cluster.database().clone();
+    let present = async || eventually(database.run(|tx| tx.read_version())).await.unwrap();
+    let after = present().await.to_string();
+    fixture.run(&["changes", "--hold", "job", "--after", &after, "--until", &after]).await.output();
+    let before = present().await;
+    fixture.cluster.restart_all().await.unwrap();
+    present().await;
+    let view = database.view().wait_for(|view| view.as_ref()?.cluster_state.gaps().last());
+    let gap = eventually(view).await;
+    assert!(gap.kept >= before);
+    let until = gap.resumed.minus(1).to_string();
+    fixture
+        .run(&["changes", "--after", &after, "--until", &until])
+        .await
+        .fails_with(&["has leapt over", "go on from"]);
+}
+
+#[tokio::test]
+async fn a_run_does_not_end_within_an_import() {
+    let (fixture, folder) = (Fixture::start(|_| {}).await, tempfile::TempDir::new().unwrap());
+    let database = fixture.cluster.database();
+    let present =
+        async || eventually(database.run(|tx| tx.read_version())).await.unwrap().to_string();
+    fixture.shell("set key value").await.output();
+    let export = format!("{}/export", folder.path().display());
+    fixture.run(&["export", "--to", &export]).await.output();
+    let after = present().await;
+    fixture.run(&["changes", "--hold", "job", "--after", &after, "--until", &after]).await.output();
+    fixture.run(&["import", "--from", &export, "--overwrite"]).await.output();
+    let run = async |until: &str, more: &[&str]| {
+        fixture.run(&[&["changes", "--after", &after, "--until", until], more].concat()).await
+    };
+    let all = run(&present().await, &[]).await.output();
+    let clear = all.lines().find(|line| line.contains("clear_range")).unwrap();
+    let cleared_at = serde_json::from_str::<Value>(clear).unwrap()["version"].to_string();
+    run(&cleared_at, &[]).await.fails_with(&["half written"]);
+    assert!(run(&cleared_at, &["--within-restores"]).await.output().contains(clear));
+}
+
+#[tokio::test]
 async fn a_release_takes_the_name_that_status_prints_and_says_if_there_is_no_hold() {
     let fixture = Fixture::start(|_| {}).await;
     fixture.run(&["changes", "--hold", "job", "--until", "0"]).await.output();

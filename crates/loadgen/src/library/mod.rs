@@ -157,7 +157,7 @@ impl ForeignTransaction {
             self.api.check(call!(self.transaction_set_option(; option, ptr::null(), 0)))?;
             self.scan(Scan::of(notices).snapshot()).await
         };
-        self.restores.history(range, since, self.read_version().await?, read).await
+        self.restores.history(range, since..self.read_version().await?, read).await
     }
 
     fn pending(&self, future: Handle) -> Pending {

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use clap::Args;
 use ledgerline_client::{
     ChangeFeed, ChangeFeedError, Changes, Database, HoldError, KeyRange, Mutation, MutationKind,
@@ -35,12 +35,15 @@ pub struct FollowChanges {
     /// Begin with the first commit after this position. A bare version is taken to be this cluster's [default: the present]
     #[arg(long, value_name = "POSITION")]
     after: Option<Position>,
-    /// End once all commits up to this version are printed. A hold then stays at --after, until the next run moves it
+    /// End once all commits up to this version are printed. A hold then stays at --after, until it is too old or the next run moves it
     #[arg(long, value_name = "VERSION")]
     until: Option<u64>,
     /// Have the cluster keep what has not been read, for up to an hour, under this name. If the hold exists, --after is needed
     #[arg(long, value_name = "NAME")]
     hold: Option<String>,
+    /// Print the writes of a restore or an import as they come, which shows its keys half written [default: wait for its end]
+    #[arg(long)]
+    within_restores: bool,
     /// Only remove the hold, and fail if there is none
     #[arg(long, requires = "hold")]
     release: bool,
@@ -54,29 +57,33 @@ impl FollowChanges {
         }
     }
 
-    /// Opens the feed at a position that the cluster has accepted. Until then, a hold that exists is not moved.
+    /// Opens the feed at a position that the cluster has accepted. Until then, no hold is placed or moved.
     async fn open(&self, database: &Database, range: KeyRange) -> Result<ChangeFeed> {
         let present = database.run(|tx| tx.read_version()).await?;
         let after = self.after.unwrap_or(present.into());
         ensure!(after.version() <= present, ChangeFeedError::TooFarBehind(after.version()));
-        let mut broken = None;
-        if let Some(name) = &self.hold {
+        let mut feed = match self.within_restores {
+            true => database.changes_within_restores(range, after),
+            false => database.changes(range, after),
+        };
+        let accepted = feed.position().await;
+        let Some(name) = &self.hold else { return Ok(accepted.map(|_| feed)?) };
+        if let Err(error) = accepted {
+            // A broken hold tells why the feed fails.
+            bail!(database.broken_hold(name).await.map_or(error, Into::into));
+        }
+        if self.after.is_none() {
             match database.create_hold(name, after).await {
-                Err(ChangeFeedError::Hold(old @ (HoldError::Exists(_) | HoldError::Broken(_))))
-                    if self.after.is_none() =>
-                {
+                Err(ChangeFeedError::Hold(old @ (HoldError::Exists(_) | HoldError::Broken(_)))) => {
                     bail!(
                         "{old}: pass the last position that its reader has saved to --after, or give up those changes with --release"
                     )
                 }
-                Err(ChangeFeedError::Hold(HoldError::Exists(_))) => {}
-                Err(error @ ChangeFeedError::Hold(HoldError::Broken(_))) => broken = Some(error),
                 outcome => outcome?,
             }
+        } else {
+            database.hold_changes(name, after).await?;
         }
-        let mut feed = database.changes(range, after);
-        // A broken hold tells why the feed fails.
-        feed.position().await.map_err(|error| broken.unwrap_or(error))?;
         Ok(feed)
     }
 
@@ -87,11 +94,14 @@ impl FollowChanges {
             return release(&database, name).await;
         }
         let until = Version(self.until.unwrap_or(u64::MAX));
-        let mut feed = self.open(&database, range).await?;
+        let mut feed = self.open(&database, range.clone()).await?;
         let start = feed.position().await?;
         let (mut out, mut position) = (FeedOutput::new(start), start);
         let mut is_done = start.version() >= until;
         let (mut last_checkpoint, mut has_news) = (None::<Instant>, false);
+        // A job may keep all that it reads in memory until the command has ended.
+        let mut holds_start = self.until.is_some();
+        let mut refusal = None;
         loop {
             let through = position.version();
             let is_due =
@@ -103,16 +113,29 @@ impl FollowChanges {
             if is_due {
                 last_checkpoint = Some(Instant::now());
                 if let Some(name) = &self.hold {
-                    // A job may keep all that it reads in memory until the command has ended.
-                    let handled =
-                        if self.until.is_some() { start } else { out.checkpoint(position)? };
-                    database.hold_changes(name, handled).await?;
+                    let handled = out.checkpoint(position)?;
+                    if holds_start {
+                        match database.hold_changes(name, start).await {
+                            // The start is lost, but the next run still needs what follows this one.
+                            Err(ChangeFeedError::Hold(HoldError::Broken(_))) => holds_start = false,
+                            outcome => outcome?,
+                        }
+                    }
+                    if !holds_start {
+                        database.hold_changes(name, handled).await?;
+                    }
                 }
             }
             if is_done {
-                return Ok(());
+                return refusal.map_or(Ok(()), Err);
             }
             let Changes { commits, through: reached, .. } = feed.next().await?;
+            if reached > until && !self.within_restores {
+                ensure!(
+                    !database.was_restoring(&range, until).await?,
+                    "a restore or an import had these keys half written at version {until}: go on from {position}, with --until {reached} or later"
+                );
+            }
             for commit in commits.iter().filter(|commit| commit.version <= until) {
                 for mutation in commit.mutations.iter() {
                     out.print(line(commit.version, mutation))?;
@@ -124,10 +147,14 @@ impl FollowChanges {
                 false => match database.position_at(until).await {
                     // A recovery has leapt over that version.
                     Err(ChangeFeedError::TooFarBehind(_)) => {
-                        match commits.iter().rfind(|commit| commit.version <= until) {
+                        let last = match commits.iter().rfind(|commit| commit.version <= until) {
                             Some(last) => database.position_at(last.version).await?,
                             None => position,
-                        }
+                        };
+                        refusal = Some(anyhow!(
+                            "the cluster has leapt over version {until}, or no longer has it. All before it is printed: go on from {last}"
+                        ));
+                        last
                     }
                     outcome => outcome?,
                 },

@@ -10,14 +10,17 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use ledgerline_layers::Row;
 use ledgerline_protocol::{
-    Key, KeyRange, codec,
+    Key, KeyRange, Version, codec,
     limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX},
     snapshots::SnapshotId,
 };
 use serde::{Deserialize, Serialize};
 
 use super::formats::Format;
-use crate::{escape::unescaped, files};
+use crate::{
+    escape::{Escaped, unescaped},
+    files,
+};
 
 /// A later release that changes what the files mean raises this, and goes on reading the earlier ones.
 pub const LAYOUT: u32 = 1;
@@ -35,11 +38,34 @@ pub struct Contents {
     pub owns_snapshot: bool,
     /// Escaped keys. Each file has the rows from one of these up to the next.
     pub bounds: Vec<String>,
+    /// The keys that a restore, an import or a write-off had left half written.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub half_written: Vec<HalfWritten>,
     /// `None` until the export has finished.
     pub totals: Option<Totals>,
     /// Until then, what each finished part had when it was written, by its index.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub written: Vec<(usize, Totals)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct HalfWritten {
+    /// Escaped keys.
+    begin: String,
+    end: String,
+    /// What was committed after this version is whole.
+    pub through: Version,
+}
+
+impl HalfWritten {
+    pub fn new((range, through): (KeyRange, Version)) -> Self {
+        let [begin, end] = [range.begin, range.end].map(|key| Escaped(&key).unquoted());
+        Self { begin, end, through }
+    }
+
+    pub fn range(&self) -> Result<KeyRange> {
+        Ok(KeyRange::new(unescaped(&self.begin)?, unescaped(&self.end)?))
+    }
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

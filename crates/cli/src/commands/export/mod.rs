@@ -23,7 +23,7 @@ use ledgerline_protocol::{KeyRange, Trust, key_after};
 use parking_lot::Mutex;
 
 use self::{
-    contents::{Contents, LAYOUT, Part, Totals},
+    contents::{Contents, HalfWritten, LAYOUT, Part, Totals},
     formats::Format,
     parallel::{Job, PAGE_BYTES},
 };
@@ -160,6 +160,7 @@ impl Export {
         let listed = if self.snapshot.is_some() { database.snapshots().await? } else { Vec::new() };
         let listed = listed.iter().find(|it| it.snapshot.id == snapshot.record().id);
         let age = listed.map_or(Duration::ZERO, |it| it.age);
+        let half_written = database.half_written(range, snapshot.version()).await?;
         let contents = Contents {
             layout: LAYOUT,
             format,
@@ -168,6 +169,7 @@ impl Export {
             name: snapshot.record().name.clone(),
             owns_snapshot: self.snapshot.is_none(),
             bounds: bounds.iter().map(|key| Escaped(key).unquoted()).collect(),
+            half_written: half_written.into_iter().map(HalfWritten::new).collect(),
             totals: None,
             written: Vec::new(),
         };

@@ -21,7 +21,7 @@ pub async fn since_write_off(
 ) -> Option<Chunk> {
     let write_offs = database.run(|tx| inquiry::write_offs(tx, Version(0))).await.ok()?;
     let cleared = write_offs.iter().rfind(|it| it.range.covers(&fetch.range))?.version;
-    let mut feed = database.changes(fetch.range.clone(), cleared.minus(1));
+    let mut feed = database.changes_within_restores(fetch.range.clone(), cleared.minus(1));
     let (mut rows, mut bytes) = (BTreeMap::<Key, Value>::new(), 0);
     loop {
         let changes = feed.next().await.ok()?;

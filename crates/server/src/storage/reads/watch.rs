@@ -9,6 +9,7 @@ use ledgerline_protocol::{SYSTEM_BEGIN, Trust, Value, Version};
 use ledgerline_rpc::Feed;
 use ledgerline_runtime::{Tasks, probe};
 
+use crate::locks;
 use crate::memory::Share;
 use crate::storage::shared::Shared;
 
@@ -57,6 +58,15 @@ async fn wait_for_change(
     loop {
         let version = applied().max(watch.version);
         match get_waiting(server, &watch.key, version).await {
+            // A restore takes effect at its end, and may put back the same value.
+            Ok(_) if locks::hide(&server.host, &watch.key, version) => {
+                if !may_wait {
+                    return Err(ReadError::Locked);
+                }
+                locks::until_lifted(&server.host, &watch.key).await;
+                server.host.runtime.sleep(ARRIVAL_TICKS_MAX * ARRIVAL_TICK).await;
+                continue;
+            }
             Ok(value) if value.as_deref() != watch.value.as_deref() => return Ok(version),
             Ok(_) if may_wait => {}
             Ok(_) => {

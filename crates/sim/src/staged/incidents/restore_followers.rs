@@ -1,0 +1,77 @@
+//! For feeds and watches, a restore takes effect at its end.
+
+use futures::FutureExt;
+use ledgerline_backup::restore::Moment;
+use ledgerline_client::{ChangeFeed, MutationKind};
+use ledgerline_protocol::KeyRange;
+
+use super::{
+    SECOND, application,
+    restores::{Site, keys, scenario},
+    stage,
+    tenants::{connect, set_tenant, writer_of},
+};
+
+/// How many keys the next changes set.
+async fn next_sets(feed: &mut ChangeFeed) -> usize {
+    loop {
+        let commits = feed.next().await.unwrap().commits;
+        let mutations = commits.iter().flat_map(|it| it.mutations.iter());
+        if !commits.is_empty() {
+            return mutations.filter(|it| it.kind == MutationKind::Set).count();
+        }
+    }
+}
+
+#[test]
+fn a_feed_gives_all_of_a_restore_at_once_even_if_that_outlasts_the_logs() {
+    let mut scenario = scenario();
+    scenario.settings.log_retention_versions = 10_000_000;
+    stage(scenario, async |cluster, story| {
+        let site = Site::with_stopped_backup(cluster, story).await;
+        set_tenant(story, "own", &writer_of("k")).await;
+        let (reader, tenant) = (&application(cluster), &connect(cluster, "own"));
+        let present = async || reader.run(|tx| tx.read_version()).await.unwrap();
+        let (rows, before) = (site.rows().await.len(), present().await);
+        let restore = async {
+            site.stall_restore(Moment::Newest, 4).await;
+            let during = present().await;
+            next_sets(&mut reader.changes_within_restores(keys(), before)).await;
+            let mut beside = reader.changes(KeyRange::prefix(b"j"), before);
+            while beside.next().await.unwrap().through < during {}
+            cluster.sleep(25 * SECOND).await;
+            site.until_restores_end().await;
+        };
+        let (mut feed, mut own) = (reader.changes(keys(), before), tenant.changes(keys(), before));
+        let (sets, own_sets, ()) =
+            futures::join!(next_sets(&mut feed), next_sets(&mut own), restore);
+        assert!(sets >= rows && own_sets == sets, "{sets} and {own_sets} of {rows} rows");
+        site.write(|tx| tx.set("k-later", "")).await;
+        assert_eq!(next_sets(&mut feed).await, 1);
+    });
+}
+
+#[test]
+fn a_watch_fires_after_a_restore_and_only_if_that_has_changed_its_key() {
+    stage(scenario(), async |cluster, story| {
+        let (site, reader) =
+            (Site::with_stopped_backup(cluster, story).await, application(cluster));
+        site.write(|tx| tx.set("k100", "changed")).await;
+        let tx = reader.begin();
+        let [mut changed, mut same] =
+            ["k100", "k101"].map(|key| tx.watch(key).boxed_local().fuse());
+        tx.commit().await.unwrap();
+        let stall = async {
+            site.stall_restore(Moment::Newest, 1).await;
+            cluster.sleep(12 * SECOND).await;
+        };
+        futures::select_biased! {
+            _ = changed => panic!("a watch fires during a restore"),
+            _ = same => panic!("a watch fires during a restore"),
+            () = stall.fuse() => {}
+        }
+        site.until_restores_end().await;
+        story.within(5 * SECOND, "fire the watch", changed).await.unwrap().unwrap();
+        assert!(reader.runtime().timeout(12 * SECOND, same).await.is_err());
+    });
+}
