@@ -467,18 +467,23 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [clone-takes-over-backup](clone-takes-over-backup.md) | A clone that runs while its original is off takes over the backup, and the original's stops | open |
 | [expire-deletes-too-much](expire-deletes-too-much.md) | In an earlier release's backup, `expire --from --keep` takes a leap of the versions for time, if the clock jumped as far at that moment | open |
 | [backup-manifest-rollback](backup-manifest-rollback.md) | An old manifest that is put back is noticed only with the backup's own cluster | open |
-| [feeds-see-half-restored-keys](feeds-see-half-restored-keys.md) | A feed or a watch passes the lock of a restore or an import, and shows its keys half written | open |
+| [feeds-see-half-restored-keys](feeds-see-half-restored-keys.md) | A feed or a watch passes the lock of a restore or an import, and shows its keys half written | fixed |
 | [import-lock-not-mirrored](import-lock-not-mirrored.md) | Local reads at a standby saw keys half imported, and so did all reads after a failover during an import | fixed |
 | [over-size-cannot-clear](over-size-cannot-clear.md) | A tenant over its size could not clear for minutes after a large commit | fixed |
 | [rate-expires-snapshot](rate-expires-snapshot.md) | A tenant's long scan stopped all its transactions, and ended its own snapshot | fixed |
 | [story-draws-seeds-of-one-side](story-draws-seeds-of-one-side.md) | A story of late nodes failed on 4 seeds of 57, by a fault of its own | fixed |
 | [memory-given-back-late](memory-given-back-late.md) | After its budget fell, the engine could pass it by the buffers of a step of upkeep | fixed |
-| [edit-refuses-restored-cursor](edit-refuses-restored-cursor.md) | A cursor from after an import gets `SyncAfresh` once its own record is saved again | open |
-| [until-breaks-own-hold](until-breaks-own-hold.md) | A run of `changes --hold --until` that outlasts `--hold-limit` fails with a broken hold | open |
+| [edit-refuses-restored-cursor](edit-refuses-restored-cursor.md) | A cursor from after an import gets `SyncAfresh` once its own record is saved again | fixed |
+| [unseen-destroy-keeps-cursors](unseen-destroy-keeps-cursors.md) | A tenant's devices miss the `destroy` of an enclosing store that it may not read | open |
+| [refused-run-leaves-hold](refused-run-leaves-hold.md) | A refused `changes --hold --after` left a hold | fixed |
+| [until-ends-in-a-leap](until-ends-in-a-leap.md) | `changes --until` succeeded at a version that no feed can go on from | fixed |
+| [refused-renewal-ends-snapshot](refused-renewal-ends-snapshot.md) | One refused renewal ended an unnamed snapshot | fixed |
+| [snapshot-calls-ignore-timeout](snapshot-calls-ignore-timeout.md) | Calls about snapshots ignored the database's timeout | fixed |
+| [until-breaks-own-hold](until-breaks-own-hold.md) | A run of `changes --hold --until` that outlasts `--hold-limit` fails with a broken hold | fixed |
 | [restart-voids-restore-mark](restart-voids-restore-mark.md) | After a cold start, `expire` could delete a running restore's files | fixed |
 | [rollback-leap-too-short](rollback-leap-too-short.md) | If versions were ahead of twice the clock, as after a restore, disks that were put back could leap too little, and an undone cursor was accepted | fixed |
-| [export-launders-half-written-store](export-launders-half-written-store.md) | A store that `restore --abandon --keep-partial` left half written answers queries once it is exported and imported elsewhere | open |
-| [old-api-keeps-timeout](old-api-keeps-timeout.md) | Below API version 610, a timeout and a retry limit outlive `on_error` | open |
+| [export-launders-half-written-store](export-launders-half-written-store.md) | A store that `restore --abandon --keep-partial` left half written answers queries once it is exported and imported elsewhere | fixed |
+| [old-api-keeps-timeout](old-api-keeps-timeout.md) | Below API version 610, a timeout and a retry limit outlive `on_error` | not a bug |
 | [snapshot-not-erased](snapshot-not-erased.md) | A node kept a snapshot that had ended, until it restarted | fixed |
 | [upgrade-voids-replaced-votes](upgrade-voids-replaced-votes.md) | During an upgrade, a coordinator whose disk was replaced under 252a0406 had no whole vote, so two failures could stop commits | fixed |
 | [copy-outlives-its-original](copy-outlives-its-original.md) | A node that had been taken for a copy got no shards although its original was gone for good | fixed |
@@ -497,7 +502,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [shell-line-ends](shell-line-ends.md) | The shell took a lone carriage return for a space, and refused a script with a byte order mark | fixed |
 | [write-during-on-error-survives](write-during-on-error-survives.md) | A write between the call of `on_error` and its end became part of the retry | fixed |
 | [bad-length-wedges-connection](bad-length-wedges-connection.md) | Without TLS, a few flipped bits left a cluster unavailable for over a minute after its network was mended | fixed |
-| [forgotten-commit-lands-later](forgotten-commit-lands-later.md) | A commit whose read version was set in the future can land after it has ended as unknown | open |
+| [forgotten-commit-lands-later](forgotten-commit-lands-later.md) | A commit whose read version was set in the future can land after it has ended as unknown | fixed |
 | [rebooted-machine-stays-empty](rebooted-machine-stays-empty.md) | A machine that returned during its repair got no data for ten minutes | fixed |
 | [short-restart-moves-all-data](short-restart-moves-all-data.md) | A node that was back after 17 of its 20 s lost all its shards while it caught up | fixed |
 | [available-without-a-copy](available-without-a-copy.md) | Without a controller, a node called the cluster available although all owners of a shard were down | fixed |
