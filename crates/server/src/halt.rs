@@ -43,7 +43,16 @@ impl From<Unreadable> for io::Error {
 pub struct OtherRun;
 
 #[derive(Clone, Debug, thiserror::Error)]
+#[error(
+    "files were deleted from this node's folder while it ran, so what it writes may not outlast it. If you \
+     meant to erase the node, empty its folders again now that it has stopped, and start it"
+)]
+pub struct Erased;
+
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum Reason {
+    #[error(transparent)]
+    Erased(Erased),
     #[error(transparent)]
     OtherRun(OtherRun),
     #[error(transparent)]

@@ -205,6 +205,12 @@ impl File for OpenFile {
         })
     }
 
+    fn is_deleted(&self) -> BoxFuture<'static, bool> {
+        let file = self.file.clone();
+        let links = blocking(move || Ok(file.metadata()?.nlink()));
+        Box::pin(async { links.await.is_ok_and(|links| links == 0) })
+    }
+
     fn write(&self, offset: u64, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {
         let (file, writing) = (self.file.clone(), self.writing.clone());
         let block_bytes = self.block_bytes;

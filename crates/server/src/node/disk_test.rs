@@ -2,8 +2,11 @@
 //!
 //! A node without a role writes nothing, and so would look like a sound spare for ever, whatever had
 //! become of its disk. Only `status` goes by this test: it moves no role.
+//!
+//! The test's file also shows whether the folder has been emptied. The roles would go on with files that no
+//! restart finds.
 
-use std::{cell::Cell, convert::Infallible, io, sync::Arc, time::Duration};
+use std::{cell::Cell, io, sync::Arc, time::Duration};
 
 use ledgerline_protocol::status::DiskTest;
 use ledgerline_runtime::{Disk, File, Instant, Runtime};
@@ -36,12 +39,18 @@ impl DiskTester {
         DiskTest::Took(usual.max(last.max(so_far) / LONE_DELAY_DIVISOR))
     }
 
-    pub async fn run(&self, runtime: &Runtime, disks: &[Arc<dyn Disk>]) -> Infallible {
-        let mut files = vec![None; disks.len()];
+    /// Ends only if the test's file is deleted.
+    pub async fn run(&self, runtime: &Runtime, disks: &[Arc<dyn Disk>]) {
+        let mut files: Vec<Option<Arc<dyn File>>> = vec![None; disks.len()];
         loop {
             let began = runtime.now();
             self.testing_since.set(Some(began));
             for (disk, file) in disks.iter().zip(&mut files) {
+                if let Some(file) = file
+                    && file.is_deleted().await
+                {
+                    return;
+                }
                 *file = write(&**disk, file.take()).await.ok();
             }
             self.testing_since.set(None);

@@ -58,6 +58,7 @@ use crate::{
     controller::{self},
     coordinator::Coordinator,
     distributor,
+    halt::{Erased, Reason},
     health::{probes, stalls, watchdog},
     host::Host,
     log::Log,
@@ -261,7 +262,8 @@ impl Node {
     }
 
     async fn test_disk(self: Rc<Self>) {
-        match self.disk_tester.run(&self.host.runtime, &self.disks).await {}
+        self.disk_tester.run(&self.host.runtime, &self.disks).await;
+        self.host.halt.stop(Reason::Erased(Erased));
     }
 
     async fn accept(self: Rc<Self>, mut listener: Box<dyn Listener>) {

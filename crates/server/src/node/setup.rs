@@ -126,6 +126,7 @@ pub enum LogFolderError {
 impl From<Reason> for NodeError {
     fn from(reason: Reason) -> Self {
         match reason {
+            Reason::Erased(erased) => Self::Disk(io::Error::other(erased)),
             Reason::OtherRun(other_run) => Self::OtherRun(other_run),
             Reason::Unreadable(unreadable) => Self::Disk(unreadable.into()),
             Reason::Incompatible(incompatible) => incompatible.into(),
