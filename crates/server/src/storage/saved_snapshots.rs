@@ -114,15 +114,18 @@ impl SavedSnapshots {
     }
 
     pub async fn ranges(&self, id: SnapshotId) -> Result<Rc<RangeSet>, ReadError> {
-        let load = async || {
-            let metadata = self.files.metadata(&id.to_string()).await?;
-            let manifest = metadata.and_then(|it| stored::decode(stored::intact(&it)?).ok());
-            let is_exact =
-                |it: &Manifest| it.position.version == id.version && it.deferred.is_empty();
-            let ranges = manifest.filter(is_exact).map(|it| Rc::new(ranges_at(&it.held, id)));
-            ranges.ok_or_else(|| EngineError::Corrupt("it has no manifest of its version".into()))
-        };
-        self.get(id)?.ranges.get_or_try_init(load).await.cloned().map_err(|it| self.refusal(id, it))
+        let saved = self.get(id)?;
+        saved.ranges.get_or_try_init(|| self.read_ranges(id)).await.cloned()
+    }
+
+    async fn read_ranges(&self, id: SnapshotId) -> Result<Rc<RangeSet>, ReadError> {
+        let metadata =
+            self.files.metadata(&id.to_string()).await.map_err(|it| self.refusal(id, it))?;
+        let manifest = metadata.and_then(|it| stored::decode(stored::intact(&it)?).ok());
+        let is_exact = |it: &Manifest| it.position.version == id.version && it.deferred.is_empty();
+        let ranges = manifest.filter(is_exact).map(|it| Rc::new(ranges_at(&it.held, id)));
+        let missing = || EngineError::Corrupt("it has no manifest of its version".into());
+        ranges.ok_or_else(|| self.refusal(id, missing()))
     }
 
     pub async fn scan(
@@ -144,6 +147,12 @@ impl SavedSnapshots {
 
     /// Reads one page past the caches, and returns the key at which the next begins.
     pub async fn read_back(&self, id: SnapshotId, from: Key) -> Result<Option<Key>, ReadError> {
+        if from.is_empty() {
+            // An open snapshot does not read its checkpoint and its journal again.
+            let (saved, _custody) = (self.get(id)?, self.custody.lock().await);
+            saved.close().await.map_err(|it| self.refusal(id, it))?;
+            self.read_ranges(id).await?;
+        }
         let rest = KeyRange::new(from, KeyRange::ALL.end);
         let first = self.ranges(id).await?.ranges().find_map(|it| it.intersection(&rest));
         let Some(KeyRange { begin, end }) = first else { return Ok(None) };

@@ -245,6 +245,18 @@ fn check_finds_a_bad_block_in_a_snapshot() {
 }
 
 #[test]
+fn check_finds_that_an_open_snapshot_would_not_open_again() {
+    stage(scenario(3), async |cluster, story| {
+        let database = &story.operator.database;
+        take(database, "a").await;
+        cluster.sleep(5 * SECOND).await;
+        assert!(check(database, |_| {}).await.unwrap().is_clean());
+        cluster.nodes()[0].drive.borrow().saved_snapshots()[0].inject(Fault::CorruptMetadata);
+        assert!(!check(database, |_| {}).await.unwrap().is_clean(), "it passed a damaged snapshot");
+    });
+}
+
+#[test]
 fn a_damaged_copy_of_a_snapshot_that_nobody_reads_stops_counting() {
     on_seeds(1, scenario(3), async |cluster, story| {
         let snapshot = take_and_damage(cluster, &story.operator.database).await;
