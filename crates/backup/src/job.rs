@@ -13,6 +13,7 @@ use futures::TryFutureExt;
 use ledgerline_client::{Database, Leaps, Options, Transaction};
 use ledgerline_protocol::{
     MutationKind, Version, holds,
+    messages::standby::FollowProgress,
     stored::{self, Stored},
 };
 
@@ -25,6 +26,7 @@ pub const JOB_KEY: &[u8] = b"\xff/backup/job";
 const PROGRESS_KEY: &[u8] = b"\xff/backup/progress";
 /// A version, in eight big-endian bytes: see [`secure`].
 const SECURING_KEY: &[u8] = b"\xff/backup/securing";
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Job {
@@ -114,6 +116,8 @@ pub struct Status {
     /// A version that the worker has yet to [`secure`].
     pub securing: Option<Version>,
     pub leaps: Leaps,
+    /// See [`Self::add_standby_lag`].
+    standby_lag: Duration,
 }
 
 impl Status {
@@ -125,7 +129,14 @@ impl Status {
             futures::try_join!(read_key(tx, JOB_KEY), read_key(tx, PROGRESS_KEY), leaps)?;
         let (progress, version) = (progress.unwrap_or_default(), tx.read_version().await?);
         let securing = securing.await?.and_then(|it| Some(u64::from_be_bytes(*it.first_chunk()?)));
-        Ok(job.map(|job| Self { job, progress, version, securing: securing.map(Version), leaps }))
+        Ok(job.map(|job| Self {
+            job,
+            progress,
+            version,
+            securing: securing.map(Version),
+            leaps,
+            standby_lag: Duration::ZERO,
+        }))
     }
 
     /// Like [`Progress::check_stored`], if `catalog` is of this backup, in the job's own place.
@@ -146,8 +157,30 @@ impl Status {
     /// The commits that would be lost with the cluster, as a time. `None` while nothing can be
     /// restored.
     pub fn lag(&self) -> Option<Duration> {
-        Some(self.leaps.age(self.progress.restorable_to()?))
+        Some(self.leaps.age(self.progress.restorable_to()?) + self.standby_lag)
     }
+
+    /// A standby's versions stand still while it gets nothing, so they alone make its backup seem fresh.
+    pub async fn add_standby_lag(&mut self, database: &Database) {
+        match standby_lag(database).await {
+            Some(lag) => self.standby_lag = lag,
+            None => {
+                let doubt = "this standby does not know how far it is behind its primary";
+                self.progress.trouble.get_or_insert(doubt.into());
+            }
+        }
+    }
+}
+
+/// How far this site is behind its primary, which is zero unless it is a standby. `None` if it does not know.
+pub async fn standby_lag(database: &Database) -> Option<Duration> {
+    let state = database.view().get()?.cluster_state.clone();
+    if !state.site().is_some_and(|site| site.is_standby()) {
+        return Some(Duration::ZERO);
+    }
+    let sequencer = &state.generation.as_ref()?.sequencer.address;
+    let mut reports = database.rpc().stream(sequencer, &FollowProgress { forwarded: true });
+    database.runtime().timeout(PROGRESS_TIMEOUT, reports.next()).await.ok()?.ok()?.lag
 }
 
 pub async fn status(database: &Database) -> Result<Option<Status>> {

@@ -194,6 +194,7 @@ async fn show_status(database: &Database, as_json: bool) -> Result<()> {
         let patience =
             if status.job.is_running { STORE_TIMEOUT_IF_RUNNING } else { STORE_TIMEOUT_IF_STOPPED };
         is_confirmed = forget_expired(status, patience).await;
+        status.add_standby_lag(database).await;
     }
     if as_json {
         return Ok(say!("{:#}", status_json(status.as_ref(), is_confirmed))?);

@@ -14,7 +14,7 @@ use std::{
 };
 
 use ledgerline_backup::{
-    Error, Result,
+    Error, Result, job,
     manifest::{ClockReading, Entry, Manifest, Page},
 };
 use ledgerline_protocol::{Version, stored};
@@ -34,6 +34,9 @@ const DRIFT_MAX: Duration = Duration::from_millis(100);
 /// A guess assumes that its commit reached the sequencer at once. If a read version takes longer than
 /// this, every commit may be late by as much, and two guesses would agree on a wrong time.
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(200);
+/// A standby gets each version later than it was committed. Beyond this lag it takes no readings, and the times
+/// in that stretch follow from those on both sides of it, or are in doubt.
+const STANDBY_LAG_MAX: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Readings {
@@ -86,6 +89,12 @@ impl Readings {
         let (mut waiting, sent, sent_at, is_near, tx) = commit.await?;
         let version = tx.committed().expect("it wrote something").version;
         let answered = self.time_of_day.now(runtime);
+        let lag = job::standby_lag(&backup.database).await;
+        if lag.is_none_or(|lag| lag > STANDBY_LAG_MAX) {
+            self.guess.take();
+            self.waiting.replace(waiting);
+            return Ok(());
+        }
         let (follows_leap, guess) =
             (self.may_have_leapt(backup, version).await?, self.guess.take());
         let reading = ClockReading::of_commit(version, sent, answered, guess.or(last));

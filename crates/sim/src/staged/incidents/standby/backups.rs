@@ -1,16 +1,17 @@
 //! Backups, restores and imports at a site that has a standby, or becomes one.
 
-use std::future::pending;
+use std::{future::pending, rc::Rc};
 
 use futures::future::join;
 use ledgerline_backup::{
-    Error,
+    Error, job,
     restore::{ImportWriter, Moment, abandon, restore},
 };
 use ledgerline_protocol::{KeyRange, Trust, Version};
 use ledgerline_runtime::{Signal, race};
 
 use super::{assert_same_rows, scenario, sites::Sites};
+use crate::cluster::Cluster;
 use crate::staged::incidents::{
     SECOND,
     imports::{import, row},
@@ -114,5 +115,52 @@ fn a_standby_shows_nothing_of_an_import_until_it_has_finished() {
             writer.write(&row("k2")).await
         };
         import(Version(1), true).run(&primary, load).await.unwrap();
+    });
+}
+
+/// A standby that is seeded, and has a backup.
+async fn backed_up_standby(cluster: &Rc<Cluster>) -> (Sites, Site) {
+    let sites = Sites::start(cluster, false).await;
+    sites.attach(1).await;
+    let site = Site { cluster: cluster.clone(), database: sites.local(1, Trust::Operator) };
+    site.start_backup(3600 * SECOND).await;
+    sites.sleep(2 * SECOND).await;
+    (sites, site)
+}
+
+#[test]
+fn a_time_at_which_a_standby_lagged_gives_all_that_was_committed_by_then() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let (sites, site) = backed_up_standby(cluster).await;
+        let links = sites.between_nodes();
+        for _ in 0..16 {
+            cluster.network.slow_down(&links, SECOND / 20);
+            sites.sleep(SECOND / 2).await;
+        }
+        sites.sleep(3 * SECOND).await;
+        let committed = super::mishaps::set(&sites.local(0, Trust::Operator), "k").await;
+        sites.sleep(SECOND / 3).await;
+        let time = site.now();
+        sites.sleep(5 * SECOND).await;
+        cluster.network.speed_up(&links, 16 * SECOND / 20);
+        sites.sleep(10 * SECOND).await;
+        site.backed_up().await;
+        let version = match site.catalog().await.version_at(time).await {
+            Err(Error::TimeInDoubt { to, .. }) => to,
+            found => found.unwrap(),
+        };
+        assert!(version >= committed, "it is {:?} early", committed.time_since(version));
+    });
+}
+
+#[test]
+fn the_backup_of_a_standby_that_gets_nothing_falls_behind() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let (sites, site) = backed_up_standby(cluster).await;
+        cluster.network.cut(&sites.between_nodes());
+        sites.sleep(20 * SECOND).await;
+        let mut status = job::status(&site.database).await.unwrap().unwrap();
+        status.add_standby_lag(&site.database).await;
+        assert!(status.lag() > Some(19 * SECOND), "it seems {:?} behind", status.lag());
     });
 }
