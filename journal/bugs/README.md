@@ -425,6 +425,11 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [retry-loop-applies-twice](retry-loop-applies-twice.md) | A client that was cut off for 50 s with a commit in flight made one payment twice | fixed |
 | [revocation-misses-standby](revocation-misses-standby.md) | A revocation was confirmed although the standby did not have it | fixed |
 | [seeded-standby-wrong-tenants](seeded-standby-wrong-tenants.md) | A standby that was seeded while a tenant changed went on enforcing a table that it did not have | fixed |
+| [reseeded-site-serves-revoked-tenant](reseeded-site-serves-revoked-tenant.md) | As a site ended its seeding or caught up, a revoked tenant read the new rows there | fixed |
+| [seeding-backup-keeps-stale-tenants](seeding-backup-keeps-stale-tenants.md) | If a tenant changed during a seeding, that site's backup kept its old table of tenants | fixed |
+| [restore-shows-former-owners-rows](restore-shows-former-owners-rows.md) | A restore of an earlier version into a new cluster showed a prefix's new owner the former one's rows | fixed |
+| [refusal-outlives-grant](refusal-outlives-grant.md) | A client that had been refused still was, just after `tenant set` | fixed |
+| [other-sites-file-misleads-tenant](other-sites-file-misleads-tenant.md) | With the file of a site that is not the primary, a valid tenant can be refused, and a revoked one only waits | open |
 | [small-store-query-misses](small-store-query-misses.md) | A query missed a record in a store of 21 notes | fixed |
 | [standby-commit-misses-conflict](standby-commit-misses-conflict.md) | A standby took a commit that had only conflict ranges, although a key that it read had changed | fixed |
 | [standby-failback-applies-twice](standby-failback-applies-twice.md) | A forced return to an old primary revived a dropped commit, which its client then made again | fixed |

@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_client::{Database, Options};
 use ledgerline_protocol::{
-    codec,
+    Version, codec,
     stored::{FormatError, Stored},
-    tenants::{STAMP_KEY, Tenant, TenantLayout},
+    tenants::{STAMP_KEY, Starts, Tenant, TenantLayout},
 };
 
 use crate::Result;
@@ -21,6 +21,8 @@ pub struct TenantTable {
     pub revoked: BTreeSet<String>,
     /// The table may lack a revocation, and grants nothing until an operator has approved it.
     pub is_suspended: bool,
+    /// Where each tenant's rights start. Those of a tenant that is missing cover all versions.
+    pub starts: BTreeMap<String, Starts>,
 }
 
 impl TenantTable {
@@ -52,24 +54,37 @@ impl Stored for TenantTable {
     const NAME: &'static str = "backup-tenants";
     const VERSION: u8 = 2;
     /// Version 1 has only the first list.
-    type Layout = (Vec<(String, TenantLayout)>, Vec<String>, bool);
+    type Layout = (Vec<(String, TenantLayout)>, Vec<String>, bool, Vec<(String, Vec<u8>, u64)>);
 
     fn to_layout(&self) -> Self::Layout {
         let tenants = self.tenants.iter().map(|(name, tenant)| (name.clone(), tenant.to_layout()));
-        (tenants.collect(), self.revoked.iter().cloned().collect(), self.is_suspended)
+        let starts = self.starts.iter().flat_map(|(name, starts)| {
+            starts.iter().map(|(prefix, start)| (name.clone(), prefix.to_vec(), start.0))
+        });
+        (
+            tenants.collect(),
+            self.revoked.iter().cloned().collect(),
+            self.is_suspended,
+            starts.collect(),
+        )
     }
 
-    fn from_layout((tenants, revoked, is_suspended): Self::Layout) -> Option<Self> {
+    fn from_layout((tenants, revoked, is_suspended, all_starts): Self::Layout) -> Option<Self> {
+        let mut starts = BTreeMap::<_, Starts>::new();
+        for (name, prefix, start) in all_starts {
+            starts.entry(name).or_default().insert(prefix.into(), Version(start));
+        }
         let tenants = tenants.into_iter().map(|(name, it)| Some((name, Tenant::from_layout(it)?)));
         Some(Self {
             tenants: tenants.collect::<Option<_>>()?,
             revoked: BTreeSet::from_iter(revoked),
             is_suspended,
+            starts,
         })
     }
 
     fn encode_earlier(&self) -> Option<Vec<u8>> {
-        (self.revoked.is_empty() && !self.is_suspended)
+        (self.revoked.is_empty() && self.starts.is_empty() && !self.is_suspended)
             .then(|| codec::encode(&(1_u8, self.to_layout().0)))
     }
 
@@ -77,7 +92,8 @@ impl Stored for TenantTable {
         version: u8,
         layout: &[u8],
     ) -> Option<std::result::Result<Self, FormatError>> {
-        let table = || Self::from_layout((codec::decode(layout).ok()?, Vec::new(), false));
+        let table =
+            || Self::from_layout((codec::decode(layout).ok()?, Vec::new(), false, Vec::new()));
         (version == 1).then(|| table().ok_or(FormatError::malformed::<Self>()))
     }
 }

@@ -243,6 +243,9 @@ impl ChangeFeeds {
             self.check_history(sent)?;
             self.host.until_within_limit(version).await;
             let is_empty = mutations.is_empty();
+            if !is_empty {
+                self.host.until_within_horizon(version, feed.rights()).await;
+            }
             commits.extend(
                 (!is_empty).then(|| Committed { version, mutations: cut(mutations, &range) }),
             );

@@ -15,6 +15,7 @@ use ledgerline_protocol::{
     },
     site::Site,
     status::{Links, NodeInfo, Stalls},
+    tenants::Rights,
 };
 use ledgerline_rpc::{Intake, Rpc};
 use ledgerline_runtime::{Instant, Runtime, Signal};
@@ -27,6 +28,7 @@ use crate::{
     loans::Loans,
     lost::Lost,
     site_fence::Fence,
+    tenant_horizon::TenantHorizon,
     watchdog_state::WatchdogState,
 };
 
@@ -73,6 +75,7 @@ pub struct Host {
     /// That of the last standby's sequencer on this node.
     pub progress: Signal<Option<Progress>>,
     pub fence: Fence,
+    pub tenant_horizon: Signal<TenantHorizon>,
 }
 
 /// The runs of its founding that a node has only been told of: see `node::runs`. There is one for each power cut
@@ -127,6 +130,24 @@ impl Host {
     pub async fn until_within_limit(&self, version: Version) {
         while self.site().and_then(|it| self.fence.limit(&it)).is_some_and(|it| it < version) {
             self.confirm_site().await;
+        }
+    }
+
+    /// The [horizon](crate::tenant_horizon) of a caller that is a tenant, if `version` lies beyond it.
+    pub fn horizon_before(
+        &self,
+        version: Version,
+        rights: Option<&Arc<Rights>>,
+    ) -> Option<Version> {
+        let (rights, site) = (rights?, self.site());
+        self.tenant_horizon.read(|it| it.of(rights, site.as_deref())).filter(|it| *it < version)
+    }
+
+    /// Waits until a caller with these `rights` may see the rows of `version`.
+    pub async fn until_within_horizon(&self, version: Version, rights: Option<&Arc<Rights>>) {
+        while self.horizon_before(version, rights).is_some() {
+            let known = self.tenant_horizon.read(|it| it.read_at);
+            self.tenant_horizon.wait_until(|it| it.read_at != known).await;
         }
     }
 

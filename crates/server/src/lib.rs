@@ -41,6 +41,7 @@ mod snapshot_owners;
 mod snapshot_records;
 mod standby;
 pub mod storage;
+mod tenant_horizon;
 mod tenants;
 mod twin_file;
 mod watchdog_state;

@@ -86,7 +86,7 @@ pub async fn restore(
     // A version's time is only for the reader, so nothing fails for want of it.
     let time = catalog.time_of(version).await.unwrap_or_default();
     // A driver of protocol 11 leaves this to the command.
-    goal.tenants(catalog).await?.restore(database).await?;
+    goal.restore_tenants(catalog, database).await?;
     mark_reported(database, id).await?;
     Ok(Restored { version, bytes, time, was_resumed: resumed.is_some(), had_finished })
 }

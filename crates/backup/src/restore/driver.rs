@@ -99,6 +99,6 @@ async fn begin_writing(database: &Database, catalog: &Catalog, restore: &Restore
 }
 
 async fn finish(database: &Database, catalog: &Catalog, restore: &Restore) -> Result<()> {
-    restore.goal.tenants(catalog).await?.restore(database).await?;
+    restore.goal.restore_tenants(catalog, database).await?;
     target::finish(database, restore.id).await
 }

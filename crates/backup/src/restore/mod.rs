@@ -24,6 +24,7 @@ mod forecast;
 mod import;
 mod ingest;
 mod lanes;
+mod late_rights;
 mod lock;
 mod marks;
 mod memory;

@@ -4,8 +4,10 @@
 use std::{borrow::Cow, collections::BTreeMap, time::Duration};
 
 use futures::StreamExt;
+use ledgerline_client::Database;
 use ledgerline_protocol::{Key, KeyRange, Version, codec, limits::TRANSACTION_BYTES_MAX};
 
+use super::late_rights;
 use crate::{
     Catalog, Error, Result,
     manifest::{BackupId, Entry, LogFile, Object},
@@ -75,6 +77,16 @@ impl Goal {
             true => catalog.tenants().await,
             false => Ok(TenantTable::default()),
         }
+    }
+
+    /// Gives those tenants to `database`, which has all the restored rows.
+    pub(super) async fn restore_tenants(
+        &self,
+        catalog: &Catalog,
+        database: &Database,
+    ) -> Result<()> {
+        let table = late_rights::withhold(self.tenants(catalog).await?, database, self.version);
+        table.await?.restore(database).await.map(drop)
     }
 
     /// Transactions are cut by the backup's bytes. This many fit in one under the new prefix too,

@@ -192,6 +192,19 @@ impl Restore {
                 say!("{}", super::tenant::SUSPENSION)?;
             }
         }
+        if may_get_tenants
+            && let (Ok(stored), Ok(present)) = tokio::join!(catalog.tenants(), database.tenants())
+        {
+            for (name, tenant) in &stored.tenants {
+                let mut starts = stored.starts.get(name).into_iter().flatten();
+                if starts.any(|it| *it.1 > restored.version) && present.get(name) != Some(tenant) {
+                    note(format_args!(
+                        "The tenant `{name}` got rights after that version, to keys that then had \
+                         rows. It lacks those rights until you run `ledgerline tenant set`."
+                    ));
+                }
+            }
+        }
         Ok(say!(
             "{} {keys} as of {moment}, from {} of files, in {:.1} s.",
             if restored.was_resumed { "Resumed, and restored" } else { "Restored" },

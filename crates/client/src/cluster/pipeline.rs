@@ -34,6 +34,8 @@ const RETRY_ALL_MAX: Duration = Duration::from_secs(2);
 /// With so many requests at one proxy, commits go to another that has under half as many.
 const SPILL_OVER_FROM: u32 = 64;
 const FINAL_WAIT: Duration = Duration::from_secs(2);
+/// How long a request waits for an older refusal to be repeated or lifted. Nodes are dialled several times in it.
+const REFUSAL_DOUBTED_FOR: Duration = Duration::from_secs(1);
 
 /// One more than the epoch of a site, or zero before it has one, and the ordinal of a generation there.
 type Term = (u64, u64);
@@ -51,6 +53,8 @@ struct State {
     proxies: Option<Arc<Proxies>>,
     /// Why the cluster will not talk to this client, if it will not.
     refusal: Option<String>,
+    /// When the last attempt began that was refused, unless the refusal is for good.
+    refused_at: Option<Instant>,
     is_broken: bool,
 }
 
@@ -202,8 +206,14 @@ impl Pipeline {
     }
 
     pub fn set_refusal(&self, refusal: Option<String>) {
-        if self.state.read(|state| state.refusal != refusal) {
-            self.state.update(|state| state.refusal = refusal);
+        self.set_refusal_as_of(refusal, None);
+    }
+
+    /// For a refusal that may end, as when a tenant is given rights. See [`State::refused_at`].
+    pub fn set_refusal_as_of(&self, refusal: Option<String>, at: Option<Instant>) {
+        let at = at.filter(|_| refusal.is_some());
+        if self.state.read(|state| (&state.refusal, state.refused_at) != (&refusal, at)) {
+            self.state.update(|state| (state.refusal, state.refused_at) = (refusal, at));
         }
     }
 
@@ -215,7 +225,17 @@ impl Pipeline {
         self.state.read(State::check_welcome)
     }
 
+    /// A refusal from before the call may be out of date, so it waits for the next.
     pub async fn proxies(&self) -> Result<Arc<Proxies>> {
+        if matches!(self.check_welcome(), Err(Error::Refused(_))) {
+            let asked = self.runtime().now();
+            let is_settled = move |state: &State| {
+                !matches!(state.check_welcome(), Err(Error::Refused(_)))
+                    || state.refusal.is_some() && state.refused_at.is_none_or(|at| at >= asked)
+            };
+            let settled = self.state.wait_until(is_settled);
+            _ = Box::pin(self.runtime().timeout(REFUSAL_DOUBTED_FOR, settled)).await;
+        }
         let look =
             |state: &State| state.check_welcome().map(|()| state.proxies.clone()).transpose();
         self.state.wait_for(look).await

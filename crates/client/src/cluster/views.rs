@@ -24,6 +24,8 @@ struct Sources {
     followed: Vec<Address>,
     /// The last failure of each candidate that has not given a view since.
     failures: BTreeMap<Address, (Instant, RpcError)>,
+    /// When the last attempt began that was refused.
+    refused_at: Option<Instant>,
     /// The last view that was not believed. It still tells whom to ask.
     unproven: Option<Arc<View>>,
 }
@@ -82,6 +84,10 @@ impl<'a> ViewFollower<'a> {
             let now = self.runtime().now();
             self.sources.lock().followed.retain(|followed| *followed != node);
             if let Err(error) = ended {
+                if matches!(error, RpcError::Refused(_)) {
+                    let refused_at = &mut self.sources.lock().refused_at;
+                    *refused_at = Some(began).max(*refused_at);
+                }
                 self.sources.lock().failures.insert(node, (now, error));
                 self.note_refusal();
                 if now - began > FAILURE_REMEMBERED {
@@ -223,7 +229,8 @@ impl<'a> ViewFollower<'a> {
             || refusals.len() > candidates.len() / 2
             || from_seeds > self.seeds().len() / 2;
         let refusal = refusals.first().filter(|_| is_refused);
-        self.pipeline.set_refusal(refusal.map(|(node, reason)| format!("{node}: {reason}")));
+        let refusal = refusal.map(|(node, reason)| format!("{node}: {reason}"));
+        self.pipeline.set_refusal_as_of(refusal, sources.refused_at);
     }
 }
 

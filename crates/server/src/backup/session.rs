@@ -334,8 +334,9 @@ impl Session<'_> {
             announced.write(tx);
             Ok(())
         });
-        announce.await?;
-        Ok(stamp.take())
+        let (Status { version, .. }, _) = announce.await?;
+        // Seeding writes the stamp and the table at different versions.
+        Ok(stamp.take().filter(|_| self.backup.is_seeded_at(version)))
     }
 
     async fn store_tenants(
@@ -354,13 +355,15 @@ impl Session<'_> {
                     tx.read_version(),
                     tx.tenants(),
                     tx.revoked_tenants(),
-                    is_suspended
+                    is_suspended,
+                    tx.tenants_starts()
                 )
             };
-            let (version, tenants, mut revoked, is_suspended) =
+            let (version, tenants, mut revoked, is_suspended, mut starts) =
                 self.backup.database.run(read).await?;
             revoked.retain(|_| is_upgraded);
-            let table = TenantTable { tenants, revoked, is_suspended };
+            starts.retain(|_, _| is_upgraded);
+            let table = TenantTable { tenants, revoked, is_suspended, starts };
             let object = self.writer.put_tenants(version, &table).await?;
             self.manifest.borrow_mut().tenants = Some(object.name);
         }

@@ -444,8 +444,14 @@ fn tenant() {
     let (read, write) = (vec!["r".into()], vec!["w".into()]);
     let tenant = Tenant { read, write, share: 2, rate: Some(3), size: Some(4) };
     let (table, revoked) = ([("billing".into(), tenant.clone())].into(), ["old".into()].into());
+    let starts = [("billing".into(), [("w".into(), Version(5))].into())].into();
     check(
-        &[ledgerline_backup::tenants::TenantTable { tenants: table, revoked, is_suspended: true }],
+        &[ledgerline_backup::tenants::TenantTable {
+            tenants: table,
+            revoked,
+            is_suspended: true,
+            starts,
+        }],
         &[],
     );
     check(&[tenant], &[("key", tenants::key("billing").to_vec())]);

@@ -237,6 +237,7 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
         loans: Rc::default(),
         progress: Signal::default(),
         fence: Default::default(),
+        tenant_horizon: Signal::default(),
     }
 }
 

@@ -174,7 +174,7 @@ impl Storage {
             _ => return self.handle_other(incoming),
         };
         self.host.metrics.reads.add(1);
-        read.and_then(|read| read.unless_locked(&self.host))
+        read.and_then(|read| read.unless_hidden(&self.host))
             .into_iter()
             .for_each(|read| self.on_read(read));
     }

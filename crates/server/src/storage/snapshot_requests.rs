@@ -191,6 +191,9 @@ impl SnapshotRequests {
         }
         let Scan { version, range, reverse, rows_max, bytes_max, .. } = request.scan;
         let id = SnapshotId { version, nonce: request.nonce };
+        if let Some(horizon) = self.host.horizon_before(version, responder.rights()) {
+            return responder.send(&Err(ReadError::Behind(horizon)));
+        }
         if live.as_ref().is_some_and(|live| is_unsaved(live, id)) {
             return responder.send(&Err(ReadError::Behind(version)));
         }

@@ -245,10 +245,14 @@ impl Tenants {
         let (runtime, known_stamp) = (&self.host.runtime, RefCell::new(None));
         let read = async |tx: Transaction| {
             let began = runtime.now();
-            // Seeding a standby writes the stamp and the table at different versions.
-            let seeding = self.host.site().map(|site| site.first_ordinal);
             let (stamp, is_suspended) =
                 try_join(tx.get(STAMP_KEY), self.database.are_tenants_suspended(&tx)).await?;
+            // Seeding a standby writes the stamp and the table at different versions, so each counts as a change.
+            let version = tx.read_version().await?;
+            let seeding = self
+                .host
+                .site()
+                .map(|site| (site.first_ordinal, (!site.is_exact_at(version)).then_some(version)));
             let stamp = Some((seeding, stamp, is_suspended));
             let is_known = stamp == *known_stamp.borrow();
             let table = match is_known {
@@ -256,7 +260,7 @@ impl Tenants {
                 false if is_suspended => Some(Default::default()),
                 false => Some(try_join(tx.tenants(), tx.tenants_starts()).await?),
             };
-            Ok((began, tx.read_version().await?, stamp, table))
+            Ok((began, version, stamp, table))
         };
         let pauses = stream::repeat(POLL_EVERY).then(|pause| runtime.sleep(pause));
         let reads = stream::iter([()]).chain(pauses).map(|()| self.database.run(&read));
@@ -275,6 +279,7 @@ impl Tenants {
                     }
                     self.lease.end.update(|end| end.max(began + LEASE));
                     self.read_at.set(Some(version));
+                    self.host.tenant_horizon.update(|it| it.read_at = version);
                 }
                 Err(error) => tracing::warn!(%error, "cannot read the table of tenants"),
             }
@@ -303,6 +308,8 @@ impl Tenants {
                 account.set(rights, tenant);
             }
         }
+        let all = accounts.iter().filter_map(|(name, it)| Some((name.clone(), it.rights.get()?)));
+        self.host.tenant_horizon.update(|it| it.rights = all.collect());
     }
 
     /// Measures for the metrics at the distributor's node. Elsewhere, an empty report has that node follow the table.

@@ -171,7 +171,7 @@ impl Reads {
     /// Thousands may have waited, and each answer may be a megabyte.
     fn on_unparked(self: &Rc<Self>, read: Read) {
         // The node may have learned of a lock only with the generation that the read waited for.
-        let Some(read) = read.unless_locked(&self.shared.host) else { return };
+        let Some(read) = read.unless_hidden(&self.shared.host) else { return };
         match read.is_backed_up() {
             true => read.refuse(ReadError::Overloaded),
             false => self.on_read(read),

@@ -18,8 +18,21 @@ pub enum Read {
 }
 
 impl Read {
+    /// Refuses a read of locked keys, or beyond its tenant's [horizon](crate::tenant_horizon).
+    pub fn unless_hidden(self, host: &Host) -> Option<Self> {
+        let read = self.unless_locked(host)?;
+        let rights = match &read {
+            Self::Get(_, responder) => responder.rights(),
+            Self::Scan(_, responder) | Self::Part(_, responder, _) => responder.rights(),
+            Self::Digest(..) | Self::Fetch(..) => None,
+        };
+        let Some(horizon) = host.horizon_before(read.version(), rights) else { return Some(read) };
+        read.refuse(ReadError::Behind(horizon));
+        None
+    }
+
     /// Refuses a read of keys that a restore has locked. A scan gets the rows before those.
-    pub fn unless_locked(self, host: &Host) -> Option<Self> {
+    fn unless_locked(self, host: &Host) -> Option<Self> {
         match self {
             Self::Get(ref get, _) if locks::forbid_get(host, get) => self.refuse(ReadError::Locked),
             Self::Scan(scan, responder) => match locks::cut_scan(host, &scan) {

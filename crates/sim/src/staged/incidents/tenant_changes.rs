@@ -152,6 +152,23 @@ fn a_revoked_name_gets_rights_again_only_if_it_is_reinstated() {
     });
 }
 
+#[test]
+fn a_client_that_was_refused_is_served_as_soon_as_its_rights_are_confirmed() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let (own, operator) = (connect(cluster, "own"), &story.operator.database);
+        let nodes = super::tenants::nodes(story).await;
+        for _ in 0..10 {
+            assert_eq!(own.run(|tx| tx.get("m/x")).await.unwrap_err().code(), 6000);
+            cluster.sleep(SECOND).await;
+            let version = operator.reinstate_tenant("own", &writer_of("m/")).await.unwrap();
+            assert_eq!(operator.confirm_tenants(version, &nodes).await, []);
+            assert_eq!(own.run(|tx| tx.get("m/x")).await, Ok(None));
+            operator.revoke_tenant("own").await.unwrap();
+            cluster.sleep(2 * SECOND).await;
+        }
+    });
+}
+
 /// Nodes learn of a change at different moments, so one listing may get its rows under two sets of rights.
 #[test]
 fn a_tenants_map_has_no_hole_or_overlap_while_its_rights_change() {

@@ -11,6 +11,7 @@ mod mishaps;
 mod moving_clients;
 mod repairs;
 mod returns;
+mod rights;
 pub(super) mod sites;
 mod tenants;
 mod unfinalized;
