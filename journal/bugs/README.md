@@ -498,6 +498,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [copy-outlives-its-original](copy-outlives-its-original.md) | A node that had been taken for a copy got no shards although its original was gone for good | fixed |
 | [restored-twin-votes-twice](restored-twin-votes-twice.md) | A coordinator and a replacement on a copy of its disk could both vote, if they had one address and could not see each other | fixed |
 | [zone-margin-counts-substitute](zone-margin-counts-substitute.md) | While a coordinator had a new disk, `status` did not name a zone that had become vital | fixed |
+| [flapping-node-blocks-new-coordinators](flapping-node-blocks-new-coordinators.md) | While some node restarts more often than once a second, a dead coordinator is not replaced | open |
 | [replaced-node-votes-twice](replaced-node-votes-twice.md) | A machine that hung was replaced under its name and then woke. Both voted, and a partition lost acknowledged commits | fixed |
 | [old-disk-blamed-for-silent-machine](old-disk-blamed-for-silent-machine.md) | With one old disk and one machine gone, `status` called a folder one of another run, and never named the machine | fixed |
 | [approximate-size-misleads](approximate-size-misleads.md) | A loader that commits at an approximate size of 5 MB, half of the limit, got 2101 | fixed |

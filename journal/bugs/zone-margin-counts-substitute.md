@@ -8,6 +8,6 @@
 
 **Fix.** Partial votes count only while no member is missing, as in an election (`redundancy.rs`).
 
-**Cost.** None. The zone is vital until the next epoch, which waits for as long as some node keeps restarting.
+**Cost.** None. The zone is vital until the next epoch, which [waits for as long as some node keeps restarting](flapping-node-blocks-new-coordinators.md).
 
 **Test.** `a_zone_with_two_coordinators_is_vital_while_a_third_has_a_new_disk` failed without the fix.

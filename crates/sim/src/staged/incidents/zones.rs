@@ -166,3 +166,21 @@ fn a_zone_with_two_coordinators_is_vital_while_a_third_has_a_new_disk() {
         }
     });
 }
+
+/// Known issue: flapping-node-blocks-new-coordinators.
+#[test]
+#[should_panic(expected = "the dead coordinator keeps its seat")]
+fn a_dead_coordinator_is_replaced_while_a_spare_keeps_restarting() {
+    stage(in_three_zones(9), async |cluster, story| {
+        let coordinators = || view(story).cluster_state.coordinators.clone();
+        let votes = |it: &Rc<Machine>| coordinators().includes(&it.nodes[0].address);
+        let (voters, spares): (Vec<_>, Vec<_>) = cluster.machines().into_iter().partition(votes);
+        cluster.cut_power(&voters[0]);
+        for _ in 0..40 {
+            cluster.take_down(&spares[0].nodes[0]);
+            cluster.bring_up(&spares[0].nodes[0]);
+            cluster.sleep(SECOND / 2).await;
+        }
+        assert!(!votes(&voters[0]), "the dead coordinator keeps its seat");
+    });
+}
