@@ -477,7 +477,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [over-size-cannot-clear](over-size-cannot-clear.md) | A tenant over its size could not clear for minutes after a large commit | fixed |
 | [rate-expires-snapshot](rate-expires-snapshot.md) | A tenant's long scan stopped all its transactions, and ended its own snapshot | fixed |
 | [check-trusts-open-snapshot](check-trusts-open-snapshot.md) | `check` passed a snapshot whose journal or checkpoints were damaged, if it had been read in the last 30 s | fixed |
-| [erased-folder-counts](erased-folder-counts.md) | A running node whose folder had been emptied still counted as a copy, so three in turn left no row after a power cut | fixed |
+| [erased-folder-counts](erased-folder-counts.md) | A running node whose folder had been emptied or moved still counted as a copy, so three in turn left no row after a power cut. One that has lost single files still does | partly fixed |
 | [story-draws-seeds-of-one-side](story-draws-seeds-of-one-side.md) | A story of late nodes failed on 4 seeds of 57, by a fault of its own | fixed |
 | [memory-given-back-late](memory-given-back-late.md) | After its budget fell, the engine could pass it by the buffers of a step of upkeep | fixed |
 | [edit-refuses-restored-cursor](edit-refuses-restored-cursor.md) | A cursor from after an import gets `SyncAfresh` once its own record is saved again | fixed |

@@ -39,8 +39,8 @@ pub trait File: Send + Sync {
     fn read_uncached(&self, offset: u64, len: usize) -> BoxFuture<'static, io::Result<Bytes>> {
         self.read(offset, len)
     }
-    /// Whether the file is known to have no name any more, so that its writes would not outlast the process.
-    fn is_deleted(&self) -> BoxFuture<'static, bool> {
+    /// Whether the file is known to be no longer where it was opened, so that a restart would not find it there.
+    fn is_misplaced(&self) -> BoxFuture<'static, bool> {
         Box::pin(std::future::ready(false))
     }
     /// Writes and syncs, growing the file if need be.

@@ -44,7 +44,7 @@ pub struct OtherRun;
 
 #[derive(Clone, Debug, thiserror::Error)]
 #[error(
-    "files were deleted from this node's folder while it ran, so what it writes may not outlast it. If you \
+    "this node's files were deleted or moved while it ran, so what it writes may not outlast it. If you \
      meant to erase the node, empty its folders again now that it has stopped, and start it"
 )]
 pub struct Erased;

@@ -158,22 +158,26 @@ async fn check_finds_damage_under_a_value_that_is_in_memory() {
 }
 
 #[tokio::test]
-async fn a_node_whose_folder_is_emptied_while_it_runs_stops_and_says_so() {
+async fn a_node_whose_folder_is_emptied_or_moved_while_it_runs_stops_and_says_so() {
     let Fixture { cluster, _dir } = &mut Fixture::start(|_| {}).await;
-    let (folder, log) = (cluster.plan().data_dir(0), cluster.plan().log_file(0));
-    let has_file = || folder.join("disk-test").exists();
-    eventually(async {
-        while !has_file() {
-            tokio::time::sleep(Duration::from_millis(50)).await;
-        }
-        for entry in fs::read_dir(&folder).unwrap().flatten() {
-            _ = fs::remove_file(entry.path());
-        }
-        while cluster.node(0).exit_status().is_none() {
-            tokio::time::sleep(Duration::from_millis(50)).await;
-        }
-    })
-    .await;
-    assert!(!cluster.node(0).exit_status().unwrap().success());
-    assert!(fs::read_to_string(log).unwrap().contains("files were deleted"));
+    let empty = |folder: &Path| {
+        fs::read_dir(folder).unwrap().flatten().for_each(|it| _ = fs::remove_file(it.path()));
+    };
+    let move_away = |folder: &Path| fs::rename(folder, folder.with_extension("moved")).unwrap();
+    for (node, slip) in [empty as fn(&Path), move_away].into_iter().enumerate() {
+        let (folder, log) = (cluster.plan().data_dir(node), cluster.plan().log_file(node));
+        let pause = || tokio::time::sleep(Duration::from_millis(50));
+        eventually(async {
+            while !folder.join("disk-test").exists() {
+                pause().await;
+            }
+            slip(&folder);
+            while cluster.node(node).exit_status().is_none() {
+                pause().await;
+            }
+        })
+        .await;
+        assert!(!cluster.node(node).exit_status().unwrap().success());
+        assert!(fs::read_to_string(log).unwrap().contains("files were deleted or moved"));
+    }
 }

@@ -152,6 +152,8 @@ impl Disk for Folder {
 
 struct OpenFile {
     file: Arc<fs::File>,
+    /// At which it was opened.
+    path: PathBuf,
     /// The kernel reports a failed write-back to only one sync, so another that overlapped with
     /// it could succeed falsely.
     writing: Arc<Mutex<()>>,
@@ -173,7 +175,8 @@ impl OpenFile {
         let sector_bytes = status.map_or(0, |it| it.stx_dio_offset_align.max(it.stx_dio_mem_align));
         let block_bytes = BLOCK_BYTES.max(sector_bytes as usize);
         let direct = direct.ok().map(Arc::new);
-        Ok(Arc::new(Self { file: Arc::new(file), writing: Arc::default(), direct, block_bytes }))
+        let (file, path) = (Arc::new(file), path.into());
+        Ok(Arc::new(Self { file, path, writing: Arc::default(), direct, block_bytes }))
     }
 }
 
@@ -205,10 +208,13 @@ impl File for OpenFile {
         })
     }
 
-    fn is_deleted(&self) -> BoxFuture<'static, bool> {
-        let file = self.file.clone();
-        let links = blocking(move || Ok(file.metadata()?.nlink()));
-        Box::pin(async { links.await.is_ok_and(|links| links == 0) })
+    fn is_misplaced(&self) -> BoxFuture<'static, bool> {
+        let (file, path) = (self.file.clone(), self.path.clone());
+        let id = |it: fs::Metadata| (it.dev(), it.ino());
+        let is_same = blocking(move || Ok(id(fs::metadata(path)?) == id(file.metadata()?)));
+        Box::pin(async {
+            is_same.await.map_or_else(|error| error.kind() == io::ErrorKind::NotFound, |it| !it)
+        })
     }
 
     fn write(&self, offset: u64, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {

@@ -3,7 +3,7 @@
 //! A node without a role writes nothing, and so would look like a sound spare for ever, whatever had
 //! become of its disk. Only `status` goes by this test: it moves no role.
 //!
-//! The test's file also shows whether the folder has been emptied. The roles would go on with files that no
+//! The test's file also shows whether the folder has been emptied or moved. The roles would go on with files that no
 //! restart finds.
 
 use std::{cell::Cell, io, sync::Arc, time::Duration};
@@ -39,7 +39,7 @@ impl DiskTester {
         DiskTest::Took(usual.max(last.max(so_far) / LONE_DELAY_DIVISOR))
     }
 
-    /// Ends only if the test's file is deleted.
+    /// Ends only if the test's file is deleted or moved.
     pub async fn run(&self, runtime: &Runtime, disks: &[Arc<dyn Disk>]) {
         let mut files: Vec<Option<Arc<dyn File>>> = vec![None; disks.len()];
         loop {
@@ -47,7 +47,7 @@ impl DiskTester {
             self.testing_since.set(Some(began));
             for (disk, file) in disks.iter().zip(&mut files) {
                 if let Some(file) = file
-                    && file.is_deleted().await
+                    && file.is_misplaced().await
                 {
                     return;
                 }
