@@ -2,6 +2,29 @@
 
 **As it stands:** [docs/verdicts.md](../docs/verdicts.md) lists each promise and its check, and this page the runs, newest first. That page at 7f152596 has a verdict for each promise at 3cd6cf4 and at ffcb500, to which the marks below refer.
 
+## Every scenario, at protocol 12
+
+All 63 scenarios that CI draws were played with random seeds at 583ec2c8, most of them twice, and once at f4b64f14. So was `upgrade`, from the real build of 252a0406. They shared 32 cores with other work, at a load of 25 to 180.
+The longest, `grey`, took 331 s of the 480 that CI allows. `famine`, `hostile`, `stop-and-restart` and `two-releases` were not played.
+
+Two runs failed. `lost-shards` had [a race of its own](bugs/lost-shards-notes-moving-owners.md). `strangers` hung at f4b64f14 beside an example program of 583ec2c8, whose messages differ, and held with the right one.
+
+### The changes to fault tests
+
+Every verdict is by reading. 0346c258, which mends `lost-shards`, is this reader's own, and is not judged here.
+
+| commit | what changed | verdict |
+|---|---|---|
+| f6bf2e46 | A plain restart's story has its own checks | As strict: they are those of 252a0406 |
+| 815ed688 | A refused `salvage load` is tried again if it names a destroyed machine | **A little weaker.** Every row must still come back in time. But a refusal passes even if that machine has been declared lost already, and errors of the declaration are ignored |
+| 4a909189 | The story of a new controller is no longer expected to fail | **A little weaker.** It applies the metrics' rule itself, and so would pass if the metrics or the console dropped it |
+| 3ab59472 | An ingestion behind a full disk plays four seeds, of which one must catch up | As strict |
+| 08c88843 | The late nodes play 40 seeds, and the cluster file is edited as the commands advise | Stricter on the whole |
+| 4926a48e | The C API's commits are forgotten for a lost read version, and not a future one | As strict |
+| ec9cd4f6 | A standby's story leaps after the disks are copied | As strict: it still asserts that the restart lands below the standby's version |
+| 13d6e74a, cb29a00d | A finished restore is checked before another, and a refusal has one line | Stricter. They mend 5b02a808 and 80c322e9 |
+| a496b542, 825efda1 | Expected failures must pass, and the model of sites has a further step | Stricter |
+
 ## After tenants, purges and the transport for bulk
 
 No run lost an acknowledged commit, or gave a client a wrong answer. Every run is listed, and ran once, on 32 cores at a load of 13 to 74.
