@@ -14,4 +14,4 @@
 
 **Left.** A watch has no horizon. In that quarter of a second it can tell whether a key differs from a value that the tenant names.
 
-**Tests.** `a_standby_that_catches_up_shows_a_revoked_tenant_no_new_row` and `a_standby_that_catches_up_feeds_a_revoked_tenant_no_new_row`, and the mutant `tenant-has-no-horizon`. No test reads a snapshot beyond the horizon.
+**Tests.** `a_site_that_is_seeded_again_shows_a_revoked_tenant_no_new_row`, `a_standby_that_catches_up_shows_a_revoked_tenant_no_new_row` and `a_standby_that_catches_up_feeds_a_revoked_tenant_no_new_row`, and the mutant `tenant-has-no-horizon`. No test reads a snapshot beyond the horizon.

@@ -61,6 +61,22 @@ async fn read_during(sites: &Sites, site: usize, events: impl Future<Output = ()
 }
 
 #[test]
+fn a_site_that_is_seeded_again_shows_a_revoked_tenant_no_new_row() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let (sites, [primary, _]) = start(cluster).await;
+        for _ in 0..3 {
+            sites.admin(0).detach(false).await.unwrap();
+            sites.sleep(SECOND).await;
+            pass_prefix_on(&sites, &primary).await;
+            read_during(&sites, 1, sites.attach(1)).await;
+            write(&primary, |tx| tx.clear_range("t/", "t0")).await.unwrap();
+            primary.reinstate_tenant("old", &writer_of("t/")).await.unwrap();
+            sites.sleep(2 * SECOND).await;
+        }
+    });
+}
+
+#[test]
 fn a_standby_that_catches_up_shows_a_revoked_tenant_no_new_row() {
     catch_up(async |_| {});
 }
