@@ -476,6 +476,8 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [import-lock-not-mirrored](import-lock-not-mirrored.md) | Local reads at a standby saw keys half imported, and so did all reads after a failover during an import | fixed |
 | [over-size-cannot-clear](over-size-cannot-clear.md) | A tenant over its size could not clear for minutes after a large commit | fixed |
 | [rate-expires-snapshot](rate-expires-snapshot.md) | A tenant's long scan stopped all its transactions, and ended its own snapshot | fixed |
+| [stand-ins-force-hung-log](stand-ins-force-hung-log.md) | A new controller kept giving a log to a machine whose disk hung, so commits did not resume after two failures | fixed |
+| [refused-clone-takes-seat](refused-clone-takes-seat.md) | A node that was started by mistake on a copy of a coordinator's disk unseated that coordinator before it stopped | fixed |
 | [check-trusts-open-snapshot](check-trusts-open-snapshot.md) | `check` passed a snapshot whose journal or checkpoints were damaged, if it had been read in the last 30 s | fixed |
 | [erased-folder-counts](erased-folder-counts.md) | A running node whose folder had been emptied or moved still counted as a copy, so three in turn left no row after a power cut. One that has lost single files still does | partly fixed |
 | [story-draws-seeds-of-one-side](story-draws-seeds-of-one-side.md) | A story of late nodes failed on 4 seeds of 57, by a fault of its own | fixed |

@@ -45,6 +45,26 @@ async fn a_second_node_with_one_address_stops_before_it_disturbs_the_first() {
     assert!(status.nodes.iter().all(|node| node.info.process.machine != plan.machine(3)));
 }
 
+/// A node that hangs keeps the second from ending at once.
+#[tokio::test]
+async fn a_second_node_on_a_copy_of_a_coordinators_folder_does_not_take_its_seat() {
+    let Fixture { cluster, _dir } = &mut Fixture::start(|plan| plan.nodes = 5).await;
+    let (plan, taken) = (cluster.plan().clone(), cluster.nodes()[0].address.clone());
+    let (copy, listen) = (plan.data_dir(5), plan.address(5));
+    fs::create_dir(&copy).unwrap();
+    for file in fs::read_dir(plan.data_dir(0)).unwrap().flatten() {
+        _ = fs::copy(file.path(), copy.join(file.file_name()));
+    }
+    cluster.node(1).signal(rustix::process::Signal::STOP);
+    let copy = copy.to_str().unwrap();
+    let flags = ["--address", taken.as_str(), "--listen", listen.as_str(), "--data-dir", copy];
+    for _ in 0..3 {
+        let outcome = run(&fourth_node(&plan, &flags)).await;
+        assert!(outcome.stderr.contains("already answers at"), "{outcome:?}");
+        assert!(!outcome.stderr.contains("caught up"), "it has claimed the seat: {outcome:?}");
+    }
+}
+
 /// A forwarder plays the name that is given to a new machine.
 #[tokio::test]
 async fn a_node_stops_once_its_address_leads_to_its_replacement() {

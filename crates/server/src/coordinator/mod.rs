@@ -96,21 +96,24 @@ impl Coordinator {
             host.adopt(register.appointment.clone());
             Acceptor::restarted(register, host.info.process.boot)
         });
-        let this = Rc::new(Self {
+        Ok(Rc::new(Self {
             disk_health: DiskHealth::new(host.runtime.clone(), "coordinator"),
             started: host.runtime.now(),
             host,
-            tasks: tasks.clone(),
+            tasks,
             last_candidates: RefCell::default(),
             moved: RefCell::default(),
             acceptor: RefCell::new(acceptor),
             is_saved_blank: Cell::new(register.as_ref().is_none_or(|it| it.is_blank)),
             may_have_lost_register: has_lost_identity || was_member,
             saved: Mutex::new((file, register)),
-        });
-        tasks.spawn(this.clone().stay_caught_up());
-        tasks.spawn(this.clone().tell_tenures());
-        Ok(this)
+        }))
+    }
+
+    /// A claim unseats whoever runs under this node's address, so the node must first have looked for such a one.
+    pub fn claim_seat(self: &Rc<Self>) {
+        self.tasks.spawn(self.clone().stay_caught_up());
+        self.tasks.spawn(self.clone().tell_tenures());
     }
 
     /// The epoch in which this node may vote, and its promise there.

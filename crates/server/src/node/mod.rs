@@ -29,7 +29,7 @@ mod supersession;
 
 use std::{cell::Cell, rc::Rc, sync::Arc, time::Duration};
 
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use ledgerline_client::Database;
 use ledgerline_protocol::{
     BatchNumber, BootId, ClusterState, Process, Release, Trust, View,
@@ -155,7 +155,8 @@ pub async fn run(
             storage,
         });
         tasks.spawn(node.clone().accept(listener));
-        futures::join!(node.check_address(), node.ask_contacts(&identity.contacts)).0?;
+        let claim_seat = node.check_address().inspect_ok(|()| node.coordinator.claim_seat());
+        futures::join!(claim_seat, node.ask_contacts(&identity.contacts)).0?;
         tasks.spawn(node.clone().spread_standing());
         tasks.spawn(node.clone().stay_member());
         tasks.spawn(race(node.clone().inquire_into_runs(), node.clone().stop_if_revived()));
