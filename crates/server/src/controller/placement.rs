@@ -321,22 +321,23 @@ impl<'a> Assignment<'a> {
                 members.extend(suits.then(|| member.info.clone()));
                 suits
             });
-            // Two stand-ins may have taken the only machines that have other nodes. Then those go first.
-            let mut unspread = |are_stand_ins_last: bool| {
+            // Two stand-ins may have taken the only sound machines that have other nodes. Then those go first.
+            let unspread = |(must_be_spare, are_stand_ins_last): (bool, bool)| {
                 let is_last =
                     |it: &Member| are_stand_ins_last && stand_ins.contains(&it.process().address);
                 let rank = |member: &Member, roles| (is_last(member), rank(member, roles));
                 let mut members = Vec::<NodeInfo>::new();
                 self.assign(COPIES, rank, |member| {
                     let suits = is_free(member)
-                        && (teams.is_empty() || is_spare(member))
+                        && (teams.is_empty() && !must_be_spare || is_spare(member))
                         && members.iter().all(|it| it.process.machine != member.process().machine)
                         && stays_in_sight(&members, member);
                     members.extend(suits.then(|| member.info.clone()));
                     suits
                 })
             };
-            let team = spread.or_else(|| unspread(false)).or_else(|| unspread(true));
+            let ways = [(true, false), (true, true), (false, false), (false, true)];
+            let team = spread.or_else(|| ways.into_iter().find_map(unspread));
             match team {
                 Some(team) => teams.push(team),
                 None if teams.is_empty() => return None,

@@ -182,6 +182,21 @@ fn a_controller_that_knows_no_owners_gives_no_team_three_unknown_nodes() {
     }
 }
 
+/// Nodes 0 to 2 are no stand-ins, but rank last. The disk of node 2 hangs.
+#[test]
+fn two_unknown_nodes_do_not_force_a_log_onto_a_disk_that_hangs() {
+    let state = ClusterState { retired: vec![logs(1)], ..cluster_state(Configuration::default()) };
+    let (mut roster, now) = (Roster::default(), Instant::default());
+    for (node, machine) in (0..).zip([0, 1, 3, 0, 1, 2]) {
+        let class = if node < 3 { NodeClass::Storage } else { NodeClass::Any };
+        let mut beat = heartbeat(process(node, machine), class);
+        beat.report.write_wait = Duration::from_hours((node == 2).into());
+        roster.hear(beat, now);
+    }
+    let team = place_at(&roster, &state, now).expect("there is a safe team").teams.remove(0);
+    assert!(!team.contains(&process(2, 3)), "{team:?}");
+}
+
 /// Nodes 3 to 6 may stand in for fallback servers, or have been appointed because too few coordinators were left.
 #[test]
 fn neither_a_coordinators_seat_nor_a_class_proves_that_a_node_is_no_stand_in() {
