@@ -6,4 +6,6 @@
 
 **Cause.** `check_start_files` leaves out the headers, which the node writes and the engine does not know. Only a start mends one.
 
-**A fix to try.** The node has its header in memory, and writing it again changes only a damaged copy. It could do so before each digest and scrub. No test shows it yet.
+**A fix to try.** The node has its header in memory, and writing it again changes only a damaged copy. It could do so before each digest and scrub.
+
+**Test.** `check_finds_or_mends_two_damaged_headers` is expected to fail.

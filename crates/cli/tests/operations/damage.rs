@@ -181,3 +181,19 @@ async fn a_node_whose_folder_is_emptied_or_moved_while_it_runs_stops_and_says_so
         assert!(fs::read_to_string(log).unwrap().contains("files were deleted or moved"));
     }
 }
+
+/// Known issue: check-misses-headers.
+#[tokio::test]
+#[should_panic(expected = "it passed a store without a header")]
+async fn check_finds_or_mends_two_damaged_headers() {
+    let fixture = Fixture::start(|_| {}).await;
+    increment(fixture.cluster.database()).await;
+    let passes = async || while !fixture.run(&["check"]).await.success {};
+    eventually(passes()).await;
+    let store = fixture.cluster.plan().data_dir(0).join("storage/live");
+    let headers = ["HEADER.0", "HEADER.1"].map(|name| store.join(name));
+    headers.iter().for_each(|header| fs::write(header, "damaged").unwrap());
+    eventually(passes()).await;
+    let is_damaged = |header: &PathBuf| fs::read(header).is_ok_and(|it| it == b"damaged");
+    assert!(!headers.iter().all(is_damaged), "it passed a store without a header");
+}
