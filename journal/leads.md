@@ -71,3 +71,14 @@ These have no name and no test. Later changes have drawn most of their seeds ane
 
 At f1611586, `--wide --seed 7109` commits nothing for a minute after two machines are destroyed, and `status` counts no copy of some shard. Its processors are very slow, and stall for up to a second.
 The recovery completes, and nodes then lose touch with the controller several times a second. That looks like every-node-starved, but the run ends before its audit, so it does not show that the rows are there.
+
+## From the tests at 583ec2c8 and f4b64f14
+
+None of these has a reproducer with a control.
+
+- A running `changes` falls silent at `readdress`, with no error. Seen in three runs.
+- `status` says that two failures can be survived for about 0.25 s after a node restarts with an empty store. `check` fails during a routine recovery.
+- Once, two nodes of a standby exited without a message around a pause of 8 s. Once, a restore on mixed releases had not ended a minute after 41 rounds of kills.
+- Unnamed snapshots stay at the old site after a switchover. `backup stop` hangs at a stopped site that was never seeded.
+- By reading: `check` passes a snapshot that no node has. After two write-offs of one range, `salvage load` of the older store first keeps the older values. A write-off's notice ends an import's locked stretch in the backup.
+- `salvage load` has asked for a machine to be declared lost that had been declared already. The simulated operator does it again, since 815ed688.

@@ -383,3 +383,31 @@ So by reading, those two runs had a slow quarter second when the node came back,
 
 - At 9d21692, on overbooked cores, a hot key kept under 70% beside one attack of `strangers`, and a node fell silent during the largest commits of `costly-check` and `many-resolvers`. At de3fcf1 all three held, at loads of 54 to 77.
 - `hostile connections=200` found wide-conflicts-starve-writers at 2b590f4, and has not been part of a check since. Nor has `hot rate=60000`, by which a hot key is hardly served under overload: see busy-queues-slow-hot-key.
+
+## An independent record at 583ec2c8
+
+44 runs on real processes had 1,198,941 attempts and 1,478 faults and events: kills, pauses, cuts, power cuts, wiped disks, wrong clocks, `readdress` and `force-recover`. Its checker caught all 13 planted violations.
+Twelve runs raised flags. Eight were the harness's or documented, and four are among [the leads](leads.md#from-the-tests-at-583ec2c8-and-f4b64f14). None was a loss or a wrong answer. Delayed networks, a witness and large stores were not tried.
+
+| ids | verdict | evidence |
+|---|---|---|
+| Z1 | **broken** | [zone-margin-counts-substitute](bugs/zone-margin-counts-substitute.md) |
+| G12 | **broken** | [flapping-node-blocks-new-coordinators](bugs/flapping-node-blocks-new-coordinators.md) |
+| P1 W3 P4 S2 | held | 673,639 confirmed commits kept; 103,073 refused, 5,611 unknown. S2 with up to 3,000 in flight |
+| P2 P5 T25 W1 W2 P6 | held | 785,274 reads, 77,529 at old versions, 1.6 million checks of real-time order |
+| P3 T3 T21 | held | 382,301 commits with reads. Only missed conflicts are checked |
+| P7 | held | Wrong clocks, pauses, `--failure-timeout 60ms` |
+| T1 T24 C9 | held | 722,164 transactions landed once |
+| T2 T4 T5 T6 T7 T8 T9 T11 T12 | held | 110,739 selectors, 454,828 atomic operations, 22,888 watches, 1,158 large commits |
+| G1 G2 G14 O5 | held | Gaps of at most 10 s, except in faults of over two machines, full disks and restores' locks |
+| O2 X1 | held in part | 222 losses at the stated margin. Few were exclusions |
+| O1 O6 D6 | held | 910 answers of `status`, 154 checks, 2,007 peaks of memory |
+| G4 G5 G13 X7 X9 X16 D1 D3 D4 D28 E4 H3 | held in part | Only that nothing is lost or wrong, and that three copies return |
+| X6 X8 X17 X24 | held in part | 8 forced recoveries with no loss, and 9 tries with three logs wiped. Dropped commits stayed dropped |
+| F1 F2 F4 F5 F7 F8 | held in part | 608,828 versions; no used version lay in a power cut's gap |
+| R1 R2 R5 R6 R7 | held in part | 6,693 reads, 73 exports. A read that only timed out passes |
+| B1 B2 B3 B4 B7 B10 B19 B22 B23 | held in part | 83 restores elsewhere, 272 into the live cluster. No damage was planted |
+| Y1 Y2 Y3 Y4 Y7 Y8 Y9 | held in part | 18 switchovers, 2 failovers, no witness |
+| W5 U1 U2 U3 | held in part | Two rolling upgrades from 252a0406, with an old client |
+| N1 N2 N3 L1 L2 | held | 3,597 attempts beyond a tenant's rights; 55 audits of `bench` |
+| all others | not checked | |
