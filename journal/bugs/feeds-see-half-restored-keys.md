@@ -21,6 +21,6 @@ A storage server's watch waits while its key is locked, and compares the value a
 **Tests.** `a_feed_shows_nothing_of_a_restore_until_it_has_finished`, the stories of `restore_followers.rs`, `a_run_does_not_end_within_an_import`, and the mutants `feed-passes-restore` and `watch-passes-lock`.
 The limit has only a unit test, `it_takes_only_so_much`.
 
-**Cost.** A feed that covers any locked key gives nothing meanwhile, also of its other keys, and its hold does not move. It can take 256 MiB of its reader's memory, and give as much in one answer.
+**Cost.** A feed that covers any locked key gives nothing meanwhile, also of its other keys, and its hold does not move ([long-restore-ends-held-feeds](long-restore-ends-held-feeds.md)). It can take 256 MiB of its reader's memory, and give as much in one answer.
 A reader that must have every write of a larger restore asks for the old behaviour, with `changes_within_restores` or `--within-restores`. Clients of protocol 11 have only that.
 For a tenant, with a standby, or while any keys are locked, a stretch that clears a range waits for a read of the notices.

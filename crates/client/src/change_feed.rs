@@ -42,6 +42,7 @@ pub enum ChangeFeedError {
 /// Every mutation that is committed to a key range, once and in order. It waits out failures and
 /// recoveries, and never skips anything. It also waits out a restore or an import of any of its keys, and
 /// then gives all of that at once. Beyond 256 MiB of changes meanwhile, it fails as too far behind.
+/// It is rejected if it keeps to a site that has stopped during one.
 ///
 /// ```
 /// # use ledgerline_client::{ChangeFeedError, Database, KeyRange, Position};
@@ -129,6 +130,16 @@ impl Database {
     /// Whether a restore or an import had some of `range` half written at `version`, which has been committed.
     pub async fn was_restoring(&self, range: &KeyRange, version: Version) -> Result<bool, Error> {
         self.judge_notices(range, version, |known| known.is_restoring(range, version)).await
+    }
+
+    /// Like [`Self::was_restoring`], but only at a site that had stopped by then, where nothing can end that.
+    pub async fn is_restore_stranded(
+        &self,
+        range: &KeyRange,
+        version: Version,
+    ) -> Result<bool, Error> {
+        Ok(self.connection.cluster.other_site.is_stopped_at(version)
+            && self.was_restoring(range, version).await?)
     }
 
     /// The position at a read version or a commit's version that has just come from this database.

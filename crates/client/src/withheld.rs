@@ -6,7 +6,7 @@
 
 use ledgerline_protocol::{MutationKind, messages::changes::Changes};
 
-use crate::{Database, KeyRange, Result};
+use crate::{Database, Error, KeyRange, Result};
 
 /// A reader that would need more must read its keys afresh.
 const BYTES_MAX: usize = 256 << 20;
@@ -35,12 +35,17 @@ impl Withheld {
         is_within_limit
     }
 
-    /// Whether the changes end where `range` can be read.
+    /// Whether the changes end where `range` can be read. It fails if no later ones can.
     pub async fn is_whole(&mut self, database: &Database, range: &KeyRange) -> Result<bool> {
         let through = self.changes.through;
         self.is_outside = self.is_outside
             || self.has_no_lock(database)
             || !database.was_restoring(range, through).await?;
+        if !self.is_outside && database.is_restore_stranded(range, through).await? {
+            let why = "this site has stopped during a restore or an import of the feed's keys. \
+                `changes --within-restores` shows its last commits";
+            return Err(Error::Rejected(why.into()));
+        }
         Ok(self.is_outside)
     }
 

@@ -2,7 +2,7 @@
 
 use std::{process::Stdio, time::Duration};
 
-use ledgerline_client::{Database, Transaction};
+use ledgerline_client::{Database, KeyRange, Options, RestoreNotice, Transaction};
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::{
@@ -154,4 +154,73 @@ async fn a_detached_standby_refuses_what_it_cannot_commit_until_it_has_stopped()
     west.run(&["standby", "detach", "--yes", "--force"]).await.output();
     export().await.output();
     assert!(std::fs::read_to_string(&file).unwrap().contains("kept"));
+}
+
+/// Commits what an import of some keys does as it begins, or as it ends.
+async fn mark_import(site: &Fixture, is_finished: bool) {
+    let system = site.cluster.database().with_options(Options::system());
+    let range = KeyRange::prefix(b"imported/");
+    let notice = RestoreNotice { is_finished, ..RestoreNotice::abandoned(range.clone()) };
+    let commit = system.run(async |tx| {
+        tx.clear_range(range.begin.clone(), range.end.clone());
+        notice.write(&tx);
+        Ok(())
+    });
+    eventually(commit).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_primary_that_was_lost_during_an_import_shows_its_dropped_commits() {
+    let mut east = Fixture::start(|_| {}).await;
+    let mut west = standby_of(&east).await;
+    mark_import(&east, false).await;
+    replicate(east.cluster.database()).await;
+    (0..3).for_each(|node| west.cluster.node(node).kill());
+    east.shell("set dropped 1").await.output();
+    (0..3).for_each(|node| east.cluster.node(node).kill());
+    eventually(west.cluster.restart_all()).await.unwrap();
+    west.run(&["standby", "failover", "--yes"]).await.output();
+    let kept = json(&west, "standby").await["dropped"][0]["after"].to_string();
+    eventually(east.cluster.restart_all()).await.unwrap();
+    eventually(async {
+        while json(&east, "standby").await["role"] != "stopped" {
+            sleep(Duration::from_millis(200)).await;
+        }
+    })
+    .await;
+
+    let mut feed = command(&["changes", "--after", &kept, "--cluster"]);
+    feed.arg(east.cluster.cluster_file()).env("LEDGERLINE_SITE", "local");
+    let mut feed = feed.stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(feed.stdout.take().unwrap()).lines();
+    eventually(async { while !lines.next_line().await.unwrap().unwrap().contains("dropped") {} })
+        .await;
+}
+
+/// With one site, a feed takes the locks' word that nothing is being imported.
+#[tokio::test]
+async fn a_held_feed_goes_on_after_an_import_that_outlasts_its_hold() {
+    let limit = ["--hold-limit", "32s"].map(String::from);
+    let east = Fixture::start(|plan| plan.node_arguments = limit.into()).await;
+    let (_west, database) = (standby_of(&east).await, east.cluster.database());
+    let mut feed = command(&["changes", "--hold", "job", "--cluster"]);
+    let mut feed = feed.arg(east.cluster.cluster_file()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(feed.stdout.take().unwrap()).lines();
+    let mut read = async || lines.next_line().await.unwrap().expect("the feed has ended");
+    eventually(read()).await;
+    mark_import(&east, false).await;
+    let until_broken = async |is_broken| {
+        while database.broken_hold("job").await.is_some() != is_broken {
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    let import = async {
+        eventually(until_broken(true)).await;
+        mark_import(&east, true).await;
+        eventually(until_broken(false)).await;
+    };
+    tokio::select! {
+        () = import => {}
+        () = async { loop { read().await; } } => {}
+    }
 }

@@ -14,7 +14,7 @@ use futures::FutureExt;
 use ledgerline_protocol::{
     Version, Versionstamp, View,
     messages::{proxy::Priority, standby::Progress},
-    site::{Remote, Site},
+    site::{Remote, Site, SiteRole},
 };
 use ledgerline_runtime::{Runtime, Signal, race};
 
@@ -95,6 +95,12 @@ impl OtherSite {
     /// Whether transactions may go to the generation of `view`.
     pub fn may_use(&self, view: &View) -> bool {
         self.stays || view.cluster_state.configuration.site.as_deref().is_none_or(Site::is_primary)
+    }
+
+    /// Whether the client keeps to a site that had stopped by `version`.
+    pub fn is_stopped_at(&self, version: Version) -> bool {
+        let is_stopped = |site: &Site| site.role == SiteRole::Stopped && site.began <= version;
+        self.stays && site_in(&self.view.get()).is_some_and(is_stopped)
     }
 
     /// Ends with the other site and its view, once the client should go there. Until the client has a view,

@@ -58,10 +58,16 @@ impl FollowChanges {
     }
 
     /// Opens the feed at a position that the cluster has accepted. Until then, no hold is placed or moved.
-    async fn open(&self, database: &Database, range: KeyRange) -> Result<ChangeFeed> {
+    async fn open(&mut self, database: &Database, range: KeyRange) -> Result<ChangeFeed> {
         let present = database.run(|tx| tx.read_version()).await?;
         let after = self.after.unwrap_or(present.into());
         ensure!(after.version() <= present, ChangeFeedError::TooFarBehind(after.version()));
+        if !self.within_restores && database.is_restore_stranded(&range, present).await? {
+            eprintln!(
+                "This site has stopped during a restore or an import, whose keys are shown half written."
+            );
+            self.within_restores = true;
+        }
         let mut feed = match self.within_restores {
             true => database.changes_within_restores(range, after),
             false => database.changes(range, after),
@@ -87,7 +93,7 @@ impl FollowChanges {
         Ok(feed)
     }
 
-    async fn follow(self) -> Result<()> {
+    async fn follow(mut self) -> Result<()> {
         let range = self.range.range()?;
         let database = self.cluster.connect_to_data().await?;
         if let Some(name) = self.hold.as_ref().filter(|_| self.release) {
@@ -122,7 +128,7 @@ impl FollowChanges {
                         }
                     }
                     if !holds_start {
-                        database.hold_changes(name, handled).await?;
+                        move_hold(&database, name, &range, handled).await?;
                     }
                 }
             }
@@ -162,6 +168,18 @@ impl FollowChanges {
             is_done = reached >= until;
         }
     }
+}
+
+/// A restore that was withheld may have outlasted the hold. The feed has read on meanwhile, so the hold is placed
+/// again once the reader has passed that.
+async fn move_hold(database: &Database, name: &str, range: &KeyRange, to: Position) -> Result<()> {
+    let outcome = database.hold_changes(name, to).await;
+    if let Err(ChangeFeedError::Hold(HoldError::Broken(_))) = outcome
+        && database.run(async |tx| tx.restored_at(range).await).await? > Some(to.version())
+    {
+        return Ok(());
+    }
+    Ok(outcome?)
 }
 
 /// It also takes the name as `status` prints it.

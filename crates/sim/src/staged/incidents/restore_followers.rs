@@ -51,6 +51,26 @@ fn a_feed_gives_all_of_a_restore_at_once_even_if_that_outlasts_the_logs() {
     });
 }
 
+/// Known issue: long-restore-ends-held-feeds.
+#[test]
+#[should_panic(expected = "a reader that kept up has lost its hold")]
+fn a_reader_keeps_its_hold_through_a_restore_that_outlasts_the_limit() {
+    let mut scenario = scenario();
+    let settings = &mut scenario.settings;
+    (settings.log_retention_versions, settings.hold_limit) = (10_000_000, 12 * SECOND);
+    stage(scenario, async |cluster, story| {
+        let (site, reader) =
+            (Site::with_stopped_backup(cluster, story).await, application(cluster));
+        let mut feed = reader.changes(keys(), reader.run(|tx| tx.read_version()).await.unwrap());
+        site.stall_restore(Moment::Newest, 4).await;
+        for _ in 0..25 {
+            let _ = reader.runtime().timeout(SECOND, next_sets(&mut feed)).await;
+            let held = reader.hold_changes("job", feed.position().await.unwrap()).await;
+            assert!(held.is_ok(), "a reader that kept up has lost its hold: {held:?}");
+        }
+    });
+}
+
 #[test]
 fn a_watch_fires_after_a_restore_and_only_if_that_has_changed_its_key() {
     stage(scenario(), async |cluster, story| {

@@ -716,3 +716,26 @@ fn a_snapshot_is_read_through_a_restore_and_none_is_taken_of_half_restored_keys(
         }
     });
 }
+
+/// Known issue: backup-launders-half-written-store.
+#[test]
+#[should_panic(expected = "half-written keys pass for whole")]
+fn keys_that_were_left_half_written_are_still_so_under_another_prefix() {
+    stage(scenario(), async |cluster, story| {
+        let site = Site::new(cluster, story);
+        let system = site.database.with_options(Options::system());
+        let abandon = system.run(async |tx| {
+            ledgerline_client::RestoreNotice::abandoned(keys()).write(&tx);
+            Ok(())
+        });
+        abandon.await.unwrap();
+        site.back_up_some_work().await;
+        let into_prefix = Some("copy/".into());
+        site.carry_out(&Request { into_prefix, ..request(Moment::Newest, false) }).await.unwrap();
+        let present = system.run(|tx| tx.read_version()).await.unwrap();
+        let marks = async |range| system.half_written(&range, present).await.unwrap();
+        assert_eq!(marks(keys()).await.len(), 1);
+        let copied = marks(KeyRange::prefix(b"copy/")).await;
+        assert!(!copied.is_empty(), "half-written keys pass for whole");
+    });
+}

@@ -1,6 +1,6 @@
 //! What one site can know or do without the other.
 
-use ledgerline_client::Options;
+use ledgerline_client::{ChangeFeedError, Error, Options, RestoreNotice};
 use ledgerline_protocol::{KeyRange, Trust, site::LEAP_MIN};
 
 use super::{
@@ -27,6 +27,36 @@ fn a_primary_whose_disks_went_back_refuses_a_lost_position_that_its_standby_gave
         sites.sleep(10 * SECOND).await;
         let changes = sites.application(0).changes(KeyRange::USER, position).next().await;
         assert!(changes.is_err(), "a feed joins two histories");
+    });
+}
+
+#[test]
+fn a_feed_does_not_wait_for_an_import_at_a_site_that_has_stopped() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        sites.attach(1).await;
+        let before = set(&sites.application(0), "before").await;
+        let operator = sites.local(0, Trust::Operator).with_options(Options::system());
+        let begin = operator.run(async |tx| {
+            tx.clear_range("i", "j");
+            let notice = RestoreNotice::abandoned(KeyRange::new("i", "j"));
+            RestoreNotice { is_finished: false, ..notice }.write(&tx);
+            Ok(())
+        });
+        begin.await.unwrap();
+        sites.cut_power(0);
+        sites.admin(1).fail_over(false).await.unwrap();
+        sites.restore_power(0);
+        sites.until_stopped(0).await;
+        let local = sites.local(0, Trust::Client);
+        let mut feed = local.changes(KeyRange::USER, before);
+        let end = async {
+            loop {
+                feed.next().await?;
+            }
+        };
+        let end: Result<Result<(), _>, _> = local.runtime().timeout(20 * SECOND, end).await;
+        assert!(matches!(end, Ok(Err(ChangeFeedError::Cluster(Error::Rejected(_))))), "{end:?}");
     });
 }
 
