@@ -496,8 +496,11 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [snapshot-calls-ignore-timeout](snapshot-calls-ignore-timeout.md) | Calls about snapshots ignored the database's timeout | fixed |
 | [until-breaks-own-hold](until-breaks-own-hold.md) | A run of `changes --hold --until` that outlasts `--hold-limit` fails with a broken hold | fixed |
 | [restart-voids-restore-mark](restart-voids-restore-mark.md) | After a cold start, `expire` could delete a running restore's files | fixed |
+| [imports-double-time](imports-double-time.md) | Beside repeated imports, snapshots, holds and the logs' changes lasted only half their time | fixed |
+| [imports-stop-time](imports-stop-time.md) | After 64 leaps of the versions, ages stopped growing | fixed |
 | [rollback-leap-too-short](rollback-leap-too-short.md) | If versions were ahead of twice the clock, as after a restore, disks that were put back could leap too little, and an undone cursor was accepted | fixed |
 | [standby-backup-restores-early](standby-backup-restores-early.md) | From the backup of a standby that lagged, `restore --time` was early by that lag | fixed |
+| [stopped-backup-looks-fresh](stopped-backup-looks-fresh.md) | A stopped site's backup seems fresh, and restores times whose commits only the primary has | open |
 | [standby-backup-looks-fresh](standby-backup-looks-fresh.md) | At a standby that had stopped following, `backup status` called the backup fresh | fixed |
 | [export-launders-half-written-store](export-launders-half-written-store.md) | A store that `restore --abandon --keep-partial` left half written answers queries once it is exported and imported elsewhere | fixed |
 | [old-api-keeps-timeout](old-api-keeps-timeout.md) | Below API version 610, a timeout and a retry limit outlive `on_error` | not a bug |

@@ -21,7 +21,7 @@ Unless the backup is the cluster's own, the versions now go to the line that was
 
 **Tests.** `disks_that_are_put_back_pass_the_undone_versions_although_those_were_ahead_of_the_clock`, `an_import_passes_the_versions_to_which_a_cold_start_has_taken_its_source`, `cold_starts_keep_a_cluster_on_its_line`, and the mutants `run-leap-ignores-time` and `restore-ignores-sources-cold-start`.
 
-**Cost.** Eight bytes in the cluster state, in protocol 12. Most imports, and restores of another backup, now leap, so the transactions under way are retried.
+**Cost.** Eight bytes in the cluster state, in protocol 12. Most imports, and restores of another backup, now leap, so the transactions under way are retried. At first that made [time run double](imports-double-time.md).
 The next cold start can leap by two years after a controller's clock was wrong by more than the outage, or after `standby attach` has put the versions ahead.
 
 **Limits.** A history that has itself leapt further is not passed: by an import, or by `advance_version_past` and a cold start. Its versions are refused only until this cluster reaches them, as in [feed-position-reached-again](feed-position-reached-again.md).

@@ -19,7 +19,7 @@ use crate::{Result, Transaction};
 const NOTED_EVERY: u64 = 5 * VERSIONS_PER_SECOND;
 /// Versions that have moved by more than this at once count as having leapt.
 pub const LEAP_MIN: u64 = 3 * NOTED_EVERY;
-/// Beyond this many, the oldest two leaps count as one.
+/// Beyond this many, two neighbours count as one.
 const LEAPS_MAX: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -61,9 +61,22 @@ impl Leaps {
             self.skipped.push((last.plus(NOTED_EVERY), present));
         }
         if self.skipped.len() > LEAPS_MAX {
-            self.skipped[0].0 = self.skipped.remove(0).0;
+            self.join_two();
         }
         present.since(last)
+    }
+
+    /// Counts the time between two leaps as if it had passed before both. Only versions from between
+    /// them then seem younger, so it takes the two for which that is the least share of their age.
+    fn join_two(&mut self) {
+        let harmlessness = |&second: &usize| {
+            let start = second.checked_sub(2).map_or(Version(0), |it| self.skipped[it].1);
+            let end = self.skipped[second].1;
+            100 * self.age(end).as_micros() / self.time_between(start, end).as_micros().max(1)
+        };
+        let second = (1..self.skipped.len()).max_by_key(harmlessness).expect("there are many");
+        let ((from, to), next) = (self.skipped[second - 1], self.skipped.remove(second));
+        self.skipped[second - 1] = (from.plus(next.0.since(to)), next.1);
     }
 
     /// The time for which the cluster has run since `version`.
@@ -125,7 +138,11 @@ mod tests {
         assert_eq!(ages, [20, 12, 5, 4, 0]);
         (2..200).for_each(|count| _ = leaps.advance(at(1000 * count)));
         assert_eq!(leaps.skipped.len(), LEAPS_MAX);
-        assert_eq!(leaps.age(at(0)).as_secs(), 15 + 5 * (LEAPS_MAX as u64 - 1));
+        assert_eq!(leaps.age(at(0)).as_secs(), 20 + 5 * 198);
+        for count in 2..200 {
+            let (age, truth) = (leaps.age(at(1000 * count)).as_secs(), 5 * (199 - count));
+            assert!((truth * 9 / 10..=truth).contains(&age), "{age} s for {truth} s");
+        }
     }
 
     #[test]

@@ -3,15 +3,16 @@
 use std::{rc::Rc, time::Duration};
 
 use ledgerline_backup::{
-    Error, job,
+    job,
     restore::{Import, ImportWriter, Moment, statuses},
 };
-use ledgerline_client::{Database, Version};
-use ledgerline_protocol::version_line::first_version;
+use ledgerline_client::{Database, Leaps, Options, Version};
+use ledgerline_protocol::{KeyRange, version_line::first_version};
 
 use super::{
     SECOND, application,
     imports::{import, row},
+    margins::stage_at_length,
     restores::{Site, scenario},
     stage,
 };
@@ -81,9 +82,69 @@ fn an_import_passes_the_versions_to_which_a_cold_start_has_taken_its_source() {
         let (exported, time) = (present(database).await, database.runtime().unix_time());
         cluster.sleep(20 * SECOND).await;
         let restarted = first_version(database.runtime().unix_time());
-        let load = async |writer: &ImportWriter| Ok::<_, Error>(writer.write(&row("k1")).await?);
-        Import { time: Some(time), ..import(exported, false) }.run(database, load).await.unwrap();
+        import_from(database, exported, time).await;
         assert!(present(database).await > restarted, "the source's later versions come again");
+    });
+}
+
+async fn import_from(database: &Database, exported: Version, time: Duration) {
+    let load = async |writer: &ImportWriter| writer.write(&row("k1")).await;
+    Import { time: Some(time), ..import(exported, true) }.run(database, load).await.unwrap();
+}
+
+#[test]
+fn repeated_imports_end_no_snapshot_early_and_leave_no_feed_behind() {
+    let mut scenario = scenario();
+    scenario.settings.log_retention_versions = 30_000_000;
+    stage_at_length(scenario, async |cluster, story| {
+        let (database, others) = (&story.operator.database, KeyRange::prefix(b"other"));
+        let (exported, time) = (present(database).await, database.runtime().unix_time());
+        let import_for = async |span: Duration| {
+            let began = database.runtime().now();
+            while database.runtime().now() - began < span {
+                import_from(database, exported, time).await;
+                cluster.sleep(SECOND).await;
+            }
+        };
+        let snapshot = database.create_snapshot("kept", others.clone(), 80 * SECOND).await.unwrap();
+        import_for(35 * SECOND).await;
+        let saved = database.position_at(present(database).await).await.unwrap();
+        import_for(20 * SECOND).await;
+        snapshot.begin().get("other").await.expect("the snapshot has time left");
+        database.changes(others, saved).next().await.expect("the feed was not away for long");
+    });
+}
+
+#[test]
+fn imports_of_its_own_fresh_exports_keep_a_cluster_on_its_line() {
+    stage(scenario(), async |cluster, story| {
+        let database = &story.operator.database;
+        for _ in 0..3 {
+            let (exported, time) = (present(database).await, database.runtime().unix_time());
+            cluster.sleep(SECOND).await;
+            import_from(database, exported, time).await;
+        }
+        assert!(present(database).await < first_version(database.runtime().unix_time()).plus(DAY));
+    });
+}
+
+#[test]
+fn time_goes_on_after_more_leaps_than_are_kept() {
+    stage_at_length(scenario(), async |cluster, story| {
+        let database = &story.operator.database;
+        let age = async |version| {
+            let system = database.with_options(Options::system());
+            system.run(async |tx| Leaps::read(&tx).await).await.unwrap().age(version)
+        };
+        let first = present(database).await;
+        let mut earlier = Duration::ZERO;
+        for _ in 0..70 {
+            database.advance_version_past(present(database).await.plus(DAY)).await.unwrap();
+            cluster.sleep(2 * SECOND).await;
+            let now = age(first).await;
+            assert!(now > earlier, "time stands still at {earlier:?}");
+            earlier = now;
+        }
     });
 }
 

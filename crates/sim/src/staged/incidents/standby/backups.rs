@@ -164,3 +164,18 @@ fn the_backup_of_a_standby_that_gets_nothing_falls_behind() {
         assert!(status.lag() > Some(19 * SECOND), "it seems {:?} behind", status.lag());
     });
 }
+
+/// Known issue: stopped-backup-looks-fresh.
+#[test]
+#[should_panic(expected = "the backup seems fresh")]
+fn the_backup_of_a_stopped_site_falls_behind() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let (sites, site) = backed_up_standby(cluster).await;
+        cluster.network.cut(&sites.between_nodes());
+        sites.admin(1).detach(true).await.unwrap();
+        sites.sleep(20 * SECOND).await;
+        let mut status = job::status(&site.database).await.unwrap().unwrap();
+        status.add_standby_lag(&site.database).await;
+        assert!(status.lag() > Some(19 * SECOND), "the backup seems fresh");
+    });
+}
