@@ -82,3 +82,4 @@ None of these has a reproducer with a control.
 - Unnamed snapshots stay at the old site after a switchover. `backup stop` hangs at a stopped site that was never seeded.
 - By reading: `check` passes a snapshot that no node has. After two write-offs of one range, `salvage load` of the older store first keeps the older values. A write-off's notice ends an import's locked stretch in the backup.
 - `salvage load` has asked for a machine to be declared lost that had been declared already. The simulated operator does it again, since 815ed688.
+- By reading: a cold start after an import that leapt, with no recovery between, leaps two years. About 128 rounds of export, import and cold start would take versions past 2^53.
