@@ -464,6 +464,12 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [forced-failover-undoes-revocation](forced-failover-undoes-revocation.md) | `failover --force` undid a confirmed revocation | fixed |
 | [backup-lacks-suspended-tenants](backup-lacks-suspended-tenants.md) | A backup stored no table of tenants while they were suspended | fixed |
 | [large-commit-waits-for-itself](large-commit-waits-for-itself.md) | At a busy proxy, a tenant's large commit waited for its own bytes | fixed |
+| [stopped-sites-position-skips](stopped-sites-position-skips.md) | A position from a stopped standby that was attached again made a feed at the primary skip commits | fixed |
+| [forced-failover-ends-feeds](forced-failover-ends-feeds.md) | With any tenant, `failover --force` ended all change feeds | fixed |
+| [attach-keeps-suspension](attach-keeps-suspension.md) | After an interrupted `attach`, a switchover locked all tenants out | fixed |
+| [failover-drops-stopped-sites-commits](failover-drops-stopped-sites-commits.md) | A plain failover dropped the last commits of a site that answered, if that was stopped during a switchover | fixed |
+| [feeds-fall-behind-own-tenant](feeds-fall-behind-own-tenant.md) | The feeds of a tenant with a `--rate` fell behind its own commits | fixed |
+| [unheard-detach-undoes-revocation](unheard-detach-undoes-revocation.md) | Without a witness, a plain failover at a standby that was detached while out of reach undoes later revocations | open |
 | [feeds-starve-their-tenant](feeds-starve-their-tenant.md) | Several busy feeds kept their tenant's transactions from beginning | fixed |
 | [commands-hang-at-detached-standby](commands-hang-at-detached-standby.md) | `backup` and `export` hung at a standby that got nothing | fixed |
 | [other-sites-position-unchecked](other-sites-position-unchecked.md) | A feed's position from the other site was not checked against a rollback of all disks | fixed |

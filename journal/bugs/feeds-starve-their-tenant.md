@@ -6,7 +6,7 @@
 
 **Cause.** Each feed was left half the rate at the debt from which transactions wait. More than two kept the debt above that.
 
-**Fix.** Near that debt, all feeds wait for one level a little above it, and then for long enough that it falls below.
+**Fix.** Near that debt, all feeds wait for one level a little above it, and then for long enough that it falls below. They do so once in three seconds, since doing it after each message caused [feeds-fall-behind-own-tenant](feeds-fall-behind-own-tenant.md).
 
 **Wrong guess.** With the very limit of transactions, a feed got about half of its tenant's own commits on 4 of 10 seeds.
 

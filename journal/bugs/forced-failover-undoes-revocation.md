@@ -8,9 +8,9 @@
 
 **Cause.** Only a forced recovery suspended the tenants. And a suspension is each site's own, so a new standby would have served by a suspended table.
 
-**Fix.** A forced failover at a site that has tenants first stops that site, commits the suspension there, and only then makes it the primary. `detach` suspends the standby's tenants while that still follows. `attach` refuses a primary whose tenants are suspended, and ends the standby's own suspension.
+**Fix.** A forced failover at a site that has tenants first stops that site, commits the suspension there, and only then makes it the primary. `detach` suspends the standby's tenants while that still follows. `attach` refuses a primary whose tenants are suspended, and seeding ends the standby's own suspension.
 
-**What is left.** Without a witness, a standby that was out of reach when it was detached cannot tell that it was, and `failover` needs no `--force` there once the old primary is silent. The command says that the operator vouches for that too, and `tenant revoke` says that such a site keeps the old rights. A site whose upgrade is not finalized suspends nobody.
+**What is left.** Without a witness, a standby that was out of reach when it was detached cannot tell that it was, and `failover` needs no `--force` there once the old primary is silent. The command says that the operator vouches for that too, and `tenant revoke` says that such a site keeps the old rights. That is [unheard-detach-undoes-revocation](unheard-detach-undoes-revocation.md). A site whose upgrade is not finalized suspends nobody.
 
 **Cost.** Such a failover takes one more recovery, and then `tenant resume`. With tenants, `detach` waits up to four seconds for the standby.
 

@@ -337,9 +337,14 @@ impl Site {
             old.is_standby() && self.role == SiteRole::Stopped && self.dropped == old.dropped
         };
         match old.is_some_and(has_left) {
-            true => Some(self.landing_beyond(end.plus(LEAP_MIN))),
+            true => Some(self.landing_after_stop(end)),
             false => Some(self.began).filter(|began| *began > end),
         }
+    }
+
+    /// The first version of a standby's own, once it has stopped at `end`.
+    pub fn landing_after_stop(&self, end: Version) -> Version {
+        self.landing_beyond(end.plus(LEAP_MIN))
     }
 
     /// Where this site's leap past `version` ends. The other site's would end elsewhere.

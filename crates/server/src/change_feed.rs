@@ -20,6 +20,7 @@ use ledgerline_protocol::{
         changes::{Changes, Committed, FollowChanges, HoldChanges, HoldError, TooFarBehind},
         control::GetStatus,
     },
+    site::SiteRole,
 };
 use ledgerline_rpc::{CallerId, Feed, Incoming, Quota, Rpc, StreamClosed};
 use ledgerline_runtime::{Instant, Tasks, probe, race};
@@ -49,6 +50,8 @@ const READ_AHEAD_BYTES: usize = TRANSACTION_BYTES_MAX;
 const NAME_BYTES_MAX: usize = 100;
 /// How often a feed whose keys do not change reports the version that it has reached.
 const PROGRESS_VERSIONS: u64 = VERSIONS_PER_SECOND / 5;
+/// A standby that has stopped may be about to fail over, which drops its own versions. For so long, feeds stay below.
+const FAILOVER_VERSIONS: u64 = 30 * VERSIONS_PER_SECOND;
 /// How often a client is told to stay, while its feed waits for logs that are slow, or may never come back.
 const KEEP_ALIVE: Duration = Duration::from_millis(400);
 /// Meanwhile the controller is asked about those logs once in so many times.
@@ -223,7 +226,7 @@ impl ChangeFeeds {
             return Ok(());
         }
         let mut reservation = Reservation { memory: &self.memory, caller: feed.caller(), bytes: 0 };
-        let (mut commits, mut sent) = (Vec::new(), after);
+        let (mut commits, mut sent, mut reached) = (Vec::new(), after, after);
         let (runtime, is_entry_arriving) = (&self.host.runtime, reader.is_entry_arriving());
         let mut sent_at = runtime.now();
         loop {
@@ -246,6 +249,9 @@ impl ChangeFeeds {
             if !is_empty {
                 self.host.until_within_horizon(version, feed.rights()).await;
             }
+            if !is_empty || !self.is_detour(reached, version) {
+                reached = version;
+            }
             commits.extend(
                 (!is_empty).then(|| Committed { version, mutations: cut(mutations, &range) }),
             );
@@ -258,11 +264,11 @@ impl ChangeFeeds {
             }
             pause_if_large(bytes).await;
             let is_due = !commits.is_empty()
-                || version.since(sent) >= PROGRESS_VERSIONS
+                || reached.since(sent) >= PROGRESS_VERSIONS
                 || runtime.now() - sent_at >= KEEP_ALIVE;
             if is_due && (!reader.has_more() || bytes >= self.host.settings.batch_bytes) {
                 let sent_bytes = commits.iter().map(|it| it.mutations.packed().len()).sum();
-                let changes = Ok(self.stretch(std::mem::take(&mut commits), version));
+                let changes = Ok(self.stretch(std::mem::take(&mut commits), reached));
                 let mut sending = pin!(feed.send(&changes));
                 let outcome = match poll_immediate(&mut sending).await {
                     Some(outcome) => outcome,
@@ -275,14 +281,25 @@ impl ChangeFeeds {
                     return Ok(());
                 }
                 reservation.resize(reader.bytes());
-                self.keep_to_rate(feed, version).await;
-                (sent, sent_at) = (version, runtime.now());
+                self.keep_to_rate(feed, sent_bytes, reached).await;
+                (sent, sent_at) = (reached, runtime.now());
             }
         }
     }
 
-    /// Pauses a tenant's feed that has just sent everything `through` some version.
-    async fn keep_to_rate(&self, feed: &Feed<FollowChanges>, through: Version) {
+    /// Whether a feed that has `reached` one version must not name that of a later, empty batch. A standby that was
+    /// stopped has such batches in its logs, and no feed could go on from them after its failover.
+    fn is_detour(&self, reached: Version, version: Version) -> bool {
+        let Some(site) = self.host.site() else { return false };
+        let landing = site.landing_after_stop(site.began);
+        let has_just_stopped = site.role == SiteRole::Stopped
+            && reached < landing
+            && (landing..landing.plus(FAILOVER_VERSIONS)).contains(&version);
+        has_just_stopped || site.has_dropped(version)
+    }
+
+    /// Pauses a tenant's feed that has just sent `bytes`, and everything `through` some version.
+    async fn keep_to_rate(&self, feed: &Feed<FollowChanges>, bytes: usize, through: Version) {
         let Some(rights) = feed.rights() else { return };
         let keep_client = async {
             loop {
@@ -290,7 +307,7 @@ impl ChangeFeeds {
                 _ = feed.send(&Ok(Changes { through, ..Changes::default() })).await;
             }
         };
-        race(self.tenants.pace_feed(&rights.name), keep_client).await
+        race(self.tenants.pace_feed(&rights.name, bytes), keep_client).await
     }
 
     /// The node has read the logs as far as `through`, and so knows that version's generation.

@@ -33,7 +33,11 @@ use super::ledger::pay;
 const DEBT_TO_BEGIN_MAX: Duration = Duration::from_millis(500);
 const DEBT_MAX: Duration = Duration::from_secs(1);
 const FEED_DEBT_MAX: Duration = Duration::from_millis(650);
-pub const FEED_DELAY: Duration = Duration::from_millis(250);
+const FEED_DELAY: Duration = Duration::from_millis(250);
+/// Feeds keep transactions from beginning for about this long, and then give them a turn.
+const FEEDS_TURN: Duration = Duration::from_secs(3);
+/// The ledger or an operator may shorten a wait.
+const RECHECK: Duration = Duration::from_millis(100);
 /// What a tenant that is over its size may commit through one node. Clears alone would not do, since layers write
 /// rows as they delete.
 const TRICKLE_BYTES_PER_SECOND: u64 = 32 << 10;
@@ -75,6 +79,8 @@ pub struct Account {
     /// `None` if it has sent no request since the last report.
     unreported_bytes: Cell<Option<u64>>,
     paid_at: Cell<Instant>,
+    /// When transactions last had a chance to begin, as far as the feeds here have seen.
+    open_at: Cell<Instant>,
     /// While it is over its size: when the next commit may pass.
     trickle_paid_at: Cell<Option<Instant>>,
     /// Likewise for a small commit. Only the small ones before it count.
@@ -94,6 +100,7 @@ impl Account {
             uncharged_bytes,
             unreported_bytes,
             paid_at,
+            open_at: Cell::default(),
             trickle_paid_at,
             small_trickle_paid_at: Cell::default(),
             lines,
@@ -117,8 +124,6 @@ impl Account {
 
     /// `None` if it has waited for too long, or the tenant's rights have changed meanwhile.
     pub async fn admit(&self, incoming: Incoming) -> Option<Incoming> {
-        /// The ledger or an operator may shorten a wait.
-        const RECHECK: Duration = Duration::from_millis(100);
         let (line, began, rights) = (Line::of(&incoming)?, self.runtime.now(), self.rights.get());
         let passed = async {
             let _first_in_line = self.lines[line as usize].lock().await;
@@ -161,13 +166,37 @@ impl Account {
         Ok(())
     }
 
-    /// `None` if a feed may send at once. Otherwise it waits until this is zero, and then for [`FEED_DELAY`]. The debt
-    /// thus falls far enough for transactions to begin, however many feeds there are. And transactions, which keep it
-    /// near their own limit, do not keep feeds from their turn.
-    pub(super) fn feed_wait(&self) -> Option<Duration> {
+    /// Ends once a feed that has just sent `bytes` may send more.
+    ///
+    /// The pause grows with the debt. Where that holds transactions back, each feed still gets half the rate, so its
+    /// tenant's own commits slow down to what the feeds can follow. Others' commits do not, so after [`FEEDS_TURN`]
+    /// all feeds wait for one level of debt, and then for long enough that transactions can begin.
+    pub(super) async fn pace_feed(&self, bytes: usize) {
+        let (debt, now) = (self.debt(), self.runtime.now());
+        let cost = pay(now, now, bytes as u64, self.tenant.borrow().rate) - now;
+        let pause = cost.mul_f64(debt.div_duration_f64(DEBT_TO_BEGIN_MAX / 2)).min(debt);
+        // A burst of commits must not cost a feed its turn.
+        let pause = pause.min(debt.saturating_sub(FEED_DEBT_MAX) + FEED_DELAY);
+        if !pause.is_zero() {
+            self.runtime.sleep(pause).await;
+        }
+        if self.debt() <= DEBT_TO_BEGIN_MAX - FEED_DELAY {
+            return self.open_at.set(self.runtime.now());
+        } else if self.runtime.now() - self.open_at.get() < FEEDS_TURN {
+            return;
+        }
+        while let wait = self.debt().saturating_sub(FEED_DEBT_MAX)
+            && !wait.is_zero()
+        {
+            self.runtime.sleep(wait.min(RECHECK)).await;
+        }
+        self.runtime.sleep(FEED_DELAY).await;
+        self.open_at.set(self.runtime.now());
+    }
+
+    fn debt(&self) -> Duration {
         self.charge();
-        let debt = self.paid_at.get() - self.runtime.now();
-        (debt + FEED_DELAY > FEED_DEBT_MAX).then(|| debt.saturating_sub(FEED_DEBT_MAX))
+        self.paid_at.get() - self.runtime.now()
     }
 
     fn is_limited(&self) -> bool {

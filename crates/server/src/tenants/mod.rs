@@ -187,14 +187,11 @@ impl Tenants {
         all
     }
 
-    /// Ends once a feed of `tenant` may send more.
-    pub async fn pace_feed(&self, tenant: &str) {
-        let wait = || self.accounts.borrow().get(tenant)?.feed_wait();
-        if wait().is_some() {
-            while let Some(wait) = wait().filter(|it| !it.is_zero()) {
-                self.host.runtime.sleep(wait.min(REPORT_EVERY)).await;
-            }
-            self.host.runtime.sleep(account::FEED_DELAY).await;
+    /// Ends once a feed of `tenant`, which has just sent `bytes`, may send more.
+    pub async fn pace_feed(&self, tenant: &str, bytes: usize) {
+        let account = self.accounts.borrow().get(tenant).cloned();
+        if let Some(account) = account {
+            account.pace_feed(bytes).await;
         }
     }
 

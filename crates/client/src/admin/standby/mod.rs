@@ -13,7 +13,7 @@ use ledgerline_protocol::{
         control::Configure,
         standby::{AskWitness, Progress},
     },
-    site::{Claim, Remote, Site, SiteChange, Testimony, Witness},
+    site::{Claim, LEAP_MIN, Remote, Site, SiteChange, SiteRole, Testimony, Witness},
 };
 use ledgerline_runtime::{Runtime, Signal, race};
 
@@ -24,6 +24,8 @@ const VIEW_TIMEOUT: Duration = Duration::from_secs(4);
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(20);
 /// A read version of a new cluster's must be too old at its primary, whose versions lead by this much.
 const LEAD_VERSIONS: u64 = 10 * VERSIONS_PER_SECOND;
+/// A stopped site goes on using versions until it follows, which an interrupted command can put off for any time.
+const LEAD_OVER_STOPPED: u64 = LEAP_MIN / 4;
 const HAS_DATA: &str =
     "this cluster has data of its own. A standby must be empty, or a former site of that primary";
 const POLL: Duration = Duration::from_millis(50);
@@ -217,8 +219,11 @@ impl SiteAdmin {
                 "the primary's tenants are suspended: see `ledgerline tenant list` there",
             );
         }
-        let was_site = own.is_some();
-        let past = status.version.plus(if own.is_none() { LEAD_VERSIONS } else { 0 });
+        let past = status.version.plus(match &own {
+            None => LEAD_VERSIONS,
+            Some(site) if site.role == SiteRole::Stopped => LEAD_OVER_STOPPED,
+            Some(_) => 0,
+        });
         primary.database().advance_version_past(past).await.or_else(|it| refuse(it.to_string()))?;
         if let Some(site) = &primarys {
             self.release_witness(site).await?;
@@ -231,12 +236,7 @@ impl SiteAdmin {
             return refuse(SiteChange::HAS_DATA);
         }
         let (replacing, primary) = (own.map(|it| it.attachment), primary.remote.clone());
-        self.change(SiteChange::Follow { replacing, primary, of }, CHANGE_TIMEOUT).await?;
-        // The table that was suspended here is being replaced.
-        if was_site && self.are_tenants_suspended().await? {
-            self.database().resume_tenants().await.or_else(|error| refuse(error.to_string()))?;
-        }
-        Ok(())
+        self.change(SiteChange::Follow { replacing, primary, of }, CHANGE_TIMEOUT).await.map(drop)
     }
 
     /// Tells the witness that the primary is alone for good, so that it lets no failover through.

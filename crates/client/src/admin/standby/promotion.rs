@@ -253,6 +253,18 @@ impl SiteAdmin {
                     "the other site has the last commits: use `ledgerline standby failover` there",
                 ))
             }
+            // It was stopped after it had handed over, or had been the primary.
+            Err(_)
+                if site.role == SiteRole::Standby
+                    && theirs.role == SiteRole::Stopped
+                    && theirs.attachment == site.attachment
+                    && theirs.epoch > site.epoch =>
+            {
+                Some(refuse(
+                    "the other site has stopped, and may have later commits: use `ledgerline \
+                     standby failover --force` there. To drop them, add --force here",
+                ))
+            }
             Err(_) => None,
         }
     }

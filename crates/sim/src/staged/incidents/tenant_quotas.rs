@@ -2,13 +2,15 @@
 
 use std::cell::Cell;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use ledgerline_client::Tenant;
 use ledgerline_protocol::KeyRange;
 use ledgerline_runtime::race;
 
 use super::{
-    SECOND, stage,
+    SECOND,
+    margins::stage_at_length,
+    stage,
     tenants::{connect, set_tenant, write, writer_of},
 };
 use crate::scenario::Scenario;
@@ -134,5 +136,31 @@ fn a_feed_keeps_up_with_a_tenant_that_commits_all_that_its_rate_allows() {
         race(cluster.sleep(30 * SECOND), race(follow, floods)).await;
         let written = written.get();
         assert!(written > 300 && seen > written * 3 / 4, "it got {seen} of {written} commits");
+    });
+}
+
+#[test]
+fn a_tenants_commits_slow_down_to_what_its_many_feeds_can_follow() {
+    stage_at_length(Scenario::calm(3), async |cluster, story| {
+        set_tenant(story, "own", &Tenant { rate: Some(200_000), ..writer_of("m/") }).await;
+        let (own, written) = (connect(cluster, "own"), Cell::new(0));
+        let (start, seen) = (own.run(|tx| tx.read_version()).await.unwrap(), Cell::new(0));
+        let follow = async |_| {
+            let mut feed = connect(cluster, "own").changes(KeyRange::prefix(b"m/"), start);
+            loop {
+                let changes = feed.next().await.expect("a feed falls behind");
+                seen.update(|it| {
+                    it + changes.commits.iter().flat_map(|it| it.mutations.iter()).count()
+                });
+            }
+        };
+        let flood = async |writer: u8| loop {
+            _ = write(&own, |tx| tx.set([b'm', b'/', writer], [7; 2_000])).await;
+            written.update(|it| it + 1);
+        };
+        let all = join(join_all((0..16).map(follow)), join_all((0..16).map(flood)));
+        race(cluster.sleep(60 * SECOND), async { _ = all.await }).await;
+        let (written, seen) = (written.get(), seen.get() / 16);
+        assert!(written > 100 && seen > written * 2 / 3, "each got {seen} of {written} commits");
     });
 }

@@ -13,6 +13,7 @@ mod repairs;
 mod returns;
 mod rights;
 pub(super) mod sites;
+mod stops;
 mod tenants;
 mod unfinalized;
 

@@ -2,6 +2,7 @@
 
 use ledgerline_client::{Database, Result, Value};
 use ledgerline_protocol::Trust;
+use ledgerline_runtime::race;
 
 use super::{SECOND, scenario, sites::Sites, stage_at_length};
 use crate::staged::incidents::tenants::{connect, writer_of};
@@ -92,5 +93,36 @@ fn a_suspended_table_is_not_seeded_and_seeding_ends_a_standbys_own_suspension() 
         sites.attach(1).await;
         sites.persist(async || standby.switch_over().await).await;
         assert_eq!(read_as(&sites, 1, "kept").await, Ok(None));
+    });
+}
+
+#[test]
+fn seeding_ends_a_standbys_suspension_without_the_command() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        attach_with_tenants(&sites).await;
+        sites.admin(0).detach(false).await.unwrap();
+        cluster.network.cut(&sites.between_nodes());
+        race(sites.begin_attaching(1), sites.sleep(20 * SECOND)).await;
+        cluster.network.heal(&sites.between_nodes());
+        sites.until_ready(1).await;
+        sites.persist(async || sites.admin(1).switch_over().await).await;
+        assert_eq!(read_as(&sites, 1, "kept").await, Ok(None));
+    });
+}
+
+/// Known issue: unheard-detach-undoes-revocation.
+#[test]
+#[should_panic(expected = "a revoked tenant got")]
+fn a_standby_that_never_heard_of_its_detachment_undoes_no_revocation() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        let [primary, _] = attach_with_tenants(&sites).await;
+        cluster.network.cut(&sites.between_nodes());
+        sites.admin(0).detach(false).await.unwrap();
+        primary.revoke_tenant("revoked").await.unwrap();
+        sites.cut_power(0);
+        sites.admin(1).fail_over(false).await.unwrap();
+        assert_suspended(read_as(&sites, 1, "revoked").await);
     });
 }
