@@ -467,7 +467,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [stopped-sites-position-skips](stopped-sites-position-skips.md) | A position from a stopped standby that was attached again made a feed at the primary skip commits | fixed |
 | [forced-failover-ends-feeds](forced-failover-ends-feeds.md) | With any tenant, `failover --force` ended all change feeds | fixed |
 | [attach-keeps-suspension](attach-keeps-suspension.md) | After an interrupted `attach`, a switchover locked all tenants out | fixed |
-| [failover-drops-stopped-sites-commits](failover-drops-stopped-sites-commits.md) | A plain failover dropped the last commits of a site that answered, if that was stopped during a switchover | fixed |
+| [failover-drops-stopped-sites-commits](failover-drops-stopped-sites-commits.md) | A plain failover dropped the last commits of a site that answered, if that was stopped during a switchover | partly fixed |
 | [feeds-fall-behind-own-tenant](feeds-fall-behind-own-tenant.md) | The feeds of a tenant with a `--rate` fell behind its own commits | fixed |
 | [unheard-detach-undoes-revocation](unheard-detach-undoes-revocation.md) | Without a witness, a plain failover at a standby that was detached while out of reach undoes later revocations | open |
 | [feeds-starve-their-tenant](feeds-starve-their-tenant.md) | Several busy feeds kept their tenant's transactions from beginning | fixed |
@@ -485,6 +485,9 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [import-lock-not-mirrored](import-lock-not-mirrored.md) | Local reads at a standby saw keys half imported, and so did all reads after a failover during an import | fixed |
 | [over-size-cannot-clear](over-size-cannot-clear.md) | A tenant over its size could not clear for minutes after a large commit | fixed |
 | [rate-expires-snapshot](rate-expires-snapshot.md) | A tenant's long scan stopped all its transactions, and ended its own snapshot | fixed |
+| [import-then-rollback](import-then-rollback.md) | If all disks are put back within a minute of an import, a feed can later accept an undone version, and skip a commit | open |
+| [reseeded-site-not-suspended](reseeded-site-not-suspended.md) | At a site that was seeded again and took over, `force-recover` says that tenants are suspended, and does not suspend them | open |
+| [stop-after-second-handover](stop-after-second-handover.md) | A plain `failover` at a former primary drops the commits of a site that was stopped during a switchover, although that site answers | open |
 | [feed-refuses-kept-position](feed-refuses-kept-position.md) | After a failover within an import, a running feed gets `TooFarBehind`, although its position is good | open |
 | [restarted-standby-looks-unavailable](restarted-standby-looks-unavailable.md) | A standby that restarts while its primary is down serves reads, but its metrics call it unavailable | open |
 | [revived-run-is-hard-to-clear](revived-run-is-hard-to-clear.md) | Nodes of a revived run that are emptied one at a time stop again, and that run's clients only time out | open |

@@ -1,6 +1,6 @@
 # failover-drops-stopped-sites-commits
 
-**As it stands:** fixed. A switchover was left half done, and the old primary was stopped with `detach --force`. A plain `failover` at the standby then dropped the last commits, though both sites answered.
+**As it stands:** partly fixed, since [one case is left](stop-after-second-handover.md). A switchover was left half done, and the old primary was stopped with `detach --force`. A plain `failover` at the standby then dropped the last commits, though both sites answered.
 
 **Found by** an independent test of changes of site, on real processes.
 
