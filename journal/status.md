@@ -8,7 +8,7 @@ No subject is done. [The known issues](../docs/known-issues.md) list what is ope
 1. **Acknowledged commits can still be lost:** [stop-after-second-handover](bugs/stop-after-second-handover.md), [retired-coordinators-revive](bugs/retired-coordinators-revive.md) while all successors are off, [three-old-logs-lose-silently](bugs/three-old-logs-lose-silently.md), and a machine that an operator wrongly declares gone.
 2. **Wrong answers that have a fix left to try:** [backup-launders-half-written-store](bugs/backup-launders-half-written-store.md), [stopped-backup-looks-fresh](bugs/stopped-backup-looks-fresh.md), [unseen-destroy-keeps-cursors](bugs/unseen-destroy-keeps-cursors.md), [check-misses-headers](bugs/check-misses-headers.md), [erased-folder-counts](bugs/erased-folder-counts.md), [import-then-rollback](bugs/import-then-rollback.md). Leaks: [reseeded-site-not-suspended](bugs/reseeded-site-not-suspended.md), [unheard-detach-undoes-revocation](bugs/unheard-detach-undoes-revocation.md).
 3. **Fixes cause bugs.** Three tests of 583ec2c8 found 17 bugs. Three tests of the fixes that followed found 18 more, of which nine were regressions. Seven of those nine are fixed. [long-restore-ends-held-feeds](bugs/long-restore-ends-held-feeds.md) is partly fixed, and [restarted-standby-looks-unavailable](bugs/restarted-standby-looks-unavailable.md) is open. A test of those repairs found three more, two of them regressions. All three are open and have no test in the suite, since the last run of CI had begun.
-4. **Fresh seeds.** 10,000 passed at f7c7f3d5, beside CI's own. Of roughly 12,000 at f4b64f14, one failed, by [stand-ins-force-hung-log](bugs/stand-ins-force-hung-log.md), which is fixed. Rarer causes may remain.
+4. **Fresh seeds.** 10,000 passed at f7c7f3d5, beside CI's own. Of roughly 10,000 at f4b64f14, a count that is estimated from processor time, one failed, by [stand-ins-force-hung-log](bugs/stand-ins-force-hung-log.md), which is fixed. Rarer causes may remain.
 5. **Several fixes change what operators and programs must do**, as the changelog lists. Versions leap at each cold start and at most imports, feeds wait for a restore's end, and a forced failover suspends tenants.
 
 ## What the code has passed
@@ -69,7 +69,8 @@ A second reader has read all of the following, and found them as strict or stric
 - **4a909189 is a little weaker:** it tests the metrics' rule, and not their page.
 - 0346c258 has had no second reader.
 - Since e1377869, `hostile` is never drawn.
-- cc92496d weakened promises P2, X2 and A1, and 47d3064b has undone that. B21, F9 and N14 are reworded to follow fixes.
+- cc92496d weakened promises P2, X2 and A1, and 47d3064b has undone that. B19 and F9 were weakened for the fix of feeds, and have their words again. B21 and N14 are reworded to follow fixes.
+- Outside such commits: the new story of a standby's lag was widened to accept a refusal, after it failed on 2 seeds of 10. A model replaced the expected failure of twins, and a unit test of leaps no longer asserts the time that they lost. None has had a second reader.
 - bfe59469 changed a story's timing outside a commit of its own, and is as strict.
 
 | commit | change |

@@ -13,3 +13,5 @@
 The earlier fix stays, since without it readers took half-restored keys for whole, with no error.
 
 **Test.** `a_reader_keeps_its_hold_through_a_restore_that_outlasts_the_limit` is expected to fail. The 256 MiB have only the unit test `it_takes_only_so_much`, which shows the limit.
+
+**It also breaks F9:** `next` does not return while the feed's keys are being restored.
