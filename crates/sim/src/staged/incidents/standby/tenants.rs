@@ -118,8 +118,9 @@ fn a_standby_that_never_heard_of_its_detachment_undoes_no_revocation() {
     stage_at_length(scenario(), async |cluster, _| {
         let sites = Sites::start(cluster, false).await;
         let [primary, _] = attach_with_tenants(&sites).await;
-        cluster.network.cut(&sites.between_nodes());
-        sites.admin(0).detach(false).await.unwrap();
+        let admin = sites.admin(0);
+        cluster.network.cut(&sites.around(1));
+        admin.detach(false).await.unwrap();
         primary.revoke_tenant("revoked").await.unwrap();
         sites.cut_power(0);
         sites.admin(1).fail_over(false).await.unwrap();
