@@ -1,9 +1,13 @@
 # reseeded-site-not-suspended
 
-**As it stands:** open. At a site that was seeded again and took over, `force-recover` says that tenants are suspended, and does not suspend them.
+**As it stands:** fixed. At a site that was seeded again and took over, `force-recover` said that tenants were suspended, and did not suspend them.
 
 **Found by** an independent test of the fix of [attach-keeps-suspension](attach-keeps-suspension.md), which caused it. A tenant whose revocation the recovery had dropped could read.
 
-**Cause,** by reading. Seeding now clears the key of approval, and a missing key means approved. The distributor has latched `is_tied`, so it does not set the key again until it is replaced or a tenant changes.
+**Cause.** Seeding clears the key of approval, and a missing key means approved. The distributor set that key only once in its life.
 
-**A fix to try.** Drop that latch, in `distributor/holds.rs`. No test shows it yet.
+**Fix.** It looks at the key with each review of the holds, which is at least once a second.
+
+**Cost.** A cluster with tenants makes one more small read a second, as one without them did already.
+
+**Test.** `a_site_that_is_seeded_again_ties_its_tenants_to_its_history` failed before. It looks at the key, and forces no recovery.

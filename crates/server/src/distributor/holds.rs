@@ -10,7 +10,7 @@
 //! It also ties a table of tenants to this history if an
 //! earlier release or the other site has written it.
 
-use std::{cell::RefCell, time::Duration};
+use std::{cell::RefCell, convert::Infallible, time::Duration};
 
 use futures::future::join_all;
 use ledgerline_client::{Database, Options, Result, Transaction};
@@ -93,36 +93,44 @@ impl Holds {
     /// Tells `on_floor`, again and again, the version above which logs must keep everything.
     pub async fn enforce(&self, host: &Host, on_floor: impl Fn(Version)) {
         let interval = Duration::from_micros(host.settings.log_retention_versions / 2);
-        let mut is_tied = false;
         loop {
             // A review commits now and then, to note the version.
             host.directives.wait_until(|directives| !directives.admission.is_saving_room).await;
-            if let Ok(floor) = self.review(host).await {
+            if let Ok(floor) = self.review(host, Leaps::update).await {
                 on_floor(floor);
             }
             let pause = host.runtime.sleep(interval.min(INTERVAL_MAX));
-            if !is_tied {
-                let tying = self.database.run(|tx| self.tie_tenants(tx));
-                is_tied = host.runtime.timeout(BREAK_TIMEOUT, tying).await == Ok(Ok(true));
-            }
+            // Each time, since a seeding unties the table.
+            let tying = self.database.run(|tx| self.tie_tenants(tx));
+            _ = host.runtime.timeout(BREAK_TIMEOUT, tying).await;
             pause.await;
         }
     }
 
-    /// Says whether there is a table of tenants.
-    async fn tie_tenants(&self, tx: Transaction) -> Result<bool> {
-        let exists = tx.snapshot().get(STAMP_KEY).await?.is_some();
-        if exists {
+    /// Keeps the holds and the snapshots known at a cluster that cannot commit.
+    pub async fn observe(&self, host: &Host) -> Infallible {
+        loop {
+            _ = self.review(host, Leaps::read).await;
+            host.runtime.sleep(INTERVAL_MAX).await;
+        }
+    }
+
+    async fn tie_tenants(&self, tx: Transaction) -> Result<()> {
+        if tx.snapshot().get(STAMP_KEY).await?.is_some() {
             self.database.tie_tenants_to_history(&tx).await?;
         }
-        Ok(exists)
+        Ok(())
     }
 
     /// Breaks the holds that cost too much, and returns the lowest that is left. That floor is no
     /// higher than the version at which they were read, which covers holds placed after it.
-    async fn review(&self, host: &Host) -> Result<Version> {
+    async fn review(
+        &self,
+        host: &Host,
+        read_leaps: impl AsyncFn(&Transaction) -> Result<Leaps>,
+    ) -> Result<Version> {
         let read = async |tx: Transaction| {
-            let leaps = Leaps::update(&tx).await?;
+            let leaps = read_leaps(&tx).await?;
             let tx = tx.snapshot();
             let (holds, snapshots) =
                 futures::try_join!(tx.get_range(HOLDS), snapshot_records::read(&tx))?;

@@ -145,24 +145,12 @@ async fn serve(
     tasks: &Tasks,
     active: &RefCell<Option<Rc<Distributor>>>,
 ) -> Result<Infallible, StoreError> {
-    let (mut store, mut planner) = take_over(host, database).await?;
-    let has_write_offs = store.has_write_offs().await?;
-    // Nothing is trimmed until the holds are known.
-    planner.on_holds(Version(0));
-    let (planner, asked, has_news) = (RefCell::new(planner), RefCell::default(), Signal::default());
-    let holds = Holds::new(database);
-    let is_any_log_lacking = Signal::default();
-    let distributor = Rc::new(Distributor {
-        host: host.clone(),
-        planner,
-        holds,
-        asked,
-        has_news,
-        is_any_log_lacking,
-        known_trim: Cell::default(),
-        exclusions_as_of: Cell::default(),
-        may_have_write_offs: Cell::new(has_write_offs),
-    });
+    let observing = async { match observe(host, database, active).await {} };
+    let taken = race(Store::take_over(database), observing).await;
+    active.take();
+    let (mut store, trim) = taken?;
+    let distributor = Distributor::load(host, database, &mut store, trim).await?;
+    tracing::info!(revision = store.distributor_lock().revision, "took over the shard map");
     active.replace(Some(distributor.clone()));
     tasks.spawn(distributor.clone().take_inventories(tasks.clone()));
     tasks.spawn(distributor.clone().survey());
@@ -190,9 +178,42 @@ async fn serve(
     }
 }
 
+/// A standby that hears nothing from its primary cannot commit a takeover. Meanwhile this reports on the map as it is.
+async fn observe(
+    host: &Rc<Host>,
+    database: &Database,
+    active: &RefCell<Option<Rc<Distributor>>>,
+) -> Infallible {
+    loop {
+        host.wait_for_cluster_state(|it| it.site()?.is_standby().then_some(())).await;
+        host.runtime.sleep(RESTART_DELAY).await;
+        let watching = Tasks::run(&host.runtime, async |tasks| -> Result<(), StoreError> {
+            let (mut store, trim @ Some(_)) = Store::look_on(database).await? else {
+                return Ok(());
+            };
+            let distributor = Distributor::load(host, database, &mut store, trim).await?;
+            probe("distributor: reported on a map that it could not take over");
+            active.replace(Some(distributor.clone()));
+            tasks.spawn(distributor.clone().take_inventories(tasks.clone()));
+            let unchanged = async {
+                loop {
+                    host.runtime.sleep(CONFIRM_INTERVAL).await;
+                    store.confirm_distributor_lock().await?;
+                }
+            };
+            race(unchanged, async { match distributor.holds.observe(host).await {} }).await
+        });
+        _ = watching.await;
+        active.take();
+    }
+}
+
 /// Loads the map, or writes the first one.
-async fn take_over(host: &Host, database: &Database) -> Result<(Store, Planner), StoreError> {
-    let (mut store, trim) = Store::take_over(database).await?;
+async fn load_planner(
+    host: &Host,
+    store: &mut Store,
+    trim: Option<BatchNumber>,
+) -> Result<Planner, StoreError> {
     let (revision, now) = (store.distributor_lock().revision, host.runtime.now());
     let mut planner = Planner::new(&host.settings, revision, trim.unwrap_or(BatchNumber(0)), now);
     if trim.is_some() {
@@ -212,8 +233,7 @@ async fn take_over(host: &Host, database: &Database) -> Result<(Store, Planner),
         store.commit(&planner.found(&founded.await.founders)).await?;
     }
     planner.on_committed();
-    tracing::info!(revision, "took over the shard map");
-    Ok((store, planner))
+    Ok(planner)
 }
 
 struct Distributor {
@@ -236,6 +256,29 @@ struct Distributor {
 }
 
 impl Distributor {
+    async fn load(
+        host: &Rc<Host>,
+        database: &Database,
+        store: &mut Store,
+        trim: Option<BatchNumber>,
+    ) -> Result<Rc<Self>, StoreError> {
+        let mut planner = load_planner(host, store, trim).await?;
+        let has_write_offs = store.has_write_offs().await?;
+        // Nothing is trimmed until the holds are known.
+        planner.on_holds(Version(0));
+        Ok(Rc::new(Self {
+            host: host.clone(),
+            planner: RefCell::new(planner),
+            holds: Holds::new(database),
+            asked: RefCell::default(),
+            has_news: Signal::default(),
+            is_any_log_lacking: Signal::default(),
+            known_trim: Cell::default(),
+            exclusions_as_of: Cell::default(),
+            may_have_write_offs: Cell::new(has_write_offs),
+        }))
+    }
+
     async fn enforce_holds(self: Rc<Self>) {
         self.holds.enforce(&self.host, |floor| self.planner.borrow_mut().on_holds(floor)).await
     }

@@ -46,14 +46,28 @@ pub struct Store {
 impl Store {
     /// Fences every earlier distributor. Also returns the trim point, if there is a map yet.
     pub async fn take_over(database: &Database) -> Result<(Self, Option<BatchNumber>), StoreError> {
+        let holder = database.runtime().random();
+        Self::open(database, Some(holder)).await
+    }
+
+    /// Likewise, but only for reading, under the lock of the last distributor.
+    pub async fn look_on(database: &Database) -> Result<(Self, Option<BatchNumber>), StoreError> {
+        Self::open(database, None).await
+    }
+
+    async fn open(
+        database: &Database,
+        holder: Option<u64>,
+    ) -> Result<(Self, Option<BatchNumber>), StoreError> {
         let options = Options { retry_delay_max: Some(RETRY_DELAY_MAX), ..Options::system() };
         let database = database.with_options(options);
-        let holder = database.runtime().random();
         let (distributor_lock, trim) = database
             .try_run(async |tx| {
-                let distributor_lock =
-                    DistributorLock { holder, ..read_distributor_lock(&tx).await? };
-                tx.set(DISTRIBUTOR_LOCK_KEY, distributor_lock.encode());
+                let mut distributor_lock = read_distributor_lock(&tx).await?;
+                if let Some(holder) = holder {
+                    distributor_lock.holder = holder;
+                    tx.set(DISTRIBUTOR_LOCK_KEY, distributor_lock.encode());
+                }
                 let trim = tx.get(TRIM_KEY).await?;
                 let trim = trim.map(|trim| shard_map::decode_number(&trim)).transpose()?;
                 Ok::<_, StoreError>((distributor_lock, trim.map(BatchNumber)))

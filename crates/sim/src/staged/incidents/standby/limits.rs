@@ -1,6 +1,6 @@
 //! What one site can know or do without the other.
 
-use ledgerline_client::{ChangeFeedError, Error, Options, RestoreNotice};
+use ledgerline_client::{ChangeFeedError, Error, Options, RestoreNotice, admin};
 use ledgerline_protocol::{KeyRange, Trust, site::LEAP_MIN};
 
 use super::{
@@ -130,5 +130,31 @@ fn a_remote_commit_ends_after_a_failover() {
         let replicated = application.replicated(set(&application, "key").await);
         let outcome = application.runtime().timeout(10 * SECOND, replicated).await;
         assert!(outcome.is_ok(), "a remote commit waits for a site that is gone");
+    });
+}
+
+#[test]
+fn a_standby_that_restarts_without_its_primary_knows_where_its_shards_are() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        sites.attach(1).await;
+        let (operator, standby) = (sites.local(1, Trust::Operator), &sites.clusters[1]);
+        let status = async || admin::status(operator.rpc(), &standby.file()).await.unwrap();
+        [0, 1].into_iter().for_each(|site| sites.cut_power(site));
+        sites.restore_power(1);
+        sites.sleep(10 * SECOND).await;
+        let seen = status().await;
+        assert!(seen.available && !seen.is_only_hopeful(), "its metrics call it unavailable");
+        assert_eq!(seen.distribution.unwrap().copies_min, 3);
+
+        let shards = operator.run(|tx| tx.locations(KeyRange::single(b"key"))).await.unwrap();
+        let lost = &shards[0].addresses[0];
+        standby.cut_power(&standby.machine_at(lost).unwrap());
+        sites.sleep(10 * SECOND).await;
+        assert_eq!(status().await.distribution.unwrap().copies_min, 2);
+        sites.restore_power(0);
+        while status().await.distribution.is_none_or(|it| it.copies_min < 3) {
+            sites.sleep(SECOND).await;
+        }
     });
 }
