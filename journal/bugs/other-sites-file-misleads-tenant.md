@@ -1,11 +1,15 @@
 # other-sites-file-misleads-tenant
 
-**As it stands:** open. A tenant whose cluster file names a site that is not the primary is judged by that site's table, which may be out of date. No row is shown or changed wrongly.
+**As it stands:** fixed. A tenant whose cluster file named a site that is not the primary was judged by that site's table, which may be out of date. No row was shown or changed wrongly.
 
 **Found by** an independent test of tenants at two sites. A valid tenant got error 6000 with a standby's file during the first seeding, and so did one that was added after a failover, with the old site's file. One that was revoked after the failover got no error with that file, and waited until its timeout.
 
-**Cause.** A node refuses a tenant's connection by its own table before it gives a view, so the client never learns of the other site (`rpc/src/callee.rs`). And `Distant::follow_views` takes the other site's refusals for silence.
+**Cause.** A node refused a tenant's connection by its own table before it gave a view, so the client never learned of the other site. And the client took the other site's refusals for silence.
 
-**A fix to try.** A site that is not the primary could name its peer in the refusal, and the client ask there. That changes the handshake, and shows a revoked certificate the other site's addresses. A client that waits for the primary should fail once most of that site's nodes refuse it. Neither has been tried.
+**Fix.** A site that has stopped or is being seeded lets in a name that it has never known, with no rights and for two seconds at a time. A client that waits for a primary fails while most of the other site's nodes refuse it.
 
-**Test.** `a_tenant_added_after_a_failover_finds_the_primary_with_the_old_file` is expected to fail.
+**Cost.** Such a site shows its view, with both sites' addresses, to a certificate of the authority whose name it knows neither as a tenant nor as revoked.
+
+**What still takes the primary's file.** A site that has suspended its tenants refuses all, and one that has stopped refuses a name that was reinstated since. A standby that lags knows a new tenant once it has caught up.
+
+**Test.** `a_tenant_added_after_a_failover_finds_the_primary_with_the_old_file`, `a_tenant_finds_the_primary_with_the_file_of_a_standby_that_is_being_seeded` and `a_tenant_revoked_after_a_failover_is_refused_with_the_old_file` failed before.

@@ -17,8 +17,8 @@ use ledgerline_protocol::{
     },
     site::Remote,
 };
-use ledgerline_rpc::{Replies, Rpc};
-use ledgerline_runtime::Runtime;
+use ledgerline_rpc::{Replies, Rpc, RpcError};
+use ledgerline_runtime::{Instant, Runtime};
 
 use crate::backoff::Backoff;
 
@@ -109,17 +109,31 @@ impl Distant {
 
     /// Follows three nodes at once, so that no two failures can hide a change. Views come in no order.
     pub async fn follow_views(&self, on_view: impl Fn(View)) -> Infallible {
-        let (runtime, on_view) = (self.rpc.runtime(), &on_view);
+        self.follow_views_and_ends(on_view, |_, _, _| {}).await
+    }
+
+    /// Likewise, and tells `on_end` why each stream has ended, with its node and the time at which it was opened.
+    pub async fn follow_views_and_ends(
+        &self,
+        on_view: impl Fn(View),
+        on_end: impl Fn(&Address, Instant, RpcError),
+    ) -> Infallible {
+        let (runtime, on_view, on_end) = (self.rpc.runtime(), &on_view, &on_end);
         let follow = |lane: usize| async move {
             let mut backoff = RETRY;
             for index in (lane..self.seeds.len()).step_by(COPIES).cycle() {
-                let mut views = self.rpc.seed(&self.seeds[index]).stream(&FollowView);
+                let (node, began) = (&self.seeds[index], runtime.now());
+                let mut views = self.rpc.seed(node).stream(&FollowView);
                 let mut next =
-                    runtime.timeout(TIMEOUT, views.next()).await.ok().and_then(Result::ok);
-                while let Some(view) = next {
-                    on_view(view);
-                    (next, backoff) = (views.next().await.ok(), RETRY);
-                }
+                    runtime.timeout(TIMEOUT, views.next()).await.unwrap_or(Err(RpcError::Lost));
+                let error = loop {
+                    match next {
+                        Ok(view) => on_view(view),
+                        Err(error) => break error,
+                    }
+                    (next, backoff) = (views.next().await, RETRY);
+                };
+                on_end(node, began, error);
                 backoff.wait(runtime).await;
             }
         };

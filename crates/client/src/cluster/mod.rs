@@ -91,7 +91,12 @@ impl Cluster {
         let shard_map = ShardMap::new(read_versions.clone(), locations.clone(), storage.clone());
         let watches = Watches::new(storage.clone());
         Self {
-            other_site: OtherSite::new(read_versions.clone(), view.clone(), stays),
+            other_site: OtherSite::new(
+                pipeline.clone(),
+                read_versions.clone(),
+                view.clone(),
+                stays,
+            ),
             rpc,
             view,
             seeds: seeds.into(),

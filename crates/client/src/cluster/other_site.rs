@@ -2,6 +2,7 @@
 //! have? Nothing here runs for a cluster that has no other site.
 
 use std::{
+    collections::BTreeSet,
     convert::Infallible,
     sync::{
         Arc,
@@ -12,13 +13,15 @@ use std::{
 
 use futures::FutureExt;
 use ledgerline_protocol::{
-    Version, Versionstamp, View,
+    Address, Version, Versionstamp, View,
     messages::{proxy::Priority, standby::Progress},
     site::{Remote, Site, SiteRole},
 };
-use ledgerline_runtime::{Runtime, Signal, race};
+use ledgerline_rpc::RpcError;
+use ledgerline_runtime::{Instant, Runtime, Signal, race};
+use parking_lot::Mutex;
 
-use super::read_versions::ReadVersions;
+use super::{pipeline::Pipeline, read_versions::ReadVersions};
 use crate::{Error, Result, error::Rejection, sites::Distant};
 
 /// The standby's progress is followed until nobody has waited for it for this long.
@@ -31,6 +34,7 @@ pub(crate) type Failover = (Version, Version);
 
 pub(crate) struct OtherSite {
     runtime: Runtime,
+    pipeline: Pipeline,
     read_versions: Arc<ReadVersions>,
     view: Signal<Option<Arc<View>>>,
     /// The client keeps to its cluster file's site, whatever that one's role.
@@ -44,6 +48,7 @@ pub(crate) struct OtherSite {
 
 impl OtherSite {
     pub(super) fn new(
+        pipeline: Pipeline,
         read_versions: Arc<ReadVersions>,
         view: Signal<Option<Arc<View>>>,
         stays: bool,
@@ -52,6 +57,7 @@ impl OtherSite {
         let runtime = read_versions.runtime().clone();
         Self {
             runtime,
+            pipeline,
             read_versions,
             view,
             stays,
@@ -138,10 +144,17 @@ impl OtherSite {
         let rank = |view: &View| Some((view.cluster_state.site()?.epoch, view.recency()));
         loop {
             let distant = Distant::new(&self.runtime, &known);
-            let follow = distant.follow_views(|view| {
+            let refusals = Refusals::new(&self.pipeline, known.seeds.len());
+            let on_view = |view| {
+                refusals.on_welcome();
                 if newest.read(|newest| newest.as_ref().and_then(rank) < rank(&view)) {
                     newest.set(Some(view));
                 }
+            };
+            let follow = distant.follow_views_and_ends(on_view, |node, began, error| {
+                let is_waiting =
+                    self.view.read(|view| site_in(view).is_some_and(|it| !it.is_primary()));
+                refusals.on_end(node, began, Some(error).filter(|_| is_waiting));
             });
             let is_primary = |theirs: &View| {
                 let theirs = theirs.cluster_state.site();
@@ -269,6 +282,44 @@ impl OtherSite {
             |site: &Site| version > present && site.dropped_stretches().next().is_some();
         let site = self.primary().await;
         Ok(site.is_some_and(|it| it.has_dropped(version) || it.is_primary() && is_beyond(&it)))
+    }
+}
+
+/// The other site's nodes that refuse a client which waits for a primary. Its transactions fail while most of them do.
+struct Refusals<'a> {
+    pipeline: &'a Pipeline,
+    nodes: usize,
+    refusing: Mutex<BTreeSet<Address>>,
+}
+
+impl<'a> Refusals<'a> {
+    fn new(pipeline: &'a Pipeline, nodes: usize) -> Self {
+        Self { pipeline, nodes, refusing: Mutex::default() }
+    }
+
+    fn on_end(&self, node: &Address, began: Instant, error: Option<RpcError>) {
+        let Some(RpcError::Refused(reason)) = error else {
+            return self.forget(|refusing| _ = refusing.remove(node));
+        };
+        let mut refusing = self.refusing.lock();
+        refusing.insert(node.clone());
+        if refusing.len() > self.nodes / 2 {
+            self.pipeline.set_refusal_as_of(Some(format!("{node}: {reason}")), Some(began));
+        }
+    }
+
+    fn on_welcome(&self) {
+        self.forget(BTreeSet::clear);
+    }
+
+    /// Lifts no refusal but its own.
+    fn forget(&self, change: impl FnOnce(&mut BTreeSet<Address>)) {
+        let mut refusing = self.refusing.lock();
+        let was_majority = refusing.len() > self.nodes / 2;
+        change(&mut refusing);
+        if was_majority && refusing.len() <= self.nodes / 2 {
+            self.pipeline.set_refusal(None);
+        }
     }
 }
 

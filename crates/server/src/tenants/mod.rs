@@ -4,6 +4,8 @@
 //! - A connection's rights never change. When the tenant's do, the node hangs up, which ends its feeds and watches.
 //! - A node that has not read the table within its [`LEASE`] hangs up on all tenants, since any may have been revoked.
 //!   [`ConfirmTenants`] tells an operator which nodes have a change, whatever their clocks do.
+//! - A site that has stopped or is being seeded may lack the primary's tenants. It lets a name that it has never known
+//!   in, with no rights, so that the client can learn where the primary is.
 //! - After a forced recovery or failover the table grants nothing, until an operator has approved it again.
 
 mod account;
@@ -11,7 +13,7 @@ mod ledger;
 
 use std::{
     cell::{Cell, RefCell},
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     future::pending,
     pin::pin,
     rc::Rc,
@@ -19,7 +21,11 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, future::try_join, stream};
+use futures::{
+    StreamExt,
+    future::{try_join, try_join3},
+    stream,
+};
 use ledgerline_client::{Database, Options, Transaction};
 use ledgerline_protocol::{
     Trust, Version,
@@ -28,6 +34,7 @@ use ledgerline_protocol::{
         tenants::{ConfirmTenants, ReportUsage},
     },
     metrics::{ClientName, Usage},
+    site::SiteRole,
     tenants::{LEASE, Rights, STAMP_KEY, Starts, Tenant},
 };
 use ledgerline_rpc::{Access, Incoming, Meter};
@@ -57,6 +64,8 @@ pub struct Tenants {
     read_at: Signal<Option<Version>>,
     lease: Lease,
     is_suspended: Cell<bool>,
+    /// The names that were revoked, if the table may lack some of the primary's tenants.
+    revoked_if_outdated: RefCell<Option<BTreeSet<String>>>,
     accounts: RefCell<BTreeMap<String, Rc<Account>>>,
     ledger: Ledger,
     /// Each with whether it was unused at the last sweep.
@@ -126,6 +135,7 @@ impl Tenants {
             database,
             is_following,
             is_suspended: Cell::default(),
+            revoked_if_outdated: RefCell::default(),
             read_at,
             accounts,
             ledger,
@@ -137,11 +147,19 @@ impl Tenants {
 
     /// `None` if the caller is a tenant, and the table cannot be read.
     pub async fn grant(self: &Rc<Self>, accepted: &Accepted) -> Option<Grant> {
-        let (mut access, mut account) = (Access::default(), None);
+        let (mut access, mut account, mut lease) = (Access::default(), None, self.lease.clone());
         if let Some(tenant) = &accepted.name.tenant {
             self.start_following();
             self.wait_for_table(Version(0)).await?;
             account = self.accounts.borrow().get(tenant).cloned();
+            if account.is_none()
+                && self.revoked_if_outdated.borrow().as_ref().is_some_and(|it| !it.contains(tenant))
+            {
+                let stranger = account.insert(Rc::new(Account::new(self.host.runtime.clone())));
+                stranger.set(Rights::new(tenant, &Tenant::default()), Tenant::default());
+                // No change of the table closes this connection, so its lease is never renewed.
+                lease.end = Rc::new(Cell::new(self.host.runtime.now() + LEASE));
+            }
             access.rights = account.as_ref().and_then(|account| account.rights.get());
             access.refusal = self.is_suspended.get().then(|| {
                 "tenants are suspended here, since a revocation may be missing, until `ledgerline tenant resume`".into()
@@ -159,7 +177,7 @@ impl Tenants {
             }
             access.meter = Some(self.meter(&accepted.name, account.as_deref()));
         }
-        Some(Grant { access, account, lease: self.lease.clone() })
+        Some(Grant { access, account, lease })
     }
 
     fn meter(&self, name: &ClientName, account: Option<&Account>) -> Arc<Meter> {
@@ -246,16 +264,21 @@ impl Tenants {
                 try_join(tx.get(STAMP_KEY), self.database.are_tenants_suspended(&tx)).await?;
             // Seeding a standby writes the stamp and the table at different versions, so each counts as a change.
             let version = tx.read_version().await?;
-            let seeding = self
-                .host
-                .site()
+            let site = self.host.site();
+            let seeding = (site.as_ref())
                 .map(|site| (site.first_ordinal, (!site.is_exact_at(version)).then_some(version)));
+            let is_outdated = site.is_some_and(|site| {
+                site.peer.is_some()
+                    && (site.role == SiteRole::Stopped || !site.is_exact_at(version))
+            });
             let stamp = Some((seeding, stamp, is_suspended));
             let is_known = stamp == *known_stamp.borrow();
+            let revoked =
+                async { if is_outdated { tx.revoked_tenants().await.map(Some) } else { Ok(None) } };
             let table = match is_known {
                 true => None,
                 false if is_suspended => Some(Default::default()),
-                false => Some(try_join(tx.tenants(), tx.tenants_starts()).await?),
+                false => Some(try_join3(tx.tenants(), tx.tenants_starts(), revoked).await?),
             };
             Ok((began, version, stamp, table))
         };
@@ -269,7 +292,8 @@ impl Tenants {
                     if began <= adopted && Some(version) < self.read_at.get() => {}
                 Ok((began, version, stamp, table)) => {
                     adopted = runtime.now();
-                    if let Some((table, starts)) = table {
+                    if let Some((table, starts, revoked)) = table {
+                        self.revoked_if_outdated.replace(revoked);
                         self.is_suspended.set(matches!(stamp, Some((.., true))));
                         known_stamp.replace(stamp);
                         self.adopt(table, starts);

@@ -165,9 +165,7 @@ fn a_restore_of_an_earlier_version_shows_no_tenant_rows_from_before_its_right() 
     });
 }
 
-/// Known issue: other-sites-file-misleads-tenant.
 #[test]
-#[should_panic(expected = "the replaced site has turned a valid tenant away")]
 fn a_tenant_added_after_a_failover_finds_the_primary_with_the_old_file() {
     stage_at_length(scenario(), async |cluster, _| {
         let (sites, [_, successor]) = start(cluster).await;
@@ -178,5 +176,45 @@ fn a_tenant_added_after_a_failover_finds_the_primary_with_the_old_file() {
         sites.until_stopped(0).await;
         let read = connect(cluster, "new").run(|tx| tx.get("new/x")).await;
         assert!(read.is_ok(), "the replaced site has turned a valid tenant away: {read:?}");
+    });
+}
+
+#[test]
+fn a_tenant_revoked_after_a_failover_is_refused_with_the_old_file() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let (sites, [_, successor]) = start(cluster).await;
+        let version = sites.local(0, Trust::Operator).revoke_tenant("kept").await.unwrap();
+        assert_eq!(sites.application(0).replicated(version).await, Ok(true));
+        sites.cut_power(0);
+        sites.admin(1).fail_over(false).await.unwrap();
+        successor.revoke_tenant("old").await.unwrap();
+        sites.restore_power(0);
+        sites.until_stopped(0).await;
+        let (old, kept) = (connect(cluster, "old"), connect(cluster, "kept"));
+        for client in
+            [&old, &kept, &connect(cluster, "stranger"), &connect_locally(cluster, "stranger")]
+        {
+            let read = client.runtime().timeout(10 * SECOND, client.run(|tx| tx.get("t/x"))).await;
+            assert_eq!(read.expect("a tenant without rights only waits").unwrap_err().code(), 6000);
+        }
+        assert!(
+            kept.view().get().is_none(),
+            "a site has shown a view to a name that it knows as revoked"
+        );
+        successor.reinstate_tenant("old", &writer_of("t/")).await.unwrap();
+        sites.sleep(2 * SECOND).await;
+        assert_eq!(old.run(|tx| tx.get("t/x")).await, Ok(None));
+    });
+}
+
+#[test]
+fn a_tenant_finds_the_primary_with_the_file_of_a_standby_that_is_being_seeded() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        sites.local(0, Trust::Operator).set_tenant("kept", &writer_of("t/")).await.unwrap();
+        cluster.network.cut(&sites.between_nodes());
+        sites.begin_attaching(1).await;
+        let read = connect(&sites.clusters[1], "kept").run(|tx| tx.get("t/x")).await;
+        assert_eq!(read, Ok(None), "the standby has turned a valid tenant away");
     });
 }
