@@ -429,7 +429,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [seeding-backup-keeps-stale-tenants](seeding-backup-keeps-stale-tenants.md) | If a tenant changed during a seeding, that site's backup kept its old table of tenants | fixed |
 | [restore-shows-former-owners-rows](restore-shows-former-owners-rows.md) | A restore of an earlier version into a new cluster showed a prefix's new owner the former one's rows | fixed |
 | [refusal-outlives-grant](refusal-outlives-grant.md) | A client that had been refused still was, just after `tenant set` | fixed |
-| [other-sites-file-misleads-tenant](other-sites-file-misleads-tenant.md) | With the file of a site that is not the primary, a valid tenant can be refused, and a revoked one only waits | open |
+| [other-sites-file-misleads-tenant](other-sites-file-misleads-tenant.md) | With the file of a site that is not the primary, a valid tenant was refused, and a revoked one only waited | fixed |
 | [small-store-query-misses](small-store-query-misses.md) | A query missed a record in a store of 21 notes | fixed |
 | [standby-commit-misses-conflict](standby-commit-misses-conflict.md) | A standby took a commit that had only conflict ranges, although a key that it read had changed | fixed |
 | [standby-failback-applies-twice](standby-failback-applies-twice.md) | A forced return to an old primary revived a dropped commit, which its client then made again | fixed |
@@ -467,9 +467,9 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [stopped-sites-position-skips](stopped-sites-position-skips.md) | A position from a stopped standby that was attached again made a feed at the primary skip commits | fixed |
 | [forced-failover-ends-feeds](forced-failover-ends-feeds.md) | With any tenant, `failover --force` ended all change feeds | fixed |
 | [attach-keeps-suspension](attach-keeps-suspension.md) | After an interrupted `attach`, a switchover locked all tenants out | fixed |
-| [failover-drops-stopped-sites-commits](failover-drops-stopped-sites-commits.md) | A plain failover dropped the last commits of a site that answered, if that was stopped during a switchover | partly fixed |
+| [failover-drops-stopped-sites-commits](failover-drops-stopped-sites-commits.md) | A plain failover dropped the last commits of a site that answered, if that was stopped during a switchover | fixed |
 | [feeds-fall-behind-own-tenant](feeds-fall-behind-own-tenant.md) | The feeds of a tenant with a `--rate` fell behind its own commits | fixed |
-| [unheard-detach-undoes-revocation](unheard-detach-undoes-revocation.md) | Without a witness, a plain failover at a standby that was detached while out of reach undoes later revocations | open |
+| [unheard-detach-undoes-revocation](unheard-detach-undoes-revocation.md) | Without a witness, a plain failover at a standby that has never heard of its detachment undoes later revocations | partly fixed |
 | [feeds-starve-their-tenant](feeds-starve-their-tenant.md) | Several busy feeds kept their tenant's transactions from beginning | fixed |
 | [commands-hang-at-detached-standby](commands-hang-at-detached-standby.md) | `backup` and `export` hung at a standby that got nothing | fixed |
 | [other-sites-position-unchecked](other-sites-position-unchecked.md) | A feed's position from the other site was not checked against a rollback of all disks | fixed |
@@ -486,10 +486,10 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [over-size-cannot-clear](over-size-cannot-clear.md) | A tenant over its size could not clear for minutes after a large commit | fixed |
 | [rate-expires-snapshot](rate-expires-snapshot.md) | A tenant's long scan stopped all its transactions, and ended its own snapshot | fixed |
 | [import-then-rollback](import-then-rollback.md) | If all disks are put back within a minute of an import, a feed can later accept an undone version, and skip a commit | open |
-| [reseeded-site-not-suspended](reseeded-site-not-suspended.md) | At a site that was seeded again and took over, `force-recover` says that tenants are suspended, and does not suspend them | open |
-| [stop-after-second-handover](stop-after-second-handover.md) | A plain `failover` at a former primary drops the commits of a site that was stopped during a switchover, although that site answers | open |
+| [reseeded-site-not-suspended](reseeded-site-not-suspended.md) | At a site that was seeded again and took over, `force-recover` did not suspend the tenants | fixed |
+| [stop-after-second-handover](stop-after-second-handover.md) | A plain `failover` at a former primary dropped the commits of a site that was stopped during a switchover, although that site answered | fixed |
 | [feed-refuses-kept-position](feed-refuses-kept-position.md) | After a failover within an import, a running feed gets `TooFarBehind`, although its position is good | open |
-| [restarted-standby-looks-unavailable](restarted-standby-looks-unavailable.md) | A standby that restarts while its primary is down serves reads, but its metrics call it unavailable | open |
+| [restarted-standby-looks-unavailable](restarted-standby-looks-unavailable.md) | A standby that restarted while its primary was down served reads, but its metrics called it unavailable | fixed |
 | [revived-run-is-hard-to-clear](revived-run-is-hard-to-clear.md) | Nodes of a revived run that are emptied one at a time stop again, and that run's clients only time out | open |
 | [check-misses-headers](check-misses-headers.md) | `check` passes a running store whose two headers are both damaged, and its next start sets it aside as unknown | open |
 | [stand-ins-force-hung-log](stand-ins-force-hung-log.md) | A new controller kept giving a log to a machine whose disk hung, so commits did not resume after two failures | fixed |

@@ -1,15 +1,19 @@
 # unheard-detach-undoes-revocation
 
-**As it stands:** open. Without a witness, a standby that was out of reach when it was detached keeps the tenants' old rights. It serves them in local reads, and in full after a plain `failover`.
+**As it stands:** partly fixed. Without a witness, a standby that neither the command nor the primary reaches from its detachment on keeps the tenants' old rights. It serves them in local reads, and in full after a plain `failover`.
 
-**Found by** an independent test of changes of site, on real processes. A standby that answers the operator, but gets nothing from the primary, counts as out of reach too.
+**Found by** an independent test of changes of site, on real processes.
 
 **How it showed.** The link between the sites was cut, the standby was detached, and a tenant was revoked. The primary was lost, and after `failover --yes` that tenant wrote again.
 
-**Cause.** `detach` suspends the standby's tenants by a commit, which that site can make only while it follows. Otherwise it does not record that it was detached, and the primary confirms revocations without it.
+**Cause.** `detach` suspended the standby's tenants by a commit, which that site can make only while it follows. It did not try if the primary's own table was empty. A standby that heard later of its detachment did nothing about it.
 
-**Why it stays.** A standby that has heard nothing cannot tell this from an ordinary loss of its primary, and to suspend tenants at every failover would lock them out when they need it most. One that the operator reaches, or that the primary has since refused, could be stopped and suspended. That has not been tried.
+**Fix.** One function, `suspend_as_detached`, goes by the standby's table, and stops that site if it cannot commit otherwise. The command calls it, and so does the standby's controller once it sees the primary's record. `detach` says so if it has not succeeded.
 
-**Meanwhile.** Use a witness, or `failover --force` at such a site, which suspends the tenants.
+**Cost.** With tenants, such a `detach` takes about five seconds more. The stopped site then fails over only with `--force`, and attaching it again makes the primary's versions leap. A site whose upgrade is not finalized cannot stop.
 
-**Test.** `a_standby_that_never_heard_of_its_detachment_undoes_no_revocation` is expected to fail.
+**Why the rest stays.** A standby that has heard nothing is in the same state whether its primary was lost at once, or first detached it and revoked a tenant. So whatever it does in one case it does in the other, and to suspend tenants at every failover would lock them out when they need it most.
+The primary could only refuse, for good, to detach a standby that is gone or to confirm a revocation afterwards. A witness tells the two cases apart. Without one, the operator vouches for it at `failover`.
+
+**Test.** `a_standby_that_gets_nothing_is_suspended_by_the_command_that_detaches_it` and `a_standby_that_hears_later_of_its_detachment_suspends_its_tenants` failed before. The mutant is `tenant-outlives-detachment`.
+`a_standby_that_never_heard_of_its_detachment_undoes_no_revocation` is expected to fail.

@@ -274,6 +274,30 @@ impl Site {
             && (theirs.epoch, true) > (self.epoch, self.is_primary())
     }
 
+    /// Whether a failover here would drop no commit of the site that has the record `theirs`.
+    ///
+    /// A site that is not the primary has acknowledged nothing since it [began](Self::began) its role. Epochs and roles
+    /// do not tell which site was the primary last, but those versions do.
+    pub fn has_all_commits_of(&self, theirs: &Self) -> bool {
+        !theirs.is_primary()
+            && theirs.attachment == self.attachment
+            && theirs.began <= self.began
+            && self.knows_failovers_of(theirs)
+    }
+
+    /// Whether the primary that has the record `theirs` has given up this standby, whose cluster is `own`.
+    pub fn is_detached_by(&self, own: ClusterId, theirs: &Self) -> bool {
+        // A record from before this site was attached may be the last that it has heard.
+        let is_current = match theirs.attachment == self.attachment {
+            true => theirs.is_primary(),
+            false => self.exact_from.is_some_and(|from| from < theirs.began),
+        };
+        self.is_standby()
+            && is_current
+            && theirs.history.id == self.history.id
+            && theirs.peer.as_ref().is_none_or(|peer| peer.id != own)
+    }
+
     /// Whether an operator may have this site's rows replaced by those of the one that has the record `theirs`.
     pub fn may_follow(&self, theirs: &Self) -> bool {
         match self.is_primary() {
@@ -590,6 +614,58 @@ impl Claim {
                 Ok(Testimony { epoch, version: Version(0), is_alone: true })
             }
             _ => Err(known),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{SiteChange::*, *};
+
+    /// The records of a site after each prefix of `changes`, each of which comes with the version that it has reached.
+    fn records(first: &Site, changes: &[(SiteChange, u64)]) -> Vec<Site> {
+        let mut all = vec![first.clone()];
+        all.extend(changes.iter().scan(first.clone(), |site, (change, end)| {
+            *site = changed(Some(site), change, *end);
+            Some(site.clone())
+        }));
+        all
+    }
+
+    fn changed(site: Option<&Site>, change: &SiteChange, end: u64) -> Site {
+        let turning = Turning { end: Version(end), ordinal: 0, founding: FoundingId(0) };
+        change.apply(site, turning).unwrap()
+    }
+
+    /// Each record that a site can have once its standby has missed a handover, and likewise for that standby, which
+    /// may have been the primary before.
+    #[test]
+    fn of_two_sites_in_mid_switchover_only_the_last_primary_has_all_commits() {
+        let (attachment, replacing) = (7, None);
+        let remote = |id| Remote { id: ClusterId(id), seeds: Vec::new() };
+        let first =
+            changed(None, &Pair { replacing, attachment, standby: remote(1), witness: None }, 1);
+        let follow = Follow { replacing, primary: remote(0), of: first.clone().into() };
+        let second = changed(Some(&changed(None, &follow, 0)), &Seeded { attachment }, 2);
+        let (hand_over, stop) =
+            (|epoch| HandOver { attachment, epoch }, |epoch| Stop { attachment, epoch });
+        let take_over = TakeOver { attachment, epoch: 0, at: Version(5) };
+        let swapped =
+            (changed(Some(&second), &take_over, 5), changed(Some(&first), &hand_over(0), 5));
+        for (primary, standby) in [(first, second), swapped] {
+            let epoch = primary.epoch;
+            let ahead = records(&primary, &[(hand_over(epoch), 20), (stop(epoch + 1), 20)]);
+            let mut behind =
+                records(&standby, &[(CallOff { attachment, epoch }, 10), (stop(epoch + 2), 10)]);
+            behind.push(changed(Some(&standby), &stop(epoch), 10));
+            for (ahead, behind) in ahead.iter().flat_map(|a| behind.iter().map(move |b| (a, b))) {
+                assert!(!behind.has_all_commits_of(ahead), "{behind:?} replaces {ahead:?}");
+                assert!(
+                    ahead.is_primary() || ahead.has_all_commits_of(behind),
+                    "{ahead:?} yields to {behind:?}"
+                );
+                assert!(!ahead.has_all_commits_of(&Site { attachment: 8, ..behind.clone() }));
+            }
         }
     }
 }

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use clap::{Args, Subcommand};
-use ledgerline_client::admin::{AdminError, SiteAdmin};
+use ledgerline_client::admin::{AdminError, Detached, SiteAdmin};
 use ledgerline_protocol::site::{Remote, Site, Witness};
 use ledgerline_runtime::{Runtime, real};
 
@@ -106,7 +106,13 @@ impl Standby {
                 consent.ask("detach")?;
                 let admin = open(&cluster)?.1;
                 let was_primary = admin.site().await?.is_some_and(|site| site.is_primary());
-                admin.detach(force).await?;
+                if admin.detach(force).await? == Detached::WithOldRights {
+                    note(
+                        "The other site's tenants could not be suspended. Until it hears from \
+                         this one, it knows of no later revocation: fail over there only with \
+                         --force.",
+                    );
+                }
                 Ok(match was_primary {
                     true => say!("This cluster has no standby now."),
                     false => say!(
@@ -219,7 +225,7 @@ async fn fail_over(site: &SiteAdmin, consent: Consent, is_forced: bool) -> Resul
     if status.site.witness.is_some() && promoted.witness.is_none() {
         say!("This site has no witness now. Name one when you attach the other site again.")?;
     }
-    if is_forced && site.are_tenants_suspended().await.unwrap_or(false) {
+    if site.are_tenants_suspended().await.unwrap_or(false) {
         say!("{SUSPENSION}")?;
     }
     announce(&promoted)

@@ -20,6 +20,6 @@ pub use self::{
         AdminError, configure, found, metrics, newest_view, send_change, settled_status, status,
     },
     salvage::{Loaded, SetAsideLog, SetAsideStore},
-    standby::{Attachment, SiteAdmin, StandbyStatus},
+    standby::{Attachment, Detached, SiteAdmin, StandbyStatus},
     write_off::{WriteOff, shard_at},
 };

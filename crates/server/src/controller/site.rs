@@ -3,7 +3,7 @@
 use std::{convert::Infallible, rc::Rc, sync::Arc, time::Duration};
 
 use ledgerline_backup::compare::has_rows;
-use ledgerline_client::{Database, Options, sites::Distant};
+use ledgerline_client::{Database, Options, admin::SiteAdmin, sites::Distant};
 use ledgerline_protocol::{
     ClusterState, KeyRange, Version,
     locks::RangeLock,
@@ -125,7 +125,34 @@ impl Controller {
     }
 
     pub(super) async fn watch_peer(self: &Rc<Self>) -> Infallible {
-        race(self.follow_peers(), self.test_fence()).await
+        race(self.follow_peers(), race(self.test_fence(), self.heed_detachment())).await
+    }
+
+    /// The operator's command suspends a standby's tenants as it detaches it, but may not have reached this one.
+    async fn heed_detachment(&self) -> Infallible {
+        let (id, mut heeded) = (self.host.rpc.cluster_identity().cluster(), None);
+        loop {
+            let is_detached = |theirs: &Option<Arc<Site>>| {
+                let own = self.cluster_state();
+                let site = own.site().filter(|it| Some(it.attachment) != heeded)?;
+                site.is_detached_by(id, theirs.as_ref()?).then_some(site.attachment)
+            };
+            let attachment = self.peer_site.wait_for(is_detached).await;
+            probe("standby: heard that it was detached");
+            let is_left = |site: &Site| !site.is_primary() && site.attachment == attachment;
+            while self.cluster_state().site().is_some_and(is_left) {
+                let seeds = self.cluster_state().coordinators.addresses().cloned().collect();
+                let admin = SiteAdmin::new(&self.host.runtime, Remote { id, seeds });
+                match admin.suspend_as_detached(attachment).await {
+                    Ok(()) => break,
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot suspend a detached site's tenants")
+                    }
+                }
+                self.host.runtime.sleep(LOOK_TIMEOUT).await;
+            }
+            heeded = Some(attachment);
+        }
     }
 
     /// For the status.

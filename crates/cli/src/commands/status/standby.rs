@@ -9,6 +9,9 @@ const STALL: &str = "Until it follows again it commits nothing, so it cannot rep
     a backup or an export. If that cannot wait, have it stop following for good, with `ledgerline \
     standby detach --force` at this site";
 
+const HANDED_OVER: &str = "It has handed over, and the other site may not have taken over. To go back, \
+    use `ledgerline standby failover` at this site, which loses nothing while the other answers";
+
 pub fn role(site: &Site) -> &'static str {
     match site {
         _ if site.is_primary() => "primary",
@@ -45,6 +48,9 @@ pub fn describe(status @ StandbyStatus { site, progress }: &StandbyStatus) -> St
             "This site is the primary. Its standby {standby}. Commits that wait for both sites do \
              so until the other is attached again. `ledgerline standby detach` ends them."
         ),
+        false if status.is_stalled() && status.awaits_takeover() => {
+            format!("This site is a standby. It {standby}. {HANDED_OVER}.")
+        }
         false if status.is_stalled() => format!("This site is a standby. It {standby}. {STALL}."),
         true => format!("This site is the primary. Its standby {standby}."),
         false => format!("This site is a standby. It {standby}."),

@@ -14,6 +14,7 @@ use ledgerline_protocol::{
         standby::{AskWitness, Progress},
     },
     site::{Claim, LEAP_MIN, Remote, Site, SiteChange, SiteRole, Testimony, Witness},
+    tenants::STAMP_KEY,
 };
 use ledgerline_runtime::{Runtime, Signal, race};
 
@@ -58,11 +59,25 @@ impl StandbyStatus {
         })
     }
 
+    /// Whether this site has handed over, and has had no batch from the other since.
+    pub fn awaits_takeover(&self) -> bool {
+        self.site.role == SiteRole::HandedOver
+            && self.progress.as_ref().is_some_and(|it| it.version == Some(self.site.began))
+    }
+
     /// Whether this site is a standby that can commit nothing, since it gets no batches.
     pub fn is_stalled(&self) -> bool {
         let trouble = self.progress.as_ref().and_then(|it| it.trouble.as_deref());
         self.site.is_standby() && trouble.is_some_and(|it| it != Progress::SHORT_OF_DISK)
     }
+}
+
+/// How [`SiteAdmin::detach`] has left the other site.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Detached {
+    Cleanly,
+    /// It could not be made to suspend its tenants, and will hear of no more revocations.
+    WithOldRights,
 }
 
 /// What [`SiteAdmin::attach`] would do.
@@ -219,7 +234,8 @@ impl SiteAdmin {
                 "the primary's tenants are suspended: see `ledgerline tenant list` there",
             );
         }
-        let past = status.version.plus(match &own {
+        // A detached site may have stopped since the plan was made.
+        let past = status.version.plus(match status.configuration.site.as_ref().or(own.as_ref()) {
             None => LEAD_VERSIONS,
             Some(site) if site.role == SiteRole::Stopped => LEAD_OVER_STOPPED,
             Some(_) => 0,
@@ -267,10 +283,10 @@ impl SiteAdmin {
 
     /// Has this primary forget its standby and its witness. `is_forced` does without the witness's consent.
     /// At a standby it is needed, and that site then stops following for good, and keeps its copy.
-    pub async fn detach(&self, is_forced: bool) -> Result<()> {
+    pub async fn detach(&self, is_forced: bool) -> Result<Detached> {
         let site = self.own_record().await?;
         if !site.is_primary() && is_forced {
-            return self.stop(&site).await;
+            return self.stop(&site).await.map(|()| Detached::Cleanly);
         } else if !site.is_primary() {
             return refuse(
                 "this site is not the primary: give the primary's cluster file. To have this \
@@ -278,24 +294,56 @@ impl SiteAdmin {
             );
         }
         self.release_witness(&site).await.or_else(|why| is_forced.then_some(()).ok_or(why))?;
-        _ = self.runtime.timeout(VIEW_TIMEOUT, self.suspend_tenants_of_peer(&site)).await;
+        let is_safe = self.suspend_tenants_of_peer(&site).await;
         self.change(SiteChange::Detach { attachment: site.attachment }, CHANGE_TIMEOUT).await?;
         let release = async |tx: Transaction| {
             tx.clear(holds::key(holds::STANDBY));
             Ok(())
         };
-        self.database().run(release).await.or_else(|error| refuse(error.to_string()))
+        self.database().run(release).await.or_else(|error| refuse(error.to_string()))?;
+        Ok(if is_safe { Detached::Cleanly } else { Detached::WithOldRights })
     }
 
-    /// It will hear of no more revocations, and can commit this only while it still follows.
-    async fn suspend_tenants_of_peer(&self, site: &Site) -> Option<()> {
-        let peer = self.peer(site)?;
-        self.database().tenants().await.ok().filter(|table| !table.is_empty())?;
-        peer.site()
-            .await
-            .ok()?
-            .filter(|it| !it.is_primary() && it.attachment == site.attachment)?;
-        peer.database().suspend_tenants().await.ok()
+    /// Says whether that site is known to serve no tenant now.
+    async fn suspend_tenants_of_peer(&self, site: &Site) -> bool {
+        let (Some(peer), database) = (self.peer(site), self.database()) else { return true };
+        // The other site may still have tenants when this one has revoked them all.
+        let stamp = self.runtime.timeout(VIEW_TIMEOUT, database.run(|tx| tx.get(STAMP_KEY)));
+        matches!(stamp.await, Ok(Ok(None)))
+            || peer.suspend_as_detached(site.attachment).await.is_ok()
+    }
+
+    /// Suspends the tenants of this site, whose primary gives up that `attachment` and so tells it of no more
+    /// revocations. A standby that gets no batches must stop to commit that, and then fails over only by force.
+    pub async fn suspend_as_detached(&self, attachment: u64) -> Result<()> {
+        let database = self.database();
+        let is_detached = |site: &Site| !site.is_primary() && site.attachment == attachment;
+        let look = async {
+            let site = self.own_record().await.ok().filter(|it| is_detached(it))?;
+            let has_tenants = !database.tenants().await.ok()?.is_empty();
+            Some((site, has_tenants && !self.are_tenants_suspended().await.ok()?))
+        };
+        let look = self.runtime.timeout(VIEW_TIMEOUT, look).await.ok().flatten();
+        let (site, serves_tenants) = look.ok_or(AdminError::NoController)?;
+        // By its read, this commits in no generation of a later role.
+        let suspend = async |tx: Transaction| {
+            if !database.are_tenants_suspended(&tx).await?
+                && database
+                    .view()
+                    .get()
+                    .is_some_and(|it| it.cluster_state.site().is_some_and(is_detached))
+            {
+                tx.suspend_tenants();
+            }
+            Ok(())
+        };
+        if !serves_tenants
+            || self.runtime.timeout(VIEW_TIMEOUT, database.run(&suspend)).await == Ok(Ok(()))
+        {
+            return Ok(());
+        }
+        self.stop(&site).await?;
+        database.run(&suspend).await.or_else(|error| refuse(error.to_string()))
     }
 
     async fn stop(&self, site: &Site) -> Result<()> {

@@ -244,28 +244,21 @@ impl SiteAdmin {
                 refuse(format!("the primary still runs, so a switchover was tried: {why}"))
             })),
             Ok(false) => Some(self.await_takeover(site).await),
-            Err(_) if theirs.is_primary() => Some(refuse(
-                "the other site runs as a primary, and has detached this one. To go on all the \
-                 same, add --force",
-            )),
-            Err(_) if site.role == SiteRole::Standby && theirs.role == SiteRole::HandedOver => {
-                Some(refuse(
-                    "the other site has the last commits: use `ledgerline standby failover` there",
-                ))
-            }
-            // It was stopped after it had handed over, or had been the primary.
-            Err(_)
-                if site.role == SiteRole::Standby
-                    && theirs.role == SiteRole::Stopped
-                    && theirs.attachment == site.attachment
-                    && theirs.epoch > site.epoch =>
-            {
-                Some(refuse(
+            Err(_) if site.has_all_commits_of(theirs) => None,
+            Err(_) => Some(refuse(match theirs.role {
+                _ if theirs.is_primary() || theirs.attachment != site.attachment => {
+                    "the other site runs, and has detached this one. To go on all the same, add \
+                     --force"
+                }
+                SiteRole::Stopped => {
                     "the other site has stopped, and may have later commits: use `ledgerline \
-                     standby failover --force` there. To drop them, add --force here",
-                ))
-            }
-            Err(_) => None,
+                     standby failover --force` there. To drop them, add --force here"
+                }
+                _ => {
+                    "the other site has the last commits: use `ledgerline standby failover` \
+                     there. To drop them, add --force here"
+                }
+            })),
         }
     }
 

@@ -1,7 +1,11 @@
 //! A standby that is stopped has versions of its own. They mislead no feed, and no later command.
 
-use ledgerline_client::{ChangeFeedError, Database};
-use ledgerline_protocol::{KeyRange, Trust, Version};
+use ledgerline_client::{ChangeFeedError, Database, admin};
+use ledgerline_protocol::{
+    KeyRange, Trust, Version,
+    messages::control::Configure,
+    site::{Site, SiteChange},
+};
 use ledgerline_runtime::race;
 
 use super::{
@@ -73,6 +77,59 @@ fn a_failover_drops_nothing_of_a_site_that_was_stopped_after_it_had_handed_over(
         let outcome = sites.admin(1).fail_over(false).await;
         assert!(outcome.is_err_and(|it| it.to_string().contains("later commits")), "it drops one");
         sites.admin(0).fail_over(true).await.unwrap();
+        assert!(sites.application(0).run(|tx| tx.get("last")).await.unwrap().is_some());
+    });
+}
+
+#[test]
+fn a_failover_at_a_former_primary_drops_nothing_of_a_site_that_was_stopped_in_mid_switchover() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        sites.attach(1).await;
+        for site in [1, 0] {
+            sites.persist(async || sites.admin(site).switch_over().await).await;
+        }
+        sites.sleep(2 * SECOND).await;
+        assert!(!sites.admin(1).status().await.unwrap().awaits_takeover());
+        hand_over_unheard(&sites).await;
+        sites.sleep(SECOND).await;
+        assert!(sites.admin(0).status().await.unwrap().awaits_takeover());
+        sites.admin(0).detach(true).await.unwrap();
+        assert_only_the_stopped_site_takes_over(&sites).await;
+    });
+}
+
+#[test]
+fn a_failover_drops_nothing_of_a_site_that_was_stopped_after_it_had_called_off_a_switchover() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        sites.attach(1).await;
+        hand_over_unheard(&sites).await;
+        // As far as a forced failover gets that is interrupted before its last step.
+        let Site { attachment, epoch, .. } = *sites.record(1).await;
+        let call_off = Configure::Site(SiteChange::CallOff { attachment, epoch });
+        let (operator, file) = (sites.local(1, Trust::Operator), sites.clusters[1].file());
+        admin::configure(operator.rpc(), &file, call_off).await.unwrap();
+        sites.admin(0).detach(true).await.unwrap();
+        assert_only_the_stopped_site_takes_over(&sites).await;
+    });
+}
+
+async fn assert_only_the_stopped_site_takes_over(sites: &Sites) {
+    let refusal = sites.admin(1).fail_over(false).await.expect_err("it has dropped a commit");
+    assert!(refusal.to_string().contains("--force` there"), "{refusal}");
+    sites.admin(0).fail_over(true).await.unwrap();
+    assert!(sites.application(1).run(|tx| tx.get("last")).await.unwrap().is_some());
+}
+
+#[test]
+fn a_switchover_is_undone_beside_a_standby_that_has_been_stopped() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        sites.attach(1).await;
+        hand_over_unheard(&sites).await;
+        sites.admin(1).detach(true).await.unwrap();
+        sites.admin(0).fail_over(false).await.unwrap();
         assert!(sites.application(0).run(|tx| tx.get("last")).await.unwrap().is_some());
     });
 }

@@ -1,7 +1,7 @@
 //! No change of sites gives a revoked tenant its rights back unasked.
 
-use ledgerline_client::{Database, Result, Value};
-use ledgerline_protocol::Trust;
+use ledgerline_client::{Database, Options, Result, Value, admin::Detached};
+use ledgerline_protocol::{Trust, tenants::APPROVAL_KEY};
 use ledgerline_runtime::race;
 
 use super::{SECOND, scenario, sites::Sites, stage_at_length};
@@ -125,5 +125,79 @@ fn a_standby_that_never_heard_of_its_detachment_undoes_no_revocation() {
         sites.cut_power(0);
         sites.admin(1).fail_over(false).await.unwrap();
         assert_suspended(read_as(&sites, 1, "revoked").await);
+    });
+}
+
+#[test]
+fn a_site_that_is_seeded_again_ties_its_tenants_to_its_history() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        let [_, standby] = attach_with_tenants(&sites).await;
+        sites.sleep(3 * SECOND).await;
+        sites.admin(0).detach(false).await.unwrap();
+        sites.attach(1).await;
+        sites.sleep(3 * SECOND).await;
+        let approval = standby.with_options(Options::system()).run(|tx| tx.get(APPROVAL_KEY)).await;
+        assert!(approval.unwrap().is_some(), "a forced recovery would suspend nobody");
+        assert!(!sites.admin(1).are_tenants_suspended().await.unwrap());
+    });
+}
+
+/// Revokes a tenant at the primary, which has detached its standby, and loses that primary.
+async fn assert_revocation_lasts(sites: &Sites) {
+    sites.local(0, Trust::Operator).revoke_tenant("revoked").await.unwrap();
+    sites.cut_power(0);
+    let admin = sites.admin(1);
+    assert!(admin.are_tenants_suspended().await.unwrap(), "it serves a revoked tenant");
+    admin.fail_over(true).await.unwrap();
+    assert_suspended(read_as(sites, 1, "revoked").await);
+}
+
+#[test]
+fn a_standby_that_gets_nothing_is_suspended_by_the_command_that_detaches_it() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        let [primary, _] = attach_with_tenants(&sites).await;
+        cluster.network.cut(&sites.between_nodes());
+        for name in ["kept", "revoked"] {
+            primary.revoke_tenant(name).await.unwrap();
+        }
+        assert_eq!(sites.admin(0).detach(false).await.unwrap(), Detached::Cleanly);
+        assert_revocation_lasts(&sites).await;
+    });
+}
+
+/// Returns once the standby is back, and has had time to hear from the primary.
+async fn detach_while_off(sites: &Sites) -> Detached {
+    sites.cut_power(1);
+    let detached = sites.admin(0).detach(false).await.unwrap();
+    sites.restore_power(1);
+    sites.sleep(15 * SECOND).await;
+    detached
+}
+
+#[test]
+fn a_standby_that_hears_later_of_its_detachment_suspends_its_tenants() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        attach_with_tenants(&sites).await;
+        assert_eq!(detach_while_off(&sites).await, Detached::WithOldRights);
+        assert_revocation_lasts(&sites).await;
+    });
+}
+
+#[test]
+fn a_standby_that_has_heard_of_its_detachment_is_attached_again_and_serves_tenants() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        sites.attach(1).await;
+        assert_eq!(detach_while_off(&sites).await, Detached::Cleanly);
+        assert!(sites.record(1).await.is_standby(), "it has stopped, and has no tenants");
+        attach_with_tenants(&sites).await;
+        detach_while_off(&sites).await;
+        sites.attach(1).await;
+        sites.sleep(10 * SECOND).await;
+        sites.persist(async || sites.admin(1).switch_over().await).await;
+        assert_eq!(read_as(&sites, 1, "kept").await, Ok(None));
     });
 }
