@@ -25,6 +25,8 @@ const BOUNDED: &str = "no primary goes further than the lag allowed beyond what 
 const RIGHTFUL: &str = "no client leaves the commits of the latest failover's site behind";
 const LOSSLESS: &str =
     "while both sites answer the operator, there is one primary, and nothing is dropped";
+const SPARED: &str =
+    "a failover that is allowed beside a site that answers drops none of its commits";
 const FENCED: &str = "of two primaries, at most one can be confirmed";
 const ATTACHMENT: u64 = 7;
 const LAG_MAX: u64 = 1;
@@ -50,6 +52,8 @@ enum Flaw {
     SkipsCallOff,
     /// A primary serves on its own word, as far as its limit.
     ConfirmsItself,
+    /// A failover takes any stopped site for one that is behind, unless that has a later epoch.
+    JudgesStoppedByEpoch,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -144,6 +148,12 @@ impl Sites {
     fn yields(&self, own: &Site, theirs: &Site) -> bool {
         let outranks = theirs.is_primary() && theirs.epoch > own.epoch;
         own.yields_to(theirs) || outranks && self.flaw == Some(Flaw::RanksByEpoch)
+    }
+
+    fn may_replace(&self, own: &Site, theirs: &Site) -> bool {
+        let is_earlier = theirs.role == SiteRole::Stopped && theirs.epoch <= own.epoch;
+        own.has_all_commits_of(theirs)
+            || is_earlier && self.flaw == Some(Flaw::JudgesStoppedByEpoch)
     }
 
     fn is_confirmed(&self, state: &State, at: usize) -> bool {
@@ -378,6 +388,15 @@ impl Model for Sites {
                 let has_all = |it: &Cluster| it.history.len() == state.acknowledged.len();
                 state.was_site_silent || primaries().count() < 2 && primaries().all(has_all)
             }),
+            Property::always(SPARED, |model: &Self, state: &State| {
+                (0..2).all(|at| {
+                    let (own, other) = (&state.clusters[at], &state.clusters[1 - at]);
+                    let mut left = other.history.iter().filter(|it| !own.site.has_dropped(it.0));
+                    !own.site.is_standby()
+                        || !model.may_replace(&own.site, &other.site)
+                        || left.all(|it| own.history.contains(it))
+                })
+            }),
             Property::always(FENCED, |model: &Self, state: &State| {
                 !model.has_witness || !(0..2).all(|at| model.is_confirmed(state, at))
             }),
@@ -443,4 +462,9 @@ fn a_switchover_must_be_called_off_before_it_is_undone() {
 #[test]
 fn a_limit_alone_leaves_two_primaries() {
     Sites { has_witness: true, flaw: Some(Flaw::ConfirmsItself) }.assert_breaks(FENCED);
+}
+
+#[test]
+fn an_epoch_does_not_show_whether_a_stopped_site_has_later_commits() {
+    Sites { has_witness: false, flaw: Some(Flaw::JudgesStoppedByEpoch) }.assert_breaks(SPARED);
 }
