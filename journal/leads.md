@@ -34,6 +34,7 @@ A sibling that was fixed with its bug is in that bug's file, and is not repeated
 | A replica beside the sequencer that is over 2 s behind falls further | Its teammates answer, and the distributor replaces a server that keeps losing ground: `a_server_that_is_behind_is_replaced_only_if_it_keeps_losing_ground`. That is the planner's model, not a real cluster |
 | Wide seed 700206 at dcbc1ea: a node with neither identity nor label keeps a restarted cluster waiting | The faults had removed the label, and rotted both identity files. The node refused the folder, as promised. The simulator's operator now erases it, as the error says, but only if a fault took the label. A second reader agreed, but found that this outlasted a change of disk, which it no longer does |
 | Wide seed 700132 at dcbc1ea: a replica answers the audit with "too old" | It was not one replica, but others in each of 16 passes. That run has a window of 0.3 s, stalls of up to 1.1 s, and 360 replicas of shards, all of which had to answer in one pass. In such runs the audit now asks again, for as long as a stall lasts. A second reader agreed: every answer is still compared, within the same time limit, and a replica that keeps refusing still fails |
+| `backup stop` hangs at a stopped site that was never seeded | On real processes it fails after its 20 s, and names `--now`. The test had waited 15 s |
 | Certificates are renewed under commits; `restore --prefix` beside writers; two real releases | [The outside check](../docs/verdicts.md): `--tls`, `restore-beside`, `upgrade` |
 
 At be96e00, 10,000 fresh seeds passed. So did 2,000 of `--progress --wide` at 9d21692.
@@ -79,7 +80,7 @@ None of these has a reproducer with a control.
 - A running `changes` falls silent at `readdress`, with no error. Seen in three runs.
 - `status` says that two failures can be survived for about 0.25 s after a node restarts with an empty store. `check` fails during a routine recovery.
 - Once, two nodes of a standby exited without a message around a pause of 8 s. Once, a restore on mixed releases had not ended a minute after 41 rounds of kills.
-- Unnamed snapshots stay at the old site after a switchover. `backup stop` hangs at a stopped site that was never seeded.
+- Unnamed snapshots stay at the old site after a switchover. By reading, they end there with their lease, within a minute, and their readers get an error.
 - By reading: `check` passes a snapshot that no node has. After two write-offs of one range, `salvage load` of the older store first keeps the older values. A write-off's notice ends an import's locked stretch in the backup.
 - `salvage load` has asked for a machine to be declared lost that had been declared already. The simulated operator does it again, since 815ed688.
 - By reading: a cold start after an import that leapt, with no recovery between, leaps two years. About 128 rounds of export, import and cold start would take versions past 2^53.

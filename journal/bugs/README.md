@@ -470,6 +470,8 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [failover-drops-stopped-sites-commits](failover-drops-stopped-sites-commits.md) | A plain failover dropped the last commits of a site that answered, if that was stopped during a switchover | fixed |
 | [feeds-fall-behind-own-tenant](feeds-fall-behind-own-tenant.md) | The feeds of a tenant with a `--rate` fell behind its own commits | fixed |
 | [unheard-detach-undoes-revocation](unheard-detach-undoes-revocation.md) | Without a witness, a plain failover at a standby that has never heard of its detachment undoes later revocations | partly fixed |
+| [attach-forgets-witness](attach-forgets-witness.md) | A standby that was detached and attached again had no witness, so a failover could make two primaries | fixed |
+| [refused-attach-disarms-failover](refused-attach-disarms-failover.md) | After a refused `attach`, a standby was called ready, but its witness refused every failover | fixed |
 | [feeds-starve-their-tenant](feeds-starve-their-tenant.md) | Several busy feeds kept their tenant's transactions from beginning | fixed |
 | [commands-hang-at-detached-standby](commands-hang-at-detached-standby.md) | `backup` and `export` hung at a standby that got nothing | fixed |
 | [other-sites-position-unchecked](other-sites-position-unchecked.md) | A feed's position from the other site was not checked against a rollback of all disks | fixed |

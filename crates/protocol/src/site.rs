@@ -415,6 +415,10 @@ impl SiteChange {
     pub const HAS_DATA: &str = "this cluster has data of its own, and a standby must be empty. The primary \
         awaits it: use `ledgerline standby detach` there";
 
+    /// Why the sites do not change while keys are locked.
+    pub const IS_LOCKED: &str =
+        "a restore or an import is unfinished: see `ledgerline restore status`";
+
     /// Whether it has yet to be made, or why it cannot be.
     pub fn is_due(&self, site: Option<&Site>) -> Result<bool, &'static str> {
         use SiteChange::*;

@@ -81,6 +81,9 @@ pub struct Attach {
     /// The cluster file of a third cluster, which keeps both sites from being the primary [default: as last time]
     #[arg(long, value_name = "FILE")]
     witness: Option<PathBuf>,
+    /// Do without the witness of last time
+    #[arg(long, conflicts_with = "witness")]
+    no_witness: bool,
     /// With a witness, a failover drops at most this stretch of commits [default: 2s]
     #[arg(long, value_name = "TIME", requires = "witness", value_parser = crate::units::duration)]
     max_lag: Option<Duration>,
@@ -158,8 +161,11 @@ impl Attach {
             )?;
             self.consent.ask("attach")?;
         }
-        let witness = witness.or_else(|| plan.witness().cloned());
-        site.attach(&primary, plan, witness).await?;
+        let witness = witness.or_else(|| plan.witness().cloned().filter(|_| !self.no_witness));
+        site.attach(&primary, plan, witness.clone()).await?;
+        if witness.is_none() {
+            say!("The sites have no witness, so only you can tell whether a failover is safe.")?;
+        }
         Ok(say!("The standby is being seeded. `ledgerline standby status --wait` waits for that.")?)
     }
 }

@@ -48,9 +48,7 @@ impl Controller {
                 return Ok(Err("the other cluster needs an address".into()));
             }
             Ok(true) if escapes_locks && before.configuration.locks.held().count() > 0 => {
-                return Ok(Err(
-                    "a restore or an import is unfinished: see `ledgerline restore status`".into(),
-                ));
+                return Ok(Err(SiteChange::IS_LOCKED.into()));
             }
             Ok(true) => {}
             verdict => return Ok(verdict.map(drop).map_err(Into::into)),

@@ -20,7 +20,7 @@ pub fn role(site: &Site) -> &'static str {
     }
 }
 
-pub fn describe(status @ StandbyStatus { site, progress }: &StandbyStatus) -> String {
+pub fn describe(status @ StandbyStatus { site, progress, .. }: &StandbyStatus) -> String {
     let standby = match progress {
         _ if !site.is_primary() && !site.is_standby() => {
             return "This site has stopped: it follows no primary, and takes no commits. It keeps \
@@ -31,6 +31,9 @@ pub fn describe(status @ StandbyStatus { site, progress }: &StandbyStatus) -> St
         }
         _ if site.peer.is_none() => "was detached".into(),
         None => "does not answer".into(),
+        _ if status.is_given_up => "follows, but the witness would refuse its failover, since a \
+            `standby attach` or `standby detach` has not finished: run that again"
+            .into(),
         Some(Progress { trouble: Some(why), lag: Some(lag), .. }) => {
             format!("is {lag:.1?} behind, and does not follow: {why}")
         }
@@ -58,7 +61,7 @@ pub fn describe(status @ StandbyStatus { site, progress }: &StandbyStatus) -> St
 }
 
 pub fn json(
-    status @ StandbyStatus { site, progress }: &StandbyStatus,
+    status @ StandbyStatus { site, progress, .. }: &StandbyStatus,
     dropped: impl IntoIterator<Item = (Version, Version)>,
 ) -> Value {
     let progress = progress.as_ref();

@@ -22,6 +22,8 @@ use super::requests::AdminError;
 use crate::{ClusterFile, Database, Options, Scan, Transaction, sites::Distant};
 
 const VIEW_TIMEOUT: Duration = Duration::from_secs(4);
+/// A status waits no longer for the witness.
+const INQUIRY_TIMEOUT: Duration = Duration::from_secs(1);
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(20);
 /// A read version of a new cluster's must be too old at its primary, whose versions lead by this much.
 const LEAD_VERSIONS: u64 = 10 * VERSIONS_PER_SECOND;
@@ -49,14 +51,17 @@ pub struct StandbyStatus {
     pub site: Arc<Site>,
     /// That of whichever site is the standby, if it answers.
     pub progress: Option<Progress>,
+    /// The standby follows, but an unfinished `attach` or `detach` has told the witness to allow it no failover.
+    pub is_given_up: bool,
 }
 
 impl StandbyStatus {
-    /// Whether the standby has an exact copy, and follows the primary.
+    /// Whether the standby has an exact copy, follows the primary, and could replace it.
     pub fn is_ready(&self) -> bool {
-        self.progress.as_ref().is_some_and(|it| {
-            it.version_for(&self.site).is_some() && it.lag.is_some() && it.trouble.is_none()
-        })
+        !self.is_given_up
+            && self.progress.as_ref().is_some_and(|it| {
+                it.version_for(&self.site).is_some() && it.lag.is_some() && it.trouble.is_none()
+            })
     }
 
     /// Whether this site has handed over, and has had no batch from the other since.
@@ -92,8 +97,11 @@ impl Attachment {
         self.own.as_ref().is_some_and(|site| site.exact_from.is_some())
     }
 
+    /// That of the last attachment. A primary forgets it with its standby, and the standby does not.
     pub fn witness(&self) -> Option<&Witness> {
-        self.primarys.as_ref()?.witness.as_ref()
+        let primarys = self.primarys.as_ref()?;
+        let own = self.own.as_ref().filter(|_| primarys.peer.is_none());
+        primarys.witness.as_ref().or_else(|| own?.witness.as_ref())
     }
 }
 
@@ -169,7 +177,14 @@ impl SiteAdmin {
             _ if site.is_standby() => self.nodes.progress().await,
             _ => None,
         };
-        StandbyStatus { site, progress: progress.map(|(first, _)| first) }
+        let progress = progress.map(|(first, _)| first);
+        let mut status = StandbyStatus { site, progress, is_given_up: false };
+        if status.is_ready() {
+            let known = self.ask_witness(&status.site, Claim::INQUIRY);
+            let known = self.runtime.timeout(INQUIRY_TIMEOUT, known).await;
+            status.is_given_up = known == Ok(Some(Err(Testimony::last(status.site.epoch))));
+        }
+        status
     }
 
     /// Checks that this cluster may become the standby of `primary`: it is empty, or that one has replaced it.
@@ -221,12 +236,17 @@ impl SiteAdmin {
             }
             let ask = AskWitness { attachment, claim: Claim::INQUIRY };
             if Distant::new(&self.runtime, cluster).call(&ask).await.is_none() {
-                return refuse("the witness does not answer");
+                return refuse("the witness does not answer. To do without one, add --no-witness");
             }
         }
         let status = super::status(&self.nodes.rpc().unaffiliated(), &self.file()).await?;
         if own.is_none() && status.configuration.locks.held().count() > 0 {
             return refuse("a restore is under way, or an import: wait for it");
+        }
+        // Its controller refuses that too, but only after the witness has been told to give up the present standby.
+        let theirs = super::status(&primary.nodes.rpc().unaffiliated(), &primary.file()).await?;
+        if theirs.configuration.locks.held().count() > 0 {
+            return refuse(SiteChange::IS_LOCKED);
         }
         // The standby would serve by a table that may lack a revocation.
         if primary.are_tenants_suspended().await? {

@@ -1,15 +1,15 @@
 //! A command that is refused changes nothing, and none drops a commit of a site that answers.
 
-use ledgerline_client::{Options, admin};
+use ledgerline_client::{Options, admin, sites::Distant};
 use ledgerline_protocol::{
     Trust, holds,
-    messages::control::Configure,
-    site::{Site, SiteChange, SiteRole},
+    messages::{control::Configure, standby::AskWitness},
+    site::{Claim, Site, SiteChange, SiteRole, Testimony},
 };
 
 use super::{
-    SECOND, assert_same_rows, mishaps::set, returns::hand_over_unheard, scenario, sites::Sites,
-    stage, stage_at_length,
+    SECOND, assert_same_rows, imports::import_half, mishaps::set, returns::hand_over_unheard,
+    scenario, sites::Sites, stage, stage_at_length,
 };
 use crate::staged::incidents::tenants::writer_of;
 
@@ -122,5 +122,58 @@ fn a_commit_that_comes_after_the_last_look_of_attach_is_kept() {
         set(&application, "later").await;
         assert!(application.run(|tx| tx.get("own")).await.unwrap().is_some(), "a commit is lost");
         assert!(outcome.unwrap_err().to_string().contains("has data"));
+    });
+}
+
+#[test]
+fn a_standby_that_is_detached_and_attached_again_keeps_its_witness() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, true).await;
+        sites.attach(1).await;
+        let (primary, standby, before) = (sites.admin(0), sites.admin(1), sites.record(0).await);
+        primary.detach(false).await.unwrap();
+        let plan = standby.plan_attachment(&primary).await.unwrap();
+        assert_eq!(plan.witness(), before.witness.as_ref(), "the witness is forgotten");
+
+        // A failover that has done without a witness says so, and its site goes on without.
+        sites.attach(1).await;
+        [0, 2].into_iter().for_each(|site| sites.cut_power(site));
+        standby.fail_over(true).await.unwrap();
+        sites.restore_power(0);
+        sites.until_stopped(0).await;
+        assert_eq!(primary.plan_attachment(&standby).await.unwrap().witness(), None);
+    });
+}
+
+#[test]
+fn an_attach_that_is_refused_leaves_the_standby_able_to_fail_over() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, true).await;
+        sites.attach(1).await;
+        import_half(&sites.local(0, Trust::Operator)).await;
+        let (primary, standby) = (sites.admin(0), sites.admin(1));
+        let plan = standby.plan_attachment(&primary).await.unwrap();
+        let witness = plan.witness().cloned();
+        let refusal = standby.attach(&primary, plan, witness).await.unwrap_err();
+        assert!(refusal.to_string().contains("unfinished"), "{refusal}");
+        sites.sleep(8 * SECOND).await;
+        sites.cut_power(0);
+        standby.fail_over(false).await.expect("the witness has given the standby up");
+    });
+}
+
+#[test]
+fn a_standby_that_an_interrupted_command_has_given_up_is_not_called_ready() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, true).await;
+        sites.attach(1).await;
+        let (site, operator) = (sites.record(0).await, sites.local(0, Trust::Operator));
+        let witness = Distant::new(operator.runtime(), &site.witness.as_ref().unwrap().cluster);
+        let claim = Claim::Primary(Testimony::last(site.epoch));
+        witness.call(&AskWitness { attachment: site.attachment, claim }).await.unwrap().unwrap();
+        for site in [0, 1] {
+            assert!(!sites.admin(site).status().await.unwrap().is_ready(), "it is called ready");
+        }
+        sites.attach(1).await;
     });
 }
