@@ -246,9 +246,12 @@ impl SiteAdmin {
             Ok(false) => Some(self.await_takeover(site).await),
             Err(_) if site.has_all_commits_of(theirs) => None,
             Err(_) => Some(refuse(match theirs.role {
-                _ if theirs.is_primary() || theirs.attachment != site.attachment => {
-                    "the other site runs, and has detached this one. To go on all the same, add \
-                     --force"
+                SiteRole::Primary => {
+                    "the other site runs as a primary, and has detached this one. To go on all \
+                     the same, add --force"
+                }
+                _ if theirs.attachment != site.attachment => {
+                    "the other site has gone on without this one. To go on all the same, add --force"
                 }
                 SiteRole::Stopped => {
                     "the other site has stopped, and may have later commits: use `ledgerline \
