@@ -202,14 +202,6 @@ impl Database {
 }
 
 impl Transaction {
-    /// Another transaction, which reads `at` this one's version. A read that fails there does not spoil this one.
-    #[doc(hidden)]
-    pub fn beside(&self, at: Version) -> Self {
-        let reader = Self::new(self.connection().clone(), self.options());
-        reader.set_read_version(at);
-        reader
-    }
-
     /// Whether `range` has come from `since` to this transaction's read version by ordinary commits alone.
     /// It seldom takes a request, and never conflicts.
     pub async fn continuity(&self, range: &KeyRange, since: Version) -> Result<Continuity> {

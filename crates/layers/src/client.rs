@@ -44,12 +44,12 @@ impl Transaction for client::Transaction {
         Ok(page.await?.rows)
     }
 
-    async fn get_if_allowed(&self, key: Vec<u8>) -> Result<Option<Bytes>> {
+    async fn get_if_allowed(&self, key: Vec<u8>) -> Result<Option<Option<Bytes>>> {
         match self.beside(self.read_version().await?).get(key).await {
             Err(client::Error::Denied(_) | client::Error::Locked | client::Error::Snapshot(_)) => {
                 Ok(None)
             }
-            value => Ok(value?),
+            value => Ok(Some(value?)),
         }
     }
 
@@ -81,6 +81,14 @@ impl Transaction for client::Transaction {
 
     fn add(&self, key: Vec<u8>, amount: i64) {
         self.add(key, amount);
+    }
+
+    fn add_without_conflict(&self, key: Vec<u8>, amount: i64) {
+        self.without_write_conflicts().add(key, amount);
+    }
+
+    fn lower_to(&self, key: Vec<u8>, number: u64) {
+        self.atomic(client::MutationKind::Min, key, number.to_le_bytes());
     }
 
     fn set_versionstamped_key(&self, key: Vec<u8>, value: Vec<u8>) {

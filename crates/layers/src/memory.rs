@@ -33,6 +33,8 @@ pub enum CommitFault {
 #[derive(Default)]
 struct History {
     values: BTreeMap<Bytes, Vec<(Version, Option<Bytes>)>>,
+    /// The last version at which each key had a write that conflicts.
+    conflicts: BTreeMap<Bytes, Version>,
     version: Version,
     faults: VecDeque<CommitFault>,
     stale_version: Option<Version>,
@@ -69,6 +71,8 @@ struct Attempt {
     writes: Vec<Write>,
     /// The places of the writes that no read sees.
     unseen: Vec<usize>,
+    /// The places of the writes that make nobody conflict.
+    without_conflict: Vec<usize>,
     write_conflicts: Vec<Bytes>,
     serials_taken: u64,
 }
@@ -116,17 +120,15 @@ impl History {
     }
 
     fn changed_since(&self, range: &KeyRange, since: Version) -> bool {
-        let mut keys = self.values.range(range.begin.clone()..range.end.clone());
-        keys.any(|(_, versions)| versions.last().is_some_and(|(version, _)| *version > since))
+        let mut keys = self.conflicts.range(range.begin.clone()..range.end.clone());
+        keys.any(|(_, version)| *version > since)
     }
 
-    /// Writes the value that `key` has already.
     fn touch(&mut self, key: &Bytes) {
-        let versions = self.values.entry(key.clone()).or_default();
-        versions.push((self.version, versions.last().and_then(|(_, value)| value.clone())));
+        self.conflicts.insert(key.clone(), self.version);
     }
 
-    fn apply(&mut self, write: &Write) {
+    fn apply(&mut self, write: &Write, is_conflicting: bool) {
         self.written.mutations += 1;
         self.written.bytes += write.1.len() + write.2.len();
         let write = stamped(write, self.version);
@@ -135,6 +137,9 @@ impl History {
         let old_keys: Vec<_> = rows.keys().cloned().collect();
         overlay(&mut rows, &write);
         for key in old_keys.into_iter().chain(rows.keys().cloned()) {
+            if is_conflicting {
+                self.touch(&key);
+            }
             let value = rows.get(&key).cloned();
             self.values.entry(key).or_default().push((self.version, value));
         }
@@ -208,7 +213,10 @@ impl OwnWrites {
 
     /// The parts of `range` in which a read depends on what is stored.
     fn unsettled(&self, range: KeyRange) -> Vec<KeyRange> {
-        let settling = self.writes.iter().filter(|(kind, ..)| *kind != MutationKind::Add);
+        let settling = self
+            .writes
+            .iter()
+            .filter(|(kind, ..)| !matches!(kind, MutationKind::Add | MutationKind::Min));
         settling.fold(vec![range], |ranges, write| without(ranges, &extent(write)))
     }
 }
@@ -287,6 +295,16 @@ impl Transaction for MemoryTransaction {
         self.write(MutationKind::Add, key, amount.to_le_bytes().to_vec());
     }
 
+    fn add_without_conflict(&self, key: Vec<u8>, amount: i64) {
+        let attempt = &mut *self.attempt.lock();
+        attempt.without_conflict.push(attempt.writes.len());
+        attempt.writes.push((MutationKind::Add, key.into(), amount.to_le_bytes().to_vec().into()));
+    }
+
+    fn lower_to(&self, key: Vec<u8>, number: u64) {
+        self.write(MutationKind::Min, key, number.to_le_bytes().to_vec());
+    }
+
     fn set_versionstamped_key(&self, key: Vec<u8>, value: Vec<u8>) {
         self.write(MutationKind::SetVersionstampedKey, key, value);
     }
@@ -343,7 +361,9 @@ impl Transaction for MemoryTransaction {
         history.version.0 += 1;
         if !matches!(fault, Some(UnknownAndNotCommitted | AcknowledgedButLost)) {
             history.written.commits += 1;
-            attempt.writes.iter().for_each(|write| history.apply(write));
+            for (place, write) in attempt.writes.iter().enumerate() {
+                history.apply(write, !attempt.without_conflict.contains(&place));
+            }
             attempt.write_conflicts.iter().for_each(|key| history.touch(key));
         }
         match fault {

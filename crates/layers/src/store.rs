@@ -166,10 +166,10 @@ pub trait Transaction {
     fn get(&self, key: Vec<u8>) -> impl Future<Output = Result<Option<Bytes>>>;
     /// Returns fewer rows than the limit only if there are no more.
     fn scan(&self, scan: Scan) -> impl Future<Output = Result<Vec<Row>>>;
-    /// A read without a conflict. A key that the transaction has no right to counts as absent, if the store can tell.
-    fn get_if_allowed(&self, key: Vec<u8>) -> impl Future<Output = Result<Option<Bytes>>> {
+    /// A read without a conflict. `None` for a key that the transaction has no right to, if the store can tell.
+    fn get_if_allowed(&self, key: Vec<u8>) -> impl Future<Output = Result<Option<Option<Bytes>>>> {
         let rows = self.scan(Scan::of(KeyRange::single(&key)).snapshot());
-        async { Ok(rows.await?.pop().map(|(_, value)| value)) }
+        async { Ok(Some(rows.await?.pop().map(|(_, value)| value))) }
     }
     /// A store that keeps no record of restores reports none.
     fn continuity(
@@ -193,6 +193,13 @@ pub trait Transaction {
     fn clear_range(&self, range: KeyRange);
     /// Adds to an eight-byte little-endian integer, without reading it.
     fn add(&self, key: Vec<u8>, amount: i64);
+    /// Likewise, and where the store allows, it makes no reader of `key` conflict.
+    fn add_without_conflict(&self, key: Vec<u8>, amount: i64) {
+        self.add(key, amount);
+    }
+    /// Sets an eight-byte little-endian integer, unless it is lower already. Layers need it only where
+    /// [`Self::get_if_allowed`] hides keys, so any other store may leave it out.
+    fn lower_to(&self, _key: Vec<u8>, _number: u64) {}
     /// The last four bytes of `key` say where in the rest of it the versionstamp goes.
     fn set_versionstamped_key(&self, key: Vec<u8>, value: Vec<u8>);
     /// The last four bytes of `value` say where in the rest of it the versionstamp goes.

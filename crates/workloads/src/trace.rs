@@ -195,6 +195,10 @@ impl<T: Transaction> Transaction for Traced<'_, T> {
         self.read(self.inner.scan(scan))
     }
 
+    fn get_if_allowed(&self, key: Vec<u8>) -> impl Future<Output = Result<Option<Option<Bytes>>>> {
+        self.read(self.inner.get_if_allowed(key))
+    }
+
     fn continuity(
         &self,
         range: &KeyRange,
@@ -225,6 +229,14 @@ impl<T: Transaction> Transaction for Traced<'_, T> {
 
     fn add(&self, key: Vec<u8>, amount: i64) {
         self.inner.add(key, amount);
+    }
+
+    fn add_without_conflict(&self, key: Vec<u8>, amount: i64) {
+        self.inner.add_without_conflict(key, amount);
+    }
+
+    fn lower_to(&self, key: Vec<u8>, number: u64) {
+        self.inner.lower_to(key, number);
     }
 
     fn set_versionstamped_key(&self, key: Vec<u8>, value: Vec<u8>) {

@@ -12,6 +12,17 @@ use crate::{
 };
 
 impl Transaction {
+    /// Another transaction, which reads `at` this one's version, and its snapshot if it has one. A read that fails
+    /// there does not spoil this one.
+    #[doc(hidden)]
+    pub fn beside(&self, at: Version) -> Self {
+        let reader = Self::new(self.connection().clone(), self.options());
+        let source = self.state().attempt.source.clone();
+        reader.state().attempt.stay_at(source);
+        reader.set_read_version(at);
+        reader
+    }
+
     pub(crate) fn read_at(&self, opening: Opening) {
         self.change(|attempt, _| match attempt.source.as_deref() {
             Some(Source::Snapshot(_)) => Ok(()),

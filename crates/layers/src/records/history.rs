@@ -9,7 +9,9 @@ use futures::future::try_join_all;
 use ledgerline_client::Restores;
 use ledgerline_protocol::{KeyRange, Version, Versionstamp, key_after};
 
-use super::{CHANGES, Change, Cursor, DESTROYED, HEADER, Record, RecordId, RecordStore, WRITERS};
+use super::{
+    CHANGES, Change, Cursor, DESTROYED, HEADER, Record, RecordId, RecordStore, SINCE, WRITERS,
+};
 use crate::{Continuity, Error, Result, Scan, Transaction, tuple};
 
 /// Stands for the stamp that this transaction will get.
@@ -35,11 +37,12 @@ impl<R: Record> RecordStore<R> {
         KeyRange::new(self.key(&HEADER), self.key(&WRITERS))
     }
 
-    /// When the store, or one that encloses it, was last destroyed, if that can matter to `cursor`.
+    /// When the store, or one that encloses it, was last destroyed, if that can matter to `cursor`. If there is no
+    /// telling, as a tenant may not read the marks of other stores, it counts as just now.
     pub(super) async fn destroyed_at(
         &self,
         tx: &impl Transaction,
-        cursor: Option<Cursor>,
+        (cursor, synced_at): (Option<Cursor>, Option<Version>),
     ) -> Result<Option<Versionstamp>> {
         let Some(cursor) = cursor.filter(|cursor| cursor.stamp.version > Version(0)) else {
             return Ok(None);
@@ -55,7 +58,22 @@ impl<R: Record> RecordStore<R> {
         let (prefix, mark) = (self.space.bytes(), tuple::pack(&DESTROYED));
         let marks = (0..=prefix.len()).map(|length| [&prefix[..length], &mark].concat());
         let marks = Vec::from_iter(marks.map(|key| tx.get_if_allowed(key)));
-        Ok(try_join_all(marks).await?.iter().flatten().filter_map(stamp_in).max())
+        let marks = try_join_all(marks).await?;
+        // The store's own mark is the last, and would not have outlived a later `destroy` either.
+        let is_known =
+            marks.iter().all(Option::is_some) || matches!(marks.last(), Some(Some(Some(_))));
+        let seen = cursor.stamp.version.max(synced_at.unwrap_or_default());
+        if !is_known && !self.has_lasted_since(tx, seen).await? {
+            return Ok(Some(OWN_STAMP));
+        }
+        Ok(marks.iter().flatten().flatten().filter_map(stamp_in).max())
+    }
+
+    /// Whether the store's own rows show that it has not been destroyed after `version`.
+    async fn has_lasted_since(&self, tx: &impl Transaction, version: Version) -> Result<bool> {
+        let row = tx.scan(Scan::of(KeyRange::single(&self.key(&SINCE))).snapshot()).await?.pop();
+        let since = row.and_then(|(_, value)| value.first_chunk().copied().map(u64::from_le_bytes));
+        Ok(since.is_some_and(|since| Version(since) <= version))
     }
 
     pub(super) async fn last_destruction(

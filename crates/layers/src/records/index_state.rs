@@ -16,8 +16,8 @@ use futures::future::{try_join, try_join_all};
 use ledgerline_protocol::{KeyRange, Version, key_after};
 
 use super::{
-    CHANGES, COUNTERS, Change, Cursor, INDEXES, IndexId, IndexVersion, MARKS, RECORDS, Record,
-    RecordId, RecordStore, Slot, Usage, WRITERS, decode_counter,
+    CHANGE_COUNT, CHANGES, COUNTERS, Change, Cursor, INDEXES, IndexId, IndexVersion, MARKS,
+    RECORDS, Record, RecordId, RecordStore, Slot, Usage, WRITERS, decode_counter,
     entries::{Entries, Entry, IndexVersions},
     index_checks::{Check, Definitions, Subject},
 };
@@ -67,11 +67,12 @@ impl<R: Record> RecordStore<R> {
     }
 
     /// A release with other definitions writes nothing where a query reads. So the query conflicts with every save
-    /// whose writer's key lacks the prefix `alike`.
+    /// whose writer's key lacks the prefix `alike`, and with those of protocol 11, which have no such key.
     fn conflict_with_writers_unlike(&self, tx: &impl Transaction, alike: &[u8]) {
         let [all, alike] = [&self.key(&WRITERS)[..], alike].map(KeyRange::prefix);
         tx.add_read_conflict_range(KeyRange::new(all.begin, alike.begin));
         tx.add_read_conflict_range(KeyRange::new(alike.end, all.end));
+        tx.add_read_conflict_key(&self.key(&CHANGE_COUNT));
     }
 
     /// It conflicts with no writer that is known to have the same index. Without a version, that is only this client.

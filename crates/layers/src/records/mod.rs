@@ -10,6 +10,7 @@
 //! (COUNTERS, counter)        changed by atomic add, so writers of different records never conflict
 //! (COUNTERS, 3, index, version)  how many records were saved with that version of the index
 //! (COUNTERS, 4, "destroyed") the stamp of the last `destroy`
+//! (COUNTERS, 4, "since")     a version after which the store has not been destroyed
 //! (RECOUNT)                  a mark, while `recount` runs
 //! (WRITERS, index, version, .., writer)  no row: only for conflicts between releases
 //! ```
@@ -58,6 +59,11 @@ const WRITERS: u16 = 7;
 /// The audit of protocol 11 passes over these keys, where its unfinished `reindex` leaves rows.
 const MARKS: (u16, u16) = (COUNTERS, 4);
 const DESTROYED: (u16, u16, &str) = (MARKS.0, MARKS.1, "destroyed");
+const SINCE: (u16, u16, &str) = (MARKS.0, MARKS.1, "since");
+/// Each save or delete makes the readers of the first of these counters conflict. Only those of protocol 11 and
+/// earlier do that to readers of the second, although all add to it.
+const RECORD_COUNT: (u16, u16) = (COUNTERS, 0);
+const CHANGE_COUNT: (u16, u16) = (COUNTERS, 2);
 
 /// The template of a value that is only its commit's stamp.
 const BARE_STAMP: [u8; Versionstamp::BYTES + 4] = [0; _];

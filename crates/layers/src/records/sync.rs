@@ -89,7 +89,7 @@ impl<R: Record> RecordStore<R> {
         let rows = tx
             .scan(isolation(Scan::of(KeyRange::new(begin.min(end.clone()), end)).limit(rows_max)));
         let (rows, past, destroyed) =
-            try_join3(rows, self.past(tx), self.destroyed_at(tx, cursor)).await?;
+            try_join3(rows, self.past(tx), self.destroyed_at(tx, (cursor, synced_at))).await?;
         let mut changes: Vec<_> =
             rows.iter().map(|row| self.decode_change(row)).collect::<Result<_>>()?;
         if let Some(cursor) = cursor {

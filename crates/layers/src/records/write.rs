@@ -13,11 +13,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::{Buf, Bytes};
 use futures::future::try_join_all;
-use ledgerline_protocol::{KeyRange, key_after};
+use ledgerline_protocol::{KeyRange, Version, key_after};
 
 use super::{
-    BARE_STAMP, CHANGES, COUNTERS, DESTROYED, INDEXES, RECORDS, Record, RecordId, RecordStore,
-    Slot, Usage,
+    BARE_STAMP, CHANGE_COUNT, CHANGES, COUNTERS, DESTROYED, INDEXES, RECORD_COUNT, RECORDS, Record,
+    RecordId, RecordStore, SINCE, Slot, Usage,
     entries::{Entries, IndexVersions},
     slot::{Head, PART_BYTES, Stored},
 };
@@ -128,8 +128,12 @@ impl<R: Record> RecordStore<R> {
             // From now on, what a save has read of the store no longer counts.
             claims.insert(self.space.bytes().into());
             transaction.clear_range(everything);
-            transaction.set_versionstamped_value_unseen(self.key(&DESTROYED), BARE_STAMP.into());
+            self.mark_destroyed(transaction);
         });
+    }
+
+    fn mark_destroyed(&self, transaction: &impl Transaction) {
+        transaction.set_versionstamped_value_unseen(self.key(&DESTROYED), BARE_STAMP.into());
     }
 
     /// One step in bringing the indexes into line with the present [`Record::index`]. Begin without a
@@ -179,6 +183,7 @@ impl<R: Record> RecordStore<R> {
                 changes.push(Replacement::reindexed(slot)?);
             }
         }
+        let read_version = transaction.read_version().await?;
         transaction.exclusively(|transaction, claims| {
             claims.check_epoch(epoch)?;
             if self.is_destroyed(claims) {
@@ -190,7 +195,7 @@ impl<R: Record> RecordStore<R> {
                 transaction.add_read_conflict_key(&self.part_key(id, 0));
                 transaction.clear(key);
             }
-            self.write(transaction, claims, changes)
+            self.write(transaction, claims, read_version, changes)
         })?;
         Ok(rows.last().map(|(last, _)| self.encode_progress(last)))
     }
@@ -204,9 +209,10 @@ impl<R: Record> RecordStore<R> {
         let unlisted = changes.iter_mut().filter(|change| !change.old.lists_its_entries());
         let unlisted = BTreeMap::from_iter(unlisted.map(|change| (change.id, &mut change.found)));
         self.find_entries(transaction, unlisted).await?;
+        let read_version = transaction.read_version().await?;
         transaction.exclusively(|transaction, claims| {
             claims.check_epoch(epoch)?;
-            self.write(transaction, claims, changes)
+            self.write(transaction, claims, read_version, changes)
         })
     }
 
@@ -242,8 +248,14 @@ impl<R: Record> RecordStore<R> {
         &self,
         transaction: &impl Transaction,
         claims: &mut Claims,
+        read_version: Version,
         changes: Vec<Replacement>,
     ) -> Result<()> {
+        // Any `destroy` after a record's stamp would have removed it, and any after the read version conflicts.
+        let since = |it: &Replacement| {
+            it.old.change(it.id).map_or(read_version, |old| old.at.stamp.version)
+        };
+        let Some(since) = changes.iter().map(since).min() else { return Ok(()) };
         let mut ids = BTreeSet::new();
         for &Replacement { id, .. } in &changes {
             self.check_unclaimed(claims, id)?;
@@ -278,12 +290,26 @@ impl<R: Record> RecordStore<R> {
         for (version, amount) in version_growth {
             transaction.add(self.version_counter(version), amount);
         }
+        match is_destroyed {
+            // That may have marked only an enclosing store.
+            true => self.mark_destroyed(transaction),
+            false => transaction.lower_to(self.key(&SINCE), since.0),
+        }
+        self.count(transaction, growth);
+        Ok(())
+    }
+
+    fn count(&self, transaction: &impl Transaction, growth: Usage) {
         for (counter, amount) in growth.counters() {
-            if amount != 0 {
-                transaction.add(self.key(&(COUNTERS, counter)), amount);
+            let counter = (COUNTERS, counter);
+            if counter == CHANGE_COUNT {
+                transaction.add_without_conflict(self.key(&counter), amount);
+            } else if amount != 0 {
+                transaction.add(self.key(&counter), amount);
+            } else if counter == RECORD_COUNT {
+                transaction.add_write_conflict_key(&self.key(&counter));
             }
         }
-        Ok(())
     }
 
     /// Whether this attempt has destroyed the store, or one that encloses it.

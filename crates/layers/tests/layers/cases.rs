@@ -692,6 +692,30 @@ fn a_query_on_an_index_without_a_version_conflicts_with_a_release_that_lacks_it(
     run(async |store| query_beside_a_save::<1, 2>(&store).await);
 }
 
+/// Those write no key that names their release.
+#[test]
+fn a_query_conflicts_with_a_save_by_the_layers_of_an_earlier_protocol() {
+    run(async |store| {
+        let (old, tx) = (Texts::with(&store, &[]).await, begin(&store));
+        let new = old.next_release().1;
+        assert_eq!(new.entries::<String>(&tx, new.index_equal(2, "milk")).await.unwrap(), []);
+        tx.set(b"has no milk".into(), Vec::new());
+        old.save_without_list(1, "Milk").await;
+        assert!(tx.commit().await.is_err(), "a commit rests on a query that has missed a record");
+    });
+}
+
+#[test]
+fn a_reader_of_the_usage_conflicts_with_a_save_that_changes_no_size() {
+    run(async |store| {
+        let (texts, tx) = (Texts::with(&store, &["Milk"]).await, begin(&store));
+        texts.1.usage(&tx).await.unwrap();
+        tx.set(b"has had one change".into(), Vec::new());
+        texts.save(0, "Eggs").await;
+        assert!(tx.commit().await.is_err());
+    });
+}
+
 #[test]
 fn recounting_mends_what_a_double_save_of_an_earlier_build_left() {
     run(async |store| {

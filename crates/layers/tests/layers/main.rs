@@ -132,17 +132,3 @@ fn the_retry_loop_finds_a_layers_error_inside_anyhow() {
     let error = anyhow::Error::from(Error::Client(ClientError::TooOld)).context("saving a note");
     assert_eq!(error.store_error(), Some(&ClientError::TooOld));
 }
-
-// Known issue: query-misses-concurrent-save. The layers of protocol 11 write no key that names their release.
-#[test]
-#[should_panic(expected = "a commit rests on a query that has missed a record")]
-fn a_query_conflicts_with_a_save_by_the_layers_of_an_earlier_protocol() {
-    run(async |store| {
-        let (old, tx) = (cases::Texts::with(&store, &[]).await, store.begin());
-        let new = old.next_release().1;
-        assert_eq!(new.entries::<String>(&tx, new.index_equal(2, "milk")).await.unwrap(), []);
-        tx.set(b"has no milk".into(), Vec::new());
-        old.save_without_list(1, "Milk").await;
-        assert!(tx.commit().await.is_err(), "a commit rests on a query that has missed a record");
-    });
-}

@@ -18,11 +18,13 @@ type Data = *const u8;
 
 pub const API_VERSION: c_int = 730;
 pub const MUTATION_ADD: c_int = 2;
+pub const MUTATION_MIN: c_int = 13;
 pub const MUTATION_VERSIONSTAMPED_KEY: c_int = 14;
 pub const MUTATION_VERSIONSTAMPED_VALUE: c_int = 15;
 pub const CONFLICT_READ: c_int = 0;
 pub const CONFLICT_WRITE: c_int = 1;
 pub const STREAMING_WANT_ALL: c_int = -2;
+pub const OPTION_NEXT_WRITE_NO_CONFLICT: c_int = 30;
 pub const OPTION_READ_SYSTEM_KEYS: c_int = 302;
 pub const OPTION_TIMEOUT: c_int = 500;
 pub const OPTION_READ_LOCK_AWARE: c_int = 702;

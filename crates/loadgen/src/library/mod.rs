@@ -324,6 +324,18 @@ impl Transaction for ForeignTransaction {
         call!(self.transaction_atomic_op(bytes key, bytes amount; api::MUTATION_ADD));
     }
 
+    fn add_without_conflict(&self, key: Vec<u8>, amount: i64) {
+        let option = api::OPTION_NEXT_WRITE_NO_CONFLICT;
+        let code = call!(self.transaction_set_option(; option, ptr::null(), 0));
+        self.api.check(code).expect("every library has this option");
+        self.add(key, amount);
+    }
+
+    fn lower_to(&self, key: Vec<u8>, number: u64) {
+        let number = number.to_le_bytes();
+        call!(self.transaction_atomic_op(bytes key, bytes number; api::MUTATION_MIN));
+    }
+
     fn set_versionstamped_key(&self, key: Vec<u8>, value: Vec<u8>) {
         call!(self.transaction_atomic_op(bytes key, bytes value; api::MUTATION_VERSIONSTAMPED_KEY));
     }

@@ -5,7 +5,11 @@ use std::rc::Rc;
 use ledgerline_client::{
     Database, KeyRange, Options, RestoreNotice, Tenant, Transaction, Version, admin::WriteOff,
 };
-use ledgerline_layers::{Error, records::RecordStore, tuple::Subspace};
+use ledgerline_layers::{
+    Error,
+    records::{Cursor, RecordStore},
+    tuple::Subspace,
+};
 use ledgerline_protocol::Trust;
 
 use super::{
@@ -320,9 +324,7 @@ fn an_edit_of_a_cursors_own_record_ends_it_only_if_it_is_from_before_the_restore
     });
 }
 
-/// Known issue: unseen-destroy-keeps-cursors.
 #[test]
-#[should_panic(expected = "an undone cursor has got")]
 fn a_tenants_cursor_ends_with_an_enclosing_store_that_it_may_not_read() {
     stage(Scenario::calm(3), async |cluster, story| {
         set_tenant(story, "own", &writer_of("notes/")).await;
@@ -336,6 +338,88 @@ fn a_tenants_cursor_ends_with_an_enclosing_store_that_it_may_not_read() {
         destroy.await.unwrap();
         assert_eq!(notes(own).1.changes(&own.begin(), None, 9).await.unwrap(), []);
         device.assert_is_refused(own).await;
+
+        let fresh = Device::after_saving(own, 1).await;
+        device.assert_is_refused(own).await;
+        let tx = story.operator.database.begin();
+        tx.read_version().await.unwrap();
+        let overtaken = Device(own.run(|tx| tx.read_version()).await.unwrap());
+        outer.destroy(&tx);
+        notes(own).1.save(&tx, 1, &Text("tea".into())).await.unwrap();
+        tx.commit().await.unwrap();
+        fresh.assert_is_refused(own).await;
+        overtaken.assert_is_refused(own).await;
+        let last = Device(own.run(|tx| tx.read_version()).await.unwrap());
+        notes(own).save(1, "eggs").await;
+        assert_eq!(last.sync(own).await.unwrap().len(), 1);
+    });
+}
+
+#[test]
+fn a_tenants_cursor_outlives_the_edit_of_all_records_behind_it() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        set_tenant(story, "own", &writer_of("notes/")).await;
+        let own = &connect(cluster, "own");
+        let notes = notes(own);
+        notes.save(1, "milk").await;
+        // As if an earlier release had saved it.
+        let tx = own.begin();
+        tx.clear(Subspace::from_bytes(PREFIX).pack(&(4, 4, "since")));
+        tx.commit().await.unwrap();
+        for text in ["eggs", "tea"] {
+            let tx = own.begin();
+            let cursor = notes.1.changes(&tx, None, 9).await.unwrap()[0].at;
+            let device = Device(tx.read_version().await.unwrap());
+            notes.save(1, text).await;
+            assert_eq!(notes.1.changes(&own.begin(), Some(cursor), 9).await.unwrap().len(), 1);
+            assert_eq!(device.sync(own).await.unwrap().len(), 1);
+        }
+    });
+}
+
+#[test]
+fn a_tenant_syncs_at_its_own_snapshot_once_that_has_left_the_window() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        set_tenant(story, "own", &writer_of("notes/")).await;
+        let own = &connect(cluster, "own");
+        let Device(version) = Device::after_saving(own, 1).await;
+        notes(own).save(1, "eggs").await;
+        cluster.sleep(SECOND).await;
+        let snapshot = own.take_snapshot(KeyRange::prefix(PREFIX)).await.unwrap();
+        cluster.sleep(15 * SECOND).await;
+        let since = (Cursor::through(version), version);
+        assert_eq!(notes(own).1.changes_since(&snapshot.begin(), since, 9).await.unwrap().len(), 1);
+    });
+}
+
+#[test]
+fn a_sync_at_a_snapshot_notices_the_destruction_of_a_store_around_its_prefix() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        let database = &story.operator.database;
+        let Device(version) = Device::after_saving(database, 1).await;
+        let tx = database.begin();
+        RecordStore::<Text>::new(Subspace::from_bytes(&b"no"[..])).destroy(&tx);
+        tx.commit().await.unwrap();
+        let snapshot = database.take_snapshot(KeyRange::prefix(PREFIX)).await.unwrap();
+        cluster.sleep(15 * SECOND).await;
+        let since = (Cursor::through(version), version);
+        let outcome = notes(database).1.changes_since(&snapshot.begin(), since, 9).await;
+        assert!(matches!(outcome, Err(Error::SyncAfresh)), "{outcome:?}");
+    });
+}
+
+/// Known issue: restore-refuses-earlier-cursors.
+#[test]
+#[should_panic(expected = "a cursor from before the restored moment is refused")]
+fn a_cursor_goes_on_after_a_restore_that_has_undone_nothing_that_it_has_seen() {
+    stage(Scenario::calm(3), async |_, story| {
+        let (database, notes) = (&story.operator.database, notes(&story.operator.database));
+        let Device(version) = Device::after_saving(database, 1).await;
+        let cursor = notes.1.changes(&database.begin(), None, 9).await.unwrap()[0].at;
+        let notice = RestoreNotice { version, ..RestoreNotice::abandoned(KeyRange::USER) };
+        announce(database, RestoreNotice { is_foreign: false, ..notice }).await;
+        let outcome = notes.1.changes(&database.begin(), Some(cursor), 9).await;
+        assert!(outcome.is_ok(), "a cursor from before the restored moment is refused");
     });
 }
 
