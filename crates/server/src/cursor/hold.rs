@@ -60,10 +60,13 @@ pub async fn change_hold(
 ) -> Result<Result<(), HoldError>> {
     // A release reads the hold too, which fences it.
     let old = tx.get(holds::key(name)).await?.and_then(|old| stored::decode::<Hold>(&old).ok());
-    if let (None, Some(_), Some(tenant)) = (&old, version, tenant)
+    // A broken hold is no part of its tenant's share, so to mend it is to take one more.
+    if let (Some(_), Some(tenant)) = (version, tenant)
+        && old.as_ref().is_none_or(|old| old.broken.is_some())
         && let Some(count) = exhausted_share(&tx, tenant).await?
     {
-        return Ok(Err(HoldError::TooMany(count)));
+        let broken = old.and_then(|old| old.broken);
+        return Ok(Err(broken.map_or(HoldError::TooMany(count), HoldError::Broken)));
     }
     match (old, version) {
         (Some(old), _) if spares_existing && Some(old.version) != version => {

@@ -1,7 +1,8 @@
 //! Honouring [holds](ledgerline_protocol::holds), and breaking those that cost too much.
 //!
 //! A hold that is within what the logs keep anyway costs nothing, and is never broken. An older one
-//! is, once it is older than the limit or the logs are short of disk or memory.
+//! is, once it is older than the limit or the logs are short of disk or memory. The time for which restores
+//! were writing does not count towards a feed's limit.
 //!
 //! Any client can write holds, so how far the logs are trimmed never waits for a commit that such a
 //! write could abort.
@@ -16,7 +17,7 @@ use futures::future::join_all;
 use ledgerline_client::{Database, Options, Result, Transaction};
 use ledgerline_protocol::{
     Address, BatchNumber, Key, Version,
-    holds::{HOLDS, Hold},
+    holds::{FEED_PREFIX, HOLDS, Hold},
     messages::control::Membership,
     snapshots::ListedSnapshot,
     status::NamedHold,
@@ -25,7 +26,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::probe;
 
-use super::gaps::RecordedGaps;
+use super::{gaps::RecordedGaps, restore_times::RestoreTimes};
 use crate::{cursor::Leaps, host::Host, settings::HOLD_DISK_RESERVES_MIN, snapshot_records};
 
 const INTERVAL_MAX: Duration = Duration::from_secs(1);
@@ -44,17 +45,20 @@ pub struct Holds {
     oldest: RefCell<Option<Option<NamedHold>>>,
     snapshots: RefCell<Vec<ListedSnapshot>>,
     gaps: RecordedGaps,
+    /// As of the last review that found a feed's hold older than the limit.
+    restores: RefCell<RestoreTimes>,
 }
 
 impl Holds {
     pub fn new(database: &Database) -> Self {
-        let (shortage, oldest, snapshots, gaps) = Default::default();
+        let (shortage, oldest, snapshots, gaps, restores) = Default::default();
         Self {
             database: database.with_options(Options::system()),
             shortage,
             oldest,
             snapshots,
             gaps,
+            restores,
         }
     }
 
@@ -129,19 +133,27 @@ impl Holds {
         host: &Host,
         read_leaps: impl AsyncFn(&Transaction) -> Result<Leaps>,
     ) -> Result<Version> {
+        let cluster_state = host.cluster_state();
+        let locks = cluster_state.iter().flat_map(|it| it.configuration.locks.held());
+        let locked = &Vec::from_iter(locks.map(|lock| lock.range.clone()));
         let read = async |tx: Transaction| {
             let leaps = read_leaps(&tx).await?;
             let tx = tx.snapshot();
             let (holds, snapshots) =
                 futures::try_join!(tx.get_range(HOLDS), snapshot_records::read(&tx))?;
             self.snapshots.replace(snapshot_records::with_ages(snapshots, &leaps));
+            let mut feeds =
+                holds.rows.iter().filter(|it| is_of_feed(&it.0)).filter_map(|it| unbroken(&it.1));
+            if feeds.any(|version| leaps.age(version) > host.settings.hold_limit) {
+                self.restores.replace(RestoreTimes::read(&tx, locked).await?);
+            }
             Ok((tx.read_version().await?, leaps, holds.rows))
         };
         let (present, leaps, rows) = self.database.run(read).await?;
         self.gaps.update(host, &self.database).await?;
         let judge = async |(key, value): &(Key, Key)| {
             let mut version = unbroken(value)?;
-            if self.reason_to_break(host, &leaps, version).is_some() {
+            if self.reason_to_break(host, &leaps, key, version).is_some() {
                 let breaking =
                     self.database.run(|tx| self.break_unless_moved(tx, host, &leaps, key));
                 version = host.runtime.timeout(BREAK_TIMEOUT, breaking).await.ok()?.ok()??;
@@ -172,7 +184,7 @@ impl Holds {
         let Some(version) = tx.get(key).await?.and_then(|it| unbroken(&it)) else {
             return Ok(None);
         };
-        let Some(reason) = self.reason_to_break(host, leaps, version) else {
+        let Some(reason) = self.reason_to_break(host, leaps, key, version) else {
             return Ok(Some(version));
         };
         probe("distributor: broke a hold");
@@ -181,11 +193,18 @@ impl Holds {
         Ok(None)
     }
 
-    fn reason_to_break(&self, host: &Host, leaps: &Leaps, version: Version) -> Option<String> {
+    fn reason_to_break(
+        &self,
+        host: &Host,
+        leaps: &Leaps,
+        key: &Key,
+        version: Version,
+    ) -> Option<String> {
         let (settings, age) = (&host.settings, leaps.age(version));
+        let excused = is_of_feed(key).then(|| self.restores.borrow().since(version, leaps));
         if age <= Duration::from_micros(settings.log_retention_versions) {
             None
-        } else if age > settings.hold_limit {
+        } else if age.saturating_sub(excused.unwrap_or_default()) > settings.hold_limit {
             Some(format!("it was more than {:?} old", settings.hold_limit))
         } else {
             self.shortage.borrow().clone()
@@ -201,4 +220,8 @@ fn unbroken(value: &[u8]) -> Option<Version> {
 
 fn name_in(key: &[u8]) -> String {
     String::from_utf8_lossy(&key[HOLDS.begin.len()..]).into()
+}
+
+fn is_of_feed(key: &[u8]) -> bool {
+    name_in(key).starts_with(FEED_PREFIX)
 }

@@ -15,6 +15,7 @@
 mod gaps;
 mod holds;
 pub(crate) mod plan;
+mod restore_times;
 mod store;
 
 use std::{

@@ -35,6 +35,27 @@ fn one_tenant_cannot_take_all_holds() {
 }
 
 #[test]
+fn a_tenant_cannot_pass_its_share_by_moving_broken_holds() {
+    let mut scenario = Scenario::calm(3);
+    (scenario.settings.log_retention_versions, scenario.settings.hold_limit) =
+        (10_000_000, 20 * SECOND);
+    stage(scenario, async |cluster, story| {
+        set_tenant(story, "greedy", &writer_of("m/")).await;
+        let tenant = &connect(cluster, "greedy");
+        let place = async |names: std::ops::Range<i32>| {
+            let (version, mut held) = (tenant.run(|tx| tx.read_version()).await.unwrap(), 0);
+            for name in names {
+                held += usize::from(tenant.hold_changes(&name.to_string(), version).await.is_ok());
+            }
+            held
+        };
+        assert_eq!(place(0..100).await, 100);
+        cluster.sleep(25 * SECOND).await;
+        assert_eq!(place(100..200).await + place(0..100).await, 170);
+    });
+}
+
+#[test]
 fn one_tenant_cannot_take_all_unnamed_snapshots() {
     stage(Scenario::calm(3), async |cluster, story| {
         let (mut taken, mut totals) = (Vec::new(), Vec::new());
