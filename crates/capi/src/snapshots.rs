@@ -1,6 +1,6 @@
 //! How an unchanged FoundationDB program reads a snapshot, besides by setting its version.
 
-use ledgerline_client::{Database, Error, KeyRange, LazySnapshot, Snapshot, Transaction};
+use ledgerline_client::{Database, Error, LazySnapshot, Snapshot, Transaction};
 use parking_lot::Mutex;
 
 use crate::network::Network;
@@ -24,7 +24,7 @@ pub fn apply_tag(database: &Database, tx: &Transaction, tag: &[u8]) {
 /// A cluster has room for only a few, so the program must leave none behind when it ends.
 async fn take_snapshot(database: Database) -> Result<Snapshot, Error> {
     let network = Network::get().or(Err(Error::Cancelled))?;
-    let (snapshot, lease) = database.lease_snapshot(KeyRange::ALL, network.until_stopped()).await?;
+    let (snapshot, lease) = database.lease_whole_snapshot(network.until_stopped()).await?;
     database.runtime().spawn(network.finish_before_exit(lease));
     Ok(snapshot)
 }

@@ -12,9 +12,11 @@ use ledgerline_protocol::{
     },
 };
 use ledgerline_rpc::{Replies, RpcError};
+use ledgerline_runtime::Instant;
 
 use crate::{
-    Address, Database, Error, KeyRange, Position, Version, backoff::Backoff, withheld::Withheld,
+    Address, Database, Error, KeyRange, Overflow, Position, Version, backoff::Backoff,
+    withheld::Withheld,
 };
 
 /// A node reports progress several times a second even when nothing changes. One that is silent for
@@ -23,6 +25,8 @@ const SILENCE: Duration = Duration::from_secs(1);
 const SILENCE_MAX: Duration = Duration::from_secs(16);
 const RETRY: Backoff = Backoff::from_millis(10, 500);
 const DROPS_BEFORE_ANY_NODE: u32 = 8;
+/// How often a feed gives its reader an empty answer while it withholds a restore.
+const ANSWER_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ChangeFeedError {
@@ -41,7 +45,8 @@ pub enum ChangeFeedError {
 
 /// Every mutation that is committed to a key range, once and in order. It waits out failures and
 /// recoveries, and never skips anything. It also waits out a restore or an import of any of its keys, and
-/// then gives all of that at once. Beyond 256 MiB of changes meanwhile, it fails as too far behind.
+/// then gives all of that at once. Beyond 256 MiB of changes meanwhile, it fails as too far behind,
+/// unless it has an [overflow](Self::with_overflow).
 /// It is rejected if it keeps to a site that has stopped during one.
 ///
 /// ```
@@ -82,6 +87,9 @@ struct Follower {
     source: Option<Source>,
     /// The next stretch, and where it leads.
     ready: Option<(Changes, Position)>,
+    ready_at: Instant,
+    /// The last position ahead of the caller's that a node has refused.
+    refused: Option<Position>,
 }
 
 /// A node that serves a feed.
@@ -111,6 +119,8 @@ impl Database {
             is_confirmed: false,
             source: None,
             ready: None,
+            ready_at: self.runtime().now(),
+            refused: None,
         };
         ChangeFeed { position: None, follower: Some(follower), receiving: None }
     }
@@ -208,7 +218,9 @@ impl Database {
         loop {
             let node = self.feed_node(&KeyRange::single(request.name.as_bytes()), &retries).await?;
             request.sent_at = Some(self.run(|tx| tx.read_version()).await?);
-            if let Some(outcome) = retries.answer(self, self.rpc().call(&node, &request)).await {
+            if let Some(outcome) =
+                retries.answer(self, &node, self.rpc().call(&node, &request)).await
+            {
                 return Ok(outcome??);
             }
         }
@@ -225,8 +237,8 @@ impl Database {
         });
         nodes.extend(map_holders.await);
         if retries.dropped >= DROPS_BEFORE_ANY_NODE {
-            let node = &nodes[self.runtime().random_below(nodes.len())];
-            let status = self.rpc().call(node, &GetStatus { forwarded: false });
+            let node = self.connection.cluster.any_node.choose(self.runtime(), nodes.clone());
+            let status = self.rpc().call(&node, &GetStatus { forwarded: false });
             if let Ok(Ok(status)) = self.runtime().timeout(SILENCE, status).await {
                 let up = status.nodes.into_iter().filter(|node| node.down_for.is_none());
                 let all = Vec::from_iter(up.map(|node| node.info.process.address));
@@ -235,7 +247,7 @@ impl Database {
                 }
             }
         }
-        Ok(nodes.swap_remove(self.runtime().random_below(nodes.len())))
+        Ok(self.connection.cluster.any_node.choose(self.runtime(), nodes))
     }
 }
 
@@ -248,8 +260,15 @@ fn hold_inquiry(name: &str) -> HoldChanges {
 }
 
 impl ChangeFeed {
+    /// Keeps what does not fit in memory during a restore in `overflow`. Call it before the feed is used.
+    pub fn with_overflow(mut self, overflow: impl Overflow + 'static) -> Self {
+        let follower = self.follower.as_mut().expect("the feed has not been used");
+        follower.withheld.overflow = Some(Box::new(overflow));
+        self
+    }
+
     /// The next changes. It returns a few times a second even if there are none, with a higher
-    /// [`Changes::through`]. Safe to cancel.
+    /// [`Changes::through`], or during a restore of its keys with the same. Safe to cancel.
     pub async fn next(&mut self) -> Result<Changes, ChangeFeedError> {
         let take = |follower: &mut Follower| {
             let (changes, position) = follower.ready.take()?;
@@ -312,17 +331,20 @@ impl Follower {
 
     /// Takes in one reply, or gives up on one node.
     async fn receive(&mut self) -> Result<(), ChangeFeedError> {
-        let outcome = self.receive_stretch().await;
+        let Err(error) = self.receive_stretch().await else { return Ok(()) };
         // The next call begins at the caller's position.
-        outcome.map_err(|error| {
-            (self.source, self.reached, self.withheld) = (None, self.position, Withheld::default());
-            match error {
-                ChangeFeedError::TooFarBehind(_) => {
-                    ChangeFeedError::TooFarBehind(self.position.version)
-                }
-                error => error,
-            }
-        })
+        let (reached, has_overflowed) = (self.reached, self.withheld.is_full());
+        (self.source, self.reached) = (None, self.position);
+        self.withheld.discard();
+        let ChangeFeedError::TooFarBehind(_) = error else { return Err(error) };
+        // A failover may have dropped only what was withheld. Then the feed gets into another history from here.
+        let may_be_kept = reached.version > self.position.version
+            && !has_overflowed
+            && self
+                .refused
+                .replace(reached)
+                .is_none_or(|earlier| !earlier.is_of_same_generation(reached));
+        may_be_kept.then_some(()).ok_or(ChangeFeedError::TooFarBehind(self.position.version))
     }
 
     async fn receive_stretch(&mut self) -> Result<(), ChangeFeedError> {
@@ -353,17 +375,28 @@ impl Follower {
                 Some(generation) => {
                     self.reached = Position::new(changes.through, generation);
                     self.retries = Retries::default();
-                    if !self.withheld.push(changes) {
+                    if !self.withheld.push(changes)? {
                         return Err(ChangeFeedError::TooFarBehind(after));
                     }
-                    if self.shows_restores
-                        || self.withheld.is_whole(&self.database, &self.range).await?
-                    {
-                        self.ready = Some((self.withheld.take(), self.reached));
-                    }
+                    self.answer().await?;
                 }
                 None => self.source = None,
             }
+        }
+        Ok(())
+    }
+
+    /// Makes all that is withheld `ready`, or within a restore, now and then an empty stretch.
+    async fn answer(&mut self) -> Result<(), Error> {
+        let is_whole =
+            self.shows_restores || self.withheld.is_whole(&self.database, &self.range).await?;
+        let (now, through) = (self.database.runtime().now(), self.position.version);
+        if is_whole {
+            self.ready = Some((self.withheld.take(), self.reached));
+            (self.ready_at, self.refused) = (now, None);
+        } else if now - self.ready_at >= ANSWER_EVERY {
+            self.ready = Some((Changes { through, ..Changes::default() }, self.position));
+            self.ready_at = now;
         }
         Ok(())
     }
@@ -379,7 +412,10 @@ impl Source {
         retries: &mut Retries,
     ) -> Option<Result<(Changes, Option<GenerationId>), ChangeFeedError>> {
         let mut arrival = database.rpc().peer(&self.node).watch_arrival();
-        match retries.answer_while(database, self.replies.next(), || arrival.goes_on()).await? {
+        match retries
+            .answer_while(database, &self.node, self.replies.next(), || arrival.goes_on())
+            .await?
+        {
             Err(denied) => Some(Err(denied.into())),
             Ok(Err(TooFarBehind)) => Some(Err(ChangeFeedError::TooFarBehind(after))),
             Ok(Ok(changes @ Changes { generation, through, .. })) => {
@@ -406,15 +442,17 @@ impl Retries {
     async fn answer<T>(
         &mut self,
         database: &Database,
+        node: &Address,
         reply: impl Future<Output = Result<T, RpcError>>,
     ) -> Option<Result<T, Error>> {
-        self.answer_while(database, reply, || false).await
+        self.answer_while(database, node, reply, || false).await
     }
 
     /// Likewise, but waits on for as long as the reply `is_arriving`.
     async fn answer_while<T>(
         &mut self,
         database: &Database,
+        node: &Address,
         reply: impl Future<Output = Result<T, RpcError>>,
         mut is_arriving: impl FnMut() -> bool,
     ) -> Option<Result<T, Error>> {
@@ -432,6 +470,7 @@ impl Retries {
             }
             Err(_) => self.silence = SILENCE_MAX.min(2 * self.silence),
         }
+        database.connection.cluster.any_node.on_failure(database.runtime(), node);
         None
     }
 }

@@ -79,6 +79,7 @@ pub use restore_history::{Continuity, RestoreNotice, Restores};
 pub use scan::{KeySelector, Page, Scan};
 pub use snapshots::{LazySnapshot, Snapshot};
 pub use transaction::{Claims, Epoch, Transaction, Wait};
+pub use withheld::Overflow;
 
 /// An operation's result to come. It borrows nothing, so any number can be in flight.
 pub type Pending<T> = futures::future::BoxFuture<'static, Result<T>>;

@@ -56,12 +56,18 @@ impl Database {
     /// Like [`Self::open`], for a caller that has read `cluster` from `path`. It passes over a file
     /// that cannot be read, and one that requires TLS if it has no certificate.
     pub fn connect_following(tls: Option<real::Tls>, cluster: &ClusterFile, path: &Path) -> Self {
-        let (has_tls, database) = (tls.is_some(), Self::connect_with(tls, cluster));
-        let (runtime, connection) =
-            (database.runtime().clone(), Arc::downgrade(&database.connection));
+        let database = Self::connect_with(tls, cluster);
+        database.keep_following(path);
+        database
+    }
+
+    /// [Follows](Self::follow) the cluster file at `path` as it changes, for as long as this connection lasts.
+    pub fn keep_following(&self, path: &Path) {
+        let (runtime, connection) = (self.runtime().clone(), Arc::downgrade(&self.connection));
+        let has_tls = !runtime.is_plain_text();
         // The program may change its folder.
         let path = std::path::absolute(path).unwrap_or_else(|_| path.into());
-        database.runtime().spawn(async move {
+        self.runtime().spawn(async move {
             loop {
                 runtime.sleep(REREAD_EVERY).await;
                 let path = path.clone();
@@ -73,6 +79,5 @@ impl Database {
                 }
             }
         });
-        database
     }
 }

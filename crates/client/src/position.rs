@@ -27,6 +27,10 @@ impl Position {
         Self { version, history: Some(generation.attempt), local: LocalMark::of(generation) }
     }
 
+    pub(crate) fn is_of_same_generation(self, other: Self) -> bool {
+        (self.history, self.local) == (other.history, other.local)
+    }
+
     pub(crate) fn may_be_of(self, generation: GenerationId) -> bool {
         self.history.is_none_or(|history| history == generation.attempt)
             && !self.local.zip(LocalMark::of(generation)).is_some_and(|(a, b)| a.contradicts(b))

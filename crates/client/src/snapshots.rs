@@ -15,12 +15,14 @@ use ledgerline_runtime::race;
 
 use crate::{
     Database, Error, KeyRange, Result, Transaction, Version,
+    backoff::Backoff,
     snapshot::{Copies, Opened, Opening, check_readable, manage},
 };
 
 /// An unnamed snapshot outlives a reader that has died by this long.
 const LEASE: Duration = Duration::from_secs(60);
 const RENEW_EVERY: Duration = Duration::from_secs(5);
+const RESTORE_POLL: Backoff = Backoff::from_millis(50, 1000);
 
 /// The data as it was at one version, readable for hours. Clones are handles to the same snapshot.
 ///
@@ -121,6 +123,22 @@ impl Database {
         let (lease, dropped) = oneshot::channel();
         let work = self.clone().keep_lease(record.id, race(dropped.map(drop), end));
         Ok((self.open_snapshot(record, Some(lease)), work.boxed()))
+    }
+
+    /// Like [`Self::lease_snapshot`] of all keys. It waits for any restore or import, as a read of those keys would.
+    pub async fn lease_whole_snapshot(
+        &self,
+        end: impl Future<Output = ()> + Send + 'static,
+    ) -> Result<(Snapshot, BoxFuture<'static, ()>)> {
+        let (end, mut backoff) = (end.shared(), RESTORE_POLL);
+        loop {
+            match self.lease_snapshot(KeyRange::ALL, end.clone()).await {
+                Err(Error::Snapshot(why)) if why == snapshots::BEING_RESTORED => {
+                    backoff.wait(self.runtime()).await
+                }
+                outcome => return outcome,
+            }
+        }
     }
 
     /// The snapshot that has this name now.

@@ -4,12 +4,25 @@
 //! the last. So a stretch that ends within a restore is withheld, and joined to those that follow, up to one that
 //! ends outside. The feed goes on reading meanwhile, since the logs would not wait for it.
 
-use ledgerline_protocol::{MutationKind, messages::changes::Changes};
+use std::io;
+
+use ledgerline_protocol::{
+    MutationKind,
+    messages::changes::{Changes, Committed},
+};
 
 use crate::{Database, Error, KeyRange, Result};
 
-/// A reader that would need more must read its keys afresh.
+/// More than this goes to the reader's [`Overflow`], and without one the feed fails.
 const BYTES_MAX: usize = 256 << 20;
+
+/// Where a feed keeps the commits of a restore that do not fit in memory. They are the first part of its next
+/// answer that has a higher [`Changes::through`], so the reader takes them out then.
+pub trait Overflow: Send + Sync {
+    fn push(&mut self, commits: &[Committed]) -> io::Result<()>;
+    /// Drops all commits. The feed reads them again, unless a failover has dropped them.
+    fn discard(&mut self);
+}
 
 /// What a feed has received, and not yet given to its reader.
 #[derive(Default)]
@@ -18,12 +31,21 @@ pub(crate) struct Withheld {
     bytes: usize,
     /// No restore is under way at the last version received.
     is_outside: bool,
+    pub overflow: Option<Box<dyn Overflow>>,
+    is_full: bool,
 }
 
 impl Withheld {
     /// Returns false if that is too much.
-    pub fn push(&mut self, Changes { commits, through, generation }: Changes) -> bool {
-        let is_within_limit = self.bytes <= BYTES_MAX;
+    pub fn push(&mut self, Changes { commits, through, generation }: Changes) -> Result<bool> {
+        if let Some(overflow) = self.overflow.as_mut().filter(|_| self.bytes > BYTES_MAX) {
+            let failure = |why| {
+                Error::Rejected(format!("cannot keep a restore's changes until it ends: {why}"))
+            };
+            overflow.push(&std::mem::take(&mut self.changes.commits)).map_err(failure)?;
+            self.bytes = 0;
+        }
+        self.is_full = self.bytes > BYTES_MAX;
         for commit in &commits {
             self.bytes += size_of_val(commit) + commit.mutations.packed().len();
             // A restore begins by clearing its keys.
@@ -32,7 +54,16 @@ impl Withheld {
         }
         self.changes.commits.extend(commits);
         (self.changes.through, self.changes.generation) = (through, generation);
-        is_within_limit
+        Ok(!self.is_full)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.is_full
+    }
+
+    pub fn discard(&mut self) {
+        self.overflow.iter_mut().for_each(|overflow| overflow.discard());
+        *self = Self { overflow: self.overflow.take(), ..Self::default() };
     }
 
     /// Whether the changes end where `range` can be read. It fails if no later ones can.
@@ -70,19 +101,54 @@ impl Withheld {
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_protocol::{Mutation, Mutations, Version, messages::changes::Committed};
+    use std::sync::mpsc;
+
+    use ledgerline_protocol::{Mutation, Mutations, Version};
 
     use super::*;
 
-    #[test]
-    fn it_takes_only_so_much() {
+    impl Overflow for mpsc::Sender<usize> {
+        fn push(&mut self, commits: &[Committed]) -> io::Result<()> {
+            self.send(commits.len()).map_err(io::Error::other)
+        }
+        fn discard(&mut self) {}
+    }
+
+    fn megabyte() -> Changes {
         let value = vec![0; 1 << 20];
         let mutations = Mutations::from_iter([Mutation::new(MutationKind::Set, b"k", &value)]);
         let commits = vec![Committed { version: Version(1), mutations }];
-        let (stretch, mut withheld) =
-            (Changes { commits, ..Changes::default() }, Withheld::default());
-        assert_eq!((0..1000).position(|_| !withheld.push(stretch.clone())), Some(BYTES_MAX >> 20));
+        Changes { commits, ..Changes::default() }
+    }
+
+    #[test]
+    fn it_takes_only_so_much() {
+        let (stretch, mut withheld) = (megabyte(), Withheld::default());
+        assert_eq!(
+            (0..1000).position(|_| !withheld.push(stretch.clone()).unwrap()),
+            Some(BYTES_MAX >> 20)
+        );
         withheld.take();
-        assert!(withheld.push(stretch));
+        assert!(withheld.push(stretch).unwrap());
+    }
+
+    /// Known issue: long-restore-ends-held-feeds.
+    #[test]
+    #[should_panic(expected = "a feed ends in a large restore")]
+    fn it_takes_any_restore_without_an_overflow() {
+        let (stretch, mut withheld) = (megabyte(), Withheld::default());
+        assert!(
+            (0..600).all(|_| withheld.push(stretch.clone()).unwrap()),
+            "a feed ends in a large restore"
+        );
+    }
+
+    #[test]
+    fn it_takes_any_restore_with_an_overflow() {
+        let ((overflow, counts), stretch) = (mpsc::channel(), megabyte());
+        let mut withheld = Withheld { overflow: Some(Box::new(overflow)), ..Withheld::default() };
+        assert!((0..600).all(|_| withheld.push(stretch.clone()).unwrap()));
+        assert_eq!(Vec::from_iter(counts.try_iter()), [256, 256]);
+        assert_eq!(withheld.take().commits.len(), 88);
     }
 }

@@ -19,6 +19,9 @@ pub const SNAPSHOTS: KeyRange = KeyRange::of_static(b"\xff/snapshots/", b"\xff/s
 /// How many can be read at a time, and how many of those may be unnamed.
 pub const SNAPSHOTS_MAX: usize = 8;
 pub const UNNAMED_MAX: usize = 6;
+/// A refusal that passes by itself. Clients know it by these words.
+pub const BEING_RESTORED: &str =
+    "some of these keys are being restored: wait for that, or choose another prefix";
 pub const NAME_BYTES_MAX: usize = 100;
 
 /// A version alone could be of another history. It is shown as the name of the snapshot's folders.

@@ -11,8 +11,8 @@ use ledgerline_protocol::{
     KeyRange, Trust, Version,
     messages::snapshots::ManageSnapshots,
     snapshots::{
-        ListedSnapshot, SNAPSHOTS, SNAPSHOTS_MAX, Snapshot, SnapshotId, UNNAMED_MAX, check_name,
-        check_range,
+        BEING_RESTORED, ListedSnapshot, SNAPSHOTS, SNAPSHOTS_MAX, Snapshot, SnapshotId,
+        UNNAMED_MAX, check_name, check_range,
     },
 };
 use ledgerline_runtime::probe;
@@ -159,7 +159,7 @@ fn admit(new: &Snapshot, all: &[Snapshot], is_locked: bool) -> Result<(), String
     } else if namesakes >= UNNAMED_MAX {
         format!("there are {UNNAMED_MAX} unnamed snapshots, which is the limit: share a named one")
     } else if is_locked {
-        "some of these keys are being restored: wait for that, or choose another prefix".into()
+        BEING_RESTORED.into()
     } else {
         return Ok(());
     })

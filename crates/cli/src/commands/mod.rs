@@ -225,6 +225,10 @@ impl ClusterArgs {
         let more = Vec::from_iter(nodes.iter().filter(|it| !file.seeds.contains(it)).cloned());
         file.seeds.extend(more);
         let database = Database::connect_to_site(ledgerline_runtime::real::runtime(tls), &file);
+        // Following the file would drop those seeds.
+        if nodes.is_empty() {
+            database.keep_following(&self.cluster);
+        }
         if let Some(history) = history {
             database.rpc().cluster_identity().join(history);
             ensure!(database.rpc().founding() == Some(history), "joined another history first");
@@ -247,7 +251,7 @@ impl ClusterArgs {
     fn connect_as_application(&self) -> Result<Database> {
         match (self.history, self.load()?) {
             (Some(_), _) => Ok(self.connect()?.database),
-            (None, (file, tls)) => Ok(Database::connect_with(tls, &file)),
+            (None, (file, tls)) => Ok(Database::connect_following(tls, &file, &self.cluster)),
         }
     }
 

@@ -9,7 +9,7 @@ use ledgerline_protocol::{
     messages::storage::{Holding, Holdings},
     status::{Distribution, NodeStatus, Role, Status},
 };
-use tokio::time::sleep;
+use tokio::{io::AsyncReadExt, time::sleep};
 
 use crate::{Fixture, Outcome, eventually, increment, run};
 
@@ -323,7 +323,19 @@ async fn lose_a_team_and_force_a_recovery() -> (Fixture, Outcome) {
 
 #[tokio::test]
 async fn a_readdressed_cluster_keeps_its_data() {
-    readdress(crate::LEDGERLINE.as_ref(), || {}).await;
+    readdress(&mut Fixture::start(|_| {}).await, crate::LEDGERLINE.as_ref(), || {}).await;
+}
+
+#[tokio::test]
+async fn a_running_feed_ends_with_an_error_at_a_readdress() {
+    let mut fixture = Fixture::start(|_| {}).await;
+    let mut feed = crate::command(&["changes", "--cluster"]);
+    feed.arg(fixture.cluster.cluster_file()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut feed = feed.spawn().unwrap();
+    eventually(feed.stdout.as_mut().unwrap().read_u8()).await.unwrap();
+    let _nodes = readdress(&mut fixture, crate::LEDGERLINE.as_ref(), || {}).await;
+    let said = eventually(feed.wait_with_output()).await.unwrap().stderr;
+    assert!(String::from_utf8_lossy(&said).contains("founded again"), "{}", said.escape_ascii());
 }
 
 #[tokio::test]
@@ -331,12 +343,16 @@ async fn nodes_restart_for_a_readdress_although_a_package_has_removed_their_prog
     let folder = tempfile::TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let program = folder.path().join("ledgerline");
     fs::hard_link(crate::LEDGERLINE, &program).unwrap();
-    readdress(&program, || fs::remove_file(&program).unwrap()).await;
+    readdress(&mut Fixture::start(|_| {}).await, &program, || fs::remove_file(&program).unwrap())
+        .await;
 }
 
-/// `meanwhile` is called once the nodes run `program` at their new addresses.
-async fn readdress(program: &std::path::Path, meanwhile: impl FnOnce()) {
-    let mut fixture = Fixture::start(|_| {}).await;
+/// `meanwhile` is called once the nodes run `program` at their new addresses. Returns those nodes.
+async fn readdress(
+    fixture: &mut Fixture,
+    program: &std::path::Path,
+    meanwhile: impl FnOnce(),
+) -> Vec<tokio::process::Child> {
     fixture.shell("set kept yes").await.output();
     let old = fixture.cluster.plan().clone();
     (0..old.nodes).for_each(|node| fixture.cluster.node(node).kill());
@@ -353,7 +369,7 @@ async fn readdress(program: &std::path::Path, meanwhile: impl FnOnce()) {
         command.args(&new.argv(node)[1..]).env_clear().kill_on_drop(true);
         command.stdin(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()
     };
-    let _nodes: Vec<_> = (0..new.nodes).map(start).collect();
+    let nodes: Vec<_> = (0..new.nodes).map(start).collect();
     meanwhile();
 
     eventually(async {
@@ -364,4 +380,5 @@ async fn readdress(program: &std::path::Path, meanwhile: impl FnOnce()) {
     .await;
     assert!(fixture.shell("get kept; set more yes").await.output().contains("yes"));
     fixture.run(&["readdress"]).await.fails_with(&["does not need"]);
+    nodes
 }

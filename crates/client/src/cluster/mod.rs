@@ -7,6 +7,7 @@
 //! | part | owns |
 //! |---|---|
 //! | `server` | what is known of one server. `hedge` asks a second if the first is slow |
+//! | `any_node` | which nodes have failed a request that any could answer |
 //! | `pipeline` | the routes into the current generation. `links` finds out which are cut |
 //! | `views` | the nodes from which the cluster state is followed |
 //! | `other_site` | what is known of the other site, if there is one |
@@ -18,6 +19,7 @@
 //! | `watches` | the watches that wait, of which equal ones share a request |
 //! | `dispatch` | the reads in flight |
 
+mod any_node;
 mod commits;
 mod confirmations;
 mod dispatch;
@@ -54,9 +56,9 @@ pub(crate) use storage::Wanted;
 pub(crate) use turns::TurnWait;
 
 use self::{
-    commits::Commits, locations::Locations, other_site::OtherSite, pipeline::Pipeline,
-    read_versions::ReadVersions, shard_map::ShardMap, storage::Storage, views::ViewFollower,
-    watches::Watches,
+    any_node::AnyNode, commits::Commits, locations::Locations, other_site::OtherSite,
+    pipeline::Pipeline, read_versions::ReadVersions, shard_map::ShardMap, storage::Storage,
+    views::ViewFollower, watches::Watches,
 };
 
 /// Wires the parts together, and runs their background work.
@@ -66,6 +68,7 @@ pub(crate) struct Cluster {
     /// Without any, someone else keeps the view fresh.
     pub seeds: Mutex<Vec<Address>>,
     pub read_versions: Arc<ReadVersions>,
+    pub any_node: AnyNode,
     pub commits: Commits,
     pub locations: Arc<Locations>,
     pub storage: Storage,
@@ -101,6 +104,7 @@ impl Cluster {
             view,
             seeds: seeds.into(),
             read_versions,
+            any_node: AnyNode::default(),
             commits,
             locations,
             storage,

@@ -229,6 +229,7 @@ impl OtherSite {
             }
             Ok(true) => Ok(stamp),
             Ok(false) => Err(Error::Interrupted.into()),
+            Err(Error::Refused(reason)) => Err(Error::CommitUnresolved(reason).into()),
             Err(_) => Err(Error::CommitUnresolved("its standby was detached".into()).into()),
         }
     }
@@ -241,6 +242,15 @@ impl OtherSite {
 
     /// Waits until `version` is at both sites. False if a failover has dropped it.
     pub async fn replicated(&self, version: Version) -> Result<bool> {
+        // A client that is refused gets no more views, and the standby's progress may be of another founding.
+        let refused = async {
+            self.runtime.sleep(DOUBT_AFTER).await;
+            Err(self.pipeline.refusal().await)
+        };
+        race(self.until_replicated(version), refused).await
+    }
+
+    async fn until_replicated(&self, version: Version) -> Result<bool> {
         loop {
             if self.primary().await.is_some_and(|site| site.has_dropped(version)) {
                 return Ok(false);

@@ -241,6 +241,16 @@ impl Pipeline {
         self.state.wait_for(look).await
     }
 
+    /// Ends with the error that a transaction would get, once the cluster refuses this client.
+    pub async fn refusal(&self) -> Error {
+        loop {
+            self.state.wait_until(|state| state.check_welcome().is_err()).await;
+            if let Err(error) = self.proxies().await {
+                return error;
+            }
+        }
+    }
+
     /// Like [`Self::proxies`], but a copy of its own, and also for a client that is refused.
     pub async fn last_known_proxies(&self) -> Arc<Proxies> {
         let shared = self.state.wait_for(|state| state.proxies.clone()).await;

@@ -44,14 +44,15 @@ pub(crate) async fn ask_any_node<R: Call + Sync>(
             Ok(version) => request(version),
         };
         let view = cluster.view.wait_for(Clone::clone).await;
-        let nodes =
-            Vec::from_iter(view.cluster_state.coordinators.addresses().chain(&view.map_holders));
-        let reply = cluster.rpc.call(nodes[runtime.random_below(nodes.len())], &request);
+        let nodes = view.cluster_state.coordinators.addresses().chain(&view.map_holders);
+        let node = cluster.any_node.choose(runtime, nodes.cloned().collect());
+        let reply = cluster.rpc.call(&node, &request);
         match runtime.patiently(silence, reply).await {
             Ok(Ok(reply)) => return Ok(reply),
             Ok(Err(RpcError::Denied(reason))) => return Err(Error::Denied(reason)),
             Ok(Err(_)) => backoff.wait(runtime).await,
             Err(_) => silence = SILENCE.1.min(2 * silence),
         }
+        cluster.any_node.on_failure(runtime, &node);
     }
 }

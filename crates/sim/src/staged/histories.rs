@@ -276,6 +276,23 @@ fn a_clone_takes_the_originals_positions_only_from_before_it_was_copied() {
     });
 }
 
+/// Known issue: feed-position-reached-again.
+#[test]
+#[should_panic(expected = "a feed goes on from another cluster's version")]
+fn a_feed_refuses_the_bare_version_of_a_cluster_that_runs_beside_its_own() {
+    play(Scenario::calm(3), async |cluster, story| {
+        let other = Cluster::new(Scenario::calm(3), cluster.executor.clone(), cluster.rng.fork());
+        let other = Story::found(other, History::default()).await.unwrap();
+        let (own, other) = (&story.operator.database, &other.operator.database);
+        let saved = present(other).await;
+        while present(own).await < saved {
+            cluster.sleep(SECOND).await;
+        }
+        let first = own.changes(KeyRange::USER, saved).next().await;
+        assert!(first.is_err(), "a feed goes on from another cluster's version");
+    });
+}
+
 /// Nothing tells such a cluster that it has gone back, and its founding is the same.
 #[test]
 fn a_cluster_that_is_put_back_in_time_refuses_a_later_position() {

@@ -1,6 +1,7 @@
 //! `ledgerline changes`: prints a change feed as JSON lines.
 
 mod output;
+mod spool;
 
 use std::{
     io,
@@ -13,9 +14,10 @@ use ledgerline_client::{
     ChangeFeed, ChangeFeedError, Changes, Database, HoldError, KeyRange, Mutation, MutationKind,
     Position, Version,
 };
-use ledgerline_protocol::holds::FEED_PREFIX;
+use ledgerline_protocol::{holds::FEED_PREFIX, messages::changes::Committed};
 use output::FeedOutput;
 use serde_json::{Value, json};
+use spool::Spool;
 
 use super::{ClusterArgs, range::RangeArgs};
 use crate::escape::Escaped;
@@ -58,7 +60,12 @@ impl FollowChanges {
     }
 
     /// Opens the feed at a position that the cluster has accepted. Until then, no hold is placed or moved.
-    async fn open(&mut self, database: &Database, range: KeyRange) -> Result<ChangeFeed> {
+    async fn open(
+        &mut self,
+        database: &Database,
+        range: KeyRange,
+        spool: Spool,
+    ) -> Result<ChangeFeed> {
         let present = database.run(|tx| tx.read_version()).await?;
         let after = self.after.unwrap_or(present.into());
         ensure!(after.version() <= present, ChangeFeedError::TooFarBehind(after.version()));
@@ -70,7 +77,7 @@ impl FollowChanges {
         }
         let mut feed = match self.within_restores {
             true => database.changes_within_restores(range, after),
-            false => database.changes(range, after),
+            false => database.changes(range, after).with_overflow(spool),
         };
         let accepted = feed.position().await;
         let Some(name) = &self.hold else { return Ok(accepted.map(|_| feed)?) };
@@ -100,7 +107,8 @@ impl FollowChanges {
             return release(&database, name).await;
         }
         let until = Version(self.until.unwrap_or(u64::MAX));
-        let mut feed = self.open(&database, range.clone()).await?;
+        let spool = Spool::default();
+        let mut feed = self.open(&database, range.clone(), spool.clone()).await?;
         let start = feed.position().await?;
         let (mut out, mut position) = (FeedOutput::new(start), start);
         let mut is_done = start.version() >= until;
@@ -142,19 +150,23 @@ impl FollowChanges {
                     "a restore or an import had these keys half written at version {until}: go on from {position}, with --until {reached} or later"
                 );
             }
-            for commit in commits.iter().filter(|commit| commit.version <= until) {
-                for mutation in commit.mutations.iter() {
-                    out.print(line(commit.version, mutation))?;
+            let spooled = (reached > through).then(|| spool.take()).into_iter().flatten();
+            let mut last_printed = None;
+            for commit in spooled.chain(commits.into_iter().map(Ok)) {
+                let Committed { version, mutations } = commit?;
+                if version <= until {
+                    mutations.iter().try_for_each(|mutation| out.print(line(version, mutation)))?;
+                    last_printed = Some(version);
                 }
             }
-            has_news = !commits.is_empty();
+            has_news = last_printed.is_some();
             position = match reached <= until {
                 true => feed.position().await?,
                 false => match database.position_at(until).await {
                     // A recovery has leapt over that version.
                     Err(ChangeFeedError::TooFarBehind(_)) => {
-                        let last = match commits.iter().rfind(|commit| commit.version <= until) {
-                            Some(last) => database.position_at(last.version).await?,
+                        let last = match last_printed {
+                            Some(last) => database.position_at(last).await?,
                             None => position,
                         };
                         refusal = Some(anyhow!(
@@ -170,12 +182,13 @@ impl FollowChanges {
     }
 }
 
-/// A restore that was withheld may have outlasted the hold. The feed has read on meanwhile, so the hold is placed
+/// The logs may have had no room for the hold while a restore was withheld. The feed has read on meanwhile, so the hold is placed
 /// again once the reader has passed that.
 async fn move_hold(database: &Database, name: &str, range: &KeyRange, to: Position) -> Result<()> {
     let outcome = database.hold_changes(name, to).await;
     if let Err(ChangeFeedError::Hold(HoldError::Broken(_))) = outcome
-        && database.run(async |tx| tx.restored_at(range).await).await? > Some(to.version())
+        && (database.run(async |tx| tx.restored_at(range).await).await? > Some(to.version())
+            || database.was_restoring(range, to.version()).await?)
     {
         return Ok(());
     }

@@ -6,7 +6,12 @@ use ledgerline_protocol::{KeyRange, Trust, Version, messages::changes::FollowCha
 use ledgerline_runtime::race;
 
 use super::{SECOND, application, margins::stage_at_length, stage};
-use crate::{scenario::Scenario, staged::inspect::status, world::Latency};
+use crate::{
+    cluster::Cluster,
+    scenario::Scenario,
+    staged::inspect::status,
+    world::{Latency, Link},
+};
 
 async fn present(database: &Database) -> Version {
     database.run(|tx| tx.read_version()).await.unwrap()
@@ -132,5 +137,42 @@ fn samples_from_an_earlier_upgrade_break_no_hold() {
         cluster.machines().iter().for_each(|machine| cluster.restore_power(machine));
         cluster.sleep(60 * SECOND).await;
         database.hold_changes("reader", saved).await.expect("the hold is not broken");
+    });
+}
+
+/// A client that cannot reach one machine that has data, and has found that out.
+async fn client_beside_a_silent_node(cluster: &Cluster) -> Database {
+    let desk = cluster.network.add_machine();
+    let client = cluster.connect(&cluster.director, desk, Trust::Client);
+    present(&client).await;
+    let silent = cluster.machine_at(&client.view().get().unwrap().map_holders[0]).unwrap();
+    cluster.network.cut(&Link { from: desk, to: silent.id }.both_ways());
+    cluster.sleep(5 * SECOND).await;
+    client
+}
+
+#[test]
+fn feeds_do_not_go_back_to_a_silent_node() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        let client = &client_beside_a_silent_node(cluster).await;
+        let after = present(client).await;
+        let first = async |_| client.changes(KeyRange::USER, after).next().await.unwrap();
+        story
+            .within(SECOND * 5 / 2, "serve every feed", join_all((0..60).map(first)))
+            .await
+            .unwrap();
+    });
+}
+
+#[test]
+fn requests_about_snapshots_do_not_go_back_to_a_silent_node() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        let client = client_beside_a_silent_node(cluster).await;
+        let list = async {
+            for _ in 0..60 {
+                client.snapshots().await.unwrap();
+            }
+        };
+        story.within(6 * SECOND, "list the snapshots", list).await.unwrap();
     });
 }

@@ -51,9 +51,7 @@ fn a_feed_gives_all_of_a_restore_at_once_even_if_that_outlasts_the_logs() {
     });
 }
 
-/// Known issue: long-restore-ends-held-feeds.
 #[test]
-#[should_panic(expected = "a reader that kept up has lost its hold")]
 fn a_reader_keeps_its_hold_through_a_restore_that_outlasts_the_limit() {
     let mut scenario = scenario();
     let settings = &mut scenario.settings;
@@ -67,6 +65,33 @@ fn a_reader_keeps_its_hold_through_a_restore_that_outlasts_the_limit() {
             let _ = reader.runtime().timeout(SECOND, next_sets(&mut feed)).await;
             let held = reader.hold_changes("job", feed.position().await.unwrap()).await;
             assert!(held.is_ok(), "a reader that kept up has lost its hold: {held:?}");
+        }
+        let saved = feed.position().await.unwrap();
+        drop(feed);
+        site.until_restores_end().await;
+        cluster.sleep(3 * SECOND).await;
+        assert!(next_sets(&mut reader.changes(keys(), saved)).await >= site.rows().await.len());
+        assert_eq!(reader.broken_hold("job").await, None);
+        cluster.sleep(15 * SECOND).await;
+        assert!(reader.broken_hold("job").await.is_some(), "a hold no longer ages");
+    });
+}
+
+#[test]
+fn a_feed_answers_a_few_times_a_second_during_a_restore() {
+    stage(scenario(), async |cluster, story| {
+        let (site, reader) =
+            (Site::with_stopped_backup(cluster, story).await, application(cluster));
+        let mut feed = reader.changes(keys(), reader.run(|tx| tx.read_version()).await.unwrap());
+        site.stall_restore(Moment::Newest, 4).await;
+        for _ in 0..40 {
+            let changes = reader.runtime().timeout(2 * SECOND, feed.next()).await;
+            let changes = changes.expect("a feed is silent").unwrap();
+            assert_eq!(
+                (changes.commits.len(), changes.through),
+                (0, feed.position().await.unwrap().version())
+            );
+            assert_eq!(reader.was_restoring(&keys(), changes.through).await, Ok(false));
         }
     });
 }
@@ -93,5 +118,24 @@ fn a_watch_fires_after_a_restore_and_only_if_that_has_changed_its_key() {
         site.until_restores_end().await;
         story.within(5 * SECOND, "fire the watch", changed).await.unwrap().unwrap();
         assert!(reader.runtime().timeout(12 * SECOND, same).await.is_err());
+    });
+}
+
+/// As the C API takes one for the tag `ledgerline:long`.
+#[test]
+fn a_snapshot_of_all_keys_waits_for_a_restore() {
+    stage(scenario(), async |cluster, story| {
+        let (site, reader) =
+            (Site::with_stopped_backup(cluster, story).await, application(cluster));
+        let rows = site.rows().await.len();
+        site.stall_restore(Moment::Newest, 1).await;
+        let resume = async {
+            cluster.sleep(3 * SECOND).await;
+            site.until_restores_end().await;
+        };
+        let (leased, ()) =
+            futures::join!(reader.lease_whole_snapshot(std::future::pending()), resume);
+        let (snapshot, _lease) = leased.unwrap();
+        assert_eq!(snapshot.begin().get_range(keys()).await.unwrap().rows.len(), rows);
     });
 }

@@ -7,7 +7,7 @@ use ledgerline_backup::{
     restore::{ImportWriter, Moment, abandon},
 };
 use ledgerline_client::{Database, Error::Locked};
-use ledgerline_protocol::{Trust, Version};
+use ledgerline_protocol::{KeyRange, Trust, Version};
 use ledgerline_runtime::{Signal, race};
 
 use super::{SECOND, assert_same_rows, mishaps::set, scenario, sites::Sites, stage_at_length};
@@ -159,4 +159,38 @@ fn a_standbys_backup_has_no_half_import_and_all_later_commits_after_a_failover()
             }
         });
     }
+}
+
+#[test]
+fn a_feed_goes_on_if_a_failover_drops_only_what_it_has_withheld() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        sites.attach(1).await;
+        let (primary, reader) = (sites.local(0, Trust::Operator), sites.application(0));
+        let mut feed = reader.changes(KeyRange::USER, set(&reader, "before").await);
+        let follow = async {
+            let mut keys = Vec::new();
+            while !keys.contains(&b"last".to_vec()) {
+                let commits = feed.next().await.expect("a good position is refused").commits;
+                keys.extend(
+                    commits.iter().flat_map(|it| it.mutations.iter()).map(|it| it.key.to_vec()),
+                );
+            }
+            assert!(!keys.contains(&b"dropped".to_vec()));
+        };
+        let fail_over = async {
+            import_half(&primary).await;
+            sites.sleep(3 * SECOND).await;
+            cluster.network.cut(&sites.between_nodes());
+            set(&reader, "dropped").await;
+            sites.sleep(SECOND).await;
+            sites.cut_power(0);
+            let admin = sites.admin(1);
+            sites.persist(async || admin.fail_over(true).await).await;
+            import_whole(&sites.local(1, Trust::Operator)).await;
+            assert_eq!(sites.application(1).run(|tx| tx.get("dropped")).await, Ok(None));
+            set(&sites.application(1), "last").await;
+        };
+        futures::join!(follow, fail_over);
+    });
 }
