@@ -77,7 +77,6 @@ The recovery completes, and nodes then lose touch with the controller several ti
 
 None of these has a reproducer with a control.
 
-- A running `changes` falls silent at `readdress`, with no error. Seen in three runs.
 - `status` says that two failures can be survived for about 0.25 s after a node restarts with an empty store. `check` fails during a routine recovery.
 - Once, two nodes of a standby exited without a message around a pause of 8 s. Once, a restore on mixed releases had not ended a minute after 41 rounds of kills.
 - Unnamed snapshots stay at the old site after a switchover. By reading, they end there with their lease, within a minute, and their readers get an error.

@@ -416,7 +416,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [neglected-read-blocks-snapshot](neglected-read-blocks-snapshot.md) | One read of a snapshot that was polled once and kept made all others hang | fixed |
 | [old-primary-outranks-successor](old-primary-outranks-successor.md) | A replaced primary came back with a higher epoch, stopped its successor and took its clients | fixed |
 | [paired-feed-misses-rollback](paired-feed-misses-rollback.md) | In a cluster that had ever had a standby, a feed went on from a position of a lost history | fixed |
-| [query-misses-concurrent-save](query-misses-concurrent-save.md) | A transaction committed on a query's empty result, although an older release had meanwhile saved a matching record | partly fixed |
+| [query-misses-concurrent-save](query-misses-concurrent-save.md) | A transaction committed on a query's empty result, although an older release had meanwhile saved a matching record | fixed |
 | [readdress-escapes-witness](readdress-escapes-witness.md) | After `readdress` of the primary, the witness allowed a failover, and both sites served for good | fixed |
 | [refused-failover-stops-primary](refused-failover-stops-primary.md) | A failover that the witness refused had already made the primary hand over, so no site served | fixed |
 | [reindex-drops-newer-fields](reindex-drops-newer-fields.md) | `reindex` rewrote records without the fields that its release's decoder skips | fixed |
@@ -490,7 +490,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [import-then-rollback](import-then-rollback.md) | If all disks are put back within a minute of an import, a feed can later accept an undone version, and skip a commit | open |
 | [reseeded-site-not-suspended](reseeded-site-not-suspended.md) | At a site that was seeded again and took over, `force-recover` did not suspend the tenants | fixed |
 | [stop-after-second-handover](stop-after-second-handover.md) | A plain `failover` at a former primary dropped the commits of a site that was stopped during a switchover, although that site answered | fixed |
-| [feed-refuses-kept-position](feed-refuses-kept-position.md) | After a failover within an import, a running feed gets `TooFarBehind`, although its position is good | open |
+| [feed-refuses-kept-position](feed-refuses-kept-position.md) | After a failover within an import, a running feed gets `TooFarBehind`, although its position is good | fixed |
 | [restarted-standby-looks-unavailable](restarted-standby-looks-unavailable.md) | A standby that restarted while its primary was down served reads, but its metrics called it unavailable | fixed |
 | [revived-run-is-hard-to-clear](revived-run-is-hard-to-clear.md) | Nodes of a revived run that are emptied one at a time stop again, and that run's clients only time out | open |
 | [check-misses-headers](check-misses-headers.md) | `check` passes a running store whose two headers are both damaged, and its next start sets it aside as unknown | open |
@@ -501,7 +501,12 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [story-draws-seeds-of-one-side](story-draws-seeds-of-one-side.md) | A story of late nodes failed on 4 seeds of 57, by a fault of its own | fixed |
 | [memory-given-back-late](memory-given-back-late.md) | After its budget fell, the engine could pass it by the buffers of a step of upkeep | fixed |
 | [edit-refuses-restored-cursor](edit-refuses-restored-cursor.md) | A cursor from after an import gets `SyncAfresh` once its own record is saved again | fixed |
-| [unseen-destroy-keeps-cursors](unseen-destroy-keeps-cursors.md) | A tenant's devices miss the `destroy` of an enclosing store that it may not read | open |
+| [unseen-destroy-keeps-cursors](unseen-destroy-keeps-cursors.md) | A tenant's devices miss the `destroy` of an enclosing store that it may not read | fixed |
+| [waits-outlast-readdress](waits-outlast-readdress.md) | At `readdress`, a running `changes` fell silent with no error. So did `replicated`, and a commit that waited for the standby | fixed |
+| [client-returns-to-silent-node](client-returns-to-silent-node.md) | Beside one silent node, some feeds paused for many seconds, and a program's `ledgerline:long` transactions were refused | fixed |
+| [tenants-snapshot-sync-too-old](tenants-snapshot-sync-too-old.md) | A tenant's sync at its own unnamed snapshot failed with `TooOld` | fixed |
+| [import-fails-unrelated-long-reads](import-fails-unrelated-long-reads.md) | During an import of any keys, a `ledgerline:long` transaction failed with an error that no loop retries | fixed |
+| [revived-holds-pass-share](revived-holds-pass-share.md) | A tenant took more than its share of holds, by moving those that had been broken | fixed |
 | [refused-run-leaves-hold](refused-run-leaves-hold.md) | A refused `changes --hold --after` left a hold | fixed |
 | [until-ends-in-a-leap](until-ends-in-a-leap.md) | `changes --until` succeeded at a version that no feed can go on from | fixed |
 | [refused-renewal-ends-snapshot](refused-renewal-ends-snapshot.md) | One refused renewal ended an unnamed snapshot | fixed |

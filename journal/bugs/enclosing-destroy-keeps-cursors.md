@@ -12,4 +12,4 @@
 
 **Cost.** In a store that is empty, or all of whose records have changed since the cursor, a sync reads one key for each byte of the prefix.
 
-**Limit.** A tenant [cannot see](unseen-destroy-keeps-cursors.md) the mark of a store that it has no right to read.
+A mark that the reader may not see is [another matter](unseen-destroy-keeps-cursors.md).

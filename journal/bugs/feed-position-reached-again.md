@@ -28,6 +28,7 @@ A client of 3cd6cf4 gets one empty stretch whenever it connects. `ledgerline cha
 No fix for that exists. Let two readers hold version V, one from this cluster and one from another. Their requests are the same bytes, the first must be served, and so the second is.
 Nor can the clusters avoid each other's versions: they need not know of each other, a clone begins with the same disks, and an import may leap to any version.
 All that is left is to refuse bare versions, which would stop every reader of 3cd6cf4, and every one that begins from a read version. So the guide says to save positions, and a reader that resumes from a bare version is given positions from then on.
+The same holds for a sync's cursor, whose two fields programs store and rebuild. `a_feed_refuses_the_bare_version_of_a_cluster_that_runs_beside_its_own` is expected to fail.
 
 **Second reader.** Two feeds, one of 3cd6cf4's command and one of this release's, ran on five real processes from 3cd6cf4 through a mixed cluster, power cuts, a rollback and `finalize`. Each printed every acknowledged commit once.
 At each stage a saved position was taken, and the same version with another history was refused. Reading `generation_at` against unlisted generations, leaps and stale nodes found no wrong answer.

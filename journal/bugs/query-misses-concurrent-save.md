@@ -1,6 +1,6 @@
 # query-misses-concurrent-save
 
-**As it stands:** partly fixed. A transaction committed on a query's empty result, although an older release had meanwhile saved a matching record. A save by a program that was built with the layers of protocol 11 still allows that.
+**As it stands:** fixed. A transaction committed on a query's empty result, although an older release had meanwhile saved a matching record.
 
 **Found by** an independent test of the application interfaces.
 
@@ -16,5 +16,8 @@ Without versions, two releases write the same bytes. So the key ends in a number
 **Cost.** One conflict key for each save, and two ranges for each query in a transaction that writes. During a rollout, such a transaction loses to any save by the other release.
 Without a version, it always loses to any other client's save in that store.
 
-**What is left.** The layers of protocol 11 write no such key. All that they do write, this release's saves must write too, for the sake of their readers. So a query could see them only by conflicting with every save,
-or if saves changed a counter without a write conflict, which was not tried. `a_query_conflicts_with_a_save_by_the_layers_of_an_earlier_protocol` is expected to fail.
+**The layers of protocol 11** write no such key, and all that they do write, this release's saves must write too. But each of their saves adds to the counter of changes, with a write conflict.
+This release adds to it without one, and a query has a read conflict on it. So that `usage` of either release still conflicts with every save, each has a write conflict on the counter of records.
+The test is `a_query_conflicts_with_a_save_by_the_layers_of_an_earlier_protocol`, and the mutant `layers-query-misses-old-saves`.
+
+That costs a query one more conflict key. While programs of protocol 11 write a store, a transaction that queries it and writes loses to each of their saves and deletes, whatever their indexes.

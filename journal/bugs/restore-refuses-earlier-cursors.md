@@ -8,6 +8,12 @@
 Two devices can pass the same one. The first synced before the backup was taken, and may go on. The second got it later, at the end of a page that had passed the old place of an edited record, and would miss that record.
 A cursor does not say when it was given out, so `changes` must refuse both.
 
-**What is left to try.** `changes_since` has the version of the last sync, and could let a device go on whose sync was before the restored moment. L9 promises that it fails after any restore, so that would be a new call.
+**Why it stays.** The two calls are the same bytes, and the restore has overwritten the edit that would tell them apart. So to answer the first with only the later changes is to answer the second wrongly.
 
-**Test.** `a_device_that_has_synced_past_a_restore_is_told_to_sync_afresh` shows the refusal, with its cursor `before`.
+| not taken | why |
+|---|---|
+| To let `changes_since` go on, which has the version of the last sync | L9 promises that it fails after any restore |
+| To mark each cursor that is given out at the end of the change log, where it has passed nothing | In plain use, a change's `at` would no longer be its record's stamp. Cursors that exist have no mark |
+| To answer both devices with the whole change log, and no error | That is the same whole sync. A device that keeps the higher of two cursors would get the first page for ever |
+
+**Test.** `a_cursor_goes_on_after_a_restore_that_has_undone_nothing_that_it_has_seen` is expected to fail.

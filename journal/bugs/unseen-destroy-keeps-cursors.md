@@ -1,16 +1,21 @@
 # unseen-destroy-keeps-cursors
 
-**As it stands:** open. A tenant's devices keep the records of a store that was destroyed with an enclosing one, if the tenant may not read that one.
+**As it stands:** fixed. A tenant's devices kept the records of a store that was destroyed with an enclosing one, if the tenant may not read that one. So did any device that synced at a snapshot of the inner store's prefix.
 
-**Found by** an independent test of the clients, on real processes.
+**Found by** independent tests of the clients, on real processes.
 
-**Cause.** `destroy` marks [only its own store](enclosing-destroy-keeps-cursors.md), and `get_if_allowed` takes a mark that is denied for none. By reading, so it does one that is locked, or outside a snapshot.
+**Cause.** `destroy` marks [only its own store](enclosing-destroy-keeps-cursors.md), and `get_if_allowed` took a mark that is denied, locked or outside a snapshot for none.
 
-**What is left to try.** Neither of these has been built.
+**Fix.** If no change lies behind a cursor and some mark is hidden, the store's own rows must show that it is older than the device's last sync. Otherwise the answer is `SyncAfresh`.
 
-| fix | cost |
-|---|---|
-| To refuse a cursor with no change behind it whenever a mark is hidden | Some always is for a tenant. Its devices would sync afresh after each edit of a store with one record, and at each sync of an empty one |
-| The same, unless the store is older than the cursor. Each save would keep the least read version in a new row, by `Min` | One more mutation in each save. An empty store is still refused |
+- Each save lowers the row `(4, 4, "since")`, by `Min`, to the old stamp of its record, or for a new record to its read version. A later `destroy` would have removed that record, or conflicts with the save. So a store of an earlier release has the row from its first edit.
+- A transaction that destroys an enclosing store and then saves has a read version from before the `destroy`. It writes the inner store's own mark instead.
+- The store's own mark is proof too, since a later `destroy` would have removed it.
 
-**Test.** `a_tenants_cursor_ends_with_an_enclosing_store_that_it_may_not_read` is expected to fail.
+**Not taken.** To refuse whenever a mark is hidden. One always is for a tenant, so its devices would sync afresh after each edit of a store with one record.
+
+**Cost.** One more mutation in each save: Quillbox's now have 14.3, for 13.3. What that does to its rate has not been measured. `audit` cannot check the row.
+A tenant's `Cursor::through` gets `SyncAfresh` in a store that had never held a record at that version, and a cursor gets it if only protocol 11 has saved there and all records have changed since.
+In both, to sync afresh fetches the same changes as to go on would.
+
+**Tests.** `a_tenants_cursor_ends_with_an_enclosing_store_that_it_may_not_read`, `a_sync_at_a_snapshot_notices_the_destruction_of_a_store_around_its_prefix`, and against needless refusals `a_tenants_cursor_outlives_the_edit_of_all_records_behind_it`. The mutant `layers-hidden-mark-taken-for-none`.
