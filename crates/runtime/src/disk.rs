@@ -18,12 +18,23 @@ pub trait Disk: Send + Sync {
     /// Deletes a file, slowly, so as not to hold up the device. Whoever has the file open may find
     /// it cut short.
     fn remove(&self, name: &str) -> BoxFuture<'static, io::Result<()>>;
+    /// Gives each open file that somebody else has deleted or moved its name again, so that a restart finds it. If
+    /// the open file `sentinel` is among them, the whole folder is taken to be erased, and is left so.
+    fn put_back_files(&self, _sentinel: &str) -> BoxFuture<'static, io::Result<FolderState>> {
+        Box::pin(std::future::ready(Ok(FolderState::Whole)))
+    }
     /// The disk's free space, perhaps as of a moment ago. Never blocks for long.
     fn free_bytes(&self) -> u64;
     /// The same for all folders that share their free space, and for no others. `None` if unknown.
     fn volume(&self) -> Option<u64> {
         None
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FolderState {
+    Whole,
+    Erased,
 }
 
 pub trait File: Send + Sync {
@@ -38,10 +49,6 @@ pub trait File: Send + Sync {
     /// Likewise, but from the device if it can, and leaves nothing in the system's cache.
     fn read_uncached(&self, offset: u64, len: usize) -> BoxFuture<'static, io::Result<Bytes>> {
         self.read(offset, len)
-    }
-    /// Whether the file is known to be no longer where it was opened, so that a restart would not find it there.
-    fn is_misplaced(&self) -> BoxFuture<'static, bool> {
-        Box::pin(std::future::ready(false))
     }
     /// Writes and syncs, growing the file if need be.
     fn write(&self, offset: u64, bytes: Bytes) -> BoxFuture<'static, io::Result<()>>;

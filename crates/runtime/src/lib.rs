@@ -22,7 +22,7 @@ mod time;
 
 use std::{sync::Arc, time::Duration};
 
-pub use disk::{BLOCK_BYTES, Disk, File};
+pub use disk::{BLOCK_BYTES, Disk, File, FolderState};
 use futures::future::BoxFuture;
 pub use io_buffer::IoBuffer;
 use ledgerline_protocol::{

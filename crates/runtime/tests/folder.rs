@@ -5,7 +5,7 @@
 mod volume;
 
 use bytes::Bytes;
-use ledgerline_runtime::{BLOCK_BYTES, Disk, real::Folder};
+use ledgerline_runtime::{BLOCK_BYTES, Disk, FolderState, real::Folder};
 use volume::{SECTOR_SIZES, Volume};
 
 fn on_each_disk(test: impl AsyncFn(Folder, &Volume, usize)) {
@@ -65,5 +65,34 @@ fn an_uncached_read_takes_from_the_device_what_was_asked_for_and_no_more() {
         }
         let (read, asked) = (bytes_read(volume) - before, SPANS * SPAN_BYTES);
         assert!((asked..asked * 21 / 20).contains(&read), "{read} bytes were read for {asked}");
+    });
+}
+
+#[test]
+fn only_open_files_are_put_back_and_later_writes_reach_them() {
+    on_each_disk(async |folder, volume, _| {
+        let path = |name: &str| volume.root().join(name);
+        let (_sentinel, file) =
+            (folder.create("sentinel").await.unwrap(), folder.create("spare").await.unwrap());
+        folder.rename("spare", "file").await.unwrap();
+        let again = folder.open("file").await.unwrap();
+        let _removed = folder.create("removed").await.unwrap();
+        folder.remove("removed").await.unwrap();
+        folder.create("closed").await.unwrap();
+        file.write(0, "one".into()).await.unwrap();
+        ["file", "closed"].iter().for_each(|name| std::fs::remove_file(path(name)).unwrap());
+
+        assert_eq!(folder.put_back_files("sentinel").await.unwrap(), FolderState::Whole);
+        file.write(3, " two".into()).await.unwrap();
+        again.write(7, " three".into()).await.unwrap();
+        assert_eq!(folder.list().await.unwrap(), ["file", "sentinel"]);
+        assert_eq!(std::fs::read(path("file")).unwrap(), b"one two three");
+
+        std::fs::remove_file(path("file")).unwrap();
+        std::fs::write(path("file"), "another").unwrap();
+        assert!(folder.put_back_files("sentinel").await.is_err());
+        ["file", "sentinel"].iter().for_each(|name| std::fs::remove_file(path(name)).unwrap());
+        assert_eq!(folder.put_back_files("sentinel").await.unwrap(), FolderState::Erased);
+        assert!(folder.list().await.unwrap().is_empty());
     });
 }

@@ -1,26 +1,28 @@
 //! A real folder. Each operation, with its sync, is one job for one of tokio's blocking threads,
 //! and starts when it is called.
+//!
+//! The folder knows its open files by name. A person who deletes one has not yet destroyed it, since its
+//! descriptor still reads it. To stop the node would, so the file is copied back under its name.
 
 use std::{
+    collections::BTreeMap,
     fs::{self, OpenOptions, TryLockError},
     io,
-    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Instant,
 };
 
-use bytes::Bytes;
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
-use rustix::{
-    buffer::spare_capacity,
-    fs::{Access, Advice, AtFlags, OFlags, StatxFlags},
-    io::Errno,
-};
+use parking_lot::{Mutex, RwLock};
+use rustix::fs::Access;
 
-use crate::{BLOCK_BYTES, Disk, File, IoBuffer, io_buffer::CONTIGUOUS_BYTES_MAX};
+use super::open_file::{OpenFile, blocking};
+use crate::{Disk, File, FolderState};
 
+/// The name of a file while it is being put back.
+const DRAFT: &str = "being-put-back";
 const DELETE_STEP_BYTES: u64 = 1 << 20;
 const DELETE_REST_FACTOR: u32 = 3;
 
@@ -32,6 +34,68 @@ struct Locked {
     /// Holds the lock, which the kernel releases however the process ends.
     handle: fs::File,
     volume: Option<u64>,
+    /// Shared by the jobs that change names. One that puts a file back has it alone.
+    naming: RwLock<()>,
+    open_files: Mutex<BTreeMap<PathBuf, Weak<OpenFile>>>,
+}
+
+impl Locked {
+    fn open_file_at(&self, path: &Path) -> Option<Arc<OpenFile>> {
+        self.open_files.lock().get(path)?.upgrade()
+    }
+
+    /// A file that is open twice has one set of descriptors, so that both users follow it when it is put back.
+    fn open(&self, path: PathBuf, options: &mut OpenOptions) -> io::Result<Arc<dyn File>> {
+        let file = Arc::new(OpenFile::open(&path, options)?);
+        if let Some(same) = self.open_file_at(&path).filter(|it| it.is_at(&path).unwrap_or(false)) {
+            return Ok(same);
+        }
+        self.open_files.lock().insert(path, Arc::downgrade(&file));
+        Ok(file)
+    }
+
+    /// Whether a file that was opened as `path` is known to be no longer there.
+    fn has_lost(&self, path: &Path) -> bool {
+        self.open_file_at(path).is_some_and(|file| match file.is_at(path) {
+            Ok(is_there) => !is_there,
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        })
+    }
+
+    fn put_back_files(&self, sentinel: &Path) -> io::Result<FolderState> {
+        let paths = Vec::from_iter(self.open_files.lock().keys().cloned());
+        let lost = paths.iter().map(PathBuf::as_path).filter(|path| self.has_lost(path));
+        for path in lost {
+            let _alone = self.naming.write();
+            if self.has_lost(sentinel) {
+                return Ok(FolderState::Erased);
+            }
+            if let Some(file) = self.open_file_at(path).filter(|_| self.has_lost(path)) {
+                self.put_back(&file, path).map_err(|error| {
+                    io::Error::other(format!("cannot put back {}: {error}", path.display()))
+                })?;
+                tracing::warn!(path = %path.display(), "put back a file that was deleted or moved while in use");
+            }
+        }
+        Ok(FolderState::Whole)
+    }
+
+    fn put_back(&self, file: &OpenFile, path: &Path) -> io::Result<()> {
+        if path.try_exists()? {
+            return Err(io::Error::other("another file has its name"));
+        }
+        if self.free_bytes() < 2 * file.bytes()? {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let draft = self.path.join(DRAFT);
+        let outcome = file.move_to_copy(&draft, || fs::rename(&draft, path));
+        outcome.inspect_err(|_| _ = fs::remove_file(&draft))?;
+        self.handle.sync_all()
+    }
+
+    fn free_bytes(&self) -> u64 {
+        rustix::fs::fstatvfs(&self.handle).map_or(0, |disk| disk.f_bavail * disk.f_frsize)
+    }
 }
 
 impl Folder {
@@ -50,17 +114,20 @@ impl Folder {
         // A predecessor that was killed may have left names that a power cut would take back.
         handle.sync_all()?;
         let volume = volume_of(&handle);
-        Ok(Self(Arc::new(Locked { path, handle, volume })))
+        let (naming, open_files) = Default::default();
+        Ok(Self(Arc::new(Locked { path, handle, volume, naming, open_files })))
     }
 
     /// Runs `change` on the folder's entries, and makes it durable.
     fn change<T: Send + 'static>(
         &self,
-        change: impl FnOnce() -> io::Result<T> + Send + 'static,
+        change: impl FnOnce(&Locked) -> io::Result<T> + Send + 'static,
     ) -> BoxFuture<'static, io::Result<T>> {
         let folder = self.0.clone();
         blocking(move || {
-            let outcome = change()?;
+            let naming = folder.naming.read();
+            let outcome = change(&folder)?;
+            drop(naming);
             folder.handle.sync_all()?;
             Ok(outcome)
         })
@@ -110,30 +177,43 @@ impl Disk for Folder {
 
     fn create(&self, name: &str) -> BoxFuture<'static, io::Result<Arc<dyn File>>> {
         let path = self.0.path.join(name);
-        self.change(move || {
+        self.change(move |folder| {
             // Not truncated: whoever has the old file open keeps it as it was.
             match fs::remove_file(&path) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-                _ => OpenFile::open(&path, OpenOptions::new().create_new(true)),
+                _ => folder.open(path, OpenOptions::new().create_new(true)),
             }
         })
     }
 
     fn open(&self, name: &str) -> BoxFuture<'static, io::Result<Arc<dyn File>>> {
-        let path = self.0.path.join(name);
-        blocking(move || OpenFile::open(&path, &mut OpenOptions::new()))
+        let (path, folder) = (self.0.path.join(name), self.0.clone());
+        blocking(move || {
+            let _naming = folder.naming.read();
+            folder.open(path, &mut OpenOptions::new())
+        })
     }
 
     fn rename(&self, from: &str, to: &str) -> BoxFuture<'static, io::Result<()>> {
         let (from, to) = (self.0.path.join(from), self.0.path.join(to));
-        self.change(move || fs::rename(from, to))
+        self.change(move |folder| {
+            fs::rename(&from, &to)?;
+            let mut open_files = folder.open_files.lock();
+            let moved = open_files.remove(&from);
+            open_files.remove(&to);
+            open_files.extend(moved.map(|file| (to, file)));
+            Ok(())
+        })
     }
 
     fn remove(&self, name: &str) -> BoxFuture<'static, io::Result<()>> {
         let (path, folder) = (self.0.path.join(name), self.0.clone());
         blocking(move || {
+            let naming = folder.naming.read();
+            folder.open_files.lock().remove(&path);
             let file = OpenOptions::new().write(true).open(&path);
             fs::remove_file(path)?;
+            drop(naming);
             folder.handle.sync_all()?;
             // Whatever goes wrong, closing the file frees the rest.
             _ = file.and_then(delete_in_steps);
@@ -141,152 +221,16 @@ impl Disk for Folder {
         })
     }
 
+    fn put_back_files(&self, sentinel: &str) -> BoxFuture<'static, io::Result<FolderState>> {
+        let (sentinel, folder) = (self.0.path.join(sentinel), self.0.clone());
+        blocking(move || folder.put_back_files(&sentinel))
+    }
+
     fn free_bytes(&self) -> u64 {
-        rustix::fs::fstatvfs(&self.0.handle).map_or(0, |disk| disk.f_bavail * disk.f_frsize)
+        self.0.free_bytes()
     }
 
     fn volume(&self) -> Option<u64> {
         self.0.volume
     }
-}
-
-struct OpenFile {
-    file: Arc<fs::File>,
-    /// At which it was opened.
-    path: PathBuf,
-    /// The kernel reports a failed write-back to only one sync, so another that overlapped with
-    /// it could succeed falsely.
-    writing: Arc<Mutex<()>>,
-    /// The same file, around the page cache. Not every file system allows that.
-    direct: Option<Arc<fs::File>>,
-    block_bytes: usize,
-}
-
-impl OpenFile {
-    /// Syncs too: a process that was killed may have left bytes that can be read but that a power
-    /// cut would take back, and all that is read from a [`File`] is taken to be durable.
-    fn open(path: &Path, options: &mut OpenOptions) -> io::Result<Arc<dyn File>> {
-        let file = options.read(true).write(true).open(path)?;
-        file.sync_data()?;
-        let mut direct = OpenOptions::new();
-        let direct =
-            direct.read(true).write(true).custom_flags(OFlags::DIRECT.bits() as i32).open(path);
-        let status = rustix::fs::statx(&file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
-        let sector_bytes = status.map_or(0, |it| it.stx_dio_offset_align.max(it.stx_dio_mem_align));
-        let block_bytes = BLOCK_BYTES.max(sector_bytes as usize);
-        let direct = direct.ok().map(Arc::new);
-        let (file, path) = (Arc::new(file), path.into());
-        Ok(Arc::new(Self { file, path, writing: Arc::default(), direct, block_bytes }))
-    }
-}
-
-impl File for OpenFile {
-    fn block_bytes(&self) -> usize {
-        self.block_bytes
-    }
-
-    fn read(&self, offset: u64, len: usize) -> BoxFuture<'static, io::Result<Bytes>> {
-        let file = self.file.clone();
-        blocking(move || read_at(&file, offset, len))
-    }
-
-    fn read_uncached(&self, offset: u64, len: usize) -> BoxFuture<'static, io::Result<Bytes>> {
-        let (file, direct, block_bytes) =
-            (self.file.clone(), self.direct.clone(), self.block_bytes);
-        blocking(move || {
-            match direct.map(|direct| read_aligned(&direct, offset, len, block_bytes)) {
-                Some(Err(error)) if error.kind() == io::ErrorKind::InvalidInput => {}
-                Some(outcome) => return outcome,
-                None => {}
-            }
-            // All of the file, since the kernel reads ahead, and keeps a page that is only partly in a range.
-            let evict = || _ = rustix::fs::fadvise(&*file, 0, None, Advice::DontNeed);
-            evict();
-            let bytes = read_at(&file, offset, len);
-            evict();
-            bytes
-        })
-    }
-
-    fn is_misplaced(&self) -> BoxFuture<'static, bool> {
-        let (file, path) = (self.file.clone(), self.path.clone());
-        let id = |it: fs::Metadata| (it.dev(), it.ino());
-        let is_same = blocking(move || Ok(id(fs::metadata(path)?) == id(file.metadata()?)));
-        Box::pin(async {
-            is_same.await.map_or_else(|error| error.kind() == io::ErrorKind::NotFound, |it| !it)
-        })
-    }
-
-    fn write(&self, offset: u64, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {
-        let (file, writing) = (self.file.clone(), self.writing.clone());
-        let block_bytes = self.block_bytes;
-        let in_blocks = (offset as usize | bytes.len()).is_multiple_of(block_bytes);
-        let direct = self.direct.clone().filter(|_| in_blocks);
-        blocking(move || {
-            let _alone = writing.lock();
-            match direct.map(|direct| write_aligned(&direct, &bytes, offset, block_bytes)) {
-                Some(Err(error)) if error.kind() != io::ErrorKind::InvalidInput => {
-                    return Err(error);
-                }
-                Some(Ok(())) => {}
-                // A file system may want larger blocks than it has said.
-                _ => file.write_all_at(&bytes, offset)?,
-            }
-            file.sync_data()
-        })
-    }
-}
-
-fn read_at(file: &fs::File, offset: u64, len: usize) -> io::Result<Bytes> {
-    let len = file.metadata()?.len().saturating_sub(offset).min(len as u64) as usize;
-    let mut bytes = Vec::with_capacity(len);
-    while bytes.len() < len {
-        let position = offset + bytes.len() as u64;
-        match rustix::io::pread(file, spare_capacity(&mut bytes), position) {
-            Ok(0) => break,
-            Ok(_) | Err(Errno::INTR) => {}
-            Err(error) => return Err(error.into()),
-        }
-    }
-    bytes.truncate(len);
-    Ok(bytes.into())
-}
-
-/// A direct read must be of whole blocks, into memory that begins on one.
-fn read_aligned(file: &fs::File, offset: u64, len: usize, block_bytes: usize) -> io::Result<Bytes> {
-    let len = file.metadata()?.len().saturating_sub(offset).min(len as u64) as usize;
-    let skipped = (offset % block_bytes as u64) as usize;
-    let whole = (skipped + len).next_multiple_of(block_bytes);
-    let (mut blocks, mut filled) = (IoBuffer::new(whole, block_bytes), 0);
-    while filled < skipped + len {
-        match file.read_at(&mut blocks[filled..], offset - skipped as u64 + filled as u64) {
-            Ok(0) => break,
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-            bytes => filled += bytes?,
-        }
-    }
-    Ok(Bytes::copy_from_slice(&blocks[skipped..filled.clamp(skipped, skipped + len)]))
-}
-
-/// A direct write must come from memory that begins on a block. A large one is worth copying even if it does.
-fn write_aligned(file: &fs::File, bytes: &[u8], offset: u64, block_bytes: usize) -> io::Result<()> {
-    let offsets = (offset..).step_by(CONTIGUOUS_BYTES_MAX);
-    bytes.chunks(CONTIGUOUS_BYTES_MAX).zip(offsets).try_for_each(|(chunk, offset)| {
-        let mut buffer = match IoBuffer::contiguous(chunk.len()) {
-            Some(buffer) => buffer,
-            None if chunk.as_ptr().addr().is_multiple_of(block_bytes) => {
-                return file.write_all_at(chunk, offset);
-            }
-            None => IoBuffer::new(chunk.len(), block_bytes),
-        };
-        buffer.copy_from_slice(chunk);
-        file.write_all_at(&buffer, offset)
-    })
-}
-
-fn blocking<T: Send + 'static>(
-    job: impl FnOnce() -> io::Result<T> + Send + 'static,
-) -> BoxFuture<'static, io::Result<T>> {
-    let running = tokio::task::spawn_blocking(job);
-    Box::pin(async { running.await? })
 }

@@ -9,6 +9,7 @@ mod huge_pages;
 mod listener;
 mod mover;
 mod names;
+mod open_file;
 mod packets;
 mod side_thread;
 mod socket_threads;

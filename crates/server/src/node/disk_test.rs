@@ -4,12 +4,12 @@
 //! become of its disk. Only `status` goes by this test: it moves no role.
 //!
 //! The test's file also shows whether the folder has been emptied or moved. The roles would go on with files that no
-//! restart finds.
+//! restart finds. Single files that have gone are put back, and the test fails for as long as they cannot be.
 
 use std::{cell::Cell, io, sync::Arc, time::Duration};
 
 use ledgerline_protocol::status::DiskTest;
-use ledgerline_runtime::{Disk, File, Instant, Runtime};
+use ledgerline_runtime::{Disk, File, FolderState, Instant, Runtime};
 
 /// Nothing ever reads it.
 const FILE_NAME: &str = "disk-test";
@@ -45,16 +45,22 @@ impl DiskTester {
         loop {
             let began = runtime.now();
             self.testing_since.set(Some(began));
+            let mut lacks_files = false;
             for (disk, file) in disks.iter().zip(&mut files) {
-                if let Some(file) = file
-                    && file.is_misplaced().await
-                {
-                    return;
+                match disk.put_back_files(FILE_NAME).await {
+                    Ok(FolderState::Whole) => {}
+                    Ok(FolderState::Erased) => return,
+                    Err(error) => {
+                        lacks_files = true;
+                        if !self.has_failed.get() {
+                            tracing::warn!(%error, "a restart would not find all of this node's files");
+                        }
+                    }
                 }
                 *file = write(&**disk, file.take()).await.ok();
             }
             self.testing_since.set(None);
-            self.has_failed.set(files.iter().any(Option::is_none));
+            self.has_failed.set(lacks_files || files.iter().any(Option::is_none));
             self.times.update(|[last, before, _]| [runtime.now() - began, last, before]);
             let was_slow = self.times.get()[..2].iter().any(|time| *time > INTERVAL_IN_DOUBT);
             let is_in_doubt = was_slow || self.has_failed.get();

@@ -4,9 +4,9 @@
 //! would trim another's. So each folder has an empty file, its mark, and the two names end in the same random
 //! number. The data folder's is made first, as `.new`, and is renamed once the log folder has its own.
 
-use std::io;
+use std::{io, sync::Arc};
 
-use ledgerline_runtime::{Disk, Runtime};
+use ledgerline_runtime::{Disk, File, Runtime};
 
 use super::setup::{LogFolderError, NodeError};
 use crate::log;
@@ -36,6 +36,19 @@ pub(super) async fn check(
         None => None,
     };
     Ok(judge(&data.list().await?, log_names.as_deref())?)
+}
+
+/// A node does not start without its marks, and only open files are [put back](Disk::put_back_files).
+pub(super) async fn open_marks(disks: &[Arc<dyn Disk>]) -> Vec<Arc<dyn File>> {
+    let is_mark =
+        |name: &&String| name.starts_with(IN_DATA_FOLDER) || name.starts_with(IN_LOG_FOLDER);
+    let mut marks = Vec::new();
+    for disk in disks.iter().filter(|_| disks.len() > 1) {
+        for name in disk.list().await.iter().flatten().filter(is_mark) {
+            marks.extend(disk.open(name).await);
+        }
+    }
+    marks
 }
 
 fn judge(data: &[String], log: Option<&[String]>) -> Result<Option<Pairing>, LogFolderError> {

@@ -264,6 +264,7 @@ impl Node {
     }
 
     async fn test_disk(self: Rc<Self>) {
+        let _marks = log_folder::open_marks(&self.disks).await;
         self.disk_tester.run(&self.host.runtime, &self.disks).await;
         self.host.halt.stop(Reason::Erased(Erased));
     }

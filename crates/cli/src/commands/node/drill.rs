@@ -4,7 +4,7 @@ use std::{io, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
-use ledgerline_runtime::{Disk, File, Signal};
+use ledgerline_runtime::{Disk, File, FolderState, Signal};
 use ledgerline_server::NodeHandle;
 
 use crate::local::Drill;
@@ -59,6 +59,10 @@ impl Disk for Slowed<dyn Disk> {
 
     fn remove(&self, name: &str) -> Done<()> {
         self.inner.remove(name)
+    }
+
+    fn put_back_files(&self, sentinel: &str) -> Done<FolderState> {
+        self.inner.put_back_files(sentinel)
     }
 
     fn free_bytes(&self) -> u64 {
