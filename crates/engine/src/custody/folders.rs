@@ -78,6 +78,10 @@ impl Custody for Folders {
         })
     }
 
+    fn mend_header(&self, place: Place, header: Header) -> Pending<()> {
+        self.run(move |root| header_files::mend(&path_of(root, place), &header))
+    }
+
     fn rename(&self, from: Place, to: Place) -> Pending<()> {
         self.run(move |root| {
             fs::rename(path_of(root, from), path_of(root, to))?;

@@ -49,12 +49,26 @@ pub fn write(store: &Path, header: &Header) -> io::Result<()> {
     File::open(store)?.sync_all()
 }
 
-fn read_copy(path: &Path) -> io::Result<Option<Header>> {
-    let mut bytes = Vec::new();
-    match File::open(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        file => file?.take(BYTES_MAX).read_to_end(&mut bytes).map(|_| decode(&bytes)),
+/// See [`Custody::mend_header`](super::Custody::mend_header).
+pub fn mend(store: &Path, header: &Header) -> io::Result<()> {
+    let copies = NAMES.map(|name| read_copy(&store.join(name)).ok().flatten());
+    match &copies {
+        [Some(_), Some(_)] => Ok(()),
+        // The engine reports the loss of its whole folder.
+        _ if !store.try_exists()? => Ok(()),
+        _ => write(store, copies.iter().flatten().next().unwrap_or(header)),
     }
+}
+
+fn read_copy(path: &Path) -> io::Result<Option<Header>> {
+    let file = match File::open(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        file => file?,
+    };
+    // It is the disk's copy that a restart depends on.
+    crate::files::File::drop_cache(&file);
+    let mut bytes = Vec::new();
+    file.take(BYTES_MAX).read_to_end(&mut bytes).map(|_| decode(&bytes))
 }
 
 fn encode(Header { place, owner }: &Header) -> Vec<u8> {

@@ -96,6 +96,10 @@ pub trait Custody {
     /// none. A crash leaves the old header or the new. It takes no room to replace one.
     fn write_header(&self, place: Place, header: Header) -> Pending<()>;
 
+    /// Replaces any damaged or missing copy of the header at `place`: by the other copy, or if that is bad too, by
+    /// `header`. It changes no intact copy and makes no folder, so it may race with a move.
+    fn mend_header(&self, place: Place, header: Header) -> Pending<()>;
+
     /// Moves a store, unchanged, to a place that is free. A crash leaves it in one of the two.
     fn rename(&self, from: Place, to: Place) -> Pending<()>;
 

@@ -137,6 +137,11 @@ impl Custody for ModelCustody {
         })
     }
 
+    /// No fault damages the header of a model store that is in use.
+    fn mend_header(&self, _: Place, _: Header) -> Pending<()> {
+        Box::pin(std::future::ready(Ok(())))
+    }
+
     fn rename(&self, from: Place, to: Place) -> Pending<()> {
         self.run(Operation::Open, move |disk| {
             assert!(!disk.others.contains_key(&to), "{to} is taken");

@@ -12,6 +12,7 @@
 //! | [`Copier`] | the copies under way |
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use ledgerline_client::Database;
 use ledgerline_protocol::ingest::Ingest;
@@ -37,6 +38,7 @@ use crate::host::Host;
 
 /// Data counts as beyond memory once it is this many times the engine's cache.
 const BEYOND_MEMORY_FACTOR: u64 = 4;
+const MEND_HEADER_EVERY: Duration = Duration::from_mins(1);
 
 pub struct Server {
     pub shared: Rc<Shared>,
@@ -100,6 +102,12 @@ impl Server {
             Follower::new(shared, reads, shards).run(&database).await
         });
         self.spawn(async move |server| server.persister.run(on_disk).await);
+        self.spawn(async |Self { shared, .. }| {
+            loop {
+                shared.host.runtime.sleep(MEND_HEADER_EVERY).await;
+                _ = shared.own.mend_header().await;
+            }
+        });
         if self.shared.is_quarantined {
             self.spawn(async |server| unreadable::recover_deferred(&server.shared).await);
         }

@@ -44,12 +44,22 @@ pub struct OwnStore {
     pub engine: Rc<dyn Engine>,
     header: Cell<StoreHeader>,
     custody: Rc<dyn Custody>,
+    is_upgrading: Signal<bool>,
 }
 
 impl OwnStore {
     /// See [`StoreHeader::founding`].
     pub fn founding(&self) -> Option<FoundingId> {
         self.header.get().founding
+    }
+
+    /// Succeeds only if a restart would take the store for the node's own.
+    pub async fn mend_header(&self) -> Result<()> {
+        // An adoption gives the first headers, in an order of its own.
+        if self.is_upgrading.get() {
+            return Ok(());
+        }
+        self.custody.mend_header(self.place, self.header.get().at(self.place)).await
     }
 
     /// Notes that the store's position is in the history of the node's founding, once that is settled.
@@ -285,7 +295,8 @@ impl Stores {
     }
 
     fn own_store(&self, place: Place, header: StoreHeader, engine: Rc<dyn Engine>) -> Rc<OwnStore> {
-        Rc::new(OwnStore { place, engine, header: header.into(), custody: self.custody.clone() })
+        let (custody, is_upgrading) = (self.custody.clone(), self.is_upgrading.clone());
+        Rc::new(OwnStore { place, engine, header: header.into(), custody, is_upgrading })
     }
 }
 

@@ -423,6 +423,10 @@ impl Reads {
         rows: &mut Rows,
         read: &Read,
     ) -> Result<Progress, ReadError> {
+        if let Read::Digest(..) = read {
+            let mended = self.shared.own.mend_header().await;
+            mended.map_err(|error| self.shared.on_read_error(error))?;
+        }
         let retired = self.shared.store.borrow().window.retired();
         let (engine, limit) = (&self.shared.engine, rows.rest_of(scan.limit()));
         let fetched = match read {
