@@ -10,6 +10,7 @@ use std::{
 use ledgerline_client::Scan;
 use ledgerline_engine::{Custody, Header, NativeEngine};
 use ledgerline_protocol::status::Status;
+use rustix::process::Signal;
 
 use crate::{Fixture, eventually, increment};
 
@@ -182,9 +183,7 @@ async fn a_node_whose_folder_is_emptied_or_moved_while_it_runs_stops_and_says_so
     }
 }
 
-/// Known issue: check-misses-headers.
 #[tokio::test]
-#[should_panic(expected = "it passed a store without a header")]
 async fn check_finds_or_mends_two_damaged_headers() {
     let fixture = Fixture::start(|_| {}).await;
     increment(fixture.cluster.database()).await;
@@ -196,4 +195,87 @@ async fn check_finds_or_mends_two_damaged_headers() {
     eventually(passes()).await;
     let is_damaged = |header: &PathBuf| fs::read(header).is_ok_and(|it| it == b"damaged");
     assert!(!headers.iter().all(is_damaged), "it passed a store without a header");
+}
+
+/// The files of `folder` that have `kind` in their names.
+fn files_of_kind(folder: &Path, kind: &str) -> Vec<PathBuf> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    let of_kind = entries.filter(|it| it.file_name().to_string_lossy().contains(kind));
+    of_kind.map(|it| it.path()).collect()
+}
+
+/// All nodes at once, as a script that cleans up "logs" would.
+#[tokio::test]
+async fn logs_and_registers_that_are_deleted_under_running_nodes_are_put_back() {
+    let mut fixture = Fixture::start(|_| {}).await;
+    fixture.shell("set before yes").await.output();
+    eventually(fixture.cluster.wait_for_full_strength()).await;
+    let folders = [0, 1, 2].map(|node| fixture.cluster.plan().data_dir(node));
+    let mut deleted = Vec::new();
+    for kind in ["log-", "register.", "identity."] {
+        let files = Vec::from_iter(folders.iter().flat_map(|it| files_of_kind(it, kind)));
+        assert!(!files.is_empty(), "there is no {kind}");
+        deleted.extend(files.into_iter().filter(|file| fs::remove_file(file).is_ok()));
+    }
+    fixture.shell("set between yes").await.output();
+    // A log's segment may be trimmed meanwhile.
+    deleted.retain(|it| !it.file_name().unwrap().to_string_lossy().starts_with("log-"));
+    let is_back = || {
+        deleted.iter().all(|it| it.exists())
+            && folders.iter().all(|it| !files_of_kind(it, "log-").is_empty())
+    };
+    eventually(async {
+        while !is_back() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    })
+    .await;
+    fixture.shell("set after yes").await.output();
+    fixture.cluster.restart_all().await.unwrap();
+    let rows = fixture.shell("get before; get between; get after").await.output();
+    assert_eq!(rows.matches("yes").count(), 3, "{rows}");
+}
+
+/// After each `check` that passes, a copy of the store must open as the node's own, and have every row.
+#[tokio::test]
+async fn each_kind_of_file_of_a_running_store_is_repaired_before_check_passes() {
+    let (mut fixture, values) = (Fixture::start(|_| {}).await, values());
+    write_and_await_trimming(&fixture, &values).await;
+    let (store, copy) = (
+        fixture.cluster.plan().data_dir(0).join("storage/live"),
+        fixture.cluster.plan().dir.join("copy"),
+    );
+    let delete = |file: &Path| _ = fs::remove_file(file);
+    let overwrite = |file: &Path| _ = fs::write(file, "damaged");
+    // Value files go last, since the store is rebuilt for them.
+    let mending = ["HEADER", "CHECKPOINT", "journal"]
+        .into_iter()
+        .flat_map(|kind| [(kind, delete as fn(&Path)), (kind, overwrite)]);
+    for (kind, harm) in mending.chain([("values", delete as fn(&Path))]) {
+        eventually(async {
+            while files_of_kind(&store, kind).is_empty() {
+                increment(fixture.cluster.database()).await;
+            }
+        })
+        .await;
+        files_of_kind(&store, kind).iter().for_each(|file| harm(file));
+        // The engine does not read its journal again for a scan that follows at once.
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        eventually(async { while !fixture.run(&["check"]).await.success {} }).await;
+
+        _ = fs::remove_dir_all(&copy);
+        fs::create_dir(&copy).unwrap();
+        fixture.cluster.node(0).signal(Signal::STOP);
+        copy_store(&store, &copy.join("live"));
+        fixture.cluster.node(0).signal(Signal::CONT);
+        let stores = NativeEngine::new(&copy, 16 << 20, 0).into_custody();
+        let listed = stores.list().await.unwrap().stores;
+        assert!(matches!(listed[..], [(_, Ok(Some(_)))]), "{kind}: the store has no header");
+        let engine = stores.live();
+        engine.open().await.unwrap_or_else(|error| panic!("{kind}: {error}"));
+        let keys = (0..ROWS).map(|row| format!("{row:03}").into_bytes()).collect();
+        let found = engine.get(keys).await.unwrap_or_else(|error| panic!("{kind}: {error}"));
+        assert!(found.iter().flatten().eq(&values), "{kind}: rows differ");
+        engine.close().await.unwrap();
+    }
 }
