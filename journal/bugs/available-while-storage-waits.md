@@ -1,6 +1,6 @@
 # available-while-storage-waits
 
-**As it stands:** partly fixed. `status` called the cluster available, and exited with 0, while no key could be read.
+**As it stands:** fixed. `status` called the cluster available, and exited with 0, while no key could be read.
 
 **How it showed.** The outside check set up [unread-segment-reused](unread-segment-reused.md) on real processes. Storage waited for a batch whose only copy was in blocks that a log could not read.
 It was 54 s behind, and blind writes still committed. Status said "Available, but DEGRADED", and named no log. Its margin, zero, was true.
@@ -13,7 +13,7 @@ Status names them, and the logs that have reported a gap which they may need.
 
 **Test.** `a_log_that_is_recruited_again_keeps_the_blocks_that_it_could_not_read` now asks, and failed before on six seeds of six.
 
-**Cost.** `status` fails, and `check` refuses to start, during such a lag. The controller does not know which teams are only the destinations of moves, so three of those that are all so far behind count too.
+**Cost.** `status` fails, and `check` refuses to start, during such a lag.
 A feed takes nothing for lost while the cluster is unavailable, so one whose logs are gone gets its gap only once such a lag has ended.
 
 **Second reader,** by reading. They found that cost to feeds, and no other false "unavailable". A new controller, or a copy that has restarted, shows "available" for its first two seconds.
@@ -25,6 +25,8 @@ A feed takes nothing for lost while the cluster is unavailable, so one whose log
 
 **A new controller** judges only the holders of the shard map, until the distributor has reported to it. `ledgerline status` now asks again for up to four seconds, until it has (`a_change_of_controller_does_not_make_a_cluster_without_a_shard_available`).
 
-So do the console and the C API's status. The metrics cannot wait, and give 0 until then: `a_new_controller_calls_no_cluster_without_a_shard_available` was expected to fail. It tests their rule, and not the page.
+So do the console and the C API's status. The metrics cannot wait, and give 0 until then: `a_new_controller_calls_no_cluster_without_a_shard_available` was expected to fail. It tests their rule, and `the_page_calls_no_cluster_available_before_the_controller_knows_its_shards` tests the page.
 
-**Left.** A store that restarts blank counts for about 200 ms. Three lagging destinations of one move still make `status` say unavailable.
+**A store that restarted blank** counted until the distributor had heard of its new boot, for about 200 ms. The distributor now says which boots it goes by, and any other is no copy. `a_store_that_has_restarted_blank_never_counts_as_a_copy` failed before. The field needs protocol 12.
+
+**Not shown.** By reading, three lagging destinations of one move could make `status` say unavailable, which errs on the safe side. A story that held three back, with slow disks, did not show it before they had become owners, so nothing was changed.

@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::Key;
+use crate::messages::proxy::{Abort, CommitOutcome};
 
 /// Counters and timings are totals: since the process started, or else over some interval.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -48,6 +49,9 @@ pub struct Usage {
     pub commits: u64,
     pub written_bytes: u64,
     pub conflicts: u64,
+    /// Attempts that were too old or refused, or whose outcome is unknown.
+    #[serde(with = "crate::codec::Since::<12>")]
+    pub other_failures: u64,
     /// Requests that were beyond its rights.
     pub denials: u64,
     /// How long its requests were held back by its rate or by admission, in all.
@@ -55,6 +59,19 @@ pub struct Usage {
 }
 
 impl Usage {
+    pub fn of_attempt(outcome: &CommitOutcome) -> Self {
+        let attempt = Self { commits: 1, ..Self::default() };
+        match outcome {
+            CommitOutcome::Committed(_) => attempt,
+            CommitOutcome::NotCommitted(Abort::Conflict(_)) => Self { conflicts: 1, ..attempt },
+            _ => Self { other_failures: 1, ..attempt },
+        }
+    }
+
+    pub fn committed(&self) -> u64 {
+        self.commits.saturating_sub(self.conflicts.saturating_add(self.other_failures))
+    }
+
     /// Applies `operation` to each pair of counters.
     pub fn combine(self, other: Self, operation: fn(u64, u64) -> u64) -> Self {
         Self {
@@ -63,6 +80,7 @@ impl Usage {
             commits: operation(self.commits, other.commits),
             written_bytes: operation(self.written_bytes, other.written_bytes),
             conflicts: operation(self.conflicts, other.conflicts),
+            other_failures: operation(self.other_failures, other.other_failures),
             denials: operation(self.denials, other.denials),
             waited_micros: operation(self.waited_micros, other.waited_micros),
         }

@@ -98,6 +98,9 @@ pub struct NodeReport {
     pub commit_wait: Duration,
     /// The mutations that the node has committed as a proxy, since the process started.
     pub committed_bytes: u64,
+    /// `None` from a node that does not say.
+    #[serde(with = "crate::codec::Since::<12>")]
+    pub commit_rates: Option<CommitRates>,
     pub storage: Option<StorageReport>,
     pub resolver: Option<ResolverReport>,
     /// From the node that runs the backup, if one is running.
@@ -117,6 +120,13 @@ pub struct NodeReport {
     /// As proxy, it has lately been too slow with a large commit, and far slower than another node.
     pub has_narrow_link: bool,
     pub dropped_commits: DroppedCommits,
+}
+
+/// The answers that a node has lately given as a proxy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitRates {
+    pub committed_per_second: u64,
+    pub conflicts_per_second: u64,
 }
 
 /// Whether a log has commits that a forced recovery has dropped.
@@ -357,6 +367,9 @@ pub struct Distribution {
     /// The revision of the cluster state whose exclusions the distributor had taken in.
     #[serde(with = "crate::codec::Since::<12>")]
     pub exclusions_as_of: Option<u64>,
+    /// The boots of the servers in use that it goes by. A later boot may have another store. Empty if not told.
+    #[serde(with = "crate::codec::Since::<12>")]
+    pub boots: Vec<crate::BootId>,
 }
 
 impl Distribution {
@@ -439,6 +452,9 @@ pub struct Status {
     /// The snapshots that have too few copies of some key on running nodes, each with that number.
     #[serde(with = "crate::codec::Since::<12>")]
     pub short_snapshots: Vec<(SnapshotId, u32)>,
+    /// The machines that an operator has declared lost, for as long as the map or the coordinators name them.
+    #[serde(with = "crate::codec::Since::<12>")]
+    pub declared_lost: Vec<Machine>,
 }
 
 /// A node that is down, and that last had data of which the cluster makes no new copies.

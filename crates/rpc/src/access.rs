@@ -13,7 +13,7 @@ use ledgerline_protocol::{
     messages::{
         Request,
         changes::FollowChanges,
-        proxy::Commit,
+        proxy::{Commit, CommitOutcome},
         snapshots::ReadSnapshot,
         storage::{Get, Scan},
     },
@@ -44,6 +44,7 @@ pub struct Meter {
     commits: AtomicU64,
     written_bytes: AtomicU64,
     conflicts: AtomicU64,
+    other_failures: AtomicU64,
     denials: AtomicU64,
     waited_micros: AtomicU64,
     tenant_bytes: Option<Arc<AtomicU64>>,
@@ -63,6 +64,7 @@ impl Meter {
             commits: self.commits.load(Relaxed),
             written_bytes: self.written_bytes.load(Relaxed),
             conflicts: self.conflicts.load(Relaxed),
+            other_failures: self.other_failures.load(Relaxed),
             denials: self.denials.load(Relaxed),
             waited_micros: self.waited_micros.load(Relaxed),
         }
@@ -94,10 +96,11 @@ impl Meter {
         }
     }
 
-    pub(crate) fn on_reply<R: Request>(&self, bytes: usize, is_conflict: bool) {
-        if R::TAG == Commit::TAG {
+    pub(crate) fn on_reply<R: Request>(&self, bytes: usize, outcome: Option<&CommitOutcome>) {
+        if let Some(attempt) = outcome.map(Usage::of_attempt) {
             self.commits.fetch_add(1, Relaxed);
-            self.conflicts.fetch_add(is_conflict.into(), Relaxed);
+            self.conflicts.fetch_add(attempt.conflicts, Relaxed);
+            self.other_failures.fetch_add(attempt.other_failures, Relaxed);
         } else if matches!(R::TAG, Get::TAG | Scan::TAG | ReadSnapshot::TAG | FollowChanges::TAG) {
             self.reads.fetch_add(1, Relaxed);
             self.charge(&self.read_bytes, bytes);

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use futures::{FutureExt, future::poll_fn};
 use ledgerline_protocol::{
     Address, ClusterId, ProtocolRange, ProtocolVersion, Trust, codec,
-    messages::{self, Request},
+    messages::{self, Request, proxy::CommitOutcome},
     metrics::ClientName,
     tenants::Rights,
 };
@@ -415,17 +415,17 @@ impl Session {
     /// Sends a reply, without what the caller's tenant may not see. Returns the size of the body.
     fn reply<R: Request>(&self, id: u64, reply: &R::Reply) -> usize {
         let redacted = self.access.rights.as_ref().and_then(|it| R::reply_for_tenant(reply, it));
-        self.reply_as::<R>(id, redacted.as_ref().unwrap_or(reply), R::reports_conflict(reply))
+        self.reply_as::<R>(id, redacted.as_ref().unwrap_or(reply), R::commit_outcome(reply))
     }
 
     fn reply_as<R: Request>(
         &self,
         id: u64,
         body: &impl serde::Serialize,
-        is_conflict: bool,
+        outcome: Option<&CommitOutcome>,
     ) -> usize {
         let bytes = self.send(Header::new(Kind::Reply, id), body);
-        self.access.meter.iter().for_each(|meter| meter.on_reply::<R>(bytes, is_conflict));
+        self.access.meter.iter().for_each(|meter| meter.on_reply::<R>(bytes, outcome));
         bytes
     }
 
@@ -865,7 +865,7 @@ impl<R: Request> Responder<R> {
     /// Sends a borrowed stand-in that encodes exactly as `R::Reply` does, to spare a copy. It is not redacted, so it
     /// may hold only keys that the request asked for.
     pub fn send_as(mut self, reply: &impl serde::Serialize) {
-        self.ticket.session.reply_as::<R>(self.ticket.id, reply, false);
+        self.ticket.session.reply_as::<R>(self.ticket.id, reply, None);
         self.ticket.answered = true;
     }
 
@@ -875,7 +875,7 @@ impl<R: Request> Responder<R> {
         reply: &T,
     ) -> impl Future<Output = ()> + use<R, T> {
         let session = self.ticket.session.clone();
-        let bytes = session.reply_as::<R>(self.ticket.id, reply, false);
+        let bytes = session.reply_as::<R>(self.ticket.id, reply, None);
         self.ticket.answered = true;
         async move {
             while session.outbox.unsent_bytes() > bytes {

@@ -7,7 +7,11 @@ use std::{cell::Cell, collections::BTreeMap, time::Duration};
 use ledgerline_protocol::{
     messages::proxy::{Abort, CommitOutcome},
     metrics::Timings,
+    status::CommitRates,
 };
+use ledgerline_runtime::Instant;
+
+const RATE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The stages that a commit passes through one after another, and what each is, for the console.
 pub const COMMIT_STEPS: [(&str, &str); 4] = [
@@ -42,6 +46,9 @@ pub struct Commits {
     pub too_old: Counter,
     pub refused: Counter,
     pub unknown: Counter,
+    /// When this interval began, and how many had committed and conflicted by then.
+    interval: Cell<(Instant, u64, u64)>,
+    rates: Cell<CommitRates>,
 }
 
 #[derive(Clone, Default)]
@@ -111,6 +118,20 @@ impl Commits {
             CommitOutcome::Unknown => &self.unknown,
         };
         counter.add(1);
+    }
+
+    /// Of the last whole interval.
+    pub(crate) fn rates(&self, now: Instant) -> CommitRates {
+        let (since, committed, conflicts) = self.interval.get();
+        if now - since >= RATE_INTERVAL {
+            let rate = |count: u64| (count as f64 / (now - since).as_secs_f64()).round() as u64;
+            self.rates.set(CommitRates {
+                committed_per_second: rate(self.committed.get() - committed),
+                conflicts_per_second: rate(self.conflict.get() - conflicts),
+            });
+            self.interval.set((now, self.committed.get(), self.conflict.get()));
+        }
+        self.rates.get()
     }
 
     pub fn by_name(&self) -> [(&'static str, &Counter); 5] {

@@ -52,8 +52,11 @@ impl<'a> Redundancy<'a> {
     pub fn failures_survivable(&self) -> u32 {
         // The distributor may not have heard of the latest failures yet.
         let servers = self.distribution.servers_in_use.iter();
+        let boots = BTreeSet::from_iter(&self.distribution.boots);
         let failed = servers.filter(|server| {
-            self.sound.get(&server.address).is_none_or(|node| node.info.id != server.node)
+            self.sound.get(&server.address).is_none_or(|NodeStatus { info, .. }| {
+                info.id != server.node || !boots.is_empty() && !boots.contains(&info.process.boot)
+            })
         });
         let failed = BTreeSet::from_iter(failed.map(|server| &server.machine)).len();
         let copies = (self.distribution.copies_min as usize)

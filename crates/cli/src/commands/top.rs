@@ -54,7 +54,7 @@ impl Row {
         let rate = |count: u64| count as f64 / interval.as_secs_f64();
         self.reads_per_second += rate(usage.reads);
         self.read_bytes_per_second += rate(usage.read_bytes);
-        self.commits_per_second += rate(usage.commits.saturating_sub(usage.conflicts));
+        self.commits_per_second += rate(usage.committed());
         self.written_bytes_per_second += rate(usage.written_bytes);
         self.conflicts_per_second += rate(usage.conflicts);
         self.denials_per_second += rate(usage.denials);

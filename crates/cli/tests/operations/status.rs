@@ -1,5 +1,8 @@
 //! What `status` says of a cluster in trouble.
 
+use std::time::Duration;
+
+use futures::future::join_all;
 use serde_json::{Value, json};
 
 use crate::{Fixture, eventually};
@@ -55,4 +58,37 @@ async fn status_is_not_healthy_while_a_disk_is_nearly_full() {
     eventually(fixture.cluster.wait_for_full_strength()).await;
     let text = fixture.run(&["status"]).await.output();
     assert!(text.contains("DEGRADED") && text.contains("is nearly full"), "{text}");
+}
+
+#[tokio::test]
+async fn attempts_that_are_too_old_are_not_shown_as_commits() {
+    let fixture = Fixture::start(|_| {}).await;
+    let database = fixture.cluster.database();
+    let old = eventually(database.run(|tx| tx.read_version())).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(8)).await;
+    let attempts = (0..100).map(async |key| {
+        loop {
+            let tx = database.begin();
+            tx.set_read_version(old);
+            tx.add_read_conflict_key("a");
+            tx.set(format!("{key}"), "");
+            _ = tx.commit().await;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    });
+    let look = async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        (fixture.run(&["status"]).await.stdout, fixture.run(&["top", "--json"]).await.output())
+    };
+    let attempts = async { join_all(attempts).await.remove(0) };
+    let (status, top) = ledgerline_runtime::race(attempts, look).await;
+    let shown = status.split(" commits/s").next().unwrap().rsplit(' ').next().unwrap();
+    // The cluster makes a few of its own.
+    assert!(shown.parse::<u64>().unwrap() < 100, "{status}");
+    let top: Value = serde_json::from_str(&top).unwrap();
+    let clients = top["clients"].as_array().unwrap().iter();
+    assert!(
+        clients.map(|it| it["commits_per_second"].as_f64().unwrap()).sum::<f64>() < 100.0,
+        "{top}"
+    );
 }

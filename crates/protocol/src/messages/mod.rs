@@ -51,8 +51,8 @@ pub trait Request: Serialize + DeserializeOwned + Send + 'static {
         std::any::type_name::<Self>().rsplit("::").next().map(Into::into)
     }
 
-    fn reports_conflict(_: &Self::Reply) -> bool {
-        false
+    fn commit_outcome(_: &Self::Reply) -> Option<&proxy::CommitOutcome> {
+        None
     }
 }
 
@@ -96,8 +96,8 @@ macro_rules! scope {
             Scoped::command(self)
         }
 
-        fn reports_conflict(reply: &Self::Reply) -> bool {
-            <Self as Scoped>::is_conflict(reply)
+        fn commit_outcome(reply: &Self::Reply) -> Option<&proxy::CommitOutcome> {
+            <Self as Scoped>::outcome(reply)
         }
     };
     ($other:ident) => {};

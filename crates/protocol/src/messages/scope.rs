@@ -41,8 +41,8 @@ pub trait Scoped: Request {
         None
     }
 
-    fn is_conflict(_: &Self::Reply) -> bool {
-        false
+    fn outcome(_: &Self::Reply) -> Option<&CommitOutcome> {
+        None
     }
 }
 
@@ -179,8 +179,8 @@ impl Scoped for Commit {
         Some(format!("write \"{}\"", first.key.escape_ascii()))
     }
 
-    fn is_conflict(outcome: &CommitOutcome) -> bool {
-        matches!(outcome, CommitOutcome::NotCommitted(Abort::Conflict(_)))
+    fn outcome(outcome: &CommitOutcome) -> Option<&CommitOutcome> {
+        Some(outcome)
     }
 }
 

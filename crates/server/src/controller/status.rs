@@ -80,6 +80,7 @@ impl Controller {
                 refuses_writes: space != Space::Enough,
                 silent_keepers: Vec::new(),
                 short_snapshots: self.short_snapshots(),
+                declared_lost: self.lost.borrow().iter().cloned().collect(),
             }
         });
         add_margins(&mut status, &view, space, &self.unknown());

@@ -8,7 +8,7 @@ use ledgerline_protocol::{
     METADATA_VERSION_KEY, Mutation, MutationKind, Mutations, SYSTEM_BEGIN, Trust, Version,
     Versionstamp,
     limits::{self, TRANSACTION_BYTES_MAX, TRANSACTION_ITEMS_MAX, VALUE_BYTES_MAX},
-    messages::proxy::{Abort, Commit, CommitOutcome, Priority},
+    messages::proxy::{Commit, CommitOutcome, Priority},
     metrics::Usage,
     share::Check,
     tag::Tag,
@@ -234,14 +234,8 @@ impl Transaction {
 
     pub fn answer(self, host: &Host, outcome: CommitOutcome) {
         if let (Some(tag), Asker::Client(responder, _)) = (self.tag, &self.asker) {
-            let is_conflict = matches!(outcome, CommitOutcome::NotCommitted(Abort::Conflict(_)));
             let written_bytes = (self.bytes() + self.sent_bytes - OVERHEAD_BYTES) as u64;
-            let usage = Usage {
-                commits: 1,
-                written_bytes,
-                conflicts: is_conflict.into(),
-                ..Usage::default()
-            };
+            let usage = Usage { written_bytes, ..Usage::of_attempt(&outcome) };
             responder.meter().inspect(|meter| meter.on_tagged(tag, usage));
         }
         match self.asker {

@@ -61,6 +61,7 @@ impl Planner {
 
         let in_use: BTreeSet<NodeId> =
             self.map.shares().keys().chain(&self.committed.servers).copied().collect();
+        let boots = in_use.iter().filter_map(|&node| self.roster.boot_of(node)).collect();
         let in_use = in_use.iter().map(|&node| self.roster.server(node));
         let fallback_servers =
             in_use.clone().filter(|server| server.is_fallback() && server.is_staying());
@@ -84,6 +85,7 @@ impl Planner {
             are_holds_known: false,
             may_have_write_offs: false,
             exclusions_as_of: None,
+            boots,
         }
     }
 

@@ -188,6 +188,35 @@ fn a_node_without_its_store_is_not_ready_before_it_knows_its_shards() {
 }
 
 #[test]
+fn a_store_that_has_restarted_blank_never_counts_as_a_copy() {
+    with_owners_and_spares(async |cluster, story, owners, _| {
+        let (node, rpc) = (&owners[0].nodes[0], story.operator.database.rpc());
+        let controller = view(story).controller.clone().unwrap();
+        cluster.sleep(30 * SECOND).await;
+        let ask = async || rpc.call(&controller, &GetStatus { forwarded: false }).await.unwrap();
+        let own = |seen: &Status| {
+            seen.nodes.iter().find(|it| it.info.process.address == node.address).unwrap().clone()
+        };
+        for _ in 0..3 {
+            let before = ask().await;
+            assert_eq!(before.failures_survivable, 2);
+            cluster.take_down(node);
+            node.drive.borrow_mut().replace_stores(&Default::default());
+            cluster.bring_up(node);
+            for _ in 0..300 {
+                let seen = ask().await;
+                let now = own(&seen);
+                let is_blank = now.info.process != own(&before).info.process
+                    && now.report.storage.is_none_or(|it| !it.holds_shards);
+                assert!(!is_blank || seen.failures_survivable < 2, "a blank store counts");
+                cluster.sleep(SECOND / 1000).await;
+            }
+            cluster.sleep(30 * SECOND).await;
+        }
+    });
+}
+
+#[test]
 fn a_change_of_controller_does_not_make_a_cluster_without_a_shard_available() {
     lose_a_shard_and_the_controller(admin::settled_status);
 }

@@ -292,3 +292,23 @@ fn buckets(timings: &Timings) -> Vec<(f64, u64)> {
     let all = bounded.chain([(f64::MAX, timings.count)]);
     all.map(|(bound, count)| (bound, count - std::mem::replace(&mut below, count))).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::status::Distribution;
+
+    use super::*;
+
+    #[test]
+    fn the_page_calls_no_cluster_available_before_the_controller_knows_its_shards() {
+        for (distribution, line) in [(None, "0"), (Some(Distribution::default()), "1")] {
+            let cluster = Some(Status { available: true, distribution, ..Status::default() });
+            let (unready, generation, report, metrics, standby) = Default::default();
+            let page = render(
+                Observation { unready, generation, report, metrics, cluster, standby },
+                None,
+            );
+            assert!(page.contains(&format!("\nledgerline_cluster_available {line}\n")), "{page}");
+        }
+    }
+}
