@@ -39,7 +39,12 @@ pub(crate) async fn read_back_all(database: &Database) -> Result<Vec<String>> {
             let reason = read_back(database, address, snapshot.id).await.err()?;
             Some(format!("{address} cannot read {snapshot}: {reason}"))
         });
-        let faults = join_all(faults).await;
+        let mut faults = join_all(faults).await;
+        let has_hole = status.short_snapshots.contains(&(snapshot.id, 0));
+        faults.push(
+            has_hole
+                .then(|| format!("no running node has a sound copy of some keys of {snapshot}")),
+        );
         if readable(database).await?.iter().any(|it| it.id == snapshot.id) {
             unreadable.extend(faults.into_iter().flatten());
         }

@@ -245,6 +245,25 @@ fn check_finds_a_bad_block_in_a_snapshot() {
 }
 
 #[test]
+fn check_fails_a_snapshot_that_no_node_has() {
+    on_seeds(1, scenario(3), async |cluster, story| {
+        let database = &story.operator.database;
+        take(database, "a").await;
+        cluster.sleep(15 * SECOND).await;
+        // Until the logs' first batches are gone, a founder saves the snapshot again.
+        for node in cluster.nodes().iter().cycle().take_while(|_| copies_on_disk(cluster) > 0) {
+            cluster.take_down(node);
+            node.drive.borrow_mut().replace_stores(&Default::default());
+            cluster.bring_up(node);
+            cluster.sleep(10 * SECOND).await;
+            story.heal().await.unwrap();
+        }
+        assert_eq!(database.snapshots().await.unwrap().len(), 1);
+        assert!(!check(database, |_| {}).await.unwrap().is_clean(), "it passed a lost snapshot");
+    });
+}
+
+#[test]
 fn check_finds_that_an_open_snapshot_would_not_open_again() {
     stage(scenario(3), async |cluster, story| {
         let database = &story.operator.database;
