@@ -48,12 +48,15 @@ pub enum Salvage {
     },
     /// Write a store's written-off rows back, except for keys that have a value now
     ///
-    /// The rows are as they were when that store stopped. So a row that was deleted later comes back.
+    /// The rows are as they were when that store stopped. So a row that was deleted later comes back, and the
+    /// command asks first.
     Load {
         #[command(flatten)]
         store: StoreArgs,
         #[command(flatten)]
         range: RangeArgs,
+        #[command(flatten)]
+        consent: Consent,
     },
     /// Erase a store for good
     Discard {
@@ -101,13 +104,20 @@ impl Salvage {
                 }
                 outcome => outcome,
             },
-            Self::Load { store, range } => {
+            Self::Load { store, range, consent } => {
                 ensure!(
                     store.log().is_none(),
                     "a log cannot be loaded: use `ledgerline salvage print`"
                 );
-                let (range, (database, store, _)) = (range.range()?, store.find().await?);
-                let loaded = store.load(&database, range).await;
+                let (range, (database, store, holds)) = (range.range()?, store.find().await?);
+                let load = store.plan_load(&database, range).await?;
+                describe(&store, &holds)?;
+                say!(
+                    "Loading it also brings back the rows that were deleted after it stopped, before \
+                     the write-off or since. `ledgerline salvage print` shows its rows."
+                )?;
+                consent.ask("load")?;
+                let loaded = load.carry_out(&database).await;
                 let Loaded { written, present, differing, newer_stores } =
                     loaded.context("not all rows were loaded: it is safe to try again")?;
                 for SetAsideStore { node, name } in newer_stores {

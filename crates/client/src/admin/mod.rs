@@ -19,7 +19,7 @@ pub use self::{
     requests::{
         AdminError, configure, found, metrics, newest_view, send_change, settled_status, status,
     },
-    salvage::{Loaded, SetAsideLog, SetAsideStore},
+    salvage::{Load, Loaded, SetAsideLog, SetAsideStore},
     standby::{Attachment, Detached, SiteAdmin, StandbyStatus},
     write_off::{WriteOff, shard_at},
 };

@@ -57,8 +57,16 @@ impl SetAsideStore {
             status.nodes.iter().filter(|it| it.down_for.is_some()).map(|it| &it.info.process);
         let down = down.filter(|it| !status.safe_to_remove.contains(&it.machine));
         let keepers = status.silent_keepers.iter().filter(|it| it.snapshot.is_none());
-        let known = down.map(|it| &it.address).chain(keepers.map(|it| &it.address));
+        let known = down.clone().map(|it| &it.address).chain(keepers.map(|it| &it.address));
         let mut all = BTreeMap::from_iter(known.chain(&status.unheard).map(|at| (at, "is down")));
+        let servers = status.distribution.iter().flat_map(|it| &it.servers_in_use);
+        let servers = servers.filter(|it| status.unheard.contains(&it.address));
+        let named = down
+            .map(|it| (&it.address, &it.machine))
+            .chain(servers.map(|it| (&it.address, &it.machine)));
+        for (address, _) in named.filter(|(_, machine)| status.declared_lost.contains(machine)) {
+            all.remove(address);
+        }
         let is_unsettled = |it: &StorageReport| {
             it.is_rebuilding
                 || it.holds_shards && status.version.time_since(it.applied.version) > LAG_MAX
@@ -96,33 +104,17 @@ impl SetAsideStore {
     /// never replaces what has been written since. Keys that a newer store has too are read from that one,
     /// or an overwritten value would take the place of the last.
     pub async fn load(&self, database: &Database, range: KeyRange) -> Result<Loaded, AdminError> {
-        let load_page = async |mut loaded: Loaded, page: Vec<(Key, Value)>| {
-            for rows in page.chunks(ROWS_PER_TRANSACTION) {
-                let counts = database.run(|tx| set_absent(tx, rows)).await;
-                let (written, differing) = counts
-                    .map_err(|error| AdminError::Rejected(format!("cannot load rows: {error}")))?;
-                loaded.written += written;
-                loaded.present += rows.len() - written;
-                loaded.differing += differing;
-            }
-            Ok(loaded)
-        };
-        let mut loaded = Loaded::default();
-        for (part, store) in newest_stores::instead_of(self, database, &range).await? {
-            if store != *self && !loaded.newer_stores.contains(&store) {
-                loaded.newer_stores.push(store.clone());
-            }
-            let pages = store.written_off_rows(database.rpc(), part);
-            loaded = pages.try_fold(loaded, &load_page).await.map_err(|error| match store == *self {
-                true => error,
-                false => AdminError::Rejected(format!(
-                    "{error}. That was with the newer store {} {}. If it is damaged, load what it \
-                     can give, and discard it",
-                    store.node, store.name
-                )),
-            })?;
-        }
-        Ok(loaded)
+        self.plan_load(database, range).await?.carry_out(database).await
+    }
+
+    /// The first half of [`Self::load`], which changes nothing.
+    pub async fn plan_load(
+        &self,
+        database: &Database,
+        range: KeyRange,
+    ) -> Result<Load, AdminError> {
+        let parts = newest_stores::instead_of(self, database, &range).await?;
+        Ok(Load { named: self.clone(), parts })
     }
 
     pub async fn discard(&self, rpc: &Rpc) -> Result<(), AdminError> {
@@ -144,6 +136,45 @@ impl SetAsideStore {
                 (rows.rows, request)
             }))
         })
+    }
+}
+
+/// The stores that a load will read, each for some keys.
+pub struct Load {
+    named: SetAsideStore,
+    parts: Vec<(KeyRange, SetAsideStore)>,
+}
+
+impl Load {
+    /// A key that was cleared looks like one that was written off, so its row comes back too.
+    pub async fn carry_out(self, database: &Database) -> Result<Loaded, AdminError> {
+        let load_page = async |mut loaded: Loaded, page: Vec<(Key, Value)>| {
+            for rows in page.chunks(ROWS_PER_TRANSACTION) {
+                let counts = database.run(|tx| set_absent(tx, rows)).await;
+                let (written, differing) = counts
+                    .map_err(|error| AdminError::Rejected(format!("cannot load rows: {error}")))?;
+                loaded.written += written;
+                loaded.present += rows.len() - written;
+                loaded.differing += differing;
+            }
+            Ok(loaded)
+        };
+        let mut loaded = Loaded::default();
+        for (part, store) in self.parts {
+            if store != self.named && !loaded.newer_stores.contains(&store) {
+                loaded.newer_stores.push(store.clone());
+            }
+            let pages = store.written_off_rows(database.rpc(), part);
+            loaded = pages.try_fold(loaded, &load_page).await.map_err(|error| match store == self.named {
+                true => error,
+                false => AdminError::Rejected(format!(
+                    "{error}. That was with the newer store {} {}. If it is damaged, load what it \
+                     can give, and discard it",
+                    store.node, store.name
+                )),
+            })?;
+        }
+        Ok(loaded)
     }
 }
 

@@ -1,7 +1,7 @@
 //! Which of the stores that are set aside has the last state of each key. A shard's owners may have
 //! stopped at different times.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_protocol::{
     Key, KeyRange,
@@ -17,7 +17,8 @@ use crate::{
     admin::requests::{AdminError, call},
 };
 
-/// Divides what `named` has of `range` into parts, in order, each with the newest store that has it.
+/// Divides what `named` has of `range` into parts, in order, each with the newest store that has it. A part that was
+/// written off again has one such store for each write-off. The latest comes first, since a load replaces nothing.
 pub(super) async fn instead_of(
     named: &SetAsideStore,
     database: &Database,
@@ -28,24 +29,26 @@ pub(super) async fn instead_of(
         return Err(AdminError::Rejected(format!("no store named {:?} is set aside", named.name)));
     };
     let write_offs = write_offs(database).await?;
-    // A store that has applied a later write-off has lost the rows from before that.
-    let continues = |other: &StoreHoldings, key: &Key| {
-        let (from, to) = (own.durable.version, other.durable.version);
-        let is_between = |it: &&WrittenOff| from < it.version && it.version <= to;
-        from < to
-            && has(other, key)
-            && !write_offs.iter().filter(is_between).any(|it| it.range.contains(key))
+    // A store that has applied a write-off has lost the rows from before that.
+    let write_offs_applied = |holds: &StoreHoldings, key: &Key| {
+        let applied = write_offs.iter().filter(|it| it.version <= holds.durable.version);
+        applied.filter(|it| it.range.contains(key)).count()
     };
+    let mut newer =
+        Vec::from_iter(stores.iter().filter(|it| it.1.durable.version > own.durable.version));
+    newer.sort_by_key(|(_, holds)| holds.durable.version);
     let ranges = stores.iter().flat_map(|(_, holds)| &holds.ranges);
     let ranges = ranges.chain(write_offs.iter().map(|it| &it.range)).chain([range]);
     let cuts = BTreeSet::from_iter(ranges.flat_map(|it| [&it.begin, &it.end]));
     let mut parts = Vec::<(KeyRange, SetAsideStore)>::new();
     for (&begin, &end) in cuts.iter().zip(cuts.iter().skip(1)) {
         if range.contains(begin) && has(own, begin) {
-            let newer = stores.iter().filter(|(_, holds)| continues(holds, begin));
-            let newest = newer.max_by_key(|(_, holds)| holds.durable.version);
-            let store = newest.map_or(named, |(store, _)| store);
-            parts.push((KeyRange::new(begin.clone(), end.clone()), store.clone()));
+            let mut newest = BTreeMap::from([(write_offs_applied(own, begin), named)]);
+            for (store, holds) in newer.iter().filter(|(_, holds)| has(holds, begin)) {
+                newest.insert(write_offs_applied(holds, begin), store);
+            }
+            let part = KeyRange::new(begin.clone(), end.clone());
+            parts.extend(newest.into_values().rev().map(|store| (part.clone(), store.clone())));
         }
     }
     Ok(parts)

@@ -8,7 +8,7 @@ use ledgerline_client::{
     admin::{Loaded, SetAsideStore, WriteOff},
 };
 use ledgerline_engine::Fault;
-use ledgerline_protocol::{KeyRange, Value};
+use ledgerline_protocol::{KeyRange, Value, status::NodeClass};
 
 use super::{
     SECOND, TIME_LIMIT,
@@ -232,5 +232,73 @@ fn a_write_off_ends_although_its_new_owner_crashes_before_it_has_synced_the_shar
             [get(story, "kept").await, get(story, "later").await],
             [None, Some("new".into())]
         );
+    });
+}
+
+#[test]
+fn after_two_write_offs_the_older_store_does_not_hide_the_values_of_the_newer() {
+    with_owners_and_spares(async |cluster, story, _, _| {
+        let (database, mut keepers) = (&story.operator.database, Vec::new());
+        for value in ["old", "new"] {
+            set(story, "later", value).await;
+            cluster.sleep(15 * SECOND).await;
+            let keeper = machine_at(cluster, &users_shard(story).await.owners[0].address);
+            cluster.cut_power(&keeper);
+            lose_all_but(cluster, story, &keeper).await;
+            (0..3).for_each(|_| _ = cluster.add_machine(&[NodeClass::Storage]));
+            cluster.sleep(5 * SECOND).await;
+            write_off(cluster, story).await;
+            cluster.restore_power(&keeper);
+            cluster.sleep(TIME_LIMIT).await;
+            keepers.push(keeper.nodes[0].address.clone());
+        }
+        for absent in cluster.destroyed_machines() {
+            declare_lost(cluster, story, &absent).await;
+        }
+        cluster.sleep(SECOND).await;
+        let listed = SetAsideStore::list(&database.rpc().separate(), &keepers[0]).await.unwrap();
+        listed[0].0.load(database, KeyRange::USER).await.unwrap();
+        assert_eq!(
+            [get(story, "kept").await, get(story, "later").await],
+            ["yes", "new"].map(|it| Some(it.into()))
+        );
+    });
+}
+
+/// The map goes on naming the owners of a shard that has not been written off.
+#[test]
+fn a_load_does_not_wait_for_a_machine_that_has_been_declared_lost() {
+    with_owners_and_spares(async |cluster, story, owners, _| {
+        owners.iter().for_each(|owner| cluster.cut_power(owner));
+        cluster.sleep(5 * SECOND).await;
+        for (declared, owner) in owners.iter().enumerate() {
+            assert_eq!(SetAsideStore::unasked(&status(story).await).len(), owners.len() - declared);
+            declare_lost(cluster, story, owner).await;
+            cluster.sleep(SECOND).await;
+        }
+        assert_eq!(SetAsideStore::unasked(&status(story).await), [].into());
+    });
+}
+
+/// Known issue: salvage-revives-deleted-rows.
+#[test]
+#[should_panic(expected = "a cleared row came back")]
+fn a_load_leaves_a_row_that_was_cleared_after_the_write_off() {
+    with_owners_and_spares(async |cluster, story, owners, _| {
+        let (database, keeper) = (&story.operator.database, &owners[0]);
+        cluster.cut_power(keeper);
+        lose_all_but(cluster, story, keeper).await;
+        cluster.sleep(5 * SECOND).await;
+        write_off(cluster, story).await;
+        super::tenants::write(database, |tx| tx.clear("kept")).await.unwrap();
+        cluster.restore_power(keeper);
+        for absent in cluster.destroyed_machines() {
+            declare_lost(cluster, story, &absent).await;
+        }
+        cluster.sleep(TIME_LIMIT).await;
+        let (rpc, node) = (database.rpc().separate(), &keeper.nodes[0].address);
+        let listed = SetAsideStore::list(&rpc, node).await.unwrap();
+        listed[0].0.load(database, KeyRange::USER).await.unwrap();
+        assert_eq!(get(story, "kept").await, None, "a cleared row came back");
     });
 }
