@@ -133,7 +133,8 @@ async fn rows_that_turn_up_after_a_write_off_can_be_printed_loaded_and_discarded
         cluster.fixture.run(&["declare-lost", "--yes", &format!("node-{node}")]).await.output();
     }
     eventually(async { while !list().await.success {} }).await;
-    let said = cluster.salvage("load", &["kept-1"]).await.output();
+    cluster.salvage("load", &["kept-1"]).await.fails_with(&["nothing was changed"]);
+    let said = cluster.salvage("load", &["kept-1", "--yes"]).await.output();
     assert!(said.contains("Loaded 1 rows, and left out 1"), "{said}");
     let rows = cluster.fixture.shell("get kept; get later").await.output();
     assert!(rows.contains("yes") && rows.contains("new"), "{rows}");

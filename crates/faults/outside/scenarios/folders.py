@@ -131,7 +131,7 @@ def salvage(folder: str) -> Rig:
     rig.demand("X35", {node for node, _ in kept} == {f"{ip(m)}:4500" for m in victims}, "an owner kept no store")
     for node, name in kept[:1]:
         rig.demand("X35", rig.command("salvage", "discard", node, name).returncode == 1, "discard did not ask")
-        result = rig.command("salvage", "load", node, name, "--prefix", "row/")
+        result = rig.command("salvage", "load", node, name, "--prefix", "row/", "--yes")
         rig.demand("X35", result.returncode == 0, f"salvage load failed: {result.stderr}")
     wrong = [key for key in rows if db[key] != rows[key]]
     rig.demand("X35", not wrong, f"{len(wrong)} keys are wrong after the salvage, such as {wrong[:3]}")
