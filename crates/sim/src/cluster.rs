@@ -50,6 +50,8 @@ pub struct Machine {
     destroyed: Cell<bool>,
     /// The operator has declared it lost, or removed it, so it must not come back with its data.
     pub is_given_up: Cell<bool>,
+    /// Some node has confirmed the operator's declaration.
+    pub is_declared_lost: Cell<bool>,
 }
 
 pub struct Node {
@@ -239,8 +241,9 @@ impl Cluster {
             })
         };
         let nodes = classes.iter().enumerate().map(node).collect();
-        let (power_cuts, destroyed, is_given_up) = Default::default();
-        let machine = Machine { name, id, nodes, power_cuts, destroyed, is_given_up };
+        let (power_cuts, destroyed, is_given_up, is_declared_lost) = Default::default();
+        let machine =
+            Machine { name, id, nodes, power_cuts, destroyed, is_given_up, is_declared_lost };
         let machine = Rc::new(machine);
         self.machines.borrow_mut().push(machine.clone());
         machine

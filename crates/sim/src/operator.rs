@@ -89,15 +89,20 @@ impl Operator {
                     && self.may_need_help()
                     && waiting_for.as_ref().is_some_and(|text| text.contains(machine.name.as_str()))
                 {
-                    machine.is_given_up.set(true);
                     probe("operator: declared a machine lost");
                     tracing::info!(?machine, waiting_for, "declaring lost");
-                    _ = untested::declare_lost(self.database.rpc(), &file, machine.name.clone())
-                        .await;
+                    _ = self.declare_lost(&machine).await;
                 }
             }
             self.cluster.sleep(LOOK_EVERY).await;
         }
+    }
+
+    pub async fn declare_lost(&self, machine: &Machine) -> Result<(), String> {
+        machine.is_given_up.set(true);
+        let (file, name) = (self.cluster.file(), machine.name.clone());
+        let told = untested::declare_lost(self.database.rpc(), &file, name).await;
+        told.map(|_| machine.is_declared_lost.set(true)).map_err(|error| error.to_string())
     }
 
     /// Whether more has gone wrong than the promise of progress covers. If not, it applies once the

@@ -175,13 +175,15 @@ impl Stage<'_> {
             }
             for (store, _) in &stores {
                 let Err(refusal) = store.load(database, range.clone()).await else { continue };
-                // The operator follows its advice on a machine that is gone. Any other refusal is wrong.
-                let (refusal, gone) = (refusal.to_string(), self.cluster.destroyed_machines());
-                let Some(named) = gone.iter().find(|it| refusal.contains(it.name.as_str())) else {
+                // The operator follows its advice, once, on a machine that is gone. Any other refusal is wrong.
+                let (refusal, mut gone) = (refusal.to_string(), self.cluster.destroyed_machines());
+                gone.retain(|it| refusal.contains(it.name.as_str()));
+                if gone.is_empty() || gone.iter().any(|it| it.is_declared_lost.get()) {
                     return Err(refusal);
-                };
-                let file = self.cluster.file();
-                _ = crate::untested::declare_lost(database.rpc(), &file, named.name.clone()).await;
+                }
+                for machine in gone {
+                    self.story.operator.declare_lost(&machine).await?;
+                }
                 return Ok(Some(refusal));
             }
             Ok(tally.first_missing(database, range).await?.map(|key| format!("{key} is missing")))

@@ -36,7 +36,6 @@ use crate::{
     faults::FaultInjector,
     model::{History, Row},
     story::{Story, TIME_LIMIT},
-    untested,
     world::SimRng,
 };
 
@@ -142,8 +141,7 @@ impl Stage<'_> {
         }
         let obstacle = async || {
             let Some(machine) = destroyed_coordinator() else { return Ok(None) };
-            machine.is_given_up.set(true);
-            _ = untested::declare_lost(database.rpc(), &cluster.file(), machine.name.clone()).await;
+            _ = self.story.operator.declare_lost(&machine).await;
             Ok(Some(format!("{machine:?} is still a coordinator")))
         };
         self.story.eventually("replace a coordinator that was declared lost", obstacle).await?;
