@@ -77,9 +77,8 @@ The recovery completes, and nodes then lose touch with the controller several ti
 
 None of these has a reproducer with a control.
 
-- `status` says that two failures can be survived for about 0.25 s after a node restarts with an empty store. `check` fails during a routine recovery.
+- `check` fails during a routine recovery.
 - Once, two nodes of a standby exited without a message around a pause of 8 s. Once, a restore on mixed releases had not ended a minute after 41 rounds of kills.
 - Unnamed snapshots stay at the old site after a switchover. By reading, they end there with their lease, within a minute, and their readers get an error.
-- By reading: `check` passes a snapshot that no node has. After two write-offs of one range, `salvage load` of the older store first keeps the older values. A write-off's notice ends an import's locked stretch in the backup.
-- `salvage load` has asked for a machine to be declared lost that had been declared already. The simulated operator does it again, since 815ed688.
+- By reading: a write-off's notice ends an import's locked stretch in the backup.
 - By reading: a cold start after an import that leapt, with no recovery between, leaps two years. About 128 rounds of export, import and cold start would take versions past 2^53.

@@ -38,7 +38,9 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [lost-shards-notes-moving-owners](lost-shards-notes-moving-owners.md) | The scenario `lost-shards` could expect the loss of a shard that had just moved | fixed |
 | [readdress-reports-unavailable](readdress-reports-unavailable.md) | With a cluster file that named none of the new addresses, `readdress` succeeded, but said that the cluster was unavailable | fixed |
 | [resolver-ranges-ignore-cost](resolver-ranges-ignore-cost.md) | Long keys on one side can leave one resolver full and another idle for good | open |
-| [salvage-revives-deleted-rows](salvage-revives-deleted-rows.md) | `salvage load` brings back rows that were deleted after their store was last written | open |
+| [salvage-revives-deleted-rows](salvage-revives-deleted-rows.md) | `salvage load` brings back rows that were deleted after their store was last written, but asks first | partly fixed |
+| [salvage-after-two-write-offs](salvage-after-two-write-offs.md) | After two write-offs of one range, loading the older store kept the newer one's values out | fixed |
+| [salvage-asks-for-declared-machine](salvage-asks-for-declared-machine.md) | `salvage load` asked for a machine to be declared lost that had been declared already | fixed |
 | [slow-syncs-stop-commits](slow-syncs-stop-commits.md) | With syncs of 3 s on every replica, whole seconds pass without a commit | open |
 | [standby-no-witness-split](standby-no-witness-split.md) | After `failover --yes` without a witness, an old primary that runs and hears nothing goes on serving, and all that it commits is dropped | a limit |
 | [standby-one-stream](standby-one-stream.md) | A standby cannot follow a primary at Quillbox's peak | open |
@@ -79,7 +81,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [applied-twice](applied-twice.md) | One oversized request made the other commits on its connection report "not committed" although they landed | fixed |
 | [atomic-replayed-after-move](atomic-replayed-after-move.md) | After a move away and back and a restart, a replica applied atomic operations twice | fixed |
 | [auto-keeps-two-proxies](auto-keeps-two-proxies.md) | On busy cores, `--proxies auto` left a second proxy that no load had called for | fixed |
-| [available-while-storage-waits](available-while-storage-waits.md) | Status called the cluster available while no key could be read | partly fixed |
+| [available-while-storage-waits](available-while-storage-waits.md) | Status called the cluster available while no key could be read | fixed |
 | [backup-damaged-page](backup-damaged-page.md) | One damaged page of the manifest made every version unrestorable, and could not be expired | fixed |
 | [backup-late-manifest](backup-late-manifest.md) | A retried S3 write landed late, and put an older manifest back | fixed |
 | [backup-status-lists-missing](backup-status-lists-missing.md) | `backup status` listed versions that had expired, or that a copy lacked | fixed |
@@ -344,7 +346,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [salvage-list-misses-stores](salvage-list-misses-stores.md) | Without a controller, `salvage list` said that no store was set aside | fixed |
 | [selector-denied-after-tenant-set](selector-denied-after-tenant-set.md) | After `tenant set`, a running client's selector within its rights was denied | fixed |
 | [slow-links-keep-roles](slow-links-keep-roles.md) | A machine whose links all took 0.6 s each way kept its roles while the failure timeout was long, and a transaction took over ten seconds | fixed |
-| [status-counts-conflicts-as-commits](status-counts-conflicts-as-commits.md) | `status` showed 170 commits a second for 16 | partly fixed |
+| [status-counts-conflicts-as-commits](status-counts-conflicts-as-commits.md) | `status` showed 170 commits a second for 16 | fixed |
 | [survivable-ignores-unread-damage](survivable-ignores-unread-damage.md) | A damaged store counted as a copy until somebody read the bad block | fixed |
 | [tenant-map-has-holes](tenant-map-has-holes.md) | While a tenant's rights changed, its list of shards could have a hole or an overlap, so an estimate left a part out | fixed |
 | [tenant-status-false](tenant-status-false.md) | `status` told a tenant `DEGRADED` on a healthy cluster | fixed |
@@ -493,11 +495,12 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [feed-refuses-kept-position](feed-refuses-kept-position.md) | After a failover within an import, a running feed gets `TooFarBehind`, although its position is good | fixed |
 | [restarted-standby-looks-unavailable](restarted-standby-looks-unavailable.md) | A standby that restarted while its primary was down served reads, but its metrics called it unavailable | fixed |
 | [revived-run-is-hard-to-clear](revived-run-is-hard-to-clear.md) | Nodes of a revived run that are emptied one at a time stop again, and that run's clients only time out | open |
-| [check-misses-headers](check-misses-headers.md) | `check` passes a running store whose two headers are both damaged, and its next start sets it aside as unknown | open |
+| [check-misses-headers](check-misses-headers.md) | `check` passed a running store whose two headers were both damaged, and its next start set it aside as unknown | fixed |
+| [check-passes-lost-snapshot](check-passes-lost-snapshot.md) | `check` passed a snapshot that no node had | fixed |
 | [stand-ins-force-hung-log](stand-ins-force-hung-log.md) | A new controller kept giving a log to a machine whose disk hung, so commits did not resume after two failures | fixed |
 | [refused-clone-takes-seat](refused-clone-takes-seat.md) | A node that was started by mistake on a copy of a coordinator's disk unseated that coordinator before it stopped | fixed |
 | [check-trusts-open-snapshot](check-trusts-open-snapshot.md) | `check` passed a snapshot whose journal or checkpoints were damaged, if it had been read in the last 30 s | fixed |
-| [erased-folder-counts](erased-folder-counts.md) | A running node whose folder had been emptied or moved still counted as a copy, so three in turn left no row after a power cut. One that has lost single files still does | partly fixed |
+| [erased-folder-counts](erased-folder-counts.md) | A running node whose folder had been emptied, moved or robbed of files still counted as a copy, so three in turn left no row after a power cut | fixed |
 | [story-draws-seeds-of-one-side](story-draws-seeds-of-one-side.md) | A story of late nodes failed on 4 seeds of 57, by a fault of its own | fixed |
 | [memory-given-back-late](memory-given-back-late.md) | After its budget fell, the engine could pass it by the buffers of a step of upkeep | fixed |
 | [edit-refuses-restored-cursor](edit-refuses-restored-cursor.md) | A cursor from after an import gets `SyncAfresh` once its own record is saved again | fixed |
