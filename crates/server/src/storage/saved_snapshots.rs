@@ -225,9 +225,10 @@ impl SavedSnapshots {
 
     async fn erase(&self, permit: &Permit) -> Result<(), EngineError> {
         let Scope::Snapshot(id) = permit.scope() else { panic!("{permit:?} names no snapshot") };
-        self.files.erase(&id.to_string()).await?;
-        self.saved.borrow_mut().remove(id);
-        Ok(())
+        // It is forgotten first, since a store that replays the logs may save it again meanwhile.
+        let saved = self.saved.borrow_mut().remove(id).unwrap_or_default();
+        let outcome = self.files.erase(&id.to_string()).await;
+        outcome.inspect_err(|_| _ = self.saved.borrow_mut().entry(*id).or_insert(saved))
     }
 
     async fn open(&self, id: SnapshotId) -> Result<Rc<dyn Engine>, ReadError> {

@@ -225,6 +225,29 @@ fn a_snapshot_whose_store_is_quarantined_while_it_is_saved_is_erased_at_its_end(
     });
 }
 
+#[test]
+fn a_snapshot_that_is_saved_again_while_it_is_erased_is_erased_again() {
+    stage(scenario(3), async |cluster, story| {
+        let (database, node) = (&story.operator.database, &cluster.nodes()[0]);
+        let (snapshot, _) = take(database, "a").await;
+        cluster.sleep(2 * SECOND).await;
+        assert_eq!(copies_on_disk(cluster), 3);
+        snapshot.delete().await.unwrap();
+        node.drive.borrow().set_trouble(Some(DiskTrouble::Slow(SECOND / 2)));
+        while copies_on_disk(cluster) > 0 {
+            cluster.sleep(SECOND / 1000).await;
+        }
+        // The files are gone, and the disk has yet to say so. The next store replays the logs.
+        node.drive.borrow().set_trouble(None);
+        node.drive.borrow().corrupt_engine(Fault::CorruptRange("k".into().."l".into()));
+        _ = check(database, |_| {}).await;
+        story.heal().await.unwrap();
+        cluster.sleep(15 * SECOND).await;
+        assert!(probes::count("storage: began to save a snapshot") > 3);
+        assert_eq!(copies_on_disk(cluster), 0);
+    });
+}
+
 /// Gives one copy of a new snapshot a bad block.
 async fn take_and_damage(cluster: &Cluster, database: &Database) -> Snapshot {
     let (snapshot, _) = take(database, "a").await;
