@@ -59,7 +59,7 @@ const ADVISE_AFTER_TIMEOUTS: u32 = 8;
 /// How long an attempt waits for the new logs. A large tail takes long, so the limit counts from the
 /// last answer of any of them.
 struct TimeLimit {
-    silence_max: Duration,
+    timeouts: f32,
     last_answer: Cell<Instant>,
 }
 
@@ -137,9 +137,7 @@ impl Controller {
         };
         let (mut timeouts, mut suspect_logs) = (1, Vec::new());
         loop {
-            let outcome = self
-                .attempt(cluster_state, id, self.timeouts(timeouts as f32), &suspect_logs)
-                .await;
+            let outcome = self.attempt(cluster_state, id, timeouts as f32, &suspect_logs).await;
             if let Err(AttemptError::Tail(holders, ..)) = &outcome {
                 // Suspect at most two logs, the most that can be at fault. If all were suspects,
                 // none would be heard first.
@@ -192,7 +190,7 @@ impl Controller {
         &self,
         cluster_state: &ClusterState,
         id: GenerationId,
-        limit: Duration,
+        timeouts: f32,
         suspect_logs: &[Address],
     ) -> Result<(ClusterState, Duration), AttemptError> {
         // Sealing stops the old generation for good, so first make sure that there can be a new
@@ -261,7 +259,7 @@ impl Controller {
                 founders.ok_or(AttemptError::Waiting("three machines for storage".into()))?;
         }
         probe("controller: about to copy the tail");
-        let limit = &TimeLimit { silence_max: limit, last_answer: self.host.runtime.now().into() };
+        let limit = &TimeLimit { timeouts, last_answer: self.host.runtime.now().into() };
         try_join(self.open(&logs, limit), self.copy_tail(old, &ending, &logs, limit)).await?;
         if let Some(batch_id) = leap {
             self.append_empty(batch_id, ending.watermark, &logs, limit).await?;
@@ -608,7 +606,7 @@ impl Controller {
                 watermark: ending.watermark,
                 batch: FetchBatch { generation: old.generation, number: batch_id.number },
                 holders,
-                time_limit: limit.silence_max / COPIES as u32,
+                time_limit: self.timeouts(limit.timeouts) / COPIES as u32,
             };
             let team = &new.teams[new.team_of(batch_id.number)];
             let copied = try_join_all(team.iter().map(|log| self.call_log(log, &inherit, limit)));
@@ -647,11 +645,17 @@ impl Controller {
     ) -> impl Future<Output = Result<(), AttemptError>> + use<'a, R> {
         let reply = self.host.rpc.call(&log.address, request);
         async move {
-            let (runtime, mut reply, mut left) =
-                (&self.host.runtime, pin!(reply), limit.silence_max);
+            let (runtime, mut reply) = (&self.host.runtime, pin!(reply));
+            let (mut silence, mut silence_max) = (Duration::ZERO, self.timeouts(limit.timeouts));
             let fault = loop {
-                let began = runtime.now();
-                match runtime.patiently(left, &mut reply).await {
+                // A failure timeout that has grown may shrink meanwhile, since nothing commits.
+                silence_max = silence_max.min(self.timeouts(limit.timeouts));
+                if silence >= silence_max {
+                    break format!("did not answer within {silence_max:?}");
+                }
+                let least = self.least_timeout().mul_f32(limit.timeouts);
+                let (began, wait) = (runtime.now(), least.min(silence_max - silence));
+                match runtime.patiently(wait, &mut reply).await {
                     Ok(Ok(Ok(()))) => {
                         limit.last_answer.set(runtime.now());
                         return Ok(());
@@ -659,10 +663,9 @@ impl Controller {
                     Ok(Ok(Err(error))) => break error.to_string(),
                     Ok(Err(error)) => break error.to_string(),
                     Err(_) if limit.last_answer.get() > began => {
-                        let silence = runtime.now() - limit.last_answer.get();
-                        left = limit.silence_max.saturating_sub(silence);
+                        silence = runtime.now() - limit.last_answer.get();
                     }
-                    Err(_) => break format!("did not answer within {:?}", limit.silence_max),
+                    Err(_) => silence += wait,
                 }
             };
             Err(AttemptError::Fault(log.address.clone(), fault))
