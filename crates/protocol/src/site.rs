@@ -613,6 +613,8 @@ impl Claim {
         match self {
             Self::Primary(new) if new >= known => Ok(new),
             Self::Primary(new) if new.is_alone && known == Testimony::last(new.epoch) => Ok(known),
+            // It may have lost its disks, and with them the primary's word that it goes on alone.
+            Self::FailOver { .. } if known == Testimony::default() => Err(known),
             Self::FailOver { epoch } if epoch == known.epoch => Ok(known),
             Self::FailOver { epoch } if epoch > known.epoch + u64::from(known.is_alone) => {
                 Ok(Testimony { epoch, version: Version(0), is_alone: true })

@@ -15,6 +15,7 @@ use super::{
     sites::{LAG_VERSIONS_MAX, Sites},
     stage,
 };
+use crate::staged::foundings::erase;
 
 pub fn impatient(database: &Database) -> Database {
     database.with_options(Options { timeout: Some(5 * SECOND), ..Options::default() })
@@ -179,5 +180,26 @@ fn a_commit_that_is_under_way_gets_no_version_beyond_the_limit() {
         assert!(tx.commit().await.is_err());
         cluster.network.heal(&sites.around(0));
         assert_eq!(operator.run(|tx| tx.get("beyond")).await, Ok(None));
+    });
+}
+
+#[test]
+fn a_witness_that_has_been_founded_again_lets_no_failover_through() {
+    stage(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, true).await;
+        sites.attach(1).await;
+        cluster.network.cut(&sites.between(0, 1));
+        sites.sleep(5 * SECOND).await;
+        set(&sites.application(0), "alone").await;
+        sites.cut_power(2);
+        sites.clusters[2].machines().iter().for_each(|machine| erase(machine));
+        sites.restore_power(2);
+        sites.sleep(SECOND).await;
+        sites.found(2).await;
+        sites.cut_power(0);
+        let outcome = sites.admin(1).fail_over(false).await;
+        assert!(outcome.is_err_and(|it| it.to_string().contains("no record")), "it fails over");
+        sites.admin(1).fail_over(true).await.unwrap();
+        set(&sites.application(1), "forced").await;
     });
 }
