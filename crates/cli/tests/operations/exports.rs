@@ -5,7 +5,7 @@ use std::{fs, time::Duration};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::{Fixture, Outcome, snapshot};
+use crate::{Fixture, Outcome, snapshot, standby::standby_of};
 
 struct Desk {
     fixture: Fixture,
@@ -54,6 +54,17 @@ async fn an_export_of_all_keys_does_not_go_on_with_one_of_a_prefix() {
 async fn a_resumed_export_writes_a_part_again_that_has_lost_rows() {
     let desk = Desk::new().await;
     desk.interrupt_an_export().await;
+    fs::write(desk.path("out/part-000000.jsonl"), "").unwrap();
+    let said = desk.export("out", &["--prefix", "a/"]).await.output();
+    assert!(said.contains("Exported 2 rows of the keys"), "{said}");
+}
+
+#[tokio::test]
+async fn an_export_goes_on_at_the_site_that_has_its_snapshot_after_a_switchover() {
+    let desk = Desk::new().await;
+    let west = standby_of(&desk.fixture).await;
+    desk.interrupt_an_export().await;
+    west.run(&["standby", "switchover"]).await.output();
     fs::write(desk.path("out/part-000000.jsonl"), "").unwrap();
     let said = desk.export("out", &["--prefix", "a/"]).await.output();
     assert!(said.contains("Exported 2 rows of the keys"), "{said}");

@@ -18,7 +18,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use futures::FutureExt;
-use ledgerline_client::{Database, Options, Scan, Snapshot};
+use ledgerline_client::{Database, Error, Options, Scan, Snapshot};
 use ledgerline_protocol::{KeyRange, Trust, key_after};
 use parking_lot::Mutex;
 
@@ -191,7 +191,15 @@ impl Export {
         let is_same = self.snapshot.as_ref().map_or(contents.owns_snapshot, |it| it == name);
         ensure!(is_same, "it is of the snapshot `{name}`");
         ensure!(contents.format == format, "its format is {}", contents.format.extension());
-        let (snapshot, range) = (database.snapshot(name).await?, contents.range()?);
+        let snapshot = match database.snapshot(name).await {
+            // A snapshot stays at its site, which may have been the primary when the export began.
+            Err(missing @ Error::Snapshot(_)) => {
+                let local = self.cluster.connect()?.database;
+                local.with_options(*database.options()).snapshot(name).await.or(Err(missing))?
+            }
+            found => found?,
+        };
+        let range = contents.range()?;
         ensure!(
             snapshot.record().id == contents.snapshot,
             "`{name}` is now the name of another snapshot"
