@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// The network fails the run if any byte sent to this client spells [`SECRET`].
-fn connect_locally(cluster: &Cluster, tenant: &str) -> Database {
+pub fn connect_locally(cluster: &Cluster, tenant: &str) -> Database {
     let machine = cluster.network.add_machine_of(tenant, SECRET);
     let runtime = cluster.director.runtime(&cluster.network, machine, Trust::Client);
     Database::connect_to_site(runtime, &cluster.file())

@@ -97,17 +97,18 @@ impl Sites {
         }
     }
 
-    pub async fn begin_attaching(&self, site: usize) {
+    pub async fn try_attaching(&self, site: usize) -> Result<(), admin::AdminError> {
         let (standby, primary) = (self.admin(site), self.admin(1 - site));
         let witness = self.clusters.get(2).map(|witness| Witness {
             cluster: (&witness.file()).into(),
             lag_versions_max: LAG_VERSIONS_MAX,
         });
-        let attach = async || {
-            let plan = standby.plan_attachment(&primary).await?;
-            standby.attach(&primary, plan, witness.clone()).await
-        };
-        self.persist(attach).await;
+        let plan = standby.plan_attachment(&primary).await?;
+        standby.attach(&primary, plan, witness).await
+    }
+
+    pub async fn begin_attaching(&self, site: usize) {
+        self.persist(async || self.try_attaching(site).await).await;
     }
 
     pub async fn attach(&self, site: usize) {
