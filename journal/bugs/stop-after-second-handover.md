@@ -14,3 +14,5 @@ Going through all pairs showed one more: a standby whose switchover was called o
 
 **Test.** `a_failover_at_a_former_primary_drops_nothing_of_a_site_that_was_stopped_in_mid_switchover` and `a_failover_drops_nothing_of_a_site_that_was_stopped_after_it_had_called_off_a_switchover` failed before.
 The sites' model checks the rule on every pair of records that it reaches, and finds the flaw `JudgesStoppedByEpoch`. `of_two_sites_in_mid_switchover_only_the_last_primary_has_all_commits` has the table. The mutant is `standby-replaces-later-stopped-site`.
+
+`no_sequence_of_commands_drops_a_commit_unasked_or_undoes_a_revocation` gives the commands at random. It found this bug on seeds 7 and 180 of 300 before the fix, and nothing on 200 after it.
