@@ -23,6 +23,8 @@ use crate::health::{
 
 /// A cluster that is starting or growing is left to settle before any optional recovery.
 const SETTLE: Duration = Duration::from_secs(1);
+/// Nodes that come and go for longer than this are no longer waited for, since one may never stop.
+const SETTLE_MAX: Duration = Duration::from_secs(10);
 const LOSS_VERDICT_TIME: Duration = Duration::from_secs(10);
 /// See [`Roster::problem_to_avoid`].
 const NODES_PER_SLOW_MACHINE: usize = 50;
@@ -59,6 +61,8 @@ pub struct Roster {
     pub surge: Surge,
     /// When a node last came or went.
     last_change: Instant,
+    /// The first change that followed a quiet time of [`SETTLE`].
+    first_change: Instant,
     /// A log with less than this free stops all but clears and system transactions.
     pub disk_reserve_bytes: u64,
     /// When the number of proxies became automatic, if that was lately, and the operator's number still serves.
@@ -294,9 +298,6 @@ impl Roster {
             self.last_commit = old.map(|_| now).or(self.last_commit);
             self.steadiness.on_commit(now);
         }
-        if old.is_none() {
-            self.last_change = now;
-        }
         let notable = |m: &Member| {
             let NodeReport { voting, disk_error, links, .. } = &m.report;
             (m.leaving, m.holds_map(), *voting, disk_error.is_some(), links.broken.len())
@@ -309,6 +310,7 @@ impl Roster {
         }
         self.members.insert(address, new);
         if is_new {
+            self.note_change(now);
             self.share_zone(&machine);
             self.give_up_old_addresses(id);
         }
@@ -430,7 +432,7 @@ impl Roster {
             None => _ = self.absent.insert(process.address.clone()),
         }
         self.missing.insert(process.machine.clone(), process.clone());
-        self.last_change = now;
+        self.note_change(now);
     }
 
     pub fn missing(&self) -> impl Iterator<Item = &Process> {
@@ -488,8 +490,20 @@ impl Roster {
         self.probations.release_due(now) || has_changed
     }
 
+    fn note_change(&mut self, now: Instant) {
+        if now - self.last_change >= SETTLE {
+            self.first_change = now;
+        }
+        self.last_change = now;
+    }
+
     pub fn has_settled(&self, now: Instant) -> bool {
-        now - self.last_change >= SETTLE
+        now - self.last_change >= SETTLE || now - self.first_change >= SETTLE_MAX
+    }
+
+    /// Whether the node has only just come, although the roster is no longer left to settle.
+    pub fn may_be_flapping(&self, member: &Member, now: Instant) -> bool {
+        self.has_settled(now) && now - member.up_since < SETTLE
     }
 
     /// The node at `address`, whether it is up or down.

@@ -76,7 +76,7 @@ impl Controller {
         let unfit = candidates.iter().filter(|(preference, _)| *preference == Preference::Unfit);
         let unfit: Vec<_> = unfit.map(|(_, process)| &process.machine).collect();
         let stand_ins = roster.stand_ins();
-        for spare in roster.up().filter(|member| could_vote(member)) {
+        for spare in roster.up().filter(|it| could_vote(it) && !roster.may_be_flapping(it, now)) {
             let preference = match spare.problem {
                 _ if stand_ins.contains(&spare.process().address) => Preference::StandIn,
                 Some(_) => Preference::SpareWithProblem,
