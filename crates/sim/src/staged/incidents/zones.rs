@@ -167,9 +167,7 @@ fn a_zone_with_two_coordinators_is_vital_while_a_third_has_a_new_disk() {
     });
 }
 
-/// Known issue: flapping-node-blocks-new-coordinators.
 #[test]
-#[should_panic(expected = "the dead coordinator keeps its seat")]
 fn a_dead_coordinator_is_replaced_while_a_spare_keeps_restarting() {
     stage(in_three_zones(9), async |cluster, story| {
         let coordinators = || view(story).cluster_state.coordinators.clone();
