@@ -470,6 +470,8 @@ impl Status {
     /// What a coordinator waits for if the others no longer answer it. It cannot tell what they need.
     pub const DECLARED_LOST: &str =
         "the other coordinators to elect a controller, since this one was declared lost";
+    /// What the cluster waits for if it can serve no key, and no command can give any up.
+    pub const NO_SHARD_MAP: &str = "one of the storage servers that hold the shard map";
 }
 
 impl Status {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use ledgerline_client::admin::{AdminError, Cleared, Refounding, WriteOff};
 use ledgerline_protocol::{Address, KeyRange, status::Status};
-use tokio::time::{sleep, timeout};
+use tokio::time::{error::Elapsed, sleep, timeout};
 
 use super::{
     Cluster, ClusterArgs, consent::Loss, history, parse_address, status::unknown_folders,
@@ -77,7 +77,12 @@ impl ForceRecover {
             }
             describe(&plan)?;
             let cleared = self.loss.agree("lose data", &plan, &cluster).await?;
-            in_time(cleared.carry_out(rpc, &cluster.file)).await?;
+            match in_time(cleared.carry_out(rpc, &cluster.file)).await {
+                Err(late) if late.is::<Elapsed>() => {
+                    return Err(with_obstacle(late, &follow(&self.cluster, &plan)?).await);
+                }
+                outcome => outcome?,
+            }
             say!("The cluster commits again. Restart its applications.")?;
             cluster = follow(&self.cluster, &plan)?;
             _ = timeout(STORAGE_TIMEOUT, until_available(&cluster)).await;
@@ -99,7 +104,7 @@ impl ForceRecover {
                  see `ledgerline status`"
             )),
         };
-        if outcome.is_err() {
+        if let Err(error) = outcome {
             let obstacles = WriteOff::obstacles(&cluster.database, &cluster.file).await;
             let obstacles = Vec::from_iter(obstacles.iter().flatten().map(Address::as_str));
             let advice = match self.give_up_parts {
@@ -117,8 +122,8 @@ impl ForceRecover {
                 "some keys have no whole copy, but a part of them may be left on {}. {advice}",
                 obstacles.join(", ")
             );
+            return Err(with_obstacle(error, &cluster).await);
         }
-        outcome?;
         say!("The cluster is available.")?;
         Ok(())
     }
@@ -133,6 +138,20 @@ fn follow(arguments: &ClusterArgs, plan: &Refounding) -> Result<Cluster> {
 async fn in_time(work: impl Future<Output = Result<(), AdminError>>) -> Result<()> {
     let outcome = timeout(AVAILABLE_TIMEOUT, work).await;
     Ok(outcome.context("done, but the cluster is not available yet: see `ledgerline status`")??)
+}
+
+/// Adds why the cluster is unavailable, since no wait and no second try may change that.
+async fn with_obstacle(error: anyhow::Error, cluster: &Cluster) -> anyhow::Error {
+    match cluster.status().await {
+        Ok(Status { available: false, waiting_for: Some(obstacle), .. }) => {
+            let cure = match obstacle == Status::NO_SHARD_MAP {
+                true => ". If all of those are gone for good, restore a backup into a new cluster",
+                false => "",
+            };
+            anyhow!("{error}. It is waiting for {obstacle}{cure}")
+        }
+        _ => error,
+    }
 }
 
 async fn until_available(cluster: &Cluster) -> Result<(), AdminError> {

@@ -5,9 +5,9 @@ use std::{
     time::Duration,
 };
 
-use futures::{TryStreamExt, future::join_all};
+use futures::future::join_all;
 use ledgerline_protocol::{
-    Address, ClusterFile, KeyRange, NodeId, Version,
+    Address, ClusterFile, KeyRange, NodeId, Version, key_after,
     messages::{
         control::Identify,
         storage::{Get, Holding, Holdings, HoldingsReport, ReadError},
@@ -18,10 +18,11 @@ use ledgerline_protocol::{
 use ledgerline_rpc::Rpc;
 
 use super::requests::{AdminError, call, directory, status};
-use crate::{Database, Error, Options, Transaction};
+use crate::{Database, Error, Options, Scan, Transaction};
 
 /// The time limit for each transaction. Without the map's own servers, none can finish.
 const TIMEOUT: Duration = Duration::from_secs(30);
+const PAGE_SHARDS: usize = 4096;
 /// How long a node that status does not call up gets to answer. One that does not is left out, and
 /// must pass the [test of life](super::Liveness) before anything is given up.
 const ROLL_CALL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -73,12 +74,7 @@ impl Census {
         if status.distribution.as_ref().is_none_or(|map| map.copies_min > 0) {
             return Ok(Self { shards: Vec::new(), status, nodes: Nodes::default() });
         }
-        let read = async |tx: Transaction| {
-            let rows: Vec<_> = tx.scan(SHARDS).try_collect().await?;
-            let shards = rows.iter().map(|(_, value)| Shard::decode(value));
-            shards.collect::<Result<Vec<_>, _>>().map_err(|_| Error::CorruptShardMap)
-        };
-        let shards = as_system(database).run(read).await.map_err(unreadable)?;
+        let shards = read_map(&as_system(database)).await.map_err(unreadable)?;
         let nodes = Nodes::find(rpc, cluster, &status).await;
         let left = nodes.ask(rpc, &Vec::from_iter(&shards)).await;
         let shards = shards.into_iter().zip(left).filter(|(_, left)| *left != Left::Whole);
@@ -182,6 +178,20 @@ fn left_of(
         None if !partial.is_empty() => Left::Parts(partial),
         None if !salvageable.is_empty() => Left::Salvageable(salvageable),
         None => Left::Nothing,
+    }
+}
+
+/// A long map outlasts a read version, so each page has its own. A plan is checked again as it is carried out.
+async fn read_map(database: &Database) -> Result<Vec<Shard>, Error> {
+    let (mut shards, mut begin) = (Vec::new(), SHARDS.begin);
+    loop {
+        let page = Scan::new(begin, SHARDS.end).limit(PAGE_SHARDS);
+        let rows = database.run(|tx: Transaction| tx.get_range(page.clone())).await?.rows;
+        let Some((last, _)) = rows.last() else { return Ok(shards) };
+        begin = key_after(last);
+        for (_, value) in &rows {
+            shards.push(Shard::decode(value).map_err(|_| Error::CorruptShardMap)?);
+        }
     }
 }
 

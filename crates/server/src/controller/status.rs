@@ -184,7 +184,7 @@ fn missing_storage(
     let is_unheard =
         |holder| roster.get(holder).is_none() && roster.absent().all(|it| it != holder);
     if !roster.up().any(Member::holds_map) && !view.map_holders.iter().any(is_unheard) {
-        return Some("one of the storage servers that hold the shard map".into());
+        return Some(Status::NO_SHARD_MAP.into());
     }
     let distribution = distribution.filter(|distribution| distribution.copies_min == 0)?;
     if distribution.stranded_shards > 0 {

@@ -899,6 +899,21 @@ fn a_recovery_is_forced_although_the_retired_logs_are_gone_for_good() {
     });
 }
 
+/// Known issue: lost-map-or-team-unrecoverable. All stores are intact.
+#[test]
+#[should_panic(expected = "no log of one team was found")]
+fn a_recovery_is_forced_although_all_logs_of_a_team_are_gone() {
+    play(ten_machines(), async |cluster, story| {
+        for log in logs(cluster, story).await {
+            cluster.cut_power(&log);
+            put_in(&log, &DiskImage::default());
+            cluster.restore_power(&log);
+        }
+        cluster.sleep(10 * SECOND).await;
+        force_recovery(cluster).await;
+    });
+}
+
 /// The stores are off while the command looks, so it cannot refuse.
 #[test]
 fn a_forced_recovery_names_the_retired_logs_that_it_waits_for_and_goes_on_with_one() {

@@ -1,16 +1,17 @@
 //! A shard map that takes longer to read than a read version lasts.
 
-use std::time::Duration;
+use std::{rc::Rc, time::Duration};
 
 use ledgerline_client::{Options, Transaction, admin::WriteOff};
 use ledgerline_protocol::{
-    Key, KeyRange,
+    Key, KeyRange, ProtocolRange,
     shard_map::{Shard, shard_key},
     status::NodeClass,
 };
 
 use super::{SECOND, application, stage};
 use crate::{
+    cluster::Cluster,
     scenario::Scenario,
     story::Story,
     world::{Latency, Link},
@@ -37,6 +38,28 @@ async fn write_map(story: &Story, count: u32) {
         };
         database.run(write).await.unwrap();
     }
+}
+
+/// Stops the owners of the application's keys, which are not those of the map.
+async fn lose_user_keys(cluster: &Rc<Cluster>, story: &Story) {
+    let database = &story.operator.database;
+    let added = [(); 3].map(|()| cluster.add_machine(&[NodeClass::Storage]));
+    let is_added = |at| added.iter().any(|it| it.nodes[0].address == at);
+    let owners = async || {
+        database.run(|tx| tx.locations(KeyRange::USER)).await.unwrap()[0].addresses.to_vec()
+    };
+    while !owners().await.into_iter().any(is_added) {
+        cluster.sleep(SECOND).await;
+    }
+    story.heal().await.unwrap();
+    owners().await.iter().for_each(|at| cluster.cut_power(&cluster.machine_at(at).unwrap()));
+    cluster.sleep(3 * SECOND).await;
+}
+
+fn delay_last_client(cluster: &Cluster) {
+    let from = *cluster.network.machines().last().unwrap();
+    let links = cluster.machines().into_iter().flat_map(|to| Link { from, to: to.id }.both_ways());
+    cluster.network.slow_down(&Vec::from_iter(links), SECOND / 5);
 }
 
 /// The round trip is that of the 120 machines in `docs/capacity.md`: 2.6 ms.
@@ -69,10 +92,7 @@ fn a_list_of_shards_goes_on_where_its_version_became_too_old() {
     stage(Scenario::calm(3), async |cluster, story| {
         write_map(story, 60_000).await;
         let database = application(cluster);
-        let from = *cluster.network.machines().last().unwrap();
-        let links =
-            cluster.machines().into_iter().flat_map(|to| Link { from, to: to.id }.both_ways());
-        cluster.network.slow_down(&Vec::from_iter(links), SECOND / 5);
+        delay_last_client(cluster);
         let shards = database.begin().locations(KeyRange::USER).await.unwrap();
         assert_eq!(shards.len(), 60_000);
         assert!(shards.is_sorted_by(|this, next| this.range.end == next.range.begin));
@@ -86,20 +106,22 @@ fn the_lost_shards_of_forty_terabytes_can_be_listed() {
     scenario.hardware.cold_chance = 0.0;
     stage(scenario, async |cluster, story| {
         let database = &story.operator.database;
-        let added = [(); 3].map(|()| cluster.add_machine(&[NodeClass::Storage]));
-        let is_added = |at| added.iter().any(|it| it.nodes[0].address == at);
-        let owners = async || {
-            database.run(|tx| tx.locations(KeyRange::USER)).await.unwrap()[0].addresses.to_vec()
-        };
-        while !owners().await.into_iter().any(is_added) {
-            cluster.sleep(SECOND).await;
-        }
-        story.heal().await.unwrap();
-        owners().await.iter().for_each(|at| cluster.cut_power(&cluster.machine_at(at).unwrap()));
-        cluster.sleep(3 * SECOND).await;
+        lose_user_keys(cluster, story).await;
         write_map(story, 160_000).await;
         cluster.network.limit_bandwidth(125_000_000);
         let plan = WriteOff::plan(database, &cluster.file()).await.unwrap().unwrap();
         assert_eq!(plan.ranges().count(), 160_000);
+    });
+}
+
+#[test]
+fn lost_shards_can_be_listed_although_the_map_outlasts_a_read_version() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        lose_user_keys(cluster, story).await;
+        write_map(story, 60_000).await;
+        let database = cluster.connect_as_operator(ProtocolRange::OWN);
+        delay_last_client(cluster);
+        let plan = WriteOff::plan(&database, &cluster.file()).await.unwrap().unwrap();
+        assert_eq!(plan.ranges().count(), 60_000);
     });
 }
