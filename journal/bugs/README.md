@@ -264,7 +264,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [searches-read-large-commits](searches-read-large-commits.md) | Beside large commits, a commit in doubt took so long to resolve that its outcome was forgotten | partly fixed |
 | [second-quarantine-not-served](second-quarantine-not-served.md) | Read errors that passed put shards out of service for good, if those had come to nodes that were rebuilding | fixed |
 | [second-stores-not-repaired](second-stores-not-repaired.md) | Rebuilding nodes whose fresh stores all have bad blocks did not repair each other | fixed |
-| [shard-map-too-long](shard-map-too-long.md) | At 40 TB, size estimates, split points and boundary keys failed at every retry | partly fixed |
+| [shard-map-too-long](shard-map-too-long.md) | At 40 TB, size estimates, split points and boundary keys failed at every retry | fixed |
 | [shell-quoted-keyword](shell-quoted-keyword.md) | The shell took a quoted key for a keyword | fixed |
 | [slow-disk-counted-late](slow-disk-counted-late.md) | Status counted on a disk for over eight seconds after it had begun to crawl | fixed |
 | [slow-names](slow-names.md) | A name that took over 2 s to resolve could never be dialled, and stuck look-ups hung the log | fixed |
@@ -498,7 +498,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [stop-after-second-handover](stop-after-second-handover.md) | A plain `failover` at a former primary dropped the commits of a site that was stopped during a switchover, although that site answered | fixed |
 | [feed-refuses-kept-position](feed-refuses-kept-position.md) | After a failover within an import, a running feed gets `TooFarBehind`, although its position is good | fixed |
 | [restarted-standby-looks-unavailable](restarted-standby-looks-unavailable.md) | A standby that restarted while its primary was down served reads, but its metrics called it unavailable | fixed |
-| [revived-run-is-hard-to-clear](revived-run-is-hard-to-clear.md) | Nodes of a revived run that are emptied one at a time stop again, and that run's clients only time out | open |
+| [revived-run-is-hard-to-clear](revived-run-is-hard-to-clear.md) | Nodes of a revived run that are emptied one at a time stop again, and that run's clients only time out | fixed |
 | [check-misses-headers](check-misses-headers.md) | `check` passed a running store whose two headers were both damaged, and its next start set it aside as unknown | fixed |
 | [check-passes-lost-snapshot](check-passes-lost-snapshot.md) | `check` passed a snapshot that no node had | fixed |
 | [stand-ins-force-hung-log](stand-ins-force-hung-log.md) | A new controller kept giving a log to a machine whose disk hung, so commits did not resume after two failures | fixed |
@@ -533,7 +533,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [copy-outlives-its-original](copy-outlives-its-original.md) | A node that had been taken for a copy got no shards although its original was gone for good | fixed |
 | [restored-twin-votes-twice](restored-twin-votes-twice.md) | A coordinator and a replacement on a copy of its disk could both vote, if they had one address and could not see each other | fixed |
 | [zone-margin-counts-substitute](zone-margin-counts-substitute.md) | While a coordinator had a new disk, `status` did not name a zone that had become vital | fixed |
-| [flapping-node-blocks-new-coordinators](flapping-node-blocks-new-coordinators.md) | While some node restarts more often than once a second, a dead coordinator is not replaced | open |
+| [flapping-node-blocks-new-coordinators](flapping-node-blocks-new-coordinators.md) | While some node restarts more often than once a second, a dead coordinator is not replaced | fixed |
 | [replaced-node-votes-twice](replaced-node-votes-twice.md) | A machine that hung was replaced under its name and then woke. Both voted, and a partition lost acknowledged commits | fixed |
 | [old-disk-blamed-for-silent-machine](old-disk-blamed-for-silent-machine.md) | With one old disk and one machine gone, `status` called a folder one of another run, and never named the machine | fixed |
 | [approximate-size-misleads](approximate-size-misleads.md) | A loader that commits at an approximate size of 5 MB, half of the limit, got 2101 | fixed |

@@ -27,15 +27,28 @@ Take a second history. It is the same until the moment when m5's old disk was la
 
 In both histories they have the same disks and the same cluster file, and hear only from each other. So they act alike. In the second, two disks were lost, and the cluster has promised to serve. Hence it serves in the first, until a message comes from m6 to m9, and no wait is long enough for that. More seeds would not help: a silent seed may be a machine that is gone, or not yet there. Only a weaker promise would, by which a power cut with one empty disk needs an operator.
 
-## What is left, but could be known
+## Three smaller gaps, now closed
 
-- The stop is not stored. If the stopped nodes all restart, they serve until they are told again, which takes two seconds.
-- If the later cluster's very next recovery also followed a power cut, both sides began a run from one generation. Each then looks like a copy of the other, and neither stops.
-- It needs runs, and so cluster version 12. A copy that was started before that version can pass for the later cluster, if three of its coordinators are in reach.
-- If no revived node is among the later controller's seeds or missing nodes, the two do not meet after the wait.
+- **The stop was not stored,** so the stopped nodes served again after a power cut of their own. A node now keeps the later cluster state in the files `overtaken.0` and `overtaken.1`, and starts stopped.
+  They count only against the run that the node is in. An operator who wants that run's commits deletes them.
+- **The two sides never met** if no revived node was among the later controller's seeds or missing nodes. Each coordinator now asks the last 32 coordinators and logs that it remembers, one every two seconds, and tells any that is revived.
+  It asks first, since an erased machine that is told a cluster state may join, although it is meant for another cluster.
+- **Both sides began a run from one generation,** because the later cluster's very next recovery also followed a power cut. Each run records the batch after which it began. Logs have at most 8,192 batches that are not confirmed,
+  so a side that began further back than that has dropped confirmed ones, and stops. That is about half an hour of an idle cluster.
 
-**Cost.** A cold start with an empty or stray coordinator's disk takes 2.5 s longer. What a revived run has confirmed stays only in its folders.
+## What the two sides cannot tell when they meet
 
-**Tests.** The stories in `retired_coordinators.rs`, of which the last is expected to fail, `only_the_side_that_left_a_shared_run_at_an_earlier_generation_is_overtaken`, and the mutants `run-revived-*`.
+**Two runs from the same end.** Say that m1 and m2 died in the power cut itself, and that m5's old disk is from that moment. In a second history, m3 to m5 are copied then, and the copies are started on another network, where they do all that the later cluster did.
+The original boots with the disks of m3 and m4 lost. Then the copy's new machines come within reach. Every node has the same bytes in both histories. In the first the founders must stop, and in the second they are the cluster and must not.
+To stop both would let any such copy stop the cluster. Up to the unconfirmed batches the same holds if the ends differ, since a copy may keep a tail that the original has dropped. The bound is that for 256 teams of logs, because the state forgets how many there were. So a smaller cluster could know a little more.
+
+**No address in common.** If the cluster files share none, and no present coordinator remembers a revived node, no node of either side has a place to ask.
+
+**Before `upgrade finalize`.** A cluster state of version 11 must be readable by the last release, and has no room for runs. So a revived run is not recognised then. And a copy that was started then has no mark, and can later pass for the later cluster if three
+of its coordinators come within reach. That stops the original, which erases nothing. A random id that is drawn at the upgrade could tell them apart, and was not tried.
+
+**Cost.** A cold start with an empty or stray coordinator's disk takes 2.5 s longer. What a revived run has confirmed stays only in its folders. Coordinators go on dialling retired addresses.
+
+**Tests.** The stories in `retired_coordinators.rs`, of which the last is expected to fail, the unit tests in `cluster_state/runs.rs`, which alone cover two runs from one generation, and the mutants `run-revived-*`.
 
 The first script now passes, but only because its successors boot three seconds late, about when the wait ends. With ten seconds, the founders served the old value until then. They then stopped, `status` said why, and new clients read the confirmed one.

@@ -47,6 +47,14 @@ impl<T: Stored> TwinFile<T> {
         Ok((Self { files, sequence: sequence.unwrap_or(0), value: PhantomData }, value))
     }
 
+    /// Like [`Self::open`], but makes no file, so a full disk does not keep the node from starting.
+    pub async fn load(disk: &dyn Disk, name: &str) -> io::Result<Option<T>> {
+        match disk.list().await?.iter().filter(|it| it.starts_with(name)).count() {
+            0 | 1 => Ok(None),
+            _ => Ok(Self::open(disk, name).await?.1),
+        }
+    }
+
     /// Whether no value was found, and none has been saved since.
     pub fn is_empty(&self) -> bool {
         self.sequence == 0

@@ -28,6 +28,9 @@ struct Sources {
     refused_at: Option<Instant>,
     /// The last view that was not believed. It still tells whom to ask.
     unproven: Option<Arc<View>>,
+    /// A view by which the client's own is [overtaken](ledgerline_protocol::ClusterState::is_overtaken_by), if no node
+    /// has given a view of the client's run since. Its coordinators can tell whether that is true.
+    later: Option<Arc<View>>,
 }
 
 pub(super) struct ViewFollower<'a> {
@@ -104,7 +107,8 @@ impl<'a> ViewFollower<'a> {
         let mut candidates: BTreeMap<_, _> =
             self.seeds().iter().map(|seed| (seed.clone(), false)).collect();
         let unproven = self.sources.lock().unproven.clone();
-        for view in unproven.into_iter().chain(self.view.get()) {
+        let later = self.sources.lock().later.clone();
+        for view in unproven.into_iter().chain(later).chain(self.view.get()) {
             let pipeline =
                 view.cluster_state.generation.iter().flat_map(|current| current.processes());
             let others = pipeline.map(|process| &process.address).chain(&view.map_holders);
@@ -193,11 +197,15 @@ impl<'a> ViewFollower<'a> {
     fn believes(&self, view: &Arc<View>) -> Result<bool, RpcError> {
         let theirs = &view.cluster_state;
         let own = self.view.get().filter(|own| own.cluster_state.founding.id == theirs.founding.id);
+        let is_later = own.iter().any(|own| own.cluster_state.is_overtaken_by(theirs));
         let descent = own.map_or(Descent::Unproven, |own| own.cluster_state.descent(theirs));
         if descent == Descent::Diverged && view.controller.is_some() {
             return Err(RpcError::Refused(OTHER_RUN.into()));
         }
         let is_believed = descent == Descent::Direct || view.controller.is_some();
+        if is_later || is_believed {
+            self.sources.lock().later = (!is_believed).then(|| view.clone());
+        }
         if descent == Descent::Unproven {
             self.sources.lock().unproven = (!is_believed).then(|| view.clone());
         }
@@ -213,7 +221,7 @@ impl<'a> ViewFollower<'a> {
 
     /// Transactions fail, instead of waiting, once every candidate has failed and some have
     /// refused us. One refusal among nodes that are down may be a reused address, so
-    /// after first contact it takes a majority of all, or of the seeds.
+    /// after first contact it takes a majority of all, or of the seeds, or three beside a later view.
     fn note_refusal(&self) {
         let candidates = self.candidates();
         let sources = self.sources.lock();
@@ -227,6 +235,7 @@ impl<'a> ViewFollower<'a> {
         let from_seeds = refusals.iter().filter(|(node, _)| self.seeds().contains(node)).count();
         let is_refused = self.view.read(Option::is_none) && sources.unproven.is_none()
             || refusals.len() > candidates.len() / 2
+            || sources.later.is_some() && refusals.len() >= COPIES
             || from_seeds > self.seeds().len() / 2;
         let refusal = refusals.first().filter(|_| is_refused);
         let refusal = refusal.map(|(node, reason)| format!("{node}: {reason}"));

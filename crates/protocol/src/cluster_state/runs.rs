@@ -11,7 +11,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterState, GenerationId};
-use crate::{BatchId, ProtocolVersion};
+use crate::{BatchId, ProtocolVersion, limits::UNCONFIRMED_BATCHES_MAX};
 
 const RECORDED_SINCE: ProtocolVersion = 12;
 /// A folder that has missed more power cuts than this is taken to be merely old.
@@ -74,17 +74,20 @@ impl ClusterState {
 
     /// Whether one of our runs began from a generation that `other` had already replaced, in the last run that both
     /// share. Only running logs can have done that, so `other` is no copy of ours: we have dropped what it went on to.
+    /// The same holds if both began a run from one generation, and we left out batches that it had confirmed.
     pub fn is_overtaken_by(&self, other: &Self) -> bool {
         let shared = self.runs.iter().map(|it| it.first_generation).rfind(|&it| other.has_run(it));
         let left_at = |state: &Self| {
-            let mut runs = state.runs.iter().map(|it| it.first_generation);
-            runs.find(|&it| Some(it) > shared).map(|it| it.ordinal)
+            let next = state.runs.iter().find(|it| Some(it.first_generation) > shared)?;
+            Some((next.first_generation.ordinal, next.after.number.0))
         };
-        let reached = left_at(other).map_or(other.ordinal(), |next| next.saturating_sub(1));
+        let reached = left_at(other).map_or((other.ordinal(), u64::MAX), |(ordinal, end)| {
+            (ordinal, end.saturating_sub(UNCONFIRMED_BATCHES_MAX))
+        });
         self.founding.id == other.founding.id
             && other.records_runs()
             && (shared.is_some() || self.runs.len().max(other.runs.len()) < RUNS_MAX)
-            && left_at(self).is_some_and(|own| own <= reached)
+            && left_at(self).is_some_and(|own| own < reached)
     }
 
     pub fn descent(&self, other: &Self) -> Descent {
@@ -152,6 +155,17 @@ mod tests {
         for (a, b) in [("r1", "r2rrr"), ("r1", "r1rr2"), ("r", "r1r"), ("r1", &forgetful)] {
             assert!(!after(a).is_overtaken_by(&after(b)), "{a} {b}");
             assert!(!after(b).is_overtaken_by(&after(a)), "{b} {a}");
+        }
+    }
+
+    #[test]
+    fn of_two_runs_from_one_generation_the_one_that_lacks_confirmed_batches_is_overtaken() {
+        let (behind, mut ahead) = (after("r1"), after("r2"));
+        for (lead, is_proof) in [(0, false), (1, true)] {
+            ahead.runs[0].after.number =
+                BatchId::ORIGIN.number.plus(UNCONFIRMED_BATCHES_MAX + lead);
+            assert_eq!(behind.is_overtaken_by(&ahead), is_proof);
+            assert!(!ahead.is_overtaken_by(&behind));
         }
     }
 

@@ -111,9 +111,8 @@ impl Coordinator {
     }
 
     /// A claim unseats whoever runs under this node's address, so the node must first have looked for such a one.
-    pub fn claim_seat(self: &Rc<Self>) {
-        self.tasks.spawn(self.clone().stay_caught_up());
-        self.tasks.spawn(self.clone().tell_tenures());
+    pub async fn claim_seat(self: Rc<Self>) {
+        futures::join!(self.clone().stay_caught_up(), self.tell_tenures());
     }
 
     /// The epoch in which this node may vote, and its promise there.

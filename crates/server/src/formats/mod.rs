@@ -2,7 +2,7 @@
 //!
 //! | format | where | layout in |
 //! |---|---|---|
-//! | `identity`, `register`, `bookmark` | [twin files](crate::twin_file) | [`node`], [`cluster_state`], [`lineage`], [`site`] |
+//! | `identity`, `register`, `bookmark`, `overtaken` | [twin files](crate::twin_file) | [`node`], [`cluster_state`], [`lineage`], [`site`] |
 //! | `log-frame`, `log-index` | [log segments](crate::log::segment) | [`log`] |
 //! | `manifest` | the engine's metadata | [`storage`] |
 //! | `store-header` | each store's header | [`storage`] |

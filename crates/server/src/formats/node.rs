@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     coordinator::acceptor::Register,
-    node::{Bookmark, Identity},
+    node::{Bookmark, Identity, OvertakenBy},
 };
 
 /// The version of both formats that is only their base layout.
@@ -254,5 +254,27 @@ impl Stored for Bookmark {
 
     fn from_layout(BookmarkLayout { founding, run, batch }: BookmarkLayout) -> Option<Self> {
         Some(Self { founding: FoundingId(founding), run: run.map(Into::into), batch: batch.into() })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct OvertakenByLayout {
+    state: ClusterStateLayout,
+    additions: AdditionsLayout,
+}
+
+impl Stored for OvertakenBy {
+    const NAME: &'static str = "overtaken";
+    const VERSION: u8 = 1;
+    type Layout = OvertakenByLayout;
+
+    fn to_layout(&self) -> OvertakenByLayout {
+        OvertakenByLayout { state: (&*self.0).into(), additions: (&*self.0).into() }
+    }
+
+    fn from_layout(OvertakenByLayout { state, additions }: OvertakenByLayout) -> Option<Self> {
+        let mut state = state.load()?;
+        additions.add_to(&mut state);
+        Some(Self(Arc::new(state)))
     }
 }

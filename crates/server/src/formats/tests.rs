@@ -43,7 +43,7 @@ use crate::{
         segment,
         segment_name::SegmentName,
     },
-    node::{Bookmark, Identity},
+    node::{Bookmark, Identity, OvertakenBy},
     storage::StoreHeader,
     storage::parts::{Manifest, Operations, SizeSample, encode_manifest},
     twin_file,
@@ -305,6 +305,11 @@ fn an_identity_of_version_6_keeps_its_parent_and_the_rest_of_its_cluster_state()
 fn bookmark() {
     let (founding, run) = (FoundingId(13), Some(generation_id(2)));
     check(&[Bookmark { founding, run, batch: batch_id(9) }], &[]);
+}
+
+#[test]
+fn overtaken() {
+    check(&[OvertakenBy(cluster_state(32))], &[]);
 }
 
 #[test]

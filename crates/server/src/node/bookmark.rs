@@ -23,12 +23,8 @@ pub(crate) struct Bookmark {
 }
 
 impl Bookmark {
-    /// Makes no file, so a full disk does not keep the node from starting.
     pub(super) async fn load(disk: &dyn Disk) -> io::Result<Option<Self>> {
-        match disk.list().await?.iter().filter(|name| name.starts_with(NAME)).count() {
-            0 | 1 => Ok(None),
-            _ => Ok(TwinFile::open(disk, NAME).await?.1),
-        }
+        TwinFile::load(disk, NAME).await
     }
 
     /// The batch, with the ordinal of the node's first `state`, unless that is of another founding or run.

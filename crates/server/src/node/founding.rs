@@ -97,6 +97,7 @@ impl Node {
             };
             identity.cluster_state = Some(cluster_state.clone());
             note_contacts(&mut identity.contacts, &cluster_state);
+            self.contacts.replace(identity.contacts.clone());
             if identity.founding.replace(cluster_state.founding.id)
                 != Some(cluster_state.founding.id)
             {

@@ -45,7 +45,7 @@ use ledgerline_protocol::{
 use ledgerline_rpc::{Intake, Rpc, serve, serve_movable};
 use ledgerline_runtime::{Accepted, ClientId, Listener, Signal, Socket, Tasks, race};
 
-pub(crate) use self::{bookmark::Bookmark, identity::Identity};
+pub(crate) use self::{bookmark::Bookmark, identity::Identity, revival::OvertakenBy};
 use self::{load::Load, pipeline::Pipelines, state::Node};
 pub use self::{
     observation::{NodeHandle, Observation},
@@ -94,6 +94,7 @@ pub async fn run(
         pairing.save(&runtime, &*disk, log_disk).await.map_err(LogFolderError::Disk)?;
     }
     let bookmark = Bookmark::load(&*disk).await?;
+    let overtaken_by = OvertakenBy::load(&*disk).await?;
     let disks = Vec::from_iter(log_disk.iter().chain([&disk]).cloned());
     let (rpc, mut loopback, own_callers) =
         Rpc::with_loopback(runtime.clone(), cluster.id, address.clone());
@@ -106,6 +107,7 @@ pub async fn run(
     identity.cluster_state.iter().for_each(|cluster_state| host.adopt(cluster_state.clone()));
     identity.stopped_by.iter().for_each(|founding| host.rpc.cluster_identity().hear_of(founding));
     let bookmark = bookmark.zip(host.cluster_state()).and_then(|(it, state)| it.place_in(&state));
+    let overtaken_by = overtaken_by.filter(|later| host.is_overtaken_by(later));
 
     Tasks::run(&host.runtime.clone(), async |tasks| {
         let spawner = tasks.clone();
@@ -135,7 +137,8 @@ pub async fn run(
             load: Load::new(&runtime).into(),
             leaving: handle.leaving,
             remembered: Signal::default(),
-            overtaken_by: Signal::default(),
+            overtaken_by: Signal::new(overtaken_by),
+            contacts: identity.contacts.clone().into(),
             any_founding: host.rpc.unaffiliated(),
             relay_rpc: host.rpc.separate(),
             relayed_resolves: ClientLines::new(1),
@@ -155,19 +158,23 @@ pub async fn run(
             storage,
         });
         tasks.spawn(node.clone().accept(listener));
-        let claim_seat = node.check_address().inspect_ok(|()| node.coordinator.claim_seat());
+        let claim_seat = node
+            .check_address()
+            .inspect_ok(|()| node.spawn_for_run(node.coordinator.clone().claim_seat()));
         futures::join!(claim_seat, node.ask_contacts(&identity.contacts)).0?;
         tasks.spawn(node.clone().spread_standing());
-        tasks.spawn(node.clone().stay_member());
-        tasks.spawn(race(node.clone().inquire_into_runs(), node.clone().stop_if_revived()));
+        node.spawn_for_run(node.clone().stay_member());
+        node.spawn_for_run(node.clone().inquire_into_runs());
+        node.spawn_for_run(node.clone().look_for_revived_runs());
+        tasks.spawn(node.clone().stop_if_revived());
         tasks.spawn(stalls::watch(node.host.clone()));
         tasks.spawn(watchdog::run(node.host.clone()));
         tasks.spawn(probes::run(node.host.clone(), tasks.clone()));
         tasks.spawn(node.clone().test_disk());
         tasks.spawn(Bookmark::keep(node.host.clone(), node.storage.clone(), node.disk.clone()));
-        tasks.spawn(node.clone().keep_seeds_informed());
+        node.spawn_for_run(node.clone().keep_seeds_informed());
         tasks.spawn(node.pipeline.clone().follow_generations());
-        tasks.spawn(node.clone().distribute_when_named(database));
+        node.spawn_for_run(node.clone().distribute_when_named(database));
         tasks.spawn(node.clone().answer_observers(handle.observers));
         let own = node.clone();
         tasks.spawn(async move {
@@ -254,6 +261,11 @@ impl Node {
             view.wait_until(|view| view.as_ref().is_none_or(|view| !has_role(&view.cluster_state)))
                 .await;
             runtime.sleep(LEAVE_LINGER).await;
+        };
+        let handed_over = async {
+            if self.unless_overtaken(handed_over).await.is_none() {
+                self.leaving.wait_until(|leaving| *leaving).await;
+            }
         };
         let out_of_time = async {
             self.leaving.wait_until(|leaving| *leaving).await;

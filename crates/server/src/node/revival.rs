@@ -4,47 +4,117 @@
 //! on as after any power cut. A node of theirs finds out when it is told the later cluster state. That may come from
 //! one stray folder, so three of its coordinators must confirm it.
 //!
-//! The node then serves nothing and erases nothing. It stays up to show clients the way, since it may be their seed.
+//! The node then serves nothing, erases nothing, and passes its own cluster state to nobody, also after a restart. It
+//! stays up to show clients the way, since it may be their seed.
 
-use std::{collections::BTreeSet, future::pending, rc::Rc, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, future::pending, io, rc::Rc, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use ledgerline_protocol::{
     ClusterState, Process,
     limits::COPIES,
     messages::control::{Identify, Learn},
 };
-use ledgerline_runtime::race;
+use ledgerline_runtime::{Disk, race};
 
 use super::state::Node;
-use crate::advice;
+use crate::{advice, twin_file::TwinFile};
 
+const FILE: &str = "overtaken";
 const INQUIRY_TIMEOUT: Duration = Duration::from_secs(3);
 const INQUIRY_REST: Duration = Duration::from_millis(100);
 const TELL_EVERY: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+
+/// The cluster state for which a node has stopped. Only such a node has this file.
+pub(crate) struct OvertakenBy(pub Arc<ClusterState>);
+
+impl OvertakenBy {
+    pub(super) async fn load(disk: &dyn Disk) -> io::Result<Option<Arc<ClusterState>>> {
+        Ok(TwinFile::<Self>::load(disk, FILE).await?.map(|it| it.0))
+    }
+
+    async fn save(&self, disk: &dyn Disk) -> io::Result<()> {
+        let (mut file, _) = TwinFile::open(disk, FILE).await?;
+        file.save(self).await?;
+        file.save(self).await
+    }
+}
 
 impl Node {
     pub(super) async fn stop_if_revived(self: Rc<Self>) {
+        let (host, stored) = (&self.host, self.overtaken_by.get());
+        let later = match stored.clone() {
+            Some(later) => later,
+            None => self.confirmed_successor().await,
+        };
+        tracing::error!("this node has stopped serving: {}", advice::on_revived_run(&later));
+        self.overtaken_by.set(Some(later.clone()));
+        self.controller.set(None);
+        let save = async {
+            while stored.is_none() && OvertakenBy(later.clone()).save(&*self.disk).await.is_err() {
+                host.runtime.sleep(TELL_EVERY).await;
+            }
+        };
+        let tell_fellows = async {
+            loop {
+                let own = host.cluster_state();
+                let fellows = own.iter().flat_map(|it| it.processes()).map(|it| &it.address);
+                for fellow in BTreeSet::from_iter(fellows) {
+                    drop(host.bypass.call(fellow, &Learn(later.clone())));
+                }
+                host.runtime.sleep(TELL_EVERY).await;
+            }
+        };
+        futures::join!(save, tell_fellows);
+    }
+
+    async fn confirmed_successor(&self) -> Arc<ClusterState> {
         let host = &self.host;
-        let later = loop {
+        loop {
             host.other_runs.wait_until(|runs| runs.ahead.is_some()).await;
             if let Some(told) = host.other_runs.update(|runs| runs.ahead.take())
                 && self.is_confirmed(&told).await
             {
-                break told;
+                return told;
             }
             host.runtime.sleep(INQUIRY_REST).await;
-        };
-        tracing::error!("this node has stopped serving: {}", advice::on_revived_run(&later));
-        self.overtaken_by.set(Some(later.clone()));
-        loop {
-            let own = host.cluster_state();
-            let fellows = own.iter().flat_map(|it| it.processes()).map(|it| &it.address);
-            for fellow in BTreeSet::from_iter(fellows) {
-                drop(host.bypass.call(fellow, &Learn(later.clone())));
-            }
-            host.runtime.sleep(TELL_EVERY).await;
         }
+    }
+
+    /// The two sides' cluster files may share no address. So each coordinator asks the former coordinators and logs that
+    /// it remembers, one at a time. It tells only a revived node, since an empty one may be meant for another cluster.
+    pub(super) async fn look_for_revived_runs(self: Rc<Self>) {
+        let host = &self.host;
+        for turn in 0.. {
+            host.runtime.tick(LOOK_EVERY).await;
+            let own = host.cluster_state().filter(|it| it.coordinators.includes(host.address()));
+            let Some(own) = own.filter(|it| it.records_runs()) else { continue };
+            let mut former = self.contacts.borrow().clone();
+            former.retain(|at| own.processes().all(|it| it.address != *at));
+            let Some(at) = former.get(turn % former.len().max(1)) else { continue };
+            let reply = self.any_founding.seed(at).call(&Identify);
+            if let Ok(Ok(identity)) = host.runtime.timeout(INQUIRY_TIMEOUT, reply).await
+                && identity.cluster_state.is_some_and(|theirs| theirs.is_overtaken_by(&own))
+            {
+                drop(host.bypass.seed(at).call(&Learn(own)));
+            }
+        }
+    }
+
+    /// Drops `work` at the moment when the node stops, and does not begin it after that.
+    pub(super) fn unless_overtaken<W: Future>(
+        &self,
+        work: W,
+    ) -> impl Future<Output = Option<W::Output>> + use<W> {
+        let overtaken_by = self.overtaken_by.clone();
+        let stop = async move { overtaken_by.wait_until(Option::is_some).await };
+        race(stop.map(|()| None), work.map(Some))
+    }
+
+    /// For work in which the node speaks for its run. An empty node would join that run on its word.
+    pub(super) fn spawn_for_run(&self, work: impl Future<Output = ()> + 'static) {
+        self.tasks.spawn(self.unless_overtaken(work).map(drop));
     }
 
     async fn is_confirmed(&self, told: &Arc<ClusterState>) -> bool {

@@ -32,6 +32,8 @@ pub(super) struct Node {
     pub(super) remembered: Signal<Option<Arc<ClusterState>>>,
     /// The cluster state for which this node has [stopped](super::revival).
     pub(super) overtaken_by: Signal<Option<Arc<ClusterState>>>,
+    /// As in its [`Identity`](super::Identity).
+    pub(super) contacts: RefCell<Vec<Address>>,
     /// Connections that name no founding, and so reach nodes of other foundings.
     pub(super) any_founding: Rpc,
     /// The connections for the requests that it relays.

@@ -31,6 +31,7 @@ use std::{
 
 use ledgerline_protocol::{
     Address, BatchId, Generation, GenerationId, LogSet, Process, Version,
+    limits::{ROLES_MAX, UNCONFIRMED_BATCHES_MAX},
     messages::{
         log::{Advance, FollowStaged},
         sequencer::{AdvanceVersion, Dropped, FollowWatermark, GetWatermark, Order, Ordered},
@@ -59,6 +60,8 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(250);
 const SETTLING_WINDOWS: u64 = 3;
 /// Bounds the batches that a recovery must copy. The proxies bound their bytes.
 const ROUNDS_IN_FLIGHT_MAX: usize = 32;
+// A round has one batch for each team, or at a standby those of one shipment, which are fewer.
+const _: () = assert!((ROUNDS_IN_FLIGHT_MAX * ROLES_MAX) as u64 <= UNCONFIRMED_BATCHES_MAX);
 /// A batch takes no more payloads once it has the bytes of so many full ones.
 const FULL_PAYLOADS_IN_A_BATCH: usize = 4;
 /// With so many teams, a message to every log costs more than storage gains by it. So while appends are

@@ -2,7 +2,11 @@
 
 use std::rc::Rc;
 
-use ledgerline_protocol::{messages::control::Configure, status::NodeClass};
+use ledgerline_client::{Database, Error};
+use ledgerline_protocol::{
+    messages::control::{Configure, GetStatus},
+    status::NodeClass,
+};
 
 use super::{
     SECOND, application,
@@ -16,6 +20,8 @@ use crate::{
     story::Story,
     world::DiskImage,
 };
+
+const STATUS: GetStatus = GetStatus { forwarded: false };
 
 /// Excludes `count` of the five founders. Returns the folders that the five had before, in which `k` is "old".
 async fn retire_founders(cluster: &Rc<Cluster>, story: &Story, count: usize) -> Vec<DiskImage> {
@@ -92,6 +98,74 @@ fn a_revived_run_stops_when_the_later_one_boots_and_shows_clients_the_way() {
         cluster.sleep(10 * SECOND).await;
         expect(cluster, story, "new").await;
         assert_eq!(waiting_for(cluster, story).await, "");
+    });
+}
+
+/// Lets the founders serve, and then starts their successors. Returns a client of the founders.
+async fn revive_and_overtake(cluster: &Rc<Cluster>, story: &Story) -> Database {
+    boot_founders(cluster, &with_two_erased(retire_founders(cluster, story, 4).await)).await;
+    let misled = application(cluster);
+    set(&misled, "revived").await;
+    cluster.nodes()[5..].iter().for_each(|node| start(cluster, node));
+    cluster.sleep(10 * SECOND).await;
+    misled
+}
+
+async fn is_served(story: &Story, database: &Database) -> bool {
+    let read = story.within(10 * SECOND, "answer", database.run(|tx| tx.get("k"))).await;
+    matches!(read, Ok(Ok(_)))
+}
+
+#[test]
+fn a_revived_run_stays_stopped_through_a_power_cut_until_an_operator_lets_it_go_on() {
+    stage_at_length(Scenario::calm(5), async |cluster, story| {
+        revive_and_overtake(cluster, story).await;
+        boot_founders(cluster, &images(cluster)[..5]).await;
+        assert!(!is_served(story, &application(cluster)).await, "the revived run serves again");
+
+        cluster.nodes()[..5].iter().for_each(|node| node.drive.borrow().remove_files("overtaken."));
+        boot_founders(cluster, &images(cluster)[..5]).await;
+        expect(cluster, story, "revived").await;
+    });
+}
+
+#[test]
+fn the_nodes_of_a_revived_run_can_be_emptied_one_at_a_time() {
+    stage_at_length(Scenario::calm(5), async |cluster, story| {
+        revive_and_overtake(cluster, story).await;
+        for node in cluster.nodes()[..5].iter().rev() {
+            restart_with(cluster, node, &DiskImage::default());
+            cluster.sleep(6 * SECOND).await;
+            let said = story.operator.database.rpc().call(&node.address, &STATUS).await;
+            assert!(said.is_ok_and(|it| it.available), "{} has not joined", node.address);
+        }
+        expect(cluster, story, "new").await;
+    });
+}
+
+#[test]
+fn a_client_of_a_revived_run_is_refused_once_that_has_stopped() {
+    stage_at_length(Scenario::calm(5), async |cluster, story| {
+        let misled = revive_and_overtake(cluster, story).await;
+        let read = story.within(20 * SECOND, "answer", misled.run(|tx| tx.get("k"))).await;
+        assert!(matches!(read, Ok(Err(Error::Refused(_)))), "{read:?}");
+    });
+}
+
+#[test]
+fn a_revived_run_stops_although_no_cluster_file_names_both_sides() {
+    stage_at_length(Scenario::calm(5), async |cluster, story| {
+        let folders = with_two_erased(retire_founders(cluster, story, 5).await);
+        cluster.take_down(&cluster.nodes()[4]);
+        cluster.sleep(30 * SECOND).await;
+        boot_founders(cluster, &folders).await;
+        let (misled, successors) = (application(cluster), cluster.nodes().split_off(5));
+        set(&misled, "revived").await;
+        cluster.set_seeds(&Vec::from_iter(successors.iter().map(|it| it.address.clone())));
+        successors.iter().for_each(|node| start(cluster, node));
+        cluster.sleep(15 * SECOND).await;
+        expect(cluster, story, "new").await;
+        assert!(!is_served(story, &misled).await, "the revived run serves");
     });
 }
 
