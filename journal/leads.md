@@ -81,4 +81,3 @@ None of these has a reproducer with a control.
 - Once, two nodes of a standby exited without a message around a pause of 8 s. Once, a restore on mixed releases had not ended a minute after 41 rounds of kills.
 - Unnamed snapshots stay at the old site after a switchover. By reading, they end there with their lease, within a minute, and their readers get an error.
 - By reading: a write-off's notice ends an import's locked stretch in the backup.
-- By reading: a cold start after an import that leapt, with no recovery between, leaps two years. About 128 rounds of export, import and cold start would take versions past 2^53.

@@ -493,7 +493,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [refounded-witness-allows-failover](refounded-witness-allows-failover.md) | A witness that had lost all its disks allowed a failover that dropped more than `--max-lag` | fixed |
 | [recovery-keeps-grown-timeout](recovery-keeps-grown-timeout.md) | After earlier stalls, two bad machines could stop commits for over ten seconds | fixed |
 | [snapshot-saved-while-erased](snapshot-saved-while-erased.md) | A node kept a snapshot that had ended, until it restarted, if its store saved it again while it was erased | fixed |
-| [import-then-rollback](import-then-rollback.md) | If all disks are put back within a minute of an import, a feed can later accept an undone version, and skip a commit | open |
+| [import-then-rollback](import-then-rollback.md) | If all disks are put back within a minute of an import, a feed can later accept an undone version, and skip a commit | fixed |
 | [reseeded-site-not-suspended](reseeded-site-not-suspended.md) | At a site that was seeded again and took over, `force-recover` did not suspend the tenants | fixed |
 | [stop-after-second-handover](stop-after-second-handover.md) | A plain `failover` at a former primary dropped the commits of a site that was stopped during a switchover, although that site answered | fixed |
 | [feed-refuses-kept-position](feed-refuses-kept-position.md) | After a failover within an import, a running feed gets `TooFarBehind`, although its position is good | fixed |

@@ -9,7 +9,7 @@
 **Cause.** Each import leapt to the [line](../../crates/protocol/src/version_line.rs) above its source. A line gains a second on the versions in every second, so each leap was as long as the time since the last.
 `Leaps` and the logs' retention take a step of under 15 s for time.
 
-**Fix.** An import or a restore that has to leap goes a minute beyond the line (`backup/src/restore/target.rs`). So the leap is always seen as one, and the imports of the next minute need none.
+**Fix.** At first an import that had to leap went a minute beyond the line, so that the leap was always seen as one. That caused [import-then-rollback](import-then-rollback.md), whose fix has short leaps counted rightly instead.
 A source that is up to two minutes beyond a line counts as on it, or each import of the cluster's own fresh export would leap to the next, two years on.
 
 | not taken | why |
@@ -18,8 +18,6 @@ A source that is up to two minutes beyond a line counts as on it, or each import
 | Waiting out a short leap | An import of one key would take up to 15 s |
 | A margin of a day | It would have to be allowed for in sources, and a source that is really ahead by so little would not be passed |
 
-**Tests.** `repeated_imports_end_no_snapshot_early_and_leave_no_feed_behind`, `imports_of_its_own_fresh_exports_keep_a_cluster_on_its_line`, and the mutant `import-leaps-too-little`.
+**Tests.** `repeated_imports_end_no_snapshot_early_and_leave_no_feed_behind`, `imports_of_its_own_fresh_exports_keep_a_cluster_on_its_line`, and the mutants of that fix.
 
-**Cost.** An import that leaps now always makes the transactions under way too old, so they are retried. That happens at most once a minute.
-
-**Limits.** `Leaps` still counts up to five seconds too many for each leap, so beside ceaseless imports an age can be a twelfth too high.
+**Limits.** `Leaps` still counts up to five seconds too many for each leap of over a minute, so an age can be a twelfth too high.

@@ -4,6 +4,8 @@
 //! them leap. So the distributor notes the present every few seconds, under a system key. When that has moved
 //! much further than usual, the stretch between does not count as age. An age is then wrong by at
 //! most one such step for each leap. Whatever turns versions into time across a recovery does so here.
+//!
+//! An import may leap by less than that, and as often as it likes. So it notes a short leap itself.
 
 use std::time::Duration;
 
@@ -14,11 +16,13 @@ use ledgerline_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Result, Transaction};
+use crate::{Database, Options, Result, Transaction};
 
 const NOTED_EVERY: u64 = 5 * VERSIONS_PER_SECOND;
 /// Versions that have moved by more than this at once count as having leapt.
 pub const LEAP_MIN: u64 = 3 * NOTED_EVERY;
+/// Leaps up to this length are noted before they are made. If one then is not, ages fall short by as much.
+const NOTED_AHEAD_MAX: u64 = 4 * LEAP_MIN;
 /// Beyond this many, two neighbours count as one.
 const LEAPS_MAX: usize = 64;
 
@@ -42,9 +46,29 @@ impl Leaps {
     pub async fn update(tx: &Transaction) -> Result<Self> {
         let (leaps, is_due) = Self::read_and_advance(tx).await?;
         if is_due {
-            tx.set(Self::KEY, stored::encode(&leaps));
+            leaps.write(tx);
         }
         Ok(leaps)
+    }
+
+    /// Like [`Database::advance_version_past`], but the leap takes no time however short it is.
+    pub async fn leap_past(database: &Database, version: Version) -> Result<()> {
+        let note = async |tx: Transaction| {
+            let mut leaps = Self::read(&tx).await?;
+            if (1..=NOTED_AHEAD_MAX).contains(&version.since(leaps.noted)) {
+                leaps.skip(leaps.noted, version);
+                leaps.write(&tx);
+            }
+            Ok(())
+        };
+        let options = Options { timeout: database.options().timeout, ..Options::system() };
+        database.with_options(options).run(note).await?;
+        database.advance_version_past(version).await
+    }
+
+    fn write(&self, tx: &Transaction) {
+        tx.add_read_conflict_key(Self::KEY);
+        tx.set(Self::KEY, stored::encode(self));
     }
 
     async fn read_and_advance(tx: &Transaction) -> Result<(Self, bool)> {
@@ -57,13 +81,21 @@ impl Leaps {
     /// Says by how many versions the present has moved.
     fn advance(&mut self, present: Version) -> u64 {
         let last = std::mem::replace(&mut self.noted, present);
-        if present.since(last) > LEAP_MIN {
-            self.skipped.push((last.plus(NOTED_EVERY), present));
+        if self.time_between(last, present) > Duration::from_micros(LEAP_MIN) {
+            self.skip(last.plus(NOTED_EVERY), present);
+        }
+        present.since(last)
+    }
+
+    /// Adds a stretch, less what was noted ahead.
+    fn skip(&mut self, from: Version, to: Version) {
+        let from = self.skipped.last().map_or(from, |last| from.max(last.1));
+        if from < to {
+            self.skipped.push((from, to));
         }
         if self.skipped.len() > LEAPS_MAX {
             self.join_two();
         }
-        present.since(last)
     }
 
     /// Counts the time between two leaps as if it had passed before both. Only versions from between
@@ -142,6 +174,18 @@ mod tests {
         for count in 2..200 {
             let (age, truth) = (leaps.age(at(1000 * count)).as_secs(), 5 * (199 - count));
             assert!((truth * 9 / 10..=truth).contains(&age), "{age} s for {truth} s");
+        }
+    }
+
+    #[test]
+    fn a_leap_that_was_noted_ahead_is_taken_off_once() {
+        let at = |seconds| Version(seconds * VERSIONS_PER_SECOND);
+        for (present, age) in [(10, 10), (20, 10), (52, 12), (1000, 10)] {
+            let mut leaps = Leaps { noted: at(10), skipped: Vec::new() };
+            leaps.skip(at(10), at(40));
+            leaps.skip(at(11), at(50));
+            leaps.advance(at(present));
+            assert_eq!(leaps.age(at(0)).as_secs(), age, "at {present}");
         }
     }
 

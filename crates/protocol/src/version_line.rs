@@ -3,6 +3,10 @@
 //! A *line* rises twice as fast as time. Versions rise no faster than time, so those that were at or below a line
 //! stay below it, and a leap to that line passes all of them. A new cluster begins on the line that is twice the
 //! time of day. The others lie about two years of versions apart, for clusters that an import has put ahead.
+//!
+//! **A cold start, a restore and an import all land on a line, and never beyond it.** Each must pass what the others
+//! may have done unseen: a cold start an import that its disks have forgotten, and an import a cold start of its
+//! source. So none can have a margin that the others lack, and one that is beyond a line sends the next to the line after.
 
 use std::time::Duration;
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledgerline_client::{Database, LEAP_MIN, RestoreNotice, Transaction};
+use ledgerline_client::{Database, Leaps, RestoreNotice, Transaction};
 use ledgerline_protocol::{
     METADATA_VERSION_KEY, Version, Versionstamp,
     limits::VERSIONS_PER_SECOND,
@@ -17,15 +17,9 @@ use super::{
 };
 use crate::{Error, Result, compare::has_rows, job};
 
-/// If versions must leap, they go a day past where the source's cluster would be by now. Readers of
-/// change feeds and change logs may have saved any version that it has given out.
-const LEAP_MARGIN: u64 = 24 * 3600 * VERSIONS_PER_SECOND;
-/// A leap to a line goes this far beyond it. So it is too long to pass for time, and the imports of the
-/// next minute need none.
-const LINE_MARGIN: u64 = 4 * LEAP_MIN;
-/// A source that seems less than this beyond a line does not send the versions to the next. It may
-/// have had an import itself, or its age may be too high.
-const LINE_DOUBT: u64 = 2 * LINE_MARGIN;
+/// A source that seems less than this beyond a line does not send the versions to the next. Its age
+/// may be too high, or its clock ahead.
+const LINE_DOUBT: u64 = 120 * VERSIONS_PER_SECOND;
 
 /// Raises the versions above the source's `highest`, which it had at `time` since 1970. Then locks
 /// the keys, clears them, and tells clients so.
@@ -73,18 +67,15 @@ async fn leap_past_source(
         Ok::<_, Error>((tx.read_version().await?, is_of_own_backup(&tx, &restore.goal).await?))
     };
     let ((present, is_own), now) = (database.try_run(read).await?, database.runtime().unix_time());
-    let age = time.map_or(Duration::ZERO, |time| now.saturating_sub(time));
-    let by_running = highest.plus(age.as_secs() * VERSIONS_PER_SECOND);
+    // Readers of change feeds and change logs may have saved any version that the source has given out.
+    let passed = versions_in(time.map_or(Duration::ZERO, |time| now.saturating_sub(time)));
     // A cold start of the source has leapt to the line that was above it, which is rising still.
-    let line = line_above(highest.plus(2 * versions_in(age)).minus(LINE_DOUBT), now);
-    let reached = if present <= highest {
-        by_running.plus(LEAP_MARGIN).max(line)
-    } else if !is_own && present <= line {
-        line.plus(LINE_MARGIN)
-    } else {
+    let line = line_above(highest.plus(2 * passed).minus(LINE_DOUBT), now);
+    let reached = line.max(highest.plus(passed));
+    if present > reached || is_own && present > highest {
         return Ok(());
-    };
-    Ok(database.advance_version_past(reached).await?)
+    }
+    Ok(Leaps::leap_past(database, reached).await?)
 }
 
 async fn is_of_own_backup(tx: &Transaction, goal: &Goal) -> Result<bool> {

@@ -119,7 +119,7 @@ impl Planner {
     pub fn on_membership(&mut self, membership: &Membership, excluded: &[Machine], now: Instant) {
         self.roster.on_membership(membership, excluded, now);
         if let Some(watermark) = membership.nodes.iter().map(|node| node.report.watermark).max() {
-            self.retention.on_watermark(watermark);
+            self.retention.on_report(watermark, now);
         }
         self.review(now);
     }

@@ -17,8 +17,11 @@ use std::collections::VecDeque;
 
 use ledgerline_protocol::{
     BatchId, BatchNumber, Version,
+    limits::VERSIONS_PER_SECOND,
     stored::{self, Stored},
+    version_line::versions_in,
 };
+use ledgerline_runtime::Instant;
 use serde::{Deserialize, Serialize};
 
 use super::Planner;
@@ -37,6 +40,8 @@ const SAMPLES_STORED_MAX: usize = 64;
 /// So many of the oldest samples are never left out. They tell what logs may have forgotten, which
 /// nothing else does after a power cut.
 const OLDEST_KEPT: usize = 8;
+/// Reports of the watermark can be late, so it may make up for this much time at once without a leap.
+const CATCHING_UP_MAX: u64 = VERSIONS_PER_SECOND;
 
 /// What a [`Retention`] leaves for the next distributor.
 pub struct Samples {
@@ -65,23 +70,51 @@ pub struct Retention {
     stored_at: Version,
     /// Holds keep every batch above this in the logs.
     held_above: Version,
+    /// When the watermark was last reported, and how far it could have gone on then without a leap.
+    reported: Option<(Instant, u64)>,
 }
 
 impl Retention {
     pub fn new(versions: u64) -> Self {
         let (watermark, expired, batch_ids, trimmed_at, stored_at) = Default::default();
         let (samples, held_above) = (VecDeque::new(), Version(u64::MAX));
-        Self { versions, watermark, samples, expired, batch_ids, trimmed_at, stored_at, held_above }
+        Self {
+            versions,
+            watermark,
+            samples,
+            expired,
+            batch_ids,
+            trimmed_at,
+            stored_at,
+            held_above,
+            reported: None,
+        }
     }
 
     pub fn version(&self) -> Version {
         self.watermark.version
     }
 
-    pub fn on_watermark(&mut self, watermark: BatchId) {
+    /// Versions count only as far as time has passed, since imports can make any number of short leaps.
+    pub fn on_report(&mut self, watermark: BatchId, now: Instant) {
+        let step = watermark.version.since(self.version());
+        let allowed =
+            self.reported.map_or(u64::MAX, |(then, spare)| spare + versions_in(now - then));
+        if step <= LEAP_MIN {
+            self.postpone(step.saturating_sub(allowed));
+        }
+        self.reported = Some((now, allowed.saturating_sub(step).min(CATCHING_UP_MAX)));
+        self.on_watermark(watermark);
+    }
+
+    fn postpone(&mut self, versions: u64) {
+        self.samples.iter_mut().for_each(|(_, expiry)| *expiry = expiry.plus(versions));
+    }
+
+    fn on_watermark(&mut self, watermark: BatchId) {
         let step = watermark.version.since(self.version());
         if step > LEAP_MIN {
-            self.samples.iter_mut().for_each(|(_, expiry)| *expiry = expiry.plus(step));
+            self.postpone(step);
         }
         self.watermark = self.watermark.max(watermark);
         let present = self.version();
@@ -234,9 +267,6 @@ impl Stored for Samples {
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_protocol::limits::VERSIONS_PER_SECOND;
-    use ledgerline_runtime::Instant;
-
     use super::*;
     use crate::Settings;
 

@@ -7,17 +7,20 @@ use ledgerline_backup::{
     restore::{Import, ImportWriter, Moment, statuses},
 };
 use ledgerline_client::{Database, Leaps, Options, Version};
-use ledgerline_protocol::{KeyRange, version_line::first_version};
+use ledgerline_protocol::{KeyRange, Trust, version_line::first_version};
 
 use super::{
-    SECOND, application,
+    SECOND, application, chosen_seed,
     imports::{import, row},
-    margins::stage_at_length,
+    margins::{stage_at_length, stage_at_length_on},
     restores::{Site, scenario},
     stage,
 };
 use crate::{
-    cluster::Cluster, scenario::Scenario, staged::foundings::on_seeds, world::BucketTrouble,
+    cluster::Cluster,
+    scenario::Scenario,
+    staged::foundings::{cluster_state, on_seeds},
+    world::BucketTrouble,
 };
 
 const DAY: u64 = 24 * 3600 * 1_000_000;
@@ -90,6 +93,65 @@ fn an_import_passes_the_versions_to_which_a_cold_start_has_taken_its_source() {
 async fn import_from(database: &Database, exported: Version, time: Duration) {
     let load = async |writer: &ImportWriter| writer.write(&row("k1")).await;
     Import { time: Some(time), ..import(exported, true) }.run(database, load).await.unwrap();
+}
+
+/// Random imports, cold starts, rollbacks and recoveries. After each, the versions are above all that any of
+/// these histories has used, and not beyond their line, from where they would go on to the next.
+async fn leap_at_random(cluster: &Rc<Cluster>) {
+    let connect =
+        || cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Operator);
+    let (mut database, machines) = (connect(), cluster.machines());
+    let runtime = database.runtime().clone();
+    let line = || first_version(runtime.unix_time());
+    let copy = || Vec::from_iter(machines.iter().map(|it| it.nodes[0].drive.borrow().image()));
+    let (mut images, mut steps) = (copy(), Vec::new());
+    for _ in 0..16 {
+        let (used, time) = (present(&database).await, runtime.unix_time());
+        let all = ["own import", "import", "copy", "cold start", "rollback", "recovery"];
+        let step = all[runtime.random() as usize % all.len()];
+        steps.push(step);
+        let mut least = used;
+        match step {
+            "own import" | "import" => {
+                // The other source is a little younger or older, and has just had a cold start.
+                let other = line().minus(runtime.random() % 20_000_000);
+                least = line();
+                import_from(&database, if step == "import" { other } else { used }, time).await;
+            }
+            "copy" => images = copy(),
+            "recovery" => {
+                let generation = cluster_state(&database).generation.clone().unwrap();
+                let machine = cluster.machine_at(&generation.sequencer.address).unwrap();
+                cluster.cut_power(&machine);
+                present(&database).await;
+                cluster.restore_power(&machine);
+                cluster.sleep(3 * SECOND).await;
+            }
+            _ => {
+                machines.iter().for_each(|machine| cluster.cut_power(machine));
+                for (machine, image) in machines.iter().zip(&images).filter(|_| step == "rollback")
+                {
+                    machine.nodes[0].drive.borrow_mut().restore(image);
+                }
+                cluster.sleep(SECOND).await;
+                machines.iter().for_each(|machine| cluster.restore_power(machine));
+                database = connect();
+            }
+        }
+        let version = present(&database).await;
+        assert!(version >= least, "versions come again after {steps:?}");
+        assert!(version <= line(), "versions are beyond their line after {steps:?}");
+        cluster.sleep(SECOND * (runtime.random() % 4) as u32).await;
+    }
+}
+
+#[test]
+fn no_mixture_of_imports_cold_starts_and_rollbacks_repeats_versions_or_leaves_the_line() {
+    for seed in chosen_seed().map_or(0..4, |seed| seed..seed + 1) {
+        stage_at_length_on(seed, Scenario::calm(5), async |cluster, _| {
+            leap_at_random(cluster).await
+        });
+    }
 }
 
 #[test]
