@@ -80,4 +80,3 @@ None of these has a reproducer with a control.
 - `check` fails during a routine recovery.
 - Once, two nodes of a standby exited without a message around a pause of 8 s. Once, a restore on mixed releases had not ended a minute after 41 rounds of kills.
 - Unnamed snapshots stay at the old site after a switchover. By reading, they end there with their lease, within a minute, and their readers get an error.
-- By reading: a write-off's notice ends an import's locked stretch in the backup.

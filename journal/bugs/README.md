@@ -485,7 +485,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [feeds-see-half-restored-keys](feeds-see-half-restored-keys.md) | A feed or a watch passes the lock of a restore or an import, and shows its keys half written | fixed |
 | [import-hides-dropped-commits](import-hides-dropped-commits.md) | After a failover during an import, a feed at the old primary showed no dropped commit | fixed |
 | [long-restore-ends-held-feeds](long-restore-ends-held-feeds.md) | A restore that outlasts the limit of a hold breaks that of a reader that keeps up, and one of over 256 MiB ends its feed | partly fixed |
-| [backup-launders-half-written-store](backup-launders-half-written-store.md) | A half-written store answers queries once its backup is restored into another cluster or prefix | open |
+| [backup-launders-half-written-store](backup-launders-half-written-store.md) | A half-written store answers queries once its backup is restored into another cluster or prefix | fixed |
 | [import-lock-not-mirrored](import-lock-not-mirrored.md) | Local reads at a standby saw keys half imported, and so did all reads after a failover during an import | fixed |
 | [over-size-cannot-clear](over-size-cannot-clear.md) | A tenant over its size could not clear for minutes after a large commit | fixed |
 | [rate-expires-snapshot](rate-expires-snapshot.md) | A tenant's long scan stopped all its transactions, and ended its own snapshot | fixed |

@@ -20,6 +20,7 @@ mod clock;
 pub mod compare;
 pub mod data_file;
 mod error;
+mod half_written;
 pub mod job;
 mod layout;
 mod locked;

@@ -46,6 +46,16 @@ pub struct Manifest {
     /// The name of the newest table of tenants. Before protocol 12, no manifest listed one.
     pub tenants: Option<String>,
     pub locked: Vec<LockedStretch>,
+    /// Oldest first. Each counts until the next.
+    pub half_written: Vec<HalfWritten>,
+}
+
+/// The keys that restores, imports and write-offs had left half written, `from` some version on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HalfWritten {
+    pub from: Version,
+    /// Each with the last version whose rows may be incomplete.
+    pub ranges: Vec<(KeyRange, Version)>,
 }
 
 /// The versions at which a restore or an import had `range` half written.
@@ -260,6 +270,8 @@ impl Manifest {
         self.expired_below = floor;
         self.snapshots.retain(|snapshot| snapshot.first >= floor);
         self.locked.retain(|stretch| stretch.until.is_none_or(|until| until > floor));
+        let begun = self.half_written.partition_point(|it| it.from <= floor);
+        self.half_written.drain(..begun.saturating_sub(1));
         self.pages.retain(|page| page.file.version >= floor);
     }
 }

@@ -40,8 +40,8 @@ impl RestoreNotice {
         Self { range, version: Version(0), is_finished: true, is_foreign: true }
     }
 
-    /// Says that an import's source had left `range` half written, up to its version `through`. It is written just
-    /// before the import's last notice. To protocol 11 it only repeats that the import is under way.
+    /// Says that the source of an import or a restore had left `range` half written, up to its version `through`. It is
+    /// written just before the last notice. To protocol 11 it only repeats that the work is under way.
     pub fn half_written_at_source(range: KeyRange, through: Version) -> Self {
         Self { range, version: through, is_finished: false, is_foreign: false }
     }
@@ -49,6 +49,11 @@ impl RestoreNotice {
     /// Among an import's notices, this tells [those of its source](Self::half_written_at_source) from the others.
     pub fn may_be_of_source(&self) -> bool {
         !self.is_finished && !self.is_foreign
+    }
+
+    /// Like [`Database::half_written`](crate::Database::half_written) for all keys, given all `notices`.
+    pub fn half_written_by(notices: &[(Version, Self)], at: Version) -> Vec<(KeyRange, Version)> {
+        Known { notices: notices.to_vec(), ..Known::default() }.half_written(&KeyRange::USER, at)
     }
 
     /// Its range is empty, so that it means nothing to protocol 11, and the range's bounds hold the gap's end.

@@ -16,8 +16,8 @@ use crate::{
     Place,
     job::{Job, Progress, Schedule},
     manifest::{
-        BackupId, ClockReading, Entry, Label, LockedStretch, LogFile, Manifest, Object, Page,
-        PageLink, Snapshot,
+        BackupId, ClockReading, Entry, HalfWritten, Label, LockedStretch, LogFile, Manifest,
+        Object, Page, PageLink, Snapshot,
     },
 };
 
@@ -79,38 +79,62 @@ pub struct WholeManifestLayout {
     locked: Vec<(Bytes, Bytes, u64, Option<u64>)>,
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct HalfWrittenLayout {
+    from: u64,
+    /// For each range: its first key, its end key and the last version whose rows may be incomplete.
+    ranges: Vec<(Bytes, Bytes, u64)>,
+}
+
 impl Stored for Manifest {
     const NAME: &'static str = "backup-manifest";
-    const VERSION: u8 = 3;
-    type Layout = WholeManifestLayout;
+    const VERSION: u8 = 4;
+    /// Version 3 has only the first half.
+    type Layout = (WholeManifestLayout, Vec<HalfWrittenLayout>);
 
-    fn to_layout(&self) -> WholeManifestLayout {
+    fn to_layout(&self) -> Self::Layout {
         let locked = self.locked.iter().cloned().map(|LockedStretch { range, from, until }| {
             (range.begin, range.end, from.0, until.map(|version| version.0))
         });
+        let half_written = self.half_written.iter().cloned().map(|HalfWritten { from, ranges }| {
+            let ranges = ranges.into_iter().map(|(it, through)| (it.begin, it.end, through.0));
+            HalfWrittenLayout { from: from.0, ranges: ranges.collect() }
+        });
         let (files, tenants) = (self.into(), self.tenants.clone());
-        WholeManifestLayout { files, tenants, locked: locked.collect() }
+        (WholeManifestLayout { files, tenants, locked: locked.collect() }, half_written.collect())
     }
 
     fn from_layout(
-        WholeManifestLayout { files, tenants, locked }: WholeManifestLayout,
+        (WholeManifestLayout { files, tenants, locked }, half_written): Self::Layout,
     ) -> Option<Self> {
         let locked = locked.into_iter().map(|(begin, end, from, until)| LockedStretch {
             range: KeyRange { begin, end },
             from: Version(from),
             until: until.map(Version),
         });
-        Some(Self { tenants, locked: locked.collect(), ..files.load()? })
+        let half_written = half_written.into_iter().map(|HalfWrittenLayout { from, ranges }| {
+            let load = |(begin, end, through)| (KeyRange { begin, end }, Version(through));
+            HalfWritten { from: Version(from), ranges: ranges.into_iter().map(load).collect() }
+        });
+        let (locked, half_written) = (locked.collect(), half_written.collect());
+        Some(Self { tenants, locked, half_written, ..files.load()? })
     }
 
     fn encode_earlier(&self) -> Option<Vec<u8>> {
-        let fits = self.tenants.is_none() && self.locked.is_empty();
-        fits.then(|| codec::encode(&(2u8, ManifestLayout::from(self))))
+        self.half_written.is_empty().then(|| {
+            match self.tenants.is_none() && self.locked.is_empty() {
+                true => codec::encode(&(2u8, ManifestLayout::from(self))),
+                false => codec::encode(&(3u8, self.to_layout().0)),
+            }
+        })
     }
 
     fn decode_earlier(version: u8, layout: &[u8]) -> Option<Result<Self, FormatError>> {
-        if version == 2 {
-            let manifest = codec::decode(layout).ok().and_then(<ManifestLayout>::load);
+        if let 2 | 3 = version {
+            let manifest = match version {
+                2 => codec::decode(layout).ok().and_then(<ManifestLayout>::load),
+                _ => codec::decode(layout).ok().and_then(|it| Self::from_layout((it, Vec::new()))),
+            };
             return Some(manifest.ok_or(FormatError::Malformed { name: Self::NAME, version }));
         }
         decode_first(version, layout, ManifestLayout::<FirstObjectLayout, FirstEntriesLayout>::load)

@@ -2,6 +2,7 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_client::{Database, Options, RestoreNotice};
+use ledgerline_protocol::KeyRange;
 
 use super::{
     forecast, lock, marks, memory,
@@ -100,5 +101,16 @@ async fn begin_writing(database: &Database, catalog: &Catalog, restore: &Restore
 
 async fn finish(database: &Database, catalog: &Catalog, restore: &Restore) -> Result<()> {
     restore.goal.restore_tenants(catalog, database).await?;
+    let goal = &restore.goal;
+    for (range, through) in catalog.manifest.half_written_at(&goal.range, goal.version) {
+        let [begin, end] = [range.begin, range.end].map(|key| goal.target_key(&key).into_owned());
+        let notice = RestoreNotice::half_written_at_source(KeyRange::new(begin, end), through);
+        // Each has a commit of its own, since its key is the versionstamp. None follows the last notice.
+        let pass_on = Restore::update(database, restore.id, async |tx, _| {
+            notice.write(tx);
+            Ok(())
+        });
+        pass_on.await?;
+    }
     target::finish(database, restore.id).await
 }

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use ledgerline_backup::{
     Result,
     manifest::{LockedStretch, Manifest},
+    restore::{Phase, Status, statuses},
 };
 use ledgerline_client::{Error, RestoreNotice};
-use ledgerline_protocol::{KeyRange, Version, Versionstamp, site::Site, tenants::RESTORE_NOTICES};
+use ledgerline_protocol::{KeyRange, Version, site::Site, tenants::RESTORE_NOTICES};
 
 use super::Backup;
 
@@ -19,11 +20,43 @@ pub struct LockNews {
     through: Version,
     held: Vec<KeyRange>,
     site: Option<Arc<Site>>,
-    notices: Vec<(Version, RestoreNotice)>,
+    notices: Notices,
+    /// The version from which other keys may be half written than that manifest lists, and all the cluster's notices.
+    to_list: Option<(Version, Notices)>,
+}
+
+type Notices = Vec<(Version, RestoreNotice)>;
+
+async fn notices_after(backup: &Backup, version: Version) -> Result<Notices> {
+    let keys = KeyRange::new(RestoreNotice::key(version.plus(1), 0), RESTORE_NOTICES.end);
+    let rows = backup.database.run(|tx| tx.get_range(keys.clone())).await?.rows;
+    let notices: Option<Notices> = rows.into_iter().map(RestoreNotice::decode).collect();
+    Ok(notices.ok_or(Error::CorruptRestoreNotice)?)
+}
+
+/// A write-off's notice is the same as that of a restore which is given up, but leaves the keys locked.
+async fn without_write_offs(backup: &Backup, mut notices: Notices) -> Result<Notices> {
+    if notices.iter().any(|it| it.1.is_finished) {
+        for Status { restore, .. } in statuses(&backup.database).await? {
+            let seems_to_end = |(at, it): &(Version, RestoreNotice)| {
+                it.is_finished
+                    && *at > restore.phase_began
+                    && it.range.covers(&restore.goal.target())
+            };
+            notices.retain(|it| restore.phase != Phase::Writing || !seems_to_end(it));
+        }
+    }
+    Ok(notices)
 }
 
 impl LockNews {
-    pub async fn read(backup: &Backup, since: Version, through: Version) -> Result<Self> {
+    /// Unless that manifest `is_listed`, its half-written keys may be of another history, or missing.
+    pub async fn read(
+        backup: &Backup,
+        since: Version,
+        through: Version,
+        is_listed: bool,
+    ) -> Result<Self> {
         // The locks come first: one that has been lifted by then has left its last notice.
         let cluster_state = backup.host.cluster_state();
         let locks = cluster_state.iter().flat_map(|it| it.configuration.locks.held());
@@ -31,17 +64,17 @@ impl LockNews {
         let site = backup.host.site();
         // A lock may be older than the upgrade, before which no manifest could have it.
         let after = if held.is_empty() { since } else { Version(0) };
-        let first = Versionstamp { version: after.plus(1), index: 0 };
-        let begin = [&RESTORE_NOTICES.begin[..], &first.to_bytes()].concat();
-        let keys = KeyRange::new(begin, RESTORE_NOTICES.end);
-        let rows = backup.database.run(|tx| tx.get_range(keys.clone())).await?.rows;
-        let notices: Option<Vec<_>> = rows.into_iter().map(RestoreNotice::decode).collect();
-        let mut earlier = notices.ok_or(Error::CorruptRestoreNotice)?;
+        let mut earlier = notices_after(backup, after).await?;
         let later = earlier.split_off(earlier.partition_point(|(at, _)| *at <= since));
+        let first_end = later.iter().find(|it| it.1.is_finished).map(|it| it.0);
+        let to_list = match if is_listed { first_end } else { Some(since.plus(1)) } {
+            Some(first) => Some((first, notices_after(backup, Version(0)).await?)),
+            None => None,
+        };
         let last_of = |range: &KeyRange| earlier.iter().rfind(|it| it.1.range.covers(range));
         let open = held.iter().filter_map(last_of).filter(|it| !it.1.is_finished);
-        let notices = open.cloned().chain(later).collect();
-        Ok(Self { since, through, held, site, notices })
+        let notices = open.cloned().chain(without_write_offs(backup, later).await?).collect();
+        Ok(Self { since, through, held, site, notices, to_list })
     }
 
     pub fn add_to(&self, manifest: &mut Manifest) {
@@ -49,6 +82,9 @@ impl LockNews {
         // A forced recovery can lift a lock without a notice, and what applications write
         // then must count. A stretch beyond the manifest may be newer than what is known of the locks.
         manifest.unlock(self.since.plus(1), |it| it.from <= self.through && !self.is_held(it));
+        if let Some((first, notices)) = &self.to_list {
+            manifest.list_half_written(*first, notices);
+        }
     }
 
     /// A standby's sequencer of protocol 11 places no locks.

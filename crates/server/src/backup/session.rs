@@ -62,6 +62,8 @@ pub struct Session<'a> {
     tenants_stamp: RefCell<Option<((Value, bool), bool)>>,
     /// The manifest has the locks of restores up to this version.
     locks_noted: Cell<Version>,
+    /// Whether the keys that are half written have been listed since the session or its log began.
+    is_half_written_listed: Cell<bool>,
 }
 
 /// Works until a new epoch is asked for, or something goes wrong. It tells the cluster what did.
@@ -109,6 +111,7 @@ async fn work(backup: &Backup, job: &Job, status: &Status) -> Result<()> {
         writer: Writer::new(repository.clone(), epoch),
         last_usable: Cell::new(manifest.usable_snapshots().last().map(|it| it.number)),
         locks_noted: Cell::new(found.map_or(status.version, |_| manifest.highest_version())),
+        is_half_written_listed: Cell::new(false),
         manifest: RefCell::new(manifest),
         workers: Workers::new(backup.host.clone()),
         ticks: Signal::default(),
@@ -255,6 +258,8 @@ impl Session<'_> {
         });
         let (Status { version, .. }, _) = hold.await?;
         self.manifest.borrow_mut().logged_through = Some(version);
+        // Seeding brings notices with old versions.
+        self.is_half_written_listed.set(false);
         Ok(())
     }
 
@@ -376,7 +381,8 @@ impl Session<'_> {
         let through = manifest.highest_version();
         let since = self.locks_noted.replace(through.max(self.locks_noted.get()));
         if self.backup.is_upgraded() {
-            let news = LockNews::read(self.backup, since, through).await?;
+            let is_listed = self.is_half_written_listed.replace(true);
+            let news = LockNews::read(self.backup, since, through, is_listed).await?;
             news.add_to(manifest);
             news.add_to(&mut self.manifest.borrow_mut());
         }

@@ -510,6 +510,8 @@ fn backup_objects() {
     let (range, from, until) = (KeyRange::new("c", "d"), Version(12), Some(Version(13)));
     manifest.locked.push(backup::manifest::LockedStretch { range, from, until });
     manifest.tenants = Some("t".into());
+    let (from, ranges) = (Version(15), vec![(KeyRange::new("e", "g"), Version(14))]);
+    manifest.half_written.push(backup::manifest::HalfWritten { from, ranges });
     check(&[manifest], &[]);
 }
 

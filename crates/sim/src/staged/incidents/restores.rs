@@ -11,8 +11,8 @@ use ledgerline_backup::{
     job::{self, Schedule},
     manifest::Manifest,
     restore::{
-        Leftovers, Moment, Phase, Progress, Request, Restored, Sizes, abandon_with, restore,
-        run_part, statuses,
+        ImportWriter, Leftovers, Moment, Phase, Progress, Request, Restored, Sizes, abandon,
+        abandon_with, restore, run_part, statuses,
     },
 };
 use ledgerline_client::{
@@ -21,7 +21,12 @@ use ledgerline_client::{
 use ledgerline_protocol::{KeyRange, Version, messages::control::Configure, stored};
 use ledgerline_runtime::{Signal, race};
 
-use super::{SECOND, application, stage};
+use super::{
+    SECOND, application,
+    imports::{import, row},
+    margins::stage_at_length,
+    stage,
+};
 use crate::{
     audit,
     backup::{self, place},
@@ -717,18 +722,12 @@ fn a_snapshot_is_read_through_a_restore_and_none_is_taken_of_half_restored_keys(
     });
 }
 
-/// Known issue: backup-launders-half-written-store.
 #[test]
-#[should_panic(expected = "half-written keys pass for whole")]
 fn keys_that_were_left_half_written_are_still_so_under_another_prefix() {
     stage(scenario(), async |cluster, story| {
         let site = Site::new(cluster, story);
         let system = site.database.with_options(Options::system());
-        let abandon = system.run(async |tx| {
-            ledgerline_client::RestoreNotice::abandoned(keys()).write(&tx);
-            Ok(())
-        });
-        abandon.await.unwrap();
+        write_off_notice(&site).await;
         site.back_up_some_work().await;
         let into_prefix = Some("copy/".into());
         site.carry_out(&Request { into_prefix, ..request(Moment::Newest, false) }).await.unwrap();
@@ -737,5 +736,54 @@ fn keys_that_were_left_half_written_are_still_so_under_another_prefix() {
         assert_eq!(marks(keys()).await.len(), 1);
         let copied = marks(KeyRange::prefix(b"copy/")).await;
         assert!(!copied.is_empty(), "half-written keys pass for whole");
+    });
+}
+
+#[test]
+fn only_the_versions_of_a_backup_at_which_keys_were_half_written_pass_that_on() {
+    stage_at_length(scenario(), async |cluster, story| {
+        let site = Site::new(cluster, story);
+        site.start_backup(3600 * SECOND).await;
+        let before = site.backed_up().await;
+        let fail = async |_: &_| Err::<(), _>(Error::RestoreGone);
+        import(Version(1), true).run(&site.database, fail).await.unwrap_err();
+        let locked = site.backed_up().await;
+        abandon(&site.database, &keys()).await.unwrap();
+        let abandoned = site.backed_up().await;
+        import(Version(1), true).run(&site.database, async |_| Ok::<_, Error>(())).await.unwrap();
+        let filled = site.backed_up().await;
+        for version in [before, locked, abandoned, filled] {
+            let into_prefix = Some("copy/".into());
+            let request = Request { into_prefix, ..request(Moment::Version(version), true) };
+            site.carry_out(&request).await.unwrap();
+            let present = site.database.run(|tx| tx.read_version()).await.unwrap();
+            let marks = site.database.half_written(&KeyRange::prefix(b"copy/"), present).await;
+            assert_eq!(marks.unwrap().len(), usize::from(version == abandoned));
+        }
+    });
+}
+
+async fn write_off_notice(site: &Site) {
+    let system = site.database.with_options(Options::system());
+    let write = system.run(async |tx| {
+        ledgerline_client::RestoreNotice::abandoned(keys()).write(&tx);
+        Ok(())
+    });
+    write.await.unwrap();
+}
+
+#[test]
+fn a_write_off_during_an_import_shows_none_of_its_rows_in_the_backup() {
+    stage_at_length(scenario(), async |cluster, story| {
+        let site = Site::new(cluster, story);
+        site.start_backup(3600 * SECOND).await;
+        let fail = async |writer: &ImportWriter| {
+            write_off_notice(&site).await;
+            writer.write(&row("k1")).await.and(Err::<(), _>(Error::RestoreGone))
+        };
+        import(Version(1), true).run(&site.database, fail).await.unwrap_err();
+        let locked = site.backed_up().await;
+        site.carry_out(&request(Moment::Version(locked), true)).await.unwrap();
+        assert_eq!(site.rows().await, [], "it has rows that nobody could read");
     });
 }
