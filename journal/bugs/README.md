@@ -524,7 +524,9 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [imports-stop-time](imports-stop-time.md) | After 64 leaps of the versions, ages stopped growing | fixed |
 | [rollback-leap-too-short](rollback-leap-too-short.md) | If versions were ahead of twice the clock, as after a restore, disks that were put back could leap too little, and an undone cursor was accepted | fixed |
 | [standby-backup-restores-early](standby-backup-restores-early.md) | From the backup of a standby that lagged, `restore --time` was early by that lag | fixed |
-| [stopped-backup-looks-fresh](stopped-backup-looks-fresh.md) | A stopped site's backup seems fresh, and restores times whose commits only the primary has | open |
+| [stopped-backup-looks-fresh](stopped-backup-looks-fresh.md) | A stopped site's backup seems fresh, and restores times whose commits only the primary has | fixed |
+| [distant-standby-restores-late](distant-standby-restores-late.md) | From a standby that lagged until it failed over, `restore --time` had later commits | fixed |
+| [failed-over-backup-hides-gap](failed-over-backup-hides-gap.md) | A replaced primary's backup restored times at which the other site had served, without its commits | fixed |
 | [standby-backup-looks-fresh](standby-backup-looks-fresh.md) | At a standby that had stopped following, `backup status` called the backup fresh | fixed |
 | [export-launders-half-written-store](export-launders-half-written-store.md) | A store that `restore --abandon --keep-partial` left half written answers queries once it is exported and imported elsewhere | fixed |
 | [old-api-keeps-timeout](old-api-keeps-timeout.md) | Below API version 610, a timeout and a retry limit outlive `on_error` | not a bug |

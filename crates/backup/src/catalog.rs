@@ -130,7 +130,8 @@ impl Catalog {
     /// When a version was committed, since 1970, if the backup tells.
     pub async fn time_of(&self, version: Version) -> Result<Option<Duration>> {
         // Only the reading before it, on whichever page, shows whether a leap lies between it and the next.
-        Ok(self.clock(Version(0)).await?.time_at(version))
+        let clock = self.clock(Version(0)).await?;
+        Ok(clock.time_at(version).filter(|_| !clock.is_far_from(version)))
     }
 
     /// The last version committed by a time since 1970, to within about a tenth of a second. It errs
@@ -142,6 +143,8 @@ impl Catalog {
         let last_reading = self.manifest.clock.map_or(newest, |(reading, _)| reading.version);
         if to > newest && from >= newest.min(last_reading) {
             Err(Error::EndsEarlier(newest))
+        } else if clock.begins_after(time) && self.manifest.snapshot_for(from).is_some() {
+            Err(Error::TimeUnknown)
         } else if to.since(from) > DOUBT_MAX || (from < to && clock.is_in_outage(time)) {
             Err(Error::TimeInDoubt { from, to: to.min(newest) })
         } else {
@@ -152,6 +155,15 @@ impl Catalog {
     /// Like [`Self::version_at`], but any doubt will do in which the keys in `range` did not change.
     pub(crate) async fn version_for(&self, time: Duration, range: &KeyRange) -> Result<Version> {
         match self.version_at(time).await {
+            // The site may have stopped, and then its keys stay the same whatever the primary commits.
+            Err(Error::TimeInDoubt { .. })
+                if self
+                    .manifest
+                    .clock
+                    .is_some_and(|(last, _)| time > Duration::from_micros(last.unix_micros)) =>
+            {
+                Err(Error::TimeUnknown)
+            }
             Err(Error::TimeInDoubt { from, to }) if self.is_unchanged(range, from, to).await? => {
                 Ok(from)
             }

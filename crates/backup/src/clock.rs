@@ -9,6 +9,7 @@
 
 use std::{ops::RangeInclusive, time::Duration};
 
+use ledgerline_client::LEAP_MIN;
 use ledgerline_protocol::Version;
 
 use crate::manifest::{ClockReading, Entry, Manifest};
@@ -104,7 +105,8 @@ pub struct Clock {
 
 impl Clock {
     pub(crate) fn push(&mut self, reading: ClockReading) {
-        // A break would have left a reading, so this one holds back to those that are missing.
+        // A break would have left a reading, so this one holds back to those that are missing, if there are any.
+        self.missing_through.take_if(|_| reading.follows_leap);
         let last = self.readings.last().map(|last| last.version);
         let is_between = |version: &Version| last < Some(*version) && *version < reading.version;
         if let Some(version) = self.missing_through.take().filter(is_between) {
@@ -116,6 +118,22 @@ impl Clock {
     /// Takes note that readings up to `version` have been lost, or were not loaded.
     pub(crate) fn skip_through(&mut self, version: Version) {
         self.missing_through = self.missing_through.max(Some(version));
+    }
+
+    /// The first reading, if the versions may have leapt before it, as at a standby that lagged until it took over.
+    fn start(&self) -> Option<&ClockReading> {
+        self.readings.first().filter(|first| first.follows_leap)
+    }
+
+    /// Whether `time` is well before that reading, so that nothing tells its version.
+    pub(crate) fn begins_after(&self, time: Duration) -> bool {
+        self.start().is_some_and(|first| micros(time).saturating_add(DOUBT_MAX) < first.unix_micros)
+    }
+
+    /// Whether a leap that no reading shows may lie between `version` and the nearest one.
+    pub(crate) fn is_far_from(&self, version: Version) -> bool {
+        self.start().is_some_and(|first| first.version.since(version) > LEAP_MIN)
+            || self.readings.last().is_some_and(|last| version.since(last.version) > LEAP_MIN)
     }
 
     /// The lowest and the highest version that can have been the last one committed by a time since

@@ -49,6 +49,16 @@ pub enum Error {
     #[error("the backup ends earlier, at version {0}")]
     EndsEarlier(Version),
     #[error(
+        "the backup did not read the clock at that time, as when its site lags or has stopped, so it \
+         cannot tell what had been committed by then: choose another time, or use --version"
+    )]
+    TimeUnknown,
+    #[error(
+        "until its upgrade is finalized, this cluster's backup could record its rows half seeded: \
+         `ledgerline backup stop` it, and start another once the standby is ready"
+    )]
+    WouldBeHalfSeeded,
+    #[error(
         "that time lies between version {from} and version {to}, but an outage, a leap of the \
          versions or a wrong clock hides where: choose with --version"
     )]

@@ -14,6 +14,7 @@ use ledgerline_client::{Database, Leaps, Options, Transaction};
 use ledgerline_protocol::{
     MutationKind, Version, holds,
     messages::standby::FollowProgress,
+    site::{Site, SiteRole},
     stored::{self, Stored},
 };
 
@@ -118,6 +119,8 @@ pub struct Status {
     pub leaps: Leaps,
     /// See [`Self::add_standby_lag`].
     standby_lag: Duration,
+    /// See [`Self::note_stop`].
+    stopped_at: Option<Version>,
 }
 
 impl Status {
@@ -136,6 +139,7 @@ impl Status {
             securing: securing.map(Version),
             leaps,
             standby_lag: Duration::ZERO,
+            stopped_at: None,
         }))
     }
 
@@ -157,11 +161,13 @@ impl Status {
     /// The commits that would be lost with the cluster, as a time. `None` while nothing can be
     /// restored.
     pub fn lag(&self) -> Option<Duration> {
-        Some(self.leaps.age(self.progress.restorable_to()?) + self.standby_lag)
+        let end = self.progress.restorable_to()?;
+        Some(self.leaps.age(self.stopped_at.map_or(end, |it| it.min(end))) + self.standby_lag)
     }
 
     /// A standby's versions stand still while it gets nothing, so they alone make its backup seem fresh.
     pub async fn add_standby_lag(&mut self, database: &Database) {
+        self.note_stop(database.view().get().as_ref().and_then(|it| it.cluster_state.site()));
         match standby_lag(database).await {
             Some(lag) => self.standby_lag = lag,
             None => {
@@ -170,21 +176,40 @@ impl Status {
             }
         }
     }
+
+    /// A stopped site's versions go on without the primary's commits, so they too make its backup seem fresh.
+    pub fn note_stop(&mut self, site: Option<&Site>) {
+        self.stopped_at = site.filter(|it| it.role == SiteRole::Stopped).map(|it| it.began);
+        if let Some(version) = self.stopped_at {
+            let why = format!("this site has stopped, and gets no commit after version {version}");
+            self.progress.trouble.get_or_insert(why);
+        }
+    }
 }
 
-/// How far this site is behind its primary, which is zero unless it is a standby. `None` if it does not know.
+/// How far this site is behind its primary, which is zero if it is the primary. `None` if it does not know.
 pub async fn standby_lag(database: &Database) -> Option<Duration> {
     let state = database.view().get()?.cluster_state.clone();
-    if !state.site().is_some_and(|site| site.is_standby()) {
+    let Some(site) = state.site().filter(|site| !site.is_primary()) else {
         return Some(Duration::ZERO);
-    }
-    let sequencer = &state.generation.as_ref()?.sequencer.address;
+    };
+    let sequencer = &state.generation.as_ref().filter(|_| site.is_standby())?.sequencer.address;
     let mut reports = database.rpc().stream(sequencer, &FollowProgress { forwarded: true });
     database.runtime().timeout(PROGRESS_TIMEOUT, reports.next()).await.ok()?.ok()?.lag
 }
 
 pub async fn status(database: &Database) -> Result<Option<Status>> {
     as_system(database).try_run(async |tx| Status::read(&tx).await).await
+}
+
+/// Fails if this cluster's backup may be copied by nodes of protocol 11, which leave no gap for a seeding.
+pub async fn check_may_be_seeded(database: &Database) -> Result<()> {
+    let view = database.view().wait_for(Clone::clone).await;
+    let may_be_old = view.cluster_state.cluster_version < 12;
+    match may_be_old && status(database).await?.is_some_and(|it| it.job.is_running) {
+        true => Err(Error::WouldBeHalfSeeded),
+        false => Ok(()),
+    }
 }
 
 /// Starts a backup in an empty place, or goes on with the cluster's last one. If that is running,

@@ -35,7 +35,7 @@ const DRIFT_MAX: Duration = Duration::from_millis(100);
 /// this, every commit may be late by as much, and two guesses would agree on a wrong time.
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(200);
 /// A standby gets each version later than it was committed. Beyond this lag it takes no readings, and the times
-/// in that stretch follow from those on both sides of it, or are in doubt.
+/// in that stretch follow from those on both sides of it, or are in doubt. A stopped site takes none at all.
 const STANDBY_LAG_MAX: Duration = Duration::from_millis(200);
 
 #[derive(Default)]

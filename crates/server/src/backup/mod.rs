@@ -119,10 +119,10 @@ impl Backup {
     }
 
     pub fn report(&self) -> Option<BackupReport> {
-        let status = self.status.borrow();
-        let (status, then) = status.as_ref()?;
+        let (mut status, then) = self.status.borrow().clone()?;
+        status.note_stop(self.host.site().as_deref());
         Some(BackupReport {
-            lag: status.lag().map(|lag| lag + (self.host.runtime.now() - *then)),
+            lag: status.lag().map(|lag| lag + (self.host.runtime.now() - then)),
             gaps: status.progress.gaps() as u32,
             trouble: status.progress.trouble.clone(),
         })

@@ -165,9 +165,7 @@ fn the_backup_of_a_standby_that_gets_nothing_falls_behind() {
     });
 }
 
-/// Known issue: stopped-backup-looks-fresh.
 #[test]
-#[should_panic(expected = "the backup seems fresh")]
 fn the_backup_of_a_stopped_site_falls_behind() {
     stage_at_length(scenario(), async |cluster, _| {
         let (sites, site) = backed_up_standby(cluster).await;
@@ -177,5 +175,83 @@ fn the_backup_of_a_stopped_site_falls_behind() {
         let mut status = job::status(&site.database).await.unwrap().unwrap();
         status.add_standby_lag(&site.database).await;
         assert!(status.lag() > Some(19 * SECOND), "the backup seems fresh");
+    });
+}
+
+#[test]
+fn the_backup_of_a_stopped_site_restores_no_later_time() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let (sites, site) = backed_up_standby(cluster).await;
+        site.backed_up().await;
+        let before = site.now();
+        sites.sleep(2 * SECOND).await;
+        sites.admin(1).detach(true).await.unwrap();
+        super::mishaps::set(&sites.local(0, Trust::Operator), "k").await;
+        sites.sleep(5 * SECOND).await;
+        let after = site.now();
+        sites.sleep(5 * SECOND).await;
+        let newest = site.backed_up().await;
+        let (catalog, request) = (site.catalog().await, request(Moment::Time(after), true));
+        let outcome = restore(&site.database, &catalog, &request, drop).await.map(drop);
+        assert!(matches!(outcome, Err(Error::TimeUnknown)), "{outcome:?}");
+        assert_eq!(catalog.time_of(newest).await.unwrap(), None);
+        catalog.version_at(before).await.expect("it was following then");
+    });
+}
+
+#[test]
+fn the_backup_of_a_replaced_primary_restores_no_time_at_which_the_other_site_served() {
+    let mut scenario = scenario();
+    scenario.settings.hold_limit = 3600 * SECOND;
+    stage_at_length(scenario, async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        let site = Site { cluster: cluster.clone(), database: sites.local(0, Trust::Operator) };
+        sites.attach(1).await;
+        site.start_backup(3600 * SECOND).await;
+        let mut times = Vec::new();
+        let serve = async {
+            for switch in [Sites::restore_power, Sites::cut_power] {
+                super::mishaps::set(&sites.local(1, Trust::Operator), "k").await;
+                sites.sleep(8 * SECOND).await;
+                times.push(site.now());
+                sites.sleep(2 * SECOND).await;
+                switch(&sites, 0);
+            }
+        };
+        fail_over_and_rejoin(&sites, serve).await;
+        site.backed_up().await;
+        let catalog = site.catalog().await;
+        for time in times {
+            let request = request(Moment::Time(time), true);
+            let outcome = restore(&site.database, &catalog, &request, drop).await.map(drop);
+            assert!(
+                matches!(outcome, Err(Error::TimeInDoubt { .. } | Error::TimeUnknown)),
+                "{outcome:?}"
+            );
+        }
+    });
+}
+
+#[test]
+fn a_standby_that_lagged_until_it_failed_over_gives_no_later_version_for_an_earlier_time() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        sites.attach(1).await;
+        for _ in 0..16 {
+            cluster.network.slow_down(&sites.between_nodes(), SECOND / 20);
+            sites.sleep(SECOND / 2).await;
+        }
+        let site = Site { cluster: cluster.clone(), database: sites.local(1, Trust::Operator) };
+        site.start_backup(3600 * SECOND).await;
+        let (early, time) = (site.backed_up().await, site.now());
+        sites.sleep(10 * SECOND).await;
+        sites.cut_power(0);
+        sites.persist(async || sites.admin(1).fail_over(false).await).await;
+        sites.sleep(3 * SECOND).await;
+        site.backed_up().await;
+        let catalog = site.catalog().await;
+        let outcome = catalog.version_at(time).await;
+        assert!(matches!(outcome, Err(Error::TimeUnknown)), "{outcome:?}");
+        assert_eq!(catalog.time_of(early).await.unwrap(), None);
     });
 }
