@@ -487,6 +487,8 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [long-restore-ends-held-feeds](long-restore-ends-held-feeds.md) | A restore that outlasts the limit of a hold breaks that of a reader that keeps up, and one of over 256 MiB ends its feed | partly fixed |
 | [backup-launders-half-written-store](backup-launders-half-written-store.md) | A half-written store answers queries once its backup is restored into another cluster or prefix | fixed |
 | [import-lock-not-mirrored](import-lock-not-mirrored.md) | Local reads at a standby saw keys half imported, and so did all reads after a failover during an import | fixed |
+| [new-attach-spoils-old-backup](new-attach-spoils-old-backup.md) | `attach` let nodes of the last release back up half-seeded rows | fixed |
+| [rollback-leaves-import-locked](rollback-leaves-import-locked.md) | A standby that went back a release during an import kept its keys locked for good | fixed |
 | [over-size-cannot-clear](over-size-cannot-clear.md) | A tenant over its size could not clear for minutes after a large commit | fixed |
 | [rate-expires-snapshot](rate-expires-snapshot.md) | A tenant's long scan stopped all its transactions, and ended its own snapshot | fixed |
 | [switchover-breaks-export](switchover-breaks-export.md) | After a switchover, an unfinished export could not go on, and was to be removed | fixed |

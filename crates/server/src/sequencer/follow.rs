@@ -260,6 +260,12 @@ impl Follower {
 
     /// Keys that the primary imports are locked here too, before the first batch that changes them.
     async fn mirror_under_locks(&self, mut batches: Vec<Mirrored>) {
+        // A sequencer of protocol 11 may get the last notice, and would leave the lock and the record for good.
+        let may_be_rolled_back =
+            self.sequencer.host.cluster_state().is_none_or(|it| it.cluster_version < 12);
+        if may_be_rolled_back && self.locks.held().count() == 0 {
+            return self.mirror(batches).await;
+        }
         // A seeding shows nothing, and does not end during an import.
         let checked = if self.site.exact_from.is_some() { batches.len() } else { 0 };
         let mut reached = self.last.get().version;

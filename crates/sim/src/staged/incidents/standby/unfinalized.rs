@@ -2,7 +2,10 @@
 
 use std::rc::Rc;
 
-use ledgerline_backup::restore::Moment;
+use ledgerline_backup::{
+    Error, job,
+    restore::{Moment, statuses},
+};
 use ledgerline_client::admin;
 use ledgerline_protocol::{ProtocolRange, Trust, messages::control::Configure};
 
@@ -44,6 +47,34 @@ fn an_unfinalized_primary_takes_an_import() {
         let sites = upgraded_sites(cluster).await;
         import_whole(&sites.local(0, Trust::Operator)).await;
         assert_same_rows(&sites).await;
+    });
+}
+
+#[test]
+fn an_unfinalized_standby_records_no_import_that_the_last_release_would_leave_unfinished() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = upgraded_sites(cluster).await;
+        import_half(&sites.local(0, Trust::Operator)).await;
+        sites.sleep(5 * SECOND).await;
+        let records = statuses(&sites.local(1, Trust::Operator)).await.unwrap();
+        assert!(records.is_empty(), "nobody may be there to remove the record");
+    });
+}
+
+#[test]
+fn a_site_with_a_backup_may_be_seeded_only_once_it_is_finalized() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = upgraded_sites(cluster).await;
+        let (cluster, database) = (sites.clusters[1].clone(), sites.local(1, Trust::Operator));
+        let site = Site { cluster, database };
+        job::check_may_be_seeded(&site.database).await.unwrap();
+        site.start_backup(3600 * SECOND).await;
+        let outcome = job::check_may_be_seeded(&site.database).await;
+        assert!(matches!(outcome, Err(Error::WouldBeHalfSeeded)), "{outcome:?}");
+        let (rpc, file) = (site.database.rpc(), site.cluster.file());
+        sites.persist(async || admin::configure(rpc, &file, Configure::Finalize(12)).await).await;
+        sites.sleep(SECOND).await;
+        job::check_may_be_seeded(&site.database).await.unwrap();
     });
 }
 
