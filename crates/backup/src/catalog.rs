@@ -130,8 +130,7 @@ impl Catalog {
     /// When a version was committed, since 1970, if the backup tells.
     pub async fn time_of(&self, version: Version) -> Result<Option<Duration>> {
         // Only the reading before it, on whichever page, shows whether a leap lies between it and the next.
-        let clock = self.clock(Version(0)).await?;
-        Ok(clock.time_at(version).filter(|_| !clock.is_far_from(version)))
+        Ok(self.clock(Version(0)).await?.known_time_at(version))
     }
 
     /// The last version committed by a time since 1970, to within about a tenth of a second. It errs

@@ -130,10 +130,11 @@ impl Clock {
         self.start().is_some_and(|first| micros(time).saturating_add(DOUBT_MAX) < first.unix_micros)
     }
 
-    /// Whether a leap that no reading shows may lie between `version` and the nearest one.
-    pub(crate) fn is_far_from(&self, version: Version) -> bool {
-        self.start().is_some_and(|first| first.version.since(version) > LEAP_MIN)
-            || self.readings.last().is_some_and(|last| version.since(last.version) > LEAP_MIN)
+    /// Like [`Self::time_at`], unless a leap that no reading shows may lie between `version` and the nearest one.
+    pub fn known_time_at(&self, version: Version) -> Option<Duration> {
+        let is_far = self.start().is_some_and(|first| first.version.since(version) > LEAP_MIN)
+            || self.readings.last().is_some_and(|last| version.since(last.version) > LEAP_MIN);
+        self.time_at(version).filter(|_| !is_far)
     }
 
     /// The lowest and the highest version that can have been the last one committed by a time since

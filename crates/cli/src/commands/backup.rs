@@ -323,7 +323,8 @@ pub fn moment(version: Version, time: Option<Duration>) -> String {
 pub async fn print_windows(catalog: &Catalog) -> Result<()> {
     let clock = catalog.clock(Version(0)).await?;
     for window in catalog.windows() {
-        let [from, to] = [window.start(), window.end()].map(|&it| moment(it, clock.time_at(it)));
+        let [from, to] =
+            [window.start(), window.end()].map(|&it| moment(it, clock.known_time_at(it)));
         say!("Restorable from {from} to {to}.")?;
     }
     Ok(())

@@ -59,7 +59,8 @@ impl Expire {
         let (kept, oldest) = (catalog.oldest_kept(before)?, *catalog.windows()[0].start());
         if oldest < kept {
             let clock = catalog.clock(Version(0)).await?;
-            let [from, to] = [oldest, kept].map(|version| moment(version, clock.time_at(version)));
+            let [from, to] =
+                [oldest, kept].map(|version| moment(version, clock.known_time_at(version)));
             say!("This deletes, for good, every moment from {from} until before {to}.")?;
             let is_routine = self.before.keep >= Some(KEEP_UNASKED_MIN);
             if !is_routine || io::stdin().is_terminal() {
