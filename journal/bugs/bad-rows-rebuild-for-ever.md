@@ -8,4 +8,4 @@
 
 **A fix** would let an operator write those rows off. It has not been tried.
 
-**Test.** `a_key_that_no_replica_can_ever_read_does_not_stop_the_others` checks the other keys. None demands that the rebuild ends.
+**Test.** `a_key_that_no_replica_can_ever_read_does_not_stop_the_others` checks the other keys. `a_rebuild_ends_although_one_key_is_bad_on_every_replica` is expected to fail.

@@ -16,4 +16,6 @@ It would take a longer window or fewer hops for each transaction, and we tried n
 
 **The stated minimum.** [The guide](../../docs/operations.md) asks for a tenth of a core for each node. With that, five real nodes went on committing, with no recovery and a longest gap of 0.61 s (`starved count=5 share=0.1 seconds=20`, one run). We have not tried a hundred on that share.
 
+**Three of 2,000 wide seeds at f7c7f3d5** failed in the same way: 910200458, 910200671 and 910200782. In each, one poll in 500 stalls for up to 1.2 to 1.4 s, and nodes keep losing the controller. They were read, and not traced further. In the last, `status` counts no copy of some shard, and the run ends before its audit.
+
 **`--wide --seed 730200578` at 252a0406** looks like this too, by its trace. Storage yields after every three units of work there, and one poll in 500 stalls for up to 1.2 s, also after the faults are over. Nodes lose the controller twice a second, and a replica never catches up with a large commit.

@@ -14,6 +14,7 @@ use crate::{
     cluster::{Cluster, Node},
     run::run,
     scenario::Scenario,
+    staged::inspect::status,
     story::Story,
 };
 
@@ -456,4 +457,19 @@ fn a_fresh_store_serves_the_last_copy_of_a_row() {
 #[test]
 fn a_fresh_store_serves_the_last_copy_of_a_row_after_a_read_error_that_passes() {
     leave_a_row_to_a_fresh_store(true);
+}
+
+/// Known issue: bad-rows-rebuild-for-ever.
+#[test]
+#[should_panic(expected = "still rebuilding")]
+fn a_rebuild_ends_although_one_key_is_bad_on_every_replica() {
+    counters_survive(3, async |cluster, story| {
+        let nodes = cluster.nodes();
+        nodes.iter().for_each(|node| node.drive.borrow().corrupt_engine(unreadable(KEYS[0])));
+        add_one(story).await;
+        cluster.sleep(120 * SECOND).await;
+        let mut stores = status(story).await.nodes.into_iter().filter_map(|it| it.report.storage);
+        assert!(!stores.any(|it| it.is_rebuilding), "a node is still rebuilding");
+        nodes.iter().for_each(|node| node.drive.borrow().set_trouble(None));
+    });
 }

@@ -7,7 +7,7 @@ use ledgerline_client::Transaction;
 use ledgerline_protocol::{limits::VERSIONS_PER_SECOND, status::NodeClass};
 use ledgerline_runtime::race;
 
-use super::{SECOND, application, stage};
+use super::{SECOND, application, margins::stage_at_length, stage};
 use crate::{cluster::Cluster, scenario::Scenario, world::DiskTrouble};
 
 const PIPELINE_MACHINES: usize = 5;
@@ -104,6 +104,22 @@ fn a_pause_of_one_storage_disk_is_not_felt() {
             slow_down(cluster, 1, None);
             let slowest = load.watch(cluster, 10).await.1.max(during);
             assert!(slowest < USUAL_MAX, "a transaction took {slowest:?}");
+        };
+        race(watch, load.run(cluster)).await;
+    });
+}
+
+/// Known issue: slow-syncs-stop-commits.
+#[test]
+#[should_panic(expected = "a second without a commit")]
+fn every_second_has_commits_while_all_storage_syncs_take_seconds() {
+    stage_at_length(with_storage_apart(), async |cluster, _| {
+        let load = Load::default();
+        let watch = async {
+            load.watch(cluster, 5).await;
+            slow_down(cluster, 3, Some(3 * SECOND));
+            let (commits, _) = load.watch(cluster, 60).await;
+            assert!(!commits.contains(&0), "a second without a commit: {commits:?}");
         };
         race(watch, load.run(cluster)).await;
     });
