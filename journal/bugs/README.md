@@ -512,7 +512,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [edit-refuses-restored-cursor](edit-refuses-restored-cursor.md) | A cursor from after an import gets `SyncAfresh` once its own record is saved again | fixed |
 | [unseen-destroy-keeps-cursors](unseen-destroy-keeps-cursors.md) | A tenant's devices miss the `destroy` of an enclosing store that it may not read | fixed |
 | [waits-outlast-readdress](waits-outlast-readdress.md) | At `readdress`, a running `changes` fell silent with no error. So did `replicated`, and a commit that waited for the standby | fixed |
-| [client-returns-to-silent-node](client-returns-to-silent-node.md) | Beside one silent node, some feeds paused for many seconds, and a program's `ledgerline:long` transactions were refused | fixed |
+| [client-returns-to-silent-node](client-returns-to-silent-node.md) | Beside one silent node, some feeds paused for many seconds, and some ended with `TooFarBehind` | fixed |
 | [tenants-snapshot-sync-too-old](tenants-snapshot-sync-too-old.md) | A tenant's sync at its own unnamed snapshot failed with `TooOld` | fixed |
 | [import-fails-unrelated-long-reads](import-fails-unrelated-long-reads.md) | During an import of any keys, a `ledgerline:long` transaction failed with an error that no loop retries | fixed |
 | [revived-holds-pass-share](revived-holds-pass-share.md) | A tenant took more than its share of holds, by moving those that had been broken | fixed |

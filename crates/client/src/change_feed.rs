@@ -236,8 +236,16 @@ impl Database {
             view.as_ref().map(|view| view.map_holders.clone()).filter(|all| !all.is_empty())
         });
         nodes.extend(map_holders.await);
-        if retries.dropped >= DROPS_BEFORE_ANY_NODE {
-            let node = self.connection.cluster.any_node.choose(self.runtime(), nodes.clone());
+        // Beside silent nodes, each further drop would cost another wait for one of those.
+        let drops_max = if retries.silence > SILENCE { 1 } else { DROPS_BEFORE_ANY_NODE };
+        if retries.dropped >= drops_max {
+            let view = self.view().wait_for(Clone::clone).await;
+            let informed = nodes.iter().chain(view.cluster_state.coordinators.addresses());
+            let node = self
+                .connection
+                .cluster
+                .any_node
+                .choose(self.runtime(), informed.cloned().collect());
             let status = self.rpc().call(&node, &GetStatus { forwarded: false });
             if let Ok(Ok(status)) = self.runtime().timeout(SILENCE, status).await {
                 let up = status.nodes.into_iter().filter(|node| node.down_for.is_none());
