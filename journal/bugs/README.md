@@ -491,7 +491,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [rollback-leaves-import-locked](rollback-leaves-import-locked.md) | A standby that went back a release during an import kept its keys locked for good | fixed |
 | [over-size-cannot-clear](over-size-cannot-clear.md) | A tenant over its size could not clear for minutes after a large commit | fixed |
 | [rate-expires-snapshot](rate-expires-snapshot.md) | A tenant's long scan stopped all its transactions, and ended its own snapshot | fixed |
-| [switchover-breaks-export](switchover-breaks-export.md) | After a switchover, an unfinished export could not go on, and was to be removed | fixed |
+| [switchover-breaks-export](switchover-breaks-export.md) | After a switchover, an unfinished export could not go on, and was to be removed | partly fixed |
 | [refounded-witness-allows-failover](refounded-witness-allows-failover.md) | A witness that had lost all its disks allowed a failover that dropped more than `--max-lag` | fixed |
 | [recovery-keeps-grown-timeout](recovery-keeps-grown-timeout.md) | After earlier stalls, two bad machines could stop commits for over ten seconds | fixed |
 | [snapshot-saved-while-erased](snapshot-saved-while-erased.md) | A node kept a snapshot that had ended, until it restarted, if its store saved it again while it was erased | fixed |

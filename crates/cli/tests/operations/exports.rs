@@ -5,7 +5,7 @@ use std::{fs, time::Duration};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::{Fixture, Outcome, snapshot, standby::standby_of};
+use crate::{Fixture, Outcome, eventually, snapshot, standby::standby_of};
 
 struct Desk {
     fixture: Fixture,
@@ -65,9 +65,29 @@ async fn an_export_goes_on_at_the_site_that_has_its_snapshot_after_a_switchover(
     let west = standby_of(&desk.fixture).await;
     desk.interrupt_an_export().await;
     west.run(&["standby", "switchover"]).await.output();
+    west.run(&["snapshot", "create", "own"]).await.output();
     fs::write(desk.path("out/part-000000.jsonl"), "").unwrap();
     let said = desk.export("out", &["--prefix", "a/"]).await.output();
     assert!(said.contains("Exported 2 rows of the keys"), "{said}");
+}
+
+#[tokio::test]
+async fn an_export_does_not_go_on_with_a_version_that_a_failover_has_dropped() {
+    let mut desk = Desk::new().await;
+    let mut west = standby_of(&desk.fixture).await;
+    (0..3).for_each(|node| west.cluster.node(node).kill());
+    desk.interrupt_an_export().await;
+    (0..3).for_each(|node| desk.fixture.cluster.node(node).kill());
+    eventually(west.cluster.restart_all()).await.unwrap();
+    west.run(&["standby", "failover", "--yes"]).await.output();
+    eventually(desk.fixture.cluster.restart_all()).await.unwrap();
+    eventually(async {
+        while !desk.fixture.run(&["standby", "status"]).await.stdout.contains("has stopped") {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    })
+    .await;
+    desk.export("out", &["--prefix", "a/"]).await.fails_with(&["a failover has dropped"]);
 }
 
 #[tokio::test]

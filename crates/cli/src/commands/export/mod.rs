@@ -18,7 +18,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use futures::FutureExt;
-use ledgerline_client::{Database, Error, Options, Scan, Snapshot};
+use ledgerline_client::{Database, Options, Scan, Snapshot};
 use ledgerline_protocol::{KeyRange, Trust, key_after};
 use parking_lot::Mutex;
 
@@ -191,19 +191,23 @@ impl Export {
         let is_same = self.snapshot.as_ref().map_or(contents.owns_snapshot, |it| it == name);
         ensure!(is_same, "it is of the snapshot `{name}`");
         ensure!(contents.format == format, "its format is {}", contents.format.extension());
-        let snapshot = match database.snapshot(name).await {
+        let open_at = async |site: &Database| {
+            let snapshot = site.snapshot(name).await?;
+            let is_same = snapshot.record().id == contents.snapshot;
+            ensure!(is_same, "`{name}` is now the name of another snapshot");
+            Ok(snapshot)
+        };
+        let snapshot = match open_at(database).await {
+            Ok(snapshot) => snapshot,
             // A snapshot stays at its site, which may have been the primary when the export began.
-            Err(missing @ Error::Snapshot(_)) => {
-                let local = self.cluster.connect()?.database;
-                local.with_options(*database.options()).snapshot(name).await.or(Err(missing))?
+            Err(missing) => {
+                let is_dropped = database.was_dropped(contents.snapshot.version).await?;
+                ensure!(!is_dropped, "a failover has dropped its version");
+                let local = self.cluster.connect()?.database.with_options(*database.options());
+                open_at(&local).await.or(Err(missing))?
             }
-            found => found?,
         };
         let range = contents.range()?;
-        ensure!(
-            snapshot.record().id == contents.snapshot,
-            "`{name}` is now the name of another snapshot"
-        );
         // The export's own snapshot has only the keys that its first command wanted.
         let wanted =
             if contents.owns_snapshot { wanted.clone() } else { range_of(&snapshot, wanted)? };
