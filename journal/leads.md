@@ -80,3 +80,7 @@ None of these has a reproducer with a control.
 - `check` fails during a routine recovery.
 - Once, two nodes of a standby exited without a message around a pause of 8 s. Once, a restore on mixed releases had not ended a minute after 41 rounds of kills.
 - Unnamed snapshots stay at the old site after a switchover. By reading, they end there with their lease, within a minute, and their readers get an error.
+- Once, `backup status` hung for 200 s at a primary that its witness had fenced.
+- After its reseeding, an old primary said that an interrupted import had "failed before it wrote anything", although it had cleared the keys.
+- By reading: a backup that is made before `finalize` has no list of half-written keys.
+- Not run on real processes: the rule for two runs from one generation, and a very long shard map.
