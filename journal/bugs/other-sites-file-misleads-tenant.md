@@ -6,9 +6,9 @@
 
 **Cause.** A node refused a tenant's connection by its own table before it gave a view, so the client never learned of the other site. And the client took the other site's refusals for silence.
 
-**Fix.** A site that has stopped or is being seeded lets in a name that it has never known, with no rights and for two seconds at a time. A client that waits for a primary fails while most of the other site's nodes refuse it.
+**Fix.** A site that has stopped or is being seeded lets in a name that it has never known, with no rights and for two seconds at a time. A tenant that waits there for a primary fails while most of the other site's nodes say that it has no rights.
 
-**Cost.** Such a site shows its view, with both sites' addresses, to a certificate of the authority whose name it knows neither as a tenant nor as revoked.
+**Cost.** Such a site shows its view, with both sites' addresses, and its status to a certificate of the authority whose name it knows neither as a tenant nor as revoked.
 
 **What still takes the primary's file.** A site that has suspended its tenants refuses all, and one that has stopped refuses a name that was reinstated since. A standby that lags knows a new tenant once it has caught up.
 

@@ -36,6 +36,11 @@ pub struct Access {
     pub meter: Option<Arc<Meter>>,
 }
 
+impl Access {
+    /// How the refusal of a tenant without rights ends. Clients tell it from other refusals by this.
+    pub const NO_RIGHTS: &str = "is unknown, or has been revoked";
+}
+
 /// Counts the work of one client's connections. Its counters are those of [`Usage`].
 #[derive(Default)]
 pub struct Meter {

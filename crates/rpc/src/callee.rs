@@ -175,7 +175,7 @@ impl Closing {
     ) -> Self {
         let (&Accepted { trust, client, .. }, name) = (accepted, accepted.name.clone());
         if let (Some(tenant), None, None) = (&name.tenant, &access.rights, &access.refusal) {
-            access.refusal = Some(format!("the tenant `{tenant}` is unknown, or has been revoked"));
+            access.refusal = Some(format!("the tenant `{tenant}` {}", Access::NO_RIGHTS));
         }
         Self(intake.admit(client, runtime.now(), |caller| Session {
             runtime: runtime.clone(),

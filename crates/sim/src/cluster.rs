@@ -170,6 +170,11 @@ impl Cluster {
         self.file.borrow().clone()
     }
 
+    /// Gives the cluster file a new id, for processes that start later.
+    pub fn change_id(&self) {
+        self.file.borrow_mut().id = ClusterId(self.rng.u64());
+    }
+
     /// Edits the cluster file, for processes that start later.
     pub fn set_seeds(&self, seeds: &[Address]) {
         self.file.borrow_mut().seeds = seeds.to_vec();

@@ -17,7 +17,7 @@ use ledgerline_protocol::{
     messages::{proxy::Priority, standby::Progress},
     site::{Remote, Site, SiteRole},
 };
-use ledgerline_rpc::RpcError;
+use ledgerline_rpc::{Access, RpcError};
 use ledgerline_runtime::{Instant, Runtime, Signal, race};
 use parking_lot::Mutex;
 
@@ -152,9 +152,13 @@ impl OtherSite {
                 }
             };
             let follow = distant.follow_views_and_ends(on_view, |node, began, error| {
-                let is_waiting =
-                    self.view.read(|view| site_in(view).is_some_and(|it| !it.is_primary()));
-                refusals.on_end(node, began, Some(error).filter(|_| is_waiting));
+                // A seeded standby has the primary's table, and may yet replace whatever now has its addresses.
+                let is_outdated = |it: &Site| {
+                    it.role == SiteRole::Stopped || (it.is_standby() && it.exact_from.is_none())
+                };
+                let counts = self.view.read(|view| site_in(view).is_some_and(is_outdated))
+                    && matches!(&error, RpcError::Refused(why) if why.ends_with(Access::NO_RIGHTS));
+                refusals.on_end(node, began, Some(error).filter(|_| counts));
             });
             let is_primary = |theirs: &View| {
                 let theirs = theirs.cluster_state.site();
@@ -295,7 +299,7 @@ impl OtherSite {
     }
 }
 
-/// The other site's nodes that refuse a client which waits for a primary. Its transactions fail while most of them do.
+/// The other site's nodes that refuse a tenant which waits for a primary. Its transactions fail while most of them do.
 struct Refusals<'a> {
     pipeline: &'a Pipeline,
     nodes: usize,

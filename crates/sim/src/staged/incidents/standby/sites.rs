@@ -14,7 +14,7 @@ use ledgerline_runtime::Runtime;
 
 use crate::{
     cluster::Cluster,
-    staged::incidents::SECOND,
+    staged::{foundings::erase, incidents::SECOND},
     world::{Link, MachineId},
 };
 
@@ -52,6 +52,15 @@ impl Sites {
         let operator = self.local(site, Trust::Operator);
         admin::found(operator.rpc(), &self.clusters[site].file()).await.unwrap();
         operator.run(|tx| tx.get("")).await.unwrap();
+    }
+
+    /// Its machines lose their disks, and become an empty cluster with the same file.
+    pub async fn found_again(&self, site: usize) {
+        self.cut_power(site);
+        self.clusters[site].machines().iter().for_each(|machine| erase(machine));
+        self.restore_power(site);
+        self.sleep(SECOND).await;
+        self.found(site).await;
     }
 
     fn place(&self, site: usize, machine: MachineId) {

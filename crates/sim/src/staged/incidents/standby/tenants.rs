@@ -201,3 +201,28 @@ fn a_standby_that_has_heard_of_its_detachment_is_attached_again_and_serves_tenan
         assert_eq!(read_as(&sites, 1, "kept").await, Ok(None));
     });
 }
+
+#[test]
+fn clients_wait_for_a_failover_beside_another_cluster_at_the_primarys_addresses() {
+    for has_other_id in [false, true] {
+        stage_at_length(scenario(), async move |cluster, _| {
+            let clusters = [3; 2].map(|machines| cluster.start_another(machines));
+            let sites = Sites::of(clusters.into());
+            sites.sleep(SECOND / 2).await;
+            futures::join!(sites.found(0), sites.found(1));
+            attach_with_tenants(&sites).await;
+            if has_other_id {
+                sites.clusters[0].change_id();
+            }
+            sites.found_again(0).await;
+            let (tenant, plain) = (connect(&sites.clusters[1], "kept"), sites.application(1));
+            let fail_over = async {
+                sites.sleep(5 * SECOND).await;
+                sites.admin(1).fail_over(false).await.unwrap();
+            };
+            let read = async |client: &Database| client.run(|tx| tx.get("t/x")).await;
+            let reads = futures::join!(read(&tenant), read(&plain), fail_over);
+            assert_eq!(reads, (Ok(None), Ok(None), ()));
+        });
+    }
+}
