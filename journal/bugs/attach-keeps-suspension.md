@@ -6,6 +6,6 @@
 
 **Cause.** The command ended the suspension by a commit at the standby, which had to wait for the primary's batches.
 
-**Fix.** The first batch of the seeding ends it, and the command commits nothing there. A primary of protocol 11 does not send that, so its standby needs `tenant resume`.
+**Fix.** The first batch of the seeding ends it, and the command commits nothing there. The standby does that itself, since [a primary of protocol 11 would not](detach-before-upgrade-locks-tenants-out.md).
 
 **Test.** `seeding_ends_a_standbys_suspension_without_the_command` fails if the seeding does not end it.

@@ -25,6 +25,7 @@ use ledgerline_protocol::{
         standby::{Acknowledge, Mirrored, Progress, Ship, Shipment},
     },
     site::{SEEDING_KEY, SOURCE_KEY, Site, SiteChange},
+    tenants::APPROVAL_KEY,
 };
 use ledgerline_rpc::{RpcError, Seed};
 use ledgerline_runtime::{Instant, probe, race};
@@ -197,11 +198,16 @@ impl Follower {
                 next = runtime.patiently(silence, stream.next()).await;
             }
             match next.unwrap_or(Err(RpcError::Lost)) {
-                Ok(Shipment::Batches { batches, seeded_to: reached, follows }) => {
+                Ok(Shipment::Batches { mut batches, seeded_to: reached, follows }) => {
                     let own =
                         self.source_at(self.last.get().version).filter(|_| seeded_to.is_some());
                     if own.zip(follows).is_some_and(|(own, theirs)| own != theirs) {
                         return Shipment::DIVERGED.into();
+                    }
+                    if let (None, Some(first)) = (&seeded_to, batches.first_mut()) {
+                        // A suspension here was of the table that is now being replaced.
+                        let resume = Mutation::new(MutationKind::Clear, APPROVAL_KEY, b"");
+                        first.mutations = first.mutations.iter().chain([resume]).collect();
                     }
                     *seeded_to = Some(reached);
                     self.mirror_under_locks(batches).await;

@@ -17,7 +17,6 @@ use ledgerline_protocol::{
     },
     shard_map::WrittenOff,
     site::{MIRRORED, SEEDING_KEY, Site, SiteRole},
-    tenants::APPROVAL_KEY,
 };
 use ledgerline_rpc::Feed;
 use ledgerline_runtime::{probe, race};
@@ -97,9 +96,6 @@ impl SiteService {
             let mut unrecorded_above = std::mem::replace(&mut reached, batch.version);
             if std::mem::take(&mut is_first) {
                 batch.mutations = with_page(&batch.mutations, &ask, &Page::default());
-                // A suspension at the standby was of the table that is now being replaced.
-                let resume = Mutation::new(MutationKind::Clear, APPROVAL_KEY, b"");
-                batch.mutations = batch.mutations.iter().chain([resume]).collect();
             } else if *seeded_to < *KEYSPACE_END && reached >= next_page_at {
                 // The next page waits for a commit made now. So the stream first catches up, and has a
                 // batch to carry that page even if the primary is idle.

@@ -345,6 +345,10 @@ impl SiteAdmin {
         };
         let look = self.runtime.timeout(VIEW_TIMEOUT, look).await.ok().flatten();
         let (site, serves_tenants) = look.ok_or(AdminError::NoController)?;
+        // Nodes of protocol 11 would leave the suspension in place through a later seeding.
+        if serves_tenants && self.has_old_nodes().await {
+            return refuse("this site's nodes must first be upgraded");
+        }
         // By its read, this commits in no generation of a later role.
         let suspend = async |tx: Transaction| {
             if !database.are_tenants_suspended(&tx).await?
@@ -375,6 +379,12 @@ impl SiteAdmin {
             self.change(stop, CHANGE_TIMEOUT).await?;
         }
         Ok(())
+    }
+
+    async fn has_old_nodes(&self) -> bool {
+        let status = super::status(&self.nodes.rpc().unaffiliated(), &self.file()).await;
+        status.is_ok_and(|it| it.nodes.iter().any(|node| node.info.release.protocols.newest < 12))
+            && !self.can_stop().await.unwrap_or(true)
     }
 
     async fn can_stop(&self) -> Result<bool> {

@@ -6,7 +6,7 @@ use ledgerline_backup::{
     Error, job,
     restore::{Moment, statuses},
 };
-use ledgerline_client::admin;
+use ledgerline_client::admin::{self, Detached};
 use ledgerline_protocol::{ProtocolRange, Trust, messages::control::Configure};
 
 use super::{
@@ -18,7 +18,10 @@ use super::{
     sites::Sites,
     stage_at_length,
 };
-use crate::{cluster::Cluster, staged::incidents::restores::Site};
+use crate::{
+    cluster::Cluster,
+    staged::incidents::{restores::Site, tenants::writer_of},
+};
 
 const OLD: ProtocolRange = ProtocolRange { oldest: 11, newest: 11 };
 
@@ -128,5 +131,20 @@ fn a_backup_leaves_out_an_import_that_died_before_the_upgrade_was_finalized() {
         sites.persist(async || admin::configure(rpc, &file, Configure::Finalize(12)).await).await;
         site.restore(Moment::Version(site.backed_up().await), true).await.unwrap();
         assert_eq!(site.rows().await, before);
+    });
+}
+
+#[test]
+fn a_detachment_leaves_no_suspension_that_the_standbys_release_cannot_end() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = upgraded_sites(cluster).await;
+        sites.local(0, Trust::Operator).set_tenant("kept", &writer_of("t/")).await.unwrap();
+        sites.cut_power(1);
+        sites.clusters[1].nodes().iter().for_each(|node| node.protocols.set(OLD));
+        sites.restore_power(1);
+        sites.sleep(5 * SECOND).await;
+        sites.until_ready(1).await;
+        assert_eq!(sites.admin(0).detach(false).await.unwrap(), Detached::WithOldRights);
+        assert!(!sites.admin(1).are_tenants_suspended().await.unwrap());
     });
 }
