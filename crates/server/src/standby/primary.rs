@@ -75,7 +75,7 @@ impl Primary {
             if self.witness.is_none() {
                 return pending().await;
             }
-            let witness = race(self.consult_witness(host), self.notice_forced_failover(host));
+            let witness = race(self.consult_witness(host), self.check_testimony(host));
             match race(self.follow_standby(host), witness).await {}
         };
         stop(host, &self.generation.logs, race(self.hear_of_successor(host), limit).await).await
@@ -200,13 +200,14 @@ impl Primary {
         }
     }
 
-    /// An operator who forces a failover vouches that this site has stopped, and may be wrong.
-    async fn notice_forced_failover(&self, host: &Host) -> Infallible {
+    /// An operator who forces a failover vouches that this site has stopped, and may be wrong. And a witness that has
+    /// lost its record must be told again, or it would confirm the primary that this one has replaced.
+    async fn check_testimony(&self, host: &Host) -> Infallible {
+        let is_void =
+            |known: Testimony| !known.confirms(self.site.epoch) || known == Testimony::default();
         loop {
             host.runtime.sleep(review_interval(&self.site)).await;
-            if self.testified.get() == Some(true)
-                && self.inquire().await.is_some_and(|known| !known.confirms(self.site.epoch))
-            {
+            if self.testified.get() == Some(true) && self.inquire().await.is_some_and(is_void) {
                 self.testified.set(None);
             }
         }

@@ -203,3 +203,38 @@ fn a_witness_that_has_been_founded_again_lets_no_failover_through() {
         set(&sites.application(1), "forced").await;
     });
 }
+
+/// The first primary is off through a failover and the loss of the witness's disks, and boots out of the other site's reach.
+fn boot_beside_blank_witness(is_successor_cut_off: bool) {
+    stage(scenario(), async move |cluster, _| {
+        let sites = Sites::start(cluster, true).await;
+        sites.attach(1).await;
+        sites.sleep(3 * SECOND).await;
+        sites.cut_power(0);
+        sites.admin(1).fail_over(false).await.unwrap();
+        sites.sleep(3 * SECOND).await;
+        if is_successor_cut_off {
+            cluster.network.cut(&sites.between(1, 2));
+        }
+        sites.found_again(2).await;
+        sites.sleep(10 * SECOND).await;
+        let [old, new] = [0, 1].map(|site| impatient(&sites.local(site, Trust::Client)));
+        cluster.network.cut(&sites.between(0, 1));
+        set(&new, "key").await;
+        sites.restore_power(0);
+        sites.sleep(5 * SECOND).await;
+        assert_eq!(old.run(|tx| tx.get("key")).await, Err(Error::TimedOut), "two primaries");
+    });
+}
+
+#[test]
+fn a_witness_that_has_been_founded_again_is_told_of_the_failover() {
+    boot_beside_blank_witness(false);
+}
+
+/// Known issue: refounded-witness-makes-two-primaries.
+#[test]
+#[should_panic(expected = "two primaries")]
+fn a_blank_witness_that_hears_only_from_the_replaced_primary_does_not_confirm_it() {
+    boot_beside_blank_witness(true);
+}
