@@ -8,7 +8,7 @@
 
 **Fix.** A resumed export that does not find its snapshot at the primary looks at the site of its cluster file. One that runs during the switchover still ends, and goes on when it is run again.
 
-**What is left** is [a known issue](../../docs/known-issues.md): with the file of the other site it is still told to begin anew. No test shows that.
+**What is left** is [a known issue](../../docs/known-issues.md): with the file of the other site it is still told to begin anew. `an_export_goes_on_after_a_switchover_with_the_new_primarys_file` is expected to fail.
 
 **Found by a second reader.** The first fix also went on after a failover, with commits that this had dropped. Such a version is now refused. It also missed the case in which both sites have a snapshot of that name.
 

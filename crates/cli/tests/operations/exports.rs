@@ -90,6 +90,19 @@ async fn an_export_does_not_go_on_with_a_version_that_a_failover_has_dropped() {
     desk.export("out", &["--prefix", "a/"]).await.fails_with(&["a failover has dropped"]);
 }
 
+/// Known issue: switchover-breaks-export.
+#[tokio::test]
+#[should_panic(expected = "the export does not go on")]
+async fn an_export_goes_on_after_a_switchover_with_the_new_primarys_file() {
+    let desk = Desk::new().await;
+    let west = standby_of(&desk.fixture).await;
+    desk.interrupt_an_export().await;
+    west.run(&["standby", "switchover"]).await.output();
+    let said = west.run(&["export", "--to", &desk.path("out"), "--prefix", "a/"]).await;
+    assert!(!said.stderr.contains("remove it to begin anew"), "the export does not go on");
+    said.output();
+}
+
 #[tokio::test]
 async fn a_running_export_renews_its_snapshot() {
     let desk = Desk::new().await;
