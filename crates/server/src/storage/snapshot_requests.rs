@@ -13,7 +13,11 @@ use ledgerline_protocol::messages::snapshots::{
 };
 use ledgerline_protocol::messages::storage::{ReadError, Scan};
 use ledgerline_protocol::messages::{Call, Request};
-use ledgerline_protocol::{Trust, snapshots::SnapshotId, tenants::is_filtered};
+use ledgerline_protocol::{
+    Trust,
+    snapshots::SnapshotId,
+    tenants::{Rights, Tenant, is_filtered},
+};
 use ledgerline_rpc::{Incoming, Quota, Responder};
 use ledgerline_runtime::{Tasks, probe};
 use tokio::sync::Semaphore;
@@ -129,6 +133,13 @@ impl SnapshotRequests {
         let trust = responder.trust();
         if !self.host.confirm_site().await {
             return;
+        }
+        // A site that may lack the primary's tenants lets any name in, but only to show it the view.
+        if let Some(Rights { name, readable, .. }) = responder.rights().map(|it| &**it)
+            && *readable == Rights::new(name, &Tenant::default()).readable
+        {
+            let refusal = format!("the tenant `{name}` may read nothing here");
+            return responder.send(&Err(refusal));
         }
         // A lease must not run out because the cluster is busy.
         let is_urgent = trust != Trust::Client || matches!(request, ManageSnapshots::Renew(_));

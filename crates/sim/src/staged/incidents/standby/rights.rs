@@ -218,3 +218,16 @@ fn a_tenant_finds_the_primary_with_the_file_of_a_standby_that_is_being_seeded() 
         assert_eq!(read, Ok(None), "the standby has turned a valid tenant away");
     });
 }
+
+#[test]
+fn a_stopped_site_takes_no_snapshot_for_a_name_that_is_no_tenant() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let (sites, _) = start(cluster).await;
+        sites.admin(1).detach(true).await.unwrap();
+        sites.sleep(2 * SECOND).await;
+        let [kept, stranger] =
+            ["kept", "stranger"].map(|name| connect_locally(&sites.clusters[1], name));
+        assert!(stranger.take_snapshot(KeyRange::USER).await.is_err(), "a stranger has a snapshot");
+        kept.take_snapshot(KeyRange::prefix(b"kept/")).await.unwrap();
+    });
+}
