@@ -492,6 +492,12 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [over-size-cannot-clear](over-size-cannot-clear.md) | A tenant over its size could not clear for minutes after a large commit | fixed |
 | [rate-expires-snapshot](rate-expires-snapshot.md) | A tenant's long scan stopped all its transactions, and ended its own snapshot | fixed |
 | [switchover-breaks-export](switchover-breaks-export.md) | After a switchover, an unfinished export could not go on, and was to be removed | partly fixed |
+| [rebuilt-primary-fails-waiting-clients](rebuilt-primary-fails-waiting-clients.md) | Another cluster at a lost primary's addresses failed the clients that waited for the failover | fixed |
+| [detach-before-upgrade-locks-tenants-out](detach-before-upgrade-locks-tenants-out.md) | A standby that a primary of protocol 11 seeded again kept its tenants suspended | fixed |
+| [refounded-witness-makes-two-primaries](refounded-witness-makes-two-primaries.md) | A witness that has lost its disks confirms a replaced primary, until the new one reaches it | partly fixed |
+| [stranger-takes-snapshots](stranger-takes-snapshots.md) | At a stopped site, a name that was never a tenant could take snapshots | fixed |
+| [check-blames-young-snapshot](check-blames-young-snapshot.md) | `check` blamed the disks for a snapshot that a stalled standby had not saved yet | fixed |
+| [self-stopped-backup-omits-commits](self-stopped-backup-omits-commits.md) | The backup of a detached standby that had stopped by itself restored times whose commits it lacked | fixed |
 | [refounded-witness-allows-failover](refounded-witness-allows-failover.md) | A witness that had lost all its disks allowed a failover that dropped more than `--max-lag` | fixed |
 | [recovery-keeps-grown-timeout](recovery-keeps-grown-timeout.md) | After earlier stalls, two bad machines could stop commits for over ten seconds | fixed |
 | [snapshot-saved-while-erased](snapshot-saved-while-erased.md) | A node kept a snapshot that had ended, until it restarted, if its store saved it again while it was erased | fixed |

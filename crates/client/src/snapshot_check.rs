@@ -69,6 +69,7 @@ async fn read_back(database: &Database, node: &Address, id: SnapshotId) -> Resul
                 failures += 1;
                 runtime.sleep(RETRY_AFTER).await;
             }
+            Ok(Ok(Err(ReadError::Behind(_)))) => return Err("it has yet to save its copy".into()),
             _ => return Err("it does not answer, or its disk fails".into()),
         }
     }

@@ -3,8 +3,9 @@
 use ledgerline_client::{
     Options, Transaction,
     admin::{Refounding, WriteOff},
+    check::check,
 };
-use ledgerline_protocol::Trust;
+use ledgerline_protocol::{KeyRange, Trust};
 
 use super::{SECOND, mishaps::set, scenario, sites::Sites, stage};
 use crate::{
@@ -83,5 +84,24 @@ fn a_standby_whose_disks_are_at_their_reserve_takes_what_can_free_them() {
         // Its distributor needs such commits to move shards to new nodes.
         let operator = sites.local(1, Trust::Operator).with_options(Options::system());
         operator.run(clear(b"\xff/own")).await.unwrap();
+    });
+}
+
+#[test]
+fn check_says_that_a_stalled_standby_has_yet_to_save_a_snapshot() {
+    stage(scenario(), async |cluster, _| {
+        let sites = Sites::start(cluster, false).await;
+        sites.attach(1).await;
+        let standby = sites.local(1, Trust::Operator);
+        sites.sleep(3 * SECOND).await;
+        standby.create_snapshot("young", KeyRange::USER, 3600 * SECOND).await.unwrap();
+        sites.sleep(SECOND / 2).await;
+        sites.cut_power(0);
+        sites.sleep(8 * SECOND).await;
+        let faults = check(&standby, |_| {}).await.unwrap().unreadable_snapshots;
+        assert!(
+            !faults.is_empty() && faults.iter().all(|it| it.contains("yet to save")),
+            "{faults:?}"
+        );
     });
 }
