@@ -314,6 +314,9 @@ impl Node {
                     None => continue,
                 };
             if is_refused {
+                if !self.may_refuse(controller).await {
+                    return host.runtime.sleep(FIND_CONTROLLER_HOLD).await;
+                }
                 host.halt.stop(Reason::OtherRun(OtherRun));
                 return std::future::pending().await;
             }

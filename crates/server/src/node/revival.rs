@@ -11,7 +11,7 @@ use std::{collections::BTreeSet, future::pending, io, rc::Rc, sync::Arc, time::D
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use ledgerline_protocol::{
-    ClusterState, Process,
+    Address, ClusterState, Process,
     limits::COPIES,
     messages::control::{Identify, Learn},
 };
@@ -93,13 +93,27 @@ impl Node {
             let mut former = self.contacts.borrow().clone();
             former.retain(|at| own.processes().all(|it| it.address != *at));
             let Some(at) = former.get(turn % former.len().max(1)) else { continue };
-            let reply = self.any_founding.seed(at).call(&Identify);
-            if let Ok(Ok(identity)) = host.runtime.timeout(INQUIRY_TIMEOUT, reply).await
-                && identity.cluster_state.is_some_and(|theirs| theirs.is_overtaken_by(&own))
-            {
-                drop(host.bypass.seed(at).call(&Learn(own)));
-            }
+            self.tell_if_revived(at).await;
         }
+    }
+
+    /// Whether the node must exit because `controller` has refused it. A revived one would so turn the cluster's own
+    /// coordinators away one by one, and never hear from three.
+    pub(super) async fn may_refuse(&self, controller: &Address) -> bool {
+        self.tell_if_revived(controller).await == Some(false)
+    }
+
+    /// Says whether this node's cluster state has overtaken that of the node `at` an address. `None` if that gives none.
+    async fn tell_if_revived(&self, at: &Address) -> Option<bool> {
+        let (host, reply) = (&self.host, self.any_founding.seed(at).call(&Identify));
+        let theirs = host.runtime.timeout(INQUIRY_TIMEOUT, reply).await.ok()?.ok()?.cluster_state?;
+        let own = host.cluster_state()?;
+        let is_revived = theirs.is_overtaken_by(&own);
+        if is_revived {
+            tracing::warn!(node = %at, "a node is in a run that lacks commits of this node's");
+            drop(host.bypass.seed(at).call(&Learn(own)));
+        }
+        Some(is_revived)
     }
 
     /// Drops `work` at the moment when the node stops, and does not begin it after that.

@@ -1,6 +1,9 @@
 //! The first coordinators boot again after they were replaced: two as they died, two erased, and one with an old disk.
 
-use std::rc::Rc;
+use std::{
+    rc::Rc,
+    sync::atomic::{AtomicBool, Ordering},
+};
 
 use ledgerline_client::{Database, Error};
 use ledgerline_protocol::{
@@ -10,7 +13,7 @@ use ledgerline_protocol::{
 
 use super::{
     SECOND, application,
-    margins::stage_at_length,
+    margins::{stage_at_length, stage_at_length_on},
     other_runs::{expect, images, restart_all_with, restart_with, set, waiting_for},
 };
 use crate::{
@@ -167,6 +170,41 @@ fn a_revived_run_stops_although_no_cluster_file_names_both_sides() {
         expect(cluster, story, "new").await;
         assert!(!is_served(story, &misled).await, "the revived run serves");
     });
+}
+
+#[test]
+fn a_revived_controller_does_not_turn_away_its_successors_as_they_boot_one_by_one() {
+    static PLAYED: AtomicBool = AtomicBool::new(false);
+    let incident = async |cluster: &Rc<Cluster>, story: &Story| {
+        boot_founders(cluster, &with_two_erased(retire_founders(cluster, story, 4).await)).await;
+        let (nodes, misled) = (cluster.nodes(), application(cluster));
+        // Only the founder that has stayed a coordinator is taken for their controller by the successors.
+        for elections in 0.. {
+            set(&misled, "revived").await;
+            let at = misled.view().get().unwrap().controller.clone().unwrap();
+            if at == nodes[4].address {
+                break;
+            } else if elections == 5 {
+                return;
+            }
+            let controller = nodes.iter().find(|it| it.address == at).unwrap();
+            cluster.take_down(controller);
+            cluster.sleep(2 * SECOND).await;
+            cluster.bring_up(controller);
+            cluster.sleep(3 * SECOND).await;
+        }
+        let began = cluster.timeline().now();
+        for node in &nodes[5..] {
+            start(cluster, node);
+            cluster.sleep(3 * SECOND).await;
+        }
+        assert_eq!(cluster.machines_stopped_since(began), 0, "a successor has exited");
+        cluster.sleep(10 * SECOND).await;
+        expect(cluster, story, "new").await;
+        PLAYED.store(true, Ordering::Relaxed);
+    };
+    super::play_in_parallel(0..6, |seed| stage_at_length_on(seed, Scenario::calm(5), incident));
+    assert!(PLAYED.load(Ordering::Relaxed), "that founder was never elected");
 }
 
 #[test]
