@@ -83,6 +83,8 @@ pub(crate) struct Known {
     pub notices: Vec<(Version, RestoreNotice)>,
     /// For a tenant, the ranges whose notices it was shown.
     pub readable: Option<Vec<KeyRange>>,
+    /// The client is known to be no tenant. Nodes of protocol 11 show a tenant no ranges either, so they cannot tell it that.
+    pub is_no_tenant: bool,
 }
 
 impl Known {
@@ -93,11 +95,6 @@ impl Known {
                 .readable
                 .as_ref()
                 .is_none_or(|ranges| ranges.iter().any(|it| it.intersects(range)))
-    }
-
-    /// Whether the notices have been read, and not by a tenant.
-    pub fn is_of_all_keys(&self) -> bool {
-        self.through.is_some() && self.readable.is_none()
     }
 
     pub fn last_notice(&self, range: &KeyRange, at: Version) -> Option<Version> {
@@ -191,7 +188,8 @@ mod tests {
             };
             (Version(committed), notice)
         });
-        let known = Known { through: Some(Version(60)), notices: notices.into(), readable: None };
+        let known =
+            Known { through: Some(Version(60)), notices: notices.into(), ..Known::default() };
         let check = |range, since, at| known.continuity(range, Version(since), Version(at));
         assert_eq!(check(&ada, 15, 29), Unbroken);
         assert_eq!([0, 15].map(|since| check(&ada, since, 32)), [Restoring; 2]);
@@ -213,7 +211,7 @@ mod tests {
             (Version(5), RestoreNotice::abandoned(KeyRange::new("a", "z"))),
             (Version(9), lower),
         ];
-        let known = Known { through: Some(Version(10)), notices, readable: None };
+        let known = Known { through: Some(Version(10)), notices, ..Known::default() };
         let check = |end| known.continuity(&KeyRange::new("b", end), Version(0), Version(10));
         assert_eq!(["m", "n"].map(check), [Restored, Abandoned]);
     }
@@ -227,7 +225,7 @@ mod tests {
             (Version(31), RestoreNotice::half_written_at_source(part.clone(), Version(9))),
             (Version(32), last),
         ];
-        let known = Known { through: Some(Version(40)), notices, readable: None };
+        let known = Known { through: Some(Version(40)), notices, ..Known::default() };
         let check = |since| known.continuity(&all, Version(since), Version(40));
         assert_eq!([0, 9, 10, 35].map(check), [Abandoned, Abandoned, Restored, Unbroken]);
         assert_eq!(known.half_written(&all, Version(40)), [(part, Version(9))]);
@@ -244,7 +242,7 @@ mod tests {
             ..RestoreNotice::abandoned(range.clone())
         };
         let notices = vec![(Version(5), of(0)), (Version(30), of(10)), (Version(50), of(40))];
-        let known = Known { through: Some(Version(60)), notices, readable: None };
+        let known = Known { through: Some(Version(60)), notices, ..Known::default() };
         let check = |since| known.continuity(&range, Version(since), Version(60));
         assert_eq!([3, 20, 45].map(check), [Restored, Restored, Rewound]);
     }
