@@ -17,7 +17,7 @@ use ledgerline_protocol::{KeyRange, Version, key_after};
 
 use super::{
     CHANGE_COUNT, CHANGES, COUNTERS, Change, Cursor, INDEXES, IndexId, IndexVersion, MARKS,
-    RECORDS, Record, RecordId, RecordStore, Slot, Usage, WRITERS, decode_counter,
+    RECORD_COUNT, RECORDS, Record, RecordId, RecordStore, Slot, Usage, WRITERS, decode_counter,
     entries::{Entries, Entry, IndexVersions},
     index_checks::{Check, Definitions, Subject},
 };
@@ -67,18 +67,32 @@ impl<R: Record> RecordStore<R> {
     }
 
     /// A release with other definitions writes nothing where a query reads. So the query conflicts with every save
-    /// whose writer's key lacks the prefix `alike`, and with those of protocol 11, which have no such key.
+    /// whose writer's key lacks the prefix `alike`.
     fn conflict_with_writers_unlike(&self, tx: &impl Transaction, alike: &[u8]) {
         let [all, alike] = [&self.key(&WRITERS)[..], alike].map(KeyRange::prefix);
         tx.add_read_conflict_range(KeyRange::new(all.begin, alike.begin));
         tx.add_read_conflict_range(KeyRange::new(alike.end, all.end));
-        tx.add_read_conflict_key(&self.key(&CHANGE_COUNT));
+    }
+
+    /// Saves of protocol 11 have no writer's key, but each adds to the counter of changes. If every record has the
+    /// version `built`, the first save without it either adds a record or takes one from that version's counter.
+    fn conflict_with_old_writers(
+        &self,
+        tx: &impl Transaction,
+        built: Option<(IndexId, IndexVersion)>,
+    ) {
+        let counters = match built {
+            Some(built) => vec![self.key(&RECORD_COUNT), self.version_counter(built)],
+            None => vec![self.key(&CHANGE_COUNT)],
+        };
+        counters.iter().for_each(|counter| tx.add_read_conflict_key(counter));
     }
 
     /// It conflicts with no writer that is known to have the same index. Without a version, that is only this client.
     pub(super) async fn check_built(&self, tx: &impl Transaction, index: IndexId) -> Result<()> {
         let Some(&(_, version)) = R::INDEX_VERSIONS.iter().find(|it| it.0 == index) else {
             self.conflict_with_writers_unlike(tx, &self.own_writer_key(tx));
+            self.conflict_with_old_writers(tx, None);
             return Box::pin(self.compare(tx, index, None, self.counters(tx))).await;
         };
         let mut versions = IndexVersions::declared::<R>().0;
@@ -86,7 +100,9 @@ impl<R: Record> RecordStore<R> {
         self.conflict_with_writers_unlike(tx, &self.writers_prefix(&versions));
         let counters = self.counters(tx).await?;
         let built = decode_counter(counters.rows.get(&self.version_counter((index, version))[..]))?;
-        if built == counters.records {
+        let is_built = built == counters.records;
+        self.conflict_with_old_writers(tx, is_built.then_some((index, version)));
+        if is_built {
             Ok(())
         } else if counters.is_small {
             Box::pin(self.compare(tx, index, Some(version), async { Ok(counters) })).await

@@ -60,9 +60,10 @@ const WRITERS: u16 = 7;
 const MARKS: (u16, u16) = (COUNTERS, 4);
 const DESTROYED: (u16, u16, &str) = (MARKS.0, MARKS.1, "destroyed");
 const SINCE: (u16, u16, &str) = (MARKS.0, MARKS.1, "since");
-/// Each save or delete makes the readers of the first of these counters conflict. Only those of protocol 11 and
-/// earlier do that to readers of the second, although all add to it.
 const RECORD_COUNT: (u16, u16) = (COUNTERS, 0);
+/// Each save or delete makes the readers of this counter conflict. Only those of protocol 11 and earlier do that to
+/// the readers of any other, which is how a query tells them.
+const BYTE_COUNT: (u16, u16) = (COUNTERS, 1);
 const CHANGE_COUNT: (u16, u16) = (COUNTERS, 2);
 
 /// The template of a value that is only its commit's stamp.

@@ -16,8 +16,8 @@ use futures::future::try_join_all;
 use ledgerline_protocol::{KeyRange, Version, key_after};
 
 use super::{
-    BARE_STAMP, CHANGE_COUNT, CHANGES, COUNTERS, DESTROYED, INDEXES, RECORD_COUNT, RECORDS, Record,
-    RecordId, RecordStore, SINCE, Slot, Usage,
+    BARE_STAMP, BYTE_COUNT, CHANGES, COUNTERS, DESTROYED, INDEXES, RECORDS, Record, RecordId,
+    RecordStore, SINCE, Slot, Usage,
     entries::{Entries, IndexVersions},
     slot::{Head, PART_BYTES, Stored},
 };
@@ -288,7 +288,7 @@ impl<R: Record> RecordStore<R> {
             new.difference(&old).for_each(|it| *version_growth.entry(it).or_default() += 1);
         }
         for (version, amount) in version_growth {
-            transaction.add(self.version_counter(version), amount);
+            transaction.add_without_conflict(self.version_counter(version), amount);
         }
         match is_destroyed {
             // That may have marked only an enclosing store.
@@ -302,12 +302,11 @@ impl<R: Record> RecordStore<R> {
     fn count(&self, transaction: &impl Transaction, growth: Usage) {
         for (counter, amount) in growth.counters() {
             let counter = (COUNTERS, counter);
-            if counter == CHANGE_COUNT {
-                transaction.add_without_conflict(self.key(&counter), amount);
-            } else if amount != 0 {
-                transaction.add(self.key(&counter), amount);
-            } else if counter == RECORD_COUNT {
-                transaction.add_write_conflict_key(&self.key(&counter));
+            match (counter, amount) {
+                (BYTE_COUNT, 0) => transaction.add_write_conflict_key(&self.key(&counter)),
+                (BYTE_COUNT, _) => transaction.add(self.key(&counter), amount),
+                (_, 0) => {}
+                _ => transaction.add_without_conflict(self.key(&counter), amount),
             }
         }
     }

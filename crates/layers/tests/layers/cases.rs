@@ -705,6 +705,48 @@ fn a_query_conflicts_with_a_save_by_the_layers_of_an_earlier_protocol() {
     });
 }
 
+/// Whether a transaction that queries an index with a version commits, although protocol 11 has meanwhile added to
+/// the `counters`. Its saves make no other conflict that a query could see.
+pub async fn query_outlasts_old_save(
+    store: &impl Store,
+    is_built: bool,
+    counters: &[&[u16]],
+) -> bool {
+    let texts = Texts::with(store, &[]).await;
+    let new = texts.release::<3>();
+    new.save(0, "Tea").await;
+    if !is_built {
+        texts.save(1, "Eggs").await;
+    }
+    let (tx, old) = (begin(store), begin(store));
+    assert_eq!(new.1.entries::<String>(&tx, new.1.index_equal(BY_WORD, "Milk")).await.unwrap(), []);
+    tx.set(b"has no milk".into(), Vec::new());
+    new.save(2, "Jam").await;
+    new.delete(0).await;
+    for path in counters {
+        let path = path.iter().flat_map(pack);
+        old.add(space().pack(&4).into_iter().chain(path).collect(), 0);
+    }
+    old.commit().await.unwrap();
+    tx.commit().await.is_ok()
+}
+
+#[test]
+fn a_query_on_a_built_index_conflicts_with_no_earlier_protocols_edit_that_keeps_its_version() {
+    run(async |store| {
+        let [records, bytes, changes, version]: [&[u16]; 4] = [&[0], &[1], &[2], &[3, BY_WORD, 1]];
+        let commits =
+            async |is_built, counters| query_outlasts_old_save(&store, is_built, counters).await;
+        let (edit, downgrade, new_record) =
+            ([bytes, changes], [bytes, changes, version], [records, bytes, changes]);
+        assert!(commits(true, &edit).await, "a query loses to an edit with the same index");
+        assert!(!commits(true, &downgrade).await);
+        assert!(!commits(true, &new_record).await);
+        assert!(commits(false, &[]).await);
+        assert!(!commits(false, &edit).await);
+    });
+}
+
 #[test]
 fn a_reader_of_the_usage_conflicts_with_a_save_that_changes_no_size() {
     run(async |store| {
