@@ -11,6 +11,7 @@ use ledgerline_protocol::{KeyRange, Version, Versionstamp, key_after};
 
 use super::{
     CHANGES, Change, Cursor, DESTROYED, HEADER, Record, RecordId, RecordStore, SINCE, WRITERS,
+    restore_tag::RestoreTag,
 };
 use crate::{Continuity, Error, Result, Scan, Transaction, tuple};
 
@@ -62,18 +63,24 @@ impl<R: Record> RecordStore<R> {
         // The store's own mark is the last, and would not have outlived a later `destroy` either.
         let is_known =
             marks.iter().all(Option::is_some) || matches!(marks.last(), Some(Some(Some(_))));
-        let seen = cursor.stamp.version.max(synced_at.unwrap_or_default());
-        if !is_known && !self.has_lasted_since(tx, seen).await? {
+        if !is_known && !self.has_lasted_since(tx, (cursor, synced_at)).await? {
             return Ok(Some(OWN_STAMP));
         }
         Ok(marks.iter().flatten().flatten().filter_map(stamp_in).max())
     }
 
-    /// Whether the store's own rows show that it has not been destroyed after `version`.
-    async fn has_lasted_since(&self, tx: &impl Transaction, version: Version) -> Result<bool> {
+    /// Whether the store's own rows show that it has not been destroyed after a device's last sync.
+    async fn has_lasted_since(
+        &self,
+        tx: &impl Transaction,
+        (cursor, synced_at): (Cursor, Option<Version>),
+    ) -> Result<bool> {
+        // A tag lowers the cursor's stamp, but shows that it was given out after that restore.
+        let restored_at = tx.restored_at(&self.own_keys()).await?;
+        let restored_at = restored_at.filter(|&it| RestoreTag(it).is_on(cursor));
+        let version = cursor.stamp.version.max(synced_at.max(restored_at).unwrap_or_default());
         let row = tx.scan(Scan::of(KeyRange::single(&self.key(&SINCE))).snapshot()).await?.pop();
-        let since = row.and_then(|(_, value)| value.first_chunk().copied().map(u64::from_le_bytes));
-        Ok(since.is_some_and(|since| Version(since) <= version))
+        Ok(row.and_then(|(_, value)| since_in(&value)).is_some_and(|since| since <= version))
     }
 
     pub(super) async fn last_destruction(
@@ -135,4 +142,9 @@ async fn stamp_at(tx: &impl Transaction, key: &[u8]) -> Result<Option<Versionsta
 
 pub(super) fn stamp_in(value: &Bytes) -> Option<Versionstamp> {
     value.first_chunk().copied().map(Versionstamp::from_bytes)
+}
+
+/// The version in the row [`SINCE`].
+pub(super) fn since_in(value: &[u8]) -> Option<Version> {
+    value.try_into().ok().map(u64::from_le_bytes).map(Version)
 }

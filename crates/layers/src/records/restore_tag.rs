@@ -22,6 +22,11 @@ impl RestoreTag {
         (Version(1)..self.0).contains(&cursor.stamp.version)
     }
 
+    /// Whether `cursor` was given out after this restore, going by its mark alone.
+    pub fn is_on(self, cursor: Cursor) -> bool {
+        self.applies_to(cursor) && cursor.stamp.index == self.mark()
+    }
+
     /// The index moves into the version, to make room for the mark. Stamps keep their order unless batches have
     /// over a transaction a version, and even then each cursor leads on from its own change.
     pub fn put_on(self, Cursor { stamp, id }: Cursor) -> Cursor {
@@ -37,7 +42,7 @@ impl RestoreTag {
         match self.applies_to(untagged) {
             true => (self.put_on(untagged) == cursor).then_some(untagged),
             // The record has been saved since, so its former place is known only roughly.
-            false => (cursor.stamp.index == self.mark()).then_some(cursor),
+            false => self.is_on(cursor).then_some(cursor),
         }
     }
 

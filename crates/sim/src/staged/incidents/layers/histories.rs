@@ -377,6 +377,54 @@ fn a_tenants_cursor_outlives_the_edit_of_all_records_behind_it() {
     });
 }
 
+/// Saves record 1 as the layers of protocol 11 do, which write no row "since".
+async fn save_as_earlier_release(database: &Database, text: &str) {
+    let tx = database.begin();
+    notes(database).1.save(&tx, 1, &Text(text.into())).await.unwrap();
+    tx.clear(Subspace::from_bytes(PREFIX).pack(&(4, 4, "since")));
+    tx.commit().await.unwrap();
+}
+
+#[test]
+fn a_tenants_cursor_in_an_imported_store_outlives_an_edit_but_no_destruction() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        set_tenant(story, "own", &writer_of("notes/")).await;
+        let (operator, own) = (&story.operator.database, &connect(cluster, "own"));
+        let notes = notes(own);
+        save_as_earlier_release(own, "milk").await;
+        let version = own.run(|tx| tx.read_version()).await.unwrap();
+        let import = RestoreNotice { version, ..RestoreNotice::abandoned(KeyRange::USER) };
+        announce(operator, import).await;
+        let sync = async |cursor| notes.1.changes(&own.begin(), cursor, 9).await;
+        let cursor = Some(sync(None).await.unwrap()[0].at);
+        notes.save(1, "eggs").await;
+        assert_eq!(sync(cursor).await.expect("a good cursor is refused").len(), 1);
+
+        let tx = operator.begin();
+        RecordStore::<Text>::new(Subspace::from_bytes(&b"no"[..])).destroy(&tx);
+        tx.commit().await.unwrap();
+        notes.save(1, "tea").await;
+        assert!(matches!(sync(cursor).await, Err(Error::SyncAfresh)));
+    });
+}
+
+/// Known issue: tenants-needless-sync-afresh.
+#[test]
+#[should_panic(expected = "a tenant's good cursors are refused: [true, true]")]
+fn a_tenants_cursor_goes_on_in_an_empty_store_and_in_one_of_an_earlier_release() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        set_tenant(story, "own", &writer_of("notes/")).await;
+        let own = &connect(cluster, "own");
+        let empty = Device(own.run(|tx| tx.read_version()).await.unwrap()).sync(own).await;
+        save_as_earlier_release(own, "milk").await;
+        let cursor = notes(own).1.changes(&own.begin(), None, 9).await.unwrap()[0].at;
+        save_as_earlier_release(own, "eggs").await;
+        let edited = notes(own).1.changes(&own.begin(), Some(cursor), 9).await;
+        let refused = [empty, edited].map(|it| matches!(it, Err(Error::SyncAfresh)));
+        assert!(refused == [false; 2], "a tenant's good cursors are refused: {refused:?}");
+    });
+}
+
 #[test]
 fn a_tenant_syncs_at_its_own_snapshot_once_that_has_left_the_window() {
     stage(Scenario::calm(3), async |cluster, story| {
