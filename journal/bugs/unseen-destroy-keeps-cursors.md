@@ -14,8 +14,8 @@
 
 **Not taken.** To refuse whenever a mark is hidden. One always is for a tenant, so its devices would sync afresh after each edit of a store with one record.
 
-**Cost.** One more mutation in each save: Quillbox's now have 14.3, for 13.3. What that does to its rate has not been measured. `audit` cannot check the row.
+**Cost.** One more mutation in each save: Quillbox's now have 14.3, for 13.3. What that does to its rate has not been measured. `audit` lets the row be absent, and otherwise checks that it is no later than the last change.
 A tenant's `Cursor::through` gets `SyncAfresh` in a store that had never held a record at that version, and a cursor gets it if only protocol 11 has saved there and all records have changed since.
-In both, to sync afresh fetches the same changes as to go on would.
+[In both](tenants-needless-sync-afresh.md), to sync afresh fetches the same changes as to go on would.
 
 **Tests.** `a_tenants_cursor_ends_with_an_enclosing_store_that_it_may_not_read`, `a_sync_at_a_snapshot_notices_the_destruction_of_a_store_around_its_prefix`, and against needless refusals `a_tenants_cursor_outlives_the_edit_of_all_records_behind_it`. The mutant `layers-hidden-mark-taken-for-none`.

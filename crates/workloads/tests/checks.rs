@@ -151,10 +151,8 @@ async fn quillbox_audit_notices_a_flipped_bit_or_a_lost_row_anywhere() {
     run.drive(Pace::Open { rate: 5000.0, in_flight_max: 50, burst: None }, 100).await.unwrap();
     let everything = Scan::of(range_of(run.workload.space()));
     for (key, value) in run.store.begin().scan(everything).await.unwrap() {
-        // No record calls for this row: a store that an earlier release has written lacks it.
-        if key.ends_with(b"\x15\x04\x15\x04\x02since\0") {
-            continue;
-        }
+        // A store that only earlier releases have written lacks this row.
+        let may_be_absent = key.ends_with(b"\x15\x04\x15\x04\x02since\0");
         let mut flipped = value.to_vec();
         *flipped.last_mut().unwrap_or(&mut 0) ^= 1;
         let versions = [None, Some(flipped), Some(value.to_vec())];
@@ -166,7 +164,8 @@ async fn quillbox_audit_notices_a_flipped_bit_or_a_lost_row_anywhere() {
             }
             tx.commit().await.unwrap();
             // A counter without a row is zero.
-            let is_intact = planted.unwrap_or(vec![0; 8]) == value;
+            let is_intact =
+                may_be_absent && planted.is_none() || planted.unwrap_or(vec![0; 8]) == value;
             assert_eq!(run.audit().await.is_ok(), is_intact, "{key:?}");
         }
     }

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use super::{
-    COUNTERS, Entries, HEADER, Head, MARKS, RECORDS, RECOUNT, Record, RecordId, RecordStore, Slot,
-    Stored, Usage, index_state::VERSION_COUNTERS,
+    COUNTERS, Entries, HEADER, Head, MARKS, RECORDS, RECOUNT, Record, RecordId, RecordStore, SINCE,
+    Slot, Stored, Usage, history::since_in, index_state::VERSION_COUNTERS,
 };
 use crate::{Error, Result, Row, Scan, Transaction, ensure, range_of, tuple};
 
@@ -19,6 +19,8 @@ impl<R: Record> RecordStore<R> {
         let [parts, marks @ ..] = [RECORDS, HEADER, RECOUNT].map(|it| self.key(&it));
         let versions = self.key(&(COUNTERS, VERSION_COUNTERS));
         let ignored = self.key(&MARKS);
+        let since = self.key(&SINCE);
+        let since = rows.iter().find(|(key, _)| *key == since).map(|(_, value)| since_in(value));
         let (parts, derived): (Vec<_>, Vec<_>) = rows
             .into_iter()
             .filter(|(key, _)| marks.iter().all(|mark| key != mark) && !key.starts_with(&ignored))
@@ -27,6 +29,14 @@ impl<R: Record> RecordStore<R> {
         if let Some((id, number)) = leftover {
             let why = format!("part {number} of record {id} is left over: see `recount`");
             return Err(Error::Inconsistent(why));
+        }
+        // A store that only earlier releases have written lacks this row.
+        if let Some(since) = since {
+            let newest = slots.iter().filter_map(Slot::change).map(|it| it.at.stamp.version).max();
+            ensure!(
+                since.is_some() && since <= newest,
+                "the row \"since\" holds {since:?}, and the last change is at {newest:?}"
+            );
         }
 
         let mut expected = self.derived_rows(&slots)?;
