@@ -77,6 +77,28 @@ fn a_reader_keeps_its_hold_through_a_restore_that_outlasts_the_limit() {
     });
 }
 
+/// Known issue: dead-import-keeps-dead-holds.
+#[test]
+#[should_panic(expected = "a dead reader's hold outlasts the limit")]
+fn a_hold_that_nobody_moves_is_broken_during_a_restore_that_does_not_end() {
+    let mut scenario = scenario();
+    let settings = &mut scenario.settings;
+    (settings.log_retention_versions, settings.hold_limit) = (10_000_000, 12 * SECOND);
+    stage(scenario, async |cluster, story| {
+        let (site, reader) =
+            (Site::with_stopped_backup(cluster, story).await, application(cluster));
+        let present = reader.run(|tx| tx.read_version()).await.unwrap();
+        let position = reader.changes(KeyRange::prefix(b"j"), present).position().await.unwrap();
+        reader.hold_changes("dead", position).await.unwrap();
+        site.stall_restore(Moment::Newest, 4).await;
+        cluster.sleep(30 * SECOND).await;
+        assert!(
+            reader.broken_hold("dead").await.is_some(),
+            "a dead reader's hold outlasts the limit"
+        );
+    });
+}
+
 #[test]
 fn a_feed_answers_a_few_times_a_second_during_a_restore() {
     stage(scenario(), async |cluster, story| {
