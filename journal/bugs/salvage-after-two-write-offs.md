@@ -6,8 +6,8 @@
 
 **Cause.** A load read a newer store in place of the named one only if no write-off lay between them, since otherwise the newer lacks the earlier rows. And a load replaces nothing, so the first to be loaded won.
 
-**Fix.** For each key, a load takes the newest store before each write-off, and loads the latest of those first.
+**Fix.** A load leaves out a key for which a later write-off's store has another value, and names that store. The first fix loaded that store instead, which was [a bug](salvage-loads-unseen-store.md).
 
-**Cost.** Loading the older store also loads the newer one's rows, in the ranges that both have. The command names that store.
+**Cost.** The later store is read too, and needs a load of its own.
 
 **Test.** `after_two_write_offs_the_older_store_does_not_hide_the_values_of_the_newer` failed before.

@@ -116,13 +116,13 @@ impl Salvage {
                     "Loading it also brings back the rows that were deleted after it stopped, before \
                      the write-off or since. `ledgerline salvage print` shows its rows."
                 )?;
+                for SetAsideStore { node, name } in load.newer_stores() {
+                    say!("{node} {name} is newer, and is read for the keys that both have.")?;
+                }
                 consent.ask("load")?;
                 let loaded = load.carry_out(&database).await;
-                let Loaded { written, present, differing, newer_stores } =
+                let Loaded { written, present, differing, left_to, .. } =
                     loaded.context("not all rows were loaded: it is safe to try again")?;
-                for SetAsideStore { node, name } in newer_stores {
-                    say!("{node} {name} is newer, and was read for the keys that both have.")?;
-                }
                 say!("Loaded {written} rows, and left out {present} whose keys have a value.")?;
                 if differing > 0 {
                     say!(
@@ -131,6 +131,14 @@ impl Salvage {
                          with `ledgerline salvage print` before you discard it."
                     )?;
                 }
+                let later =
+                    Vec::from_iter(left_to.iter().map(|it| format!("{} {}", it.node, it.name)));
+                ensure!(
+                    later.is_empty(),
+                    "some rows were not loaded, since their keys were written off again with newer \
+                     values, in {}: load or discard that, and repeat this command",
+                    later.join(" and ")
+                );
                 Ok(())
             }
             Self::Discard { store, consent } => {

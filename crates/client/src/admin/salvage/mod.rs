@@ -2,11 +2,14 @@
 
 mod newest_stores;
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    pin::pin,
+};
 
 use futures::{Stream, TryStreamExt, future::try_join_all, stream};
 use ledgerline_protocol::{
-    Address, Key, KeyRange, Value,
+    Address, Key, KeyRange, Value, key_after,
     messages::{
         Call,
         log::{Batch, DiscardDropped, ReadDropped},
@@ -16,13 +19,14 @@ use ledgerline_protocol::{
 };
 use ledgerline_rpc::Rpc;
 
+use self::newest_stores::Part;
 use super::requests::{AdminError, call};
 use crate::{Database, Transaction};
 
 const ROWS_PER_TRANSACTION: usize = 1000;
 
 /// A store that a node keeps because it has rows that were written off.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SetAsideStore {
     pub node: Address,
     pub name: String,
@@ -37,6 +41,9 @@ pub struct Loaded {
     pub differing: usize,
     /// The newer stores that were read in its place, for some keys.
     pub newer_stores: Vec<SetAsideStore>,
+    /// The stores of later write-offs that have other values for keys that have none now. Those keys were left
+    /// out, since an older value would keep theirs from being loaded.
+    pub left_to: BTreeSet<SetAsideStore>,
 }
 
 impl SetAsideStore {
@@ -101,8 +108,8 @@ impl SetAsideStore {
     }
 
     /// Writes each written-off row of `range` whose key has no value now. So it can be repeated, and
-    /// never replaces what has been written since. Keys that a newer store has too are read from that one,
-    /// or an overwritten value would take the place of the last.
+    /// never replaces what has been written since. Keys that a newer store of the same write-off has too are read
+    /// from that one, or an overwritten value would take the place of the last.
     pub async fn load(&self, database: &Database, range: KeyRange) -> Result<Loaded, AdminError> {
         self.plan_load(database, range).await?.carry_out(database).await
     }
@@ -142,39 +149,74 @@ impl SetAsideStore {
 /// The stores that a load will read, each for some keys.
 pub struct Load {
     named: SetAsideStore,
-    parts: Vec<(KeyRange, SetAsideStore)>,
+    parts: Vec<Part>,
 }
 
 impl Load {
+    /// The stores that will be read in place of the named one, for some keys.
+    pub fn newer_stores(&self) -> Vec<SetAsideStore> {
+        let stores = BTreeSet::from_iter(self.parts.iter().map(|it| &it.store));
+        stores.into_iter().filter(|it| **it != self.named).cloned().collect()
+    }
+
     /// A key that was cleared looks like one that was written off, so its row comes back too.
     pub async fn carry_out(self, database: &Database) -> Result<Loaded, AdminError> {
-        let load_page = async |mut loaded: Loaded, page: Vec<(Key, Value)>| {
-            for rows in page.chunks(ROWS_PER_TRANSACTION) {
-                let counts = database.run(|tx| set_absent(tx, rows)).await;
-                let (written, differing) = counts
-                    .map_err(|error| AdminError::Rejected(format!("cannot load rows: {error}")))?;
-                loaded.written += written;
-                loaded.present += rows.len() - written;
-                loaded.differing += differing;
+        let mut loaded = Loaded { newer_stores: self.newer_stores(), ..Loaded::default() };
+        for Part { range, store, later } in &self.parts {
+            let mut pages = pin!(self.rows_of(store, database.rpc(), range.clone()));
+            while let Some(page) = pages.try_next().await? {
+                let overwritten = self.overwritten(&page, later, database.rpc()).await?;
+                for rows in page.chunks(ROWS_PER_TRANSACTION) {
+                    let done = database.run(|tx| set_absent(tx, rows, &overwritten)).await;
+                    let done = done.map_err(|error| {
+                        AdminError::Rejected(format!("cannot load rows: {error}"))
+                    })?;
+                    loaded.written += done.written;
+                    loaded.present += done.present;
+                    loaded.differing += done.differing;
+                    loaded.left_to.extend(done.left_to);
+                }
             }
-            Ok(loaded)
-        };
-        let mut loaded = Loaded::default();
-        for (part, store) in self.parts {
-            if store != self.named && !loaded.newer_stores.contains(&store) {
-                loaded.newer_stores.push(store.clone());
-            }
-            let pages = store.written_off_rows(database.rpc(), part);
-            loaded = pages.try_fold(loaded, &load_page).await.map_err(|error| match store == self.named {
-                true => error,
-                false => AdminError::Rejected(format!(
-                    "{error}. That was with the newer store {} {}. If it is damaged, load what it \
-                     can give, and discard it",
-                    store.node, store.name
-                )),
-            })?;
         }
         Ok(loaded)
+    }
+
+    /// The keys of `page` for which some of the `later` stores have other values, each with the last of those.
+    async fn overwritten<'a>(
+        &self,
+        page: &[(Key, Value)],
+        later: &'a [SetAsideStore],
+        rpc: &Rpc,
+    ) -> Result<BTreeMap<Key, &'a SetAsideStore>, AdminError> {
+        let mut overwritten = BTreeMap::new();
+        let Some((first, last)) = page.first().zip(page.last()) else { return Ok(overwritten) };
+        let differs = |(key, value): &(Key, Value)| {
+            page.binary_search_by(|row| row.0.cmp(key)).is_ok_and(|at| page[at].1 != *value)
+        };
+        for store in later {
+            let range = KeyRange::new(first.0.clone(), key_after(&last.0));
+            let mut pages = pin!(self.rows_of(store, rpc, range));
+            while let Some(rows) = pages.try_next().await? {
+                overwritten.extend(rows.into_iter().filter(differs).map(|(key, _)| (key, store)));
+            }
+        }
+        Ok(overwritten)
+    }
+
+    fn rows_of(
+        &self,
+        store: &SetAsideStore,
+        rpc: &Rpc,
+        range: KeyRange,
+    ) -> impl Stream<Item = Result<Vec<(Key, Value)>, AdminError>> {
+        store.written_off_rows(rpc, range).map_err(move |error| match *store == self.named {
+            true => error,
+            false => AdminError::Rejected(format!(
+                "{error}. That was with the newer store {} {}. If it is damaged, load what it \
+                 can give, and discard it",
+                store.node, store.name
+            )),
+        })
     }
 }
 
@@ -203,11 +245,25 @@ async fn ask<R: Call>(rpc: &Rpc, node: &Address, request: &R) -> Result<R::Reply
     reply.map_err(|reason| AdminError::Unreachable { address: node.clone(), reason })
 }
 
-/// Returns how many rows it has set, and how many have another value.
-async fn set_absent(tx: Transaction, rows: &[(Key, Value)]) -> crate::Result<(usize, usize)> {
+async fn set_absent(
+    tx: Transaction,
+    rows: &[(Key, Value)],
+    overwritten: &BTreeMap<Key, &SetAsideStore>,
+) -> crate::Result<Loaded> {
     let present = try_join_all(rows.iter().map(|(key, _)| tx.get(key))).await?;
-    let pairs = rows.iter().zip(&present);
-    let differing = pairs.clone().filter(|(row, now)| now.iter().any(|it| *it != row.1)).count();
-    let absent = pairs.filter(|(_, present)| present.is_none());
-    Ok((absent.map(|((key, value), _)| tx.set(key, value)).count(), differing))
+    let mut done = Loaded::default();
+    for ((key, value), now) in rows.iter().zip(present) {
+        match (now, overwritten.get(key)) {
+            (Some(now), _) => {
+                done.present += 1;
+                done.differing += usize::from(now != *value);
+            }
+            (None, Some(&store)) => _ = done.left_to.insert(store.clone()),
+            (None, None) => {
+                tx.set(key, value);
+                done.written += 1;
+            }
+        }
+    }
+    Ok(done)
 }

@@ -17,13 +17,20 @@ use crate::{
     admin::requests::{AdminError, call},
 };
 
-/// Divides what `named` has of `range` into parts, in order, each with the newest store that has it. A part that was
-/// written off again has one such store for each write-off. The latest comes first, since a load replaces nothing.
+pub(super) struct Part {
+    pub range: KeyRange,
+    /// The newest store that was written off with the named one.
+    pub store: SetAsideStore,
+    /// The newest store of each later write-off.
+    pub later: Vec<SetAsideStore>,
+}
+
+/// Divides what `named` has of `range` into parts, in order.
 pub(super) async fn instead_of(
     named: &SetAsideStore,
     database: &Database,
     range: &KeyRange,
-) -> Result<Vec<(KeyRange, SetAsideStore)>, AdminError> {
+) -> Result<Vec<Part>, AdminError> {
     let stores = in_reach(database.rpc(), named).await?;
     let Some((_, own)) = stores.iter().find(|(store, _)| store == named) else {
         return Err(AdminError::Rejected(format!("no store named {:?} is set aside", named.name)));
@@ -40,15 +47,16 @@ pub(super) async fn instead_of(
     let ranges = stores.iter().flat_map(|(_, holds)| &holds.ranges);
     let ranges = ranges.chain(write_offs.iter().map(|it| &it.range)).chain([range]);
     let cuts = BTreeSet::from_iter(ranges.flat_map(|it| [&it.begin, &it.end]));
-    let mut parts = Vec::<(KeyRange, SetAsideStore)>::new();
+    let mut parts = Vec::new();
     for (&begin, &end) in cuts.iter().zip(cuts.iter().skip(1)) {
         if range.contains(begin) && has(own, begin) {
             let mut newest = BTreeMap::from([(write_offs_applied(own, begin), named)]);
             for (store, holds) in newer.iter().filter(|(_, holds)| has(holds, begin)) {
                 newest.insert(write_offs_applied(holds, begin), store);
             }
-            let part = KeyRange::new(begin.clone(), end.clone());
-            parts.extend(newest.into_values().rev().map(|store| (part.clone(), store.clone())));
+            let (range, mut stores) =
+                (KeyRange::new(begin.clone(), end.clone()), newest.into_values().cloned());
+            parts.extend(stores.next().map(|store| Part { range, store, later: stores.collect() }));
         }
     }
     Ok(parts)
