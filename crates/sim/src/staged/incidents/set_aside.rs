@@ -77,7 +77,7 @@ async fn salvage(cluster: &Rc<Cluster>, story: &Story, keeper: &Rc<Machine>) {
     }
     assert_eq!(
         store.load(database, KeyRange::USER).await,
-        Ok(Loaded { written: 1, present: 1, differing: 1, newer_stores: Vec::new() })
+        Ok(Loaded { written: 1, present: 1, differing: 1, ..Loaded::default() })
     );
     assert_eq!(
         [get(story, "kept").await, get(story, "later").await],
@@ -241,6 +241,7 @@ fn after_two_write_offs_the_older_store_does_not_hide_the_values_of_the_newer() 
         let (database, mut keepers) = (&story.operator.database, Vec::new());
         for value in ["old", "new"] {
             set(story, "later", value).await;
+            set(story, value, "its own").await;
             cluster.sleep(15 * SECOND).await;
             let keeper = machine_at(cluster, &users_shard(story).await.owners[0].address);
             cluster.cut_power(&keeper);
@@ -256,8 +257,16 @@ fn after_two_write_offs_the_older_store_does_not_hide_the_values_of_the_newer() 
             declare_lost(cluster, story, &absent).await;
         }
         cluster.sleep(SECOND).await;
-        let listed = SetAsideStore::list(&database.rpc().separate(), &keepers[0]).await.unwrap();
-        listed[0].0.load(database, KeyRange::USER).await.unwrap();
+        let first_of = async |keeper| {
+            SetAsideStore::list(&database.rpc().separate(), keeper).await.unwrap().remove(0).0
+        };
+        let (older, newer) = (first_of(&keepers[0]).await, first_of(&keepers[1]).await);
+        let loaded = older.load(database, KeyRange::USER).await.unwrap();
+        assert_eq!(get(story, "new").await, None, "a row of another store was loaded");
+        assert_eq!(get(story, "later").await, None, "an overwritten value was loaded");
+        assert_eq!(loaded.left_to, [newer.clone()].into());
+        newer.load(database, KeyRange::USER).await.unwrap();
+        assert_eq!(older.load(database, KeyRange::USER).await.unwrap().left_to, [].into());
         assert_eq!(
             [get(story, "kept").await, get(story, "later").await],
             ["yes", "new"].map(|it| Some(it.into()))
