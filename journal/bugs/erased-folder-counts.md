@@ -10,7 +10,8 @@
 The first fix counted the file's links, and an independent test of it showed that a moved folder passed.
 
 **Single files.** The first plan was to stop the node for those too. But `rm log-*` is what a script that cleans up would run on all machines at once. The nodes' descriptors then have the only copies of the last commits, and stopping would destroy them.
-So the folder knows its open files by name, and each test of the disk copies any that has gone back under its name (`Disk::put_back_files`). If there is no room, or another file has the name, the test fails, and `status` does not count the node.
+So the folder knows its open files by name, and each test of the disk copies any that has gone back under its name (`Disk::put_back_files`). If there is no room, the test fails, and `status` does not count the node.
+That fix had [faults of its own](moved-back-log-loses-commits.md).
 
 **Cost.** One `stat` of each open file every three seconds. Writes to a file wait while it is copied.
 

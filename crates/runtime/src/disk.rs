@@ -18,8 +18,8 @@ pub trait Disk: Send + Sync {
     /// Deletes a file, slowly, so as not to hold up the device. Whoever has the file open may find
     /// it cut short.
     fn remove(&self, name: &str) -> BoxFuture<'static, io::Result<()>>;
-    /// Gives each open file that somebody else has deleted or moved its name again, so that a restart finds it. If
-    /// the open file `sentinel` is among them, the whole folder is taken to be erased, and is left so.
+    /// Gives each open file that somebody else has deleted, moved or replaced its name again, so that a restart finds it.
+    /// If the open file `sentinel` is among them, the whole folder is taken to be erased, and is left so.
     fn put_back_files(&self, _sentinel: &str) -> BoxFuture<'static, io::Result<FolderState>> {
         Box::pin(std::future::ready(Ok(FolderState::Whole)))
     }

@@ -88,11 +88,68 @@ fn only_open_files_are_put_back_and_later_writes_reach_them() {
         assert_eq!(folder.list().await.unwrap(), ["file", "sentinel"]);
         assert_eq!(std::fs::read(path("file")).unwrap(), b"one two three");
 
-        std::fs::remove_file(path("file")).unwrap();
-        std::fs::write(path("file"), "another").unwrap();
-        assert!(folder.put_back_files("sentinel").await.is_err());
         ["file", "sentinel"].iter().for_each(|name| std::fs::remove_file(path(name)).unwrap());
         assert_eq!(folder.put_back_files("sentinel").await.unwrap(), FolderState::Erased);
         assert!(folder.list().await.unwrap().is_empty());
+    });
+}
+
+#[test]
+fn a_file_that_is_moved_away_and_back_has_every_write() {
+    on_each_disk(async |folder, volume, _| {
+        let path = |name: &str| volume.root().join(name);
+        let file = folder.create("file").await.unwrap();
+        std::fs::rename(path("file"), path("aside")).unwrap();
+        folder.put_back_files("sentinel").await.unwrap();
+        file.write(0, "one".into()).await.unwrap();
+        std::fs::rename(path("aside"), path("file")).unwrap();
+        assert_eq!(std::fs::read(path("file")).unwrap(), b"one");
+
+        // Two names of one file do not rename each other, so `aside` is still there.
+        folder.rename("file", "reused").await.unwrap();
+        file.write(0, "two".into()).await.unwrap();
+        assert_eq!(std::fs::read(path("reused")).unwrap(), b"two");
+        assert_eq!(std::fs::read(path("aside")).unwrap(), b"one");
+        assert_eq!(folder.list().await.unwrap(), ["aside", "reused"]);
+    });
+}
+
+#[test]
+fn a_file_that_takes_the_name_of_an_open_one_is_set_aside() {
+    on_each_disk(async |folder, volume, _| {
+        let path = |name: &str| volume.root().join(name);
+        let file = folder.create("file").await.unwrap();
+        std::fs::write(path("stale"), "stale").unwrap();
+        std::fs::rename(path("stale"), path("file")).unwrap();
+        file.write(0, "one".into()).await.unwrap();
+        folder.put_back_files("sentinel").await.unwrap();
+        let names = folder.list().await.unwrap();
+        let contents = names.iter().map(|name| std::fs::read_to_string(path(name)).unwrap());
+        assert_eq!(Vec::from_iter(contents), ["stale", "one"]);
+        assert!(names[0].starts_with("displaced-") && names[1] == "file", "{names:?}");
+    });
+}
+
+#[test]
+fn a_file_for_which_there_is_no_room_keeps_no_other_from_being_put_back() {
+    on_each_disk(async |folder, volume, _| {
+        let names = ["large", "small"];
+        let _open = [folder.create(names[0]).await, folder.create(names[1]).await];
+        let large = std::fs::File::create(volume.root().join("large")).unwrap();
+        large.set_len(folder.free_bytes()).unwrap();
+        names.iter().for_each(|name| std::fs::remove_file(volume.root().join(name)).unwrap());
+        assert!(folder.put_back_files("sentinel").await.is_err());
+        assert_eq!(folder.list().await.unwrap(), ["small"]);
+    });
+}
+
+#[test]
+fn a_copy_that_a_crash_has_left_unfinished_is_deleted() {
+    on_each_disk(async |_, volume, _| {
+        let draft = volume.root().join("inner/being-put-back");
+        std::fs::create_dir(volume.root().join("inner")).unwrap();
+        std::fs::write(&draft, "a user's value").unwrap();
+        Folder::open(&volume.root().join("inner")).unwrap();
+        assert!(!draft.exists());
     });
 }

@@ -3,6 +3,7 @@
 //!
 //! The folder knows its open files by name. A person who deletes one has not yet destroyed it, since its
 //! descriptor still reads it. To stop the node would, so the file is copied back under its name.
+//! One that was moved within the disk is linked back instead, so that there is no stale copy to return later.
 
 use std::{
     collections::BTreeMap,
@@ -23,6 +24,8 @@ use crate::{Disk, File, FolderState};
 
 /// The name of a file while it is being put back.
 const DRAFT: &str = "being-put-back";
+/// Begins the new name of a file that had taken the name of an open one. Nothing reads or deletes it.
+const DISPLACED: &str = "displaced";
 const DELETE_STEP_BYTES: u64 = 1 << 20;
 const DELETE_REST_FACTOR: u32 = 3;
 
@@ -36,6 +39,8 @@ struct Locked {
     volume: Option<u64>,
     /// Shared by the jobs that change names. One that puts a file back has it alone.
     naming: RwLock<()>,
+    /// Held by whoever uses the name [`DRAFT`].
+    drafting: Mutex<()>,
     open_files: Mutex<BTreeMap<PathBuf, Weak<OpenFile>>>,
 }
 
@@ -65,31 +70,54 @@ impl Locked {
     fn put_back_files(&self, sentinel: &Path) -> io::Result<FolderState> {
         let paths = Vec::from_iter(self.open_files.lock().keys().cloned());
         let lost = paths.iter().map(PathBuf::as_path).filter(|path| self.has_lost(path));
+        let mut outcome = Ok(FolderState::Whole);
         for path in lost {
             let _alone = self.naming.write();
             if self.has_lost(sentinel) {
                 return Ok(FolderState::Erased);
             }
             if let Some(file) = self.open_file_at(path).filter(|_| self.has_lost(path)) {
-                self.put_back(&file, path).map_err(|error| {
-                    io::Error::other(format!("cannot put back {}: {error}", path.display()))
-                })?;
-                tracing::warn!(path = %path.display(), "put back a file that was deleted or moved while in use");
+                match self.link_back(&file, path).or_else(|_| self.copy_back(&file, path)) {
+                    Ok(()) => {
+                        tracing::warn!(path = %path.display(), "put back a file that was deleted, moved or replaced while in use");
+                    }
+                    Err(error) => {
+                        let reason = format!("cannot put back {}: {error}", path.display());
+                        outcome = Err(io::Error::other(reason));
+                    }
+                }
             }
         }
-        Ok(FolderState::Whole)
+        outcome
     }
 
-    fn put_back(&self, file: &OpenFile, path: &Path) -> io::Result<()> {
-        if path.try_exists()? {
-            return Err(io::Error::other("another file has its name"));
-        }
-        if self.free_bytes() < 2 * file.bytes()? {
+    fn link_back(&self, file: &OpenFile, path: &Path) -> io::Result<()> {
+        self.with_draft(|draft| file.link_to(draft).and_then(|()| self.publish(draft, file, path)))
+    }
+
+    fn copy_back(&self, file: &OpenFile, path: &Path) -> io::Result<()> {
+        if self.free_bytes() < 2 * file.metadata()?.len() {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        let draft = self.path.join(DRAFT);
-        let outcome = file.move_to_copy(&draft, || fs::rename(&draft, path));
-        outcome.inspect_err(|_| _ = fs::remove_file(&draft))?;
+        self.with_draft(|draft| file.move_to_copy(draft, || self.publish(draft, file, path)))
+    }
+
+    fn with_draft(&self, job: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
+        let (_alone, draft) = (self.drafting.lock(), self.path.join(DRAFT));
+        let outcome = job(&draft);
+        _ = fs::remove_file(&draft);
+        outcome
+    }
+
+    /// Another file at `path` lacks what has been written to `file`, but is not ours to destroy.
+    fn publish(&self, draft: &Path, file: &OpenFile, path: &Path) -> io::Result<()> {
+        if file.is_at(path).is_ok_and(|is_there| !is_there) {
+            let (inode, name) = (fs::metadata(path)?.ino(), path.file_name().unwrap_or_default());
+            let aside = self.path.join(format!("{DISPLACED}-{inode}-{}", name.display()));
+            fs::rename(path, &aside)?;
+            tracing::warn!(path = %aside.display(), "set aside a file that had replaced one in use: nothing reads it");
+        }
+        fs::rename(draft, path)?;
         self.handle.sync_all()
     }
 
@@ -111,11 +139,12 @@ impl Folder {
             Err(TryLockError::WouldBlock) => return Err(io::ErrorKind::ResourceBusy.into()),
             Err(TryLockError::Error(error)) => return Err(error),
         }
+        _ = fs::remove_file(path.join(DRAFT));
         // A predecessor that was killed may have left names that a power cut would take back.
         handle.sync_all()?;
         let volume = volume_of(&handle);
-        let (naming, open_files) = Default::default();
-        Ok(Self(Arc::new(Locked { path, handle, volume, naming, open_files })))
+        let (naming, drafting, open_files) = Default::default();
+        Ok(Self(Arc::new(Locked { path, handle, volume, naming, drafting, open_files })))
     }
 
     /// Runs `change` on the folder's entries, and makes it durable.
@@ -197,6 +226,12 @@ impl Disk for Folder {
     fn rename(&self, from: &str, to: &str) -> BoxFuture<'static, io::Result<()>> {
         let (from, to) = (self.0.path.join(from), self.0.path.join(to));
         self.change(move |folder| {
+            // Its other link could be moved back later under the old name, and one file would pass for two.
+            if let Some(file) = folder.open_file_at(&from)
+                && file.metadata()?.nlink() > 1
+            {
+                folder.copy_back(&file, &from)?;
+            }
             fs::rename(&from, &to)?;
             let mut open_files = folder.open_files.lock();
             let moved = open_files.remove(&from);

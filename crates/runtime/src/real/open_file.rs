@@ -3,7 +3,10 @@
 use std::{
     fs::{self, OpenOptions},
     io::{self, Seek},
-    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
+    os::{
+        fd::AsRawFd,
+        unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
+    },
     path::Path,
     sync::Arc,
 };
@@ -13,7 +16,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rustix::{
     buffer::spare_capacity,
-    fs::{Advice, AtFlags, OFlags, StatxFlags},
+    fs::{Advice, AtFlags, CWD, OFlags, StatxFlags},
     io::Errno,
 };
 
@@ -67,11 +70,18 @@ impl OpenFile {
     /// Whether `path` leads to this file. Fails with [`io::ErrorKind::NotFound`] if it leads to none.
     pub fn is_at(&self, path: &Path) -> io::Result<bool> {
         let id = |it: fs::Metadata| (it.dev(), it.ino());
-        Ok(id(fs::metadata(path)?) == id(self.descriptors().file.metadata()?))
+        Ok(id(fs::metadata(path)?) == id(self.metadata()?))
     }
 
-    pub fn bytes(&self) -> io::Result<u64> {
-        Ok(self.descriptors().file.metadata()?.len())
+    pub fn metadata(&self) -> io::Result<fs::Metadata> {
+        self.descriptors().file.metadata()
+    }
+
+    /// Fails unless the file still has a name somewhere, and `path` is on its file system.
+    pub fn link_to(&self, path: &Path) -> io::Result<()> {
+        let descriptors = self.descriptors();
+        let own = format!("/proc/self/fd/{}", descriptors.file.as_raw_fd());
+        Ok(rustix::fs::linkat(CWD, own, CWD, path, AtFlags::SYMLINK_FOLLOW)?)
     }
 
     /// Goes on in a copy at `draft`, once that is durable and `publish` has succeeded. Writes wait meanwhile.
@@ -83,7 +93,7 @@ impl OpenFile {
         let _alone = self.0.writing.lock();
         let mut old = &self.descriptors().file;
         old.rewind()?;
-        io::copy(&mut old, &mut fs::File::create(draft)?)?;
+        io::copy(&mut old, &mut fs::File::create_new(draft)?)?;
         let copy = Descriptors::open(draft, &mut OpenOptions::new())?;
         publish()?;
         *self.0.descriptors.lock() = copy;
