@@ -40,6 +40,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [resolver-ranges-ignore-cost](resolver-ranges-ignore-cost.md) | Long keys on one side can leave one resolver full and another idle for good | open |
 | [salvage-revives-deleted-rows](salvage-revives-deleted-rows.md) | `salvage load` brings back rows that were deleted after their store was last written, but asks first | partly fixed |
 | [salvage-after-two-write-offs](salvage-after-two-write-offs.md) | After two write-offs of one range, loading the older store kept the newer one's values out | fixed |
+| [salvage-loads-unseen-store](salvage-loads-unseen-store.md) | After two write-offs of one range, loading the older store also loaded the newer one | fixed |
 | [salvage-asks-for-declared-machine](salvage-asks-for-declared-machine.md) | `salvage load` asked for a machine to be declared lost that had been declared already | fixed |
 | [slow-syncs-stop-commits](slow-syncs-stop-commits.md) | With syncs of 3 s on every replica, whole seconds pass without a commit | open |
 | [standby-no-witness-split](standby-no-witness-split.md) | After `failover --yes` without a witness, an old primary that runs and hears nothing goes on serving, and all that it commits is dropped | a limit |
@@ -517,6 +518,10 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [stand-ins-force-hung-log](stand-ins-force-hung-log.md) | A new controller kept giving a log to a machine whose disk hung, so commits did not resume after two failures | fixed |
 | [refused-clone-takes-seat](refused-clone-takes-seat.md) | A node that was started by mistake on a copy of a coordinator's disk unseated that coordinator before it stopped | fixed |
 | [check-trusts-open-snapshot](check-trusts-open-snapshot.md) | `check` passed a snapshot whose journal or checkpoints were damaged, if it had been read in the last 30 s | fixed |
+| [moved-back-log-loses-commits](moved-back-log-loses-commits.md) | A log's file that was moved away under a running node, and later moved back, cost the commits since | fixed |
+| [mending-adopts-foreign-store](mending-adopts-foreign-store.md) | A store without headers that replaced a running node's own was given its header | fixed |
+| [slow-check-blinds-next](slow-check-blinds-next.md) | For seconds after a slow `check`, another passed a checkpoint that had been damaged meanwhile | fixed |
+| [mending-deletes-intact-header](mending-deletes-intact-header.md) | A node without a free descriptor deleted an intact copy of its store's header | fixed |
 | [erased-folder-counts](erased-folder-counts.md) | A running node whose folder had been emptied, moved or robbed of files still counted as a copy, so three in turn left no row after a power cut | fixed |
 | [story-draws-seeds-of-one-side](story-draws-seeds-of-one-side.md) | A story of late nodes failed on 4 seeds of 57, by a fault of its own | fixed |
 | [memory-given-back-late](memory-given-back-late.md) | After its budget fell, the engine could pass it by the buffers of a step of upkeep | fixed |

@@ -1,9 +1,15 @@
 //! [`Custody`] on a real disk, for any engine that keeps a store in one folder.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use parking_lot::Mutex;
 
 use super::{Custody, Header, Listing, Place, header_files};
 use crate::pool::Pool;
@@ -16,6 +22,27 @@ const TRASH: &str = ".half-erased-by-ledgerline";
 /// Makes what [`Custody::damaged`] returns, from the store's folder.
 type DamagedEngine = dyn Fn(PathBuf, usize) -> Rc<dyn Engine>;
 
+/// The folders that have been seen with a header, whatever their names are now.
+#[derive(Clone, Default)]
+struct Headed(Arc<Mutex<BTreeSet<FolderId>>>);
+
+/// The device, the inode, and the time of birth, since an inode is reused.
+type FolderId = (u64, u64, Option<SystemTime>);
+
+impl Headed {
+    fn id_of(store: &Path) -> Option<FolderId> {
+        fs::metadata(store).ok().map(|it| (it.dev(), it.ino(), it.created().ok()))
+    }
+
+    fn note(&self, store: &Path) {
+        self.0.lock().extend(Self::id_of(store));
+    }
+
+    fn has(&self, store: &Path) -> bool {
+        Self::id_of(store).is_some_and(|id| self.0.lock().contains(&id))
+    }
+}
+
 /// A folder with one folder for each store, named by its [`Place`]. Others in it are never touched.
 pub struct Folders {
     root: PathBuf,
@@ -23,12 +50,19 @@ pub struct Folders {
     damaged: Box<DamagedEngine>,
     /// One thread, which keeps the changes in order.
     pool: Pool,
+    headed: Headed,
 }
 
 impl Folders {
     /// `live` must keep its files in the folder of [`Place::Live`] under `root`.
     pub fn new(root: PathBuf, live: Rc<dyn Engine>, damaged: Box<DamagedEngine>) -> Self {
-        Self { root, live, damaged, pool: Pool::new("engine-custody", 1) }
+        Self {
+            root,
+            live,
+            damaged,
+            pool: Pool::new("engine-custody", 1),
+            headed: Headed::default(),
+        }
     }
 
     fn run<T: Send + 'static>(
@@ -42,7 +76,8 @@ impl Folders {
 
 impl Custody for Folders {
     fn list(&self) -> Pending<Listing> {
-        self.run(|root| {
+        let headed = self.headed.clone();
+        self.run(move |root| {
             remove_folder(&root.join(TRASH))?;
             let mut listing = Listing::default();
             for name in names_in(root)? {
@@ -50,6 +85,9 @@ impl Custody for Folders {
                 let Some(place) = Place::parse(&name) else { continue };
                 let store = root.join(name);
                 let header = header_files::read(&store).map_err(Into::into);
+                if let Ok(Some(_)) = header {
+                    headed.note(&store);
+                }
                 if place != Place::Live || header != Ok(None) || !is_unbegun(&store)? {
                     listing.stores.push((place, header));
                 }
@@ -69,17 +107,23 @@ impl Custody for Folders {
     }
 
     fn write_header(&self, place: Place, header: Header) -> Pending<()> {
+        let headed = self.headed.clone();
         self.run(move |root| {
             let store = path_of(root, place);
             if place == Place::Live {
                 create_store(&store)?;
             }
-            header_files::write(&store, &header)
+            header_files::write(&store, &header).inspect(|()| headed.note(&store))
         })
     }
 
     fn mend_header(&self, place: Place, header: Header) -> Pending<()> {
-        self.run(move |root| header_files::mend(&path_of(root, place), &header))
+        let headed = self.headed.clone();
+        self.run(move |root| {
+            let store = path_of(root, place);
+            let header = headed.has(&store).then_some(&header);
+            header_files::mend(&store, header).inspect(|()| headed.note(&store))
+        })
     }
 
     fn rename(&self, from: Place, to: Place) -> Pending<()> {
@@ -156,4 +200,30 @@ fn sync_folder(folder: &Path) -> io::Result<()> {
 
 pub fn remove_folder(folder: &Path) -> io::Result<()> {
     if folder.try_exists()? { fs::remove_dir_all(folder) } else { Ok(()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::executor::block_on;
+
+    use super::*;
+    use crate::{Immediate, ModelDisk};
+
+    #[test]
+    fn a_header_is_mended_only_in_a_folder_that_has_had_one() {
+        let root = tempfile::tempdir().unwrap();
+        let engine = || ModelDisk::new().engine(Rc::new(Immediate));
+        let custody = Folders::new(root.path().into(), engine(), Box::new(move |_, _| engine()));
+        let (store, header) =
+            (path_of(root.path(), Place::Live), Header { place: Place::Live, owner: vec![1] });
+        block_on(custody.write_header(Place::Live, header.clone())).unwrap();
+        header_files::NAMES.iter().for_each(|name| fs::remove_file(store.join(name)).unwrap());
+        block_on(custody.mend_header(Place::Live, header.clone())).unwrap();
+        assert_eq!(header_files::read(&store).unwrap().as_ref(), Some(&header));
+
+        fs::rename(&store, root.path().join("moved")).unwrap();
+        fs::create_dir(&store).unwrap();
+        assert!(block_on(custody.mend_header(Place::Live, header)).is_err());
+        assert_eq!(header_files::read(&store).unwrap(), None);
+    }
 }

@@ -13,6 +13,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::Path;
 
+use rustix::io::Errno;
 use twox_hash::XxHash3_64;
 
 use super::{Header, Place};
@@ -37,6 +38,7 @@ pub fn write(store: &Path, header: &Header) -> io::Result<()> {
         match old {
             Ok(Some(old)) if old == *header => continue,
             Ok(_) => {}
+            Err(error) if is_shortage(&error) => return Err(error),
             // To write a part of a bad sector, the system would have to read it.
             Err(_) => fs::remove_file(&path)?,
         }
@@ -50,14 +52,26 @@ pub fn write(store: &Path, header: &Header) -> io::Result<()> {
 }
 
 /// See [`Custody::mend_header`](super::Custody::mend_header).
-pub fn mend(store: &Path, header: &Header) -> io::Result<()> {
-    let copies = NAMES.map(|name| read_copy(&store.join(name)).ok().flatten());
+pub fn mend(store: &Path, header: Option<&Header>) -> io::Result<()> {
+    let [first, second] = NAMES.map(|name| match read_copy(&store.join(name)) {
+        Err(error) if !is_shortage(&error) => Ok(None),
+        copy => copy,
+    });
+    let copies = [first?, second?];
     match &copies {
         [Some(_), Some(_)] => Ok(()),
         // The engine reports the loss of its whole folder.
         _ if !store.try_exists()? => Ok(()),
-        _ => write(store, copies.iter().flatten().next().unwrap_or(header)),
+        _ => match copies.iter().flatten().next().or(header) {
+            Some(header) => write(store, header),
+            None => Err(io::Error::other("a folder without a header has taken the store's place")),
+        },
     }
+}
+
+/// Such an error says nothing about the file.
+fn is_shortage(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
 }
 
 fn read_copy(path: &Path) -> io::Result<Option<Header>> {
@@ -93,6 +107,27 @@ mod tests {
         let header = Header { place: Place::Quarantine(2), owner: b"a\nb".into() };
         assert_eq!(encode(&header), b"quarantine.2\na\nb\x6c\x57\x01\x17\xcc\xf6\xb6\x4f");
         assert_eq!(decode(&encode(&header)), Some(header));
+    }
+
+    /// Runs again in a process of its own, since the limit would fail other tests.
+    #[test]
+    fn a_lack_of_descriptors_costs_no_copy() {
+        use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+        const ALONE: &str = "LEDGERLINE_TEST_IS_ALONE";
+        if std::env::var_os(ALONE).is_none() {
+            let mut again = std::process::Command::new(std::env::current_exe().unwrap());
+            let ended = again.arg("a_lack_of_descriptors").env(ALONE, "1").output().unwrap();
+            return assert!(ended.status.success(), "{ended:?}");
+        }
+        let folder = tempfile::tempdir().unwrap();
+        let (store, header) = (folder.path(), Header { place: Place::Live, owner: vec![1, 2] });
+        write(store, &header).unwrap();
+        let usual = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: Some(0), ..usual }).unwrap();
+        let outcomes = [mend(store, Some(&header)), write(store, &header)];
+        setrlimit(Resource::Nofile, usual).unwrap();
+        assert!(outcomes.iter().all(Result::is_err));
+        assert!(NAMES.iter().all(|name| store.join(name).exists()), "a copy was deleted");
     }
 
     #[test]

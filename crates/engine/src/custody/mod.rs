@@ -97,7 +97,8 @@ pub trait Custody {
     fn write_header(&self, place: Place, header: Header) -> Pending<()>;
 
     /// Replaces any damaged or missing copy of the header at `place`: by the other copy, or if that is bad too, by
-    /// `header`. It changes no intact copy and makes no folder, so it may race with a move.
+    /// `header`. It changes no intact copy and makes no folder, so it may race with a move. Fails for a
+    /// folder that it has never seen with a header, since somebody may have put another store there.
     fn mend_header(&self, place: Place, header: Header) -> Pending<()>;
 
     /// Moves a store, unchanged, to a place that is free. A crash leaves it in one of the two.

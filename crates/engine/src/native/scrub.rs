@@ -18,6 +18,13 @@ const STEP: Limit = Limit { rows: usize::MAX, bytes: 1 << 20 };
 /// Each piece of work is followed by a pause of so many times its length.
 const PAUSE_FACTOR: u32 = 30;
 
+/// A check that took long since it made a repair, or waited for a processor, must not blind those after it.
+fn start_check_pause(took: Duration, journal_bytes: u64) -> Duration {
+    const SHORT: Duration = Duration::from_millis(250);
+    const BYTES_PER_MILLISECOND: u64 = 16 << 10;
+    (PAUSE_FACTOR * took).min(SHORT + Duration::from_millis(journal_bytes / BYTES_PER_MILLISECOND))
+}
+
 #[derive(Default)]
 pub struct Scrubber {
     /// The journal can have hundreds of megabytes, which is too much to read again for each scan.
@@ -30,7 +37,8 @@ impl Scrubber {
         let (mut next, began) = (self.next_start_check.lock(), Instant::now());
         if *next <= Some(began) {
             store.ensure_startable()?;
-            *next = Some(Instant::now() + PAUSE_FACTOR * began.elapsed());
+            let journal_bytes = store.writer.lock().journal.bytes();
+            *next = Some(Instant::now() + start_check_pause(began.elapsed(), journal_bytes));
         }
         drop(next);
         retry(|| store.index.scan_stored(scan))
