@@ -7,7 +7,7 @@
 **Cause.** Feeds, holds and requests about snapshots drew a random node for each try, which could be the silent one again, with twice the wait.
 
 **Fix.** A client avoids a node for 20 s after it has failed any such request, unless all have (`cluster/any_node.rs`).
-That was not enough for 180 feeds beside two silent owners: the third was full, and 94 feeds paused for over 12 s. So a feed that has met both silence and a drop turns to all nodes at once. The longest pause was then 5 s.
+That was not enough for 180 feeds beside two silent owners: the third was full, and 94 feeds paused for over 12 s. So a feed that has met both silence and a drop turns to all nodes at once. The longest pause was then 5 s, and 6 s when the script of an independent test was run again.
 
 **Cost.** Every 20 s, the requests that try that node again still lose a second.
 
