@@ -44,10 +44,18 @@ async fn upgraded_sites(cluster: &Rc<Cluster>) -> Sites {
     sites
 }
 
+async fn finalize(sites: &Sites, site: usize) {
+    let (database, file) = (sites.local(site, Trust::Operator), sites.clusters[site].file());
+    let rpc = database.rpc();
+    sites.persist(async || admin::configure(rpc, &file, Configure::Finalize(12)).await).await;
+    sites.sleep(3 * SECOND).await;
+}
+
 #[test]
 fn an_unfinalized_primary_takes_an_import() {
     stage_at_length(scenario(), async |cluster, _| {
         let sites = upgraded_sites(cluster).await;
+        finalize(&sites, 1).await;
         import_whole(&sites.local(0, Trust::Operator)).await;
         assert_same_rows(&sites).await;
     });
@@ -57,6 +65,7 @@ fn an_unfinalized_primary_takes_an_import() {
 fn an_unfinalized_standby_records_no_import_that_the_last_release_would_leave_unfinished() {
     stage_at_length(scenario(), async |cluster, _| {
         let sites = upgraded_sites(cluster).await;
+        finalize(&sites, 0).await;
         import_half(&sites.local(0, Trust::Operator)).await;
         sites.sleep(5 * SECOND).await;
         let records = statuses(&sites.local(1, Trust::Operator)).await.unwrap();
