@@ -7,7 +7,7 @@ use ledgerline_backup::{
     restore::{Moment, statuses},
 };
 use ledgerline_client::admin::{self, Detached};
-use ledgerline_protocol::{ProtocolRange, Trust, messages::control::Configure};
+use ledgerline_protocol::{ProtocolRange, Trust, Version, messages::control::Configure};
 
 use super::{
     SECOND, assert_same_rows,
@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     cluster::Cluster,
-    staged::incidents::{restores::Site, tenants::writer_of},
+    staged::incidents::{imports::import, restores::Site, tenants::writer_of},
 };
 
 const OLD: ProtocolRange = ProtocolRange { oldest: 11, newest: 11 };
@@ -52,6 +52,16 @@ async fn finalize(sites: &Sites, site: usize) {
 }
 
 #[test]
+fn an_import_is_refused_while_neither_site_is_finalized() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let primary = upgraded_sites(cluster).await.local(0, Trust::Operator);
+        let outcome = import(Version(1), true).run(&primary, async |_| Ok(())).await;
+        assert!(matches!(outcome, Err(Error::CannotRestore(_))), "{outcome:?}");
+        assert!(statuses(&primary).await.unwrap().is_empty());
+    });
+}
+
+#[test]
 fn an_unfinalized_primary_takes_an_import() {
     stage_at_length(scenario(), async |cluster, _| {
         let sites = upgraded_sites(cluster).await;
@@ -70,6 +80,24 @@ fn an_unfinalized_standby_records_no_import_that_the_last_release_would_leave_un
         sites.sleep(5 * SECOND).await;
         let records = statuses(&sites.local(1, Trust::Operator)).await.unwrap();
         assert!(records.is_empty(), "nobody may be there to remove the record");
+    });
+}
+
+/// Known issue: unfinalized-failover-shows-half-import.
+#[test]
+#[should_panic(expected = "it serves keys half imported")]
+fn an_unfinalized_standby_that_takes_over_during_an_import_shows_nothing_of_it() {
+    stage_at_length(scenario(), async |cluster, _| {
+        let sites = upgraded_sites(cluster).await;
+        finalize(&sites, 0).await;
+        import_half(&sites.local(0, Trust::Operator)).await;
+        sites.sleep(3 * SECOND).await;
+        sites.cut_power(0);
+        sites.persist(async || sites.admin(1).fail_over(false).await).await;
+        let application = sites.application(1);
+        set(&application, "other").await;
+        let read = application.begin().get("k1").await;
+        assert!(!matches!(read, Ok(Some(_))), "it serves keys half imported");
     });
 }
 
