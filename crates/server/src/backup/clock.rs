@@ -97,6 +97,11 @@ impl Readings {
         }
         let (follows_leap, guess) =
             (self.may_have_leapt(backup, version).await?, self.guess.take());
+        // A primary that has been replaced still commits its own keys, while the other site serves.
+        if !backup.host.confirm_site().await {
+            self.waiting.replace(waiting);
+            return Ok(());
+        }
         let reading = ClockReading::of_commit(version, sent, answered, guess.or(last));
         if let Some(guess) = guess.filter(|guess| guess.agrees_with(reading)) {
             append(&mut waiting, ClockReading { follows_leap, ..guess });

@@ -255,3 +255,36 @@ fn a_standby_that_lagged_until_it_failed_over_gives_no_later_version_for_an_earl
         assert_eq!(catalog.time_of(early).await.unwrap(), None);
     });
 }
+
+#[test]
+fn the_backup_of_a_fenced_primary_restores_no_time_at_which_the_other_site_served() {
+    let mut scenario = scenario();
+    scenario.settings.hold_limit = 3600 * SECOND;
+    stage_at_length(scenario, async |cluster, _| {
+        let sites = Sites::start(cluster, true).await;
+        let site = Site { cluster: cluster.clone(), database: sites.local(0, Trust::Operator) };
+        sites.attach(1).await;
+        site.start_backup(3600 * SECOND).await;
+        sites.sleep(2 * SECOND).await;
+        let before = site.now();
+        sites.sleep(2 * SECOND).await;
+        let (admin, other) = (sites.admin(1), sites.local(1, Trust::Operator));
+        let links = sites.around(0);
+        cluster.network.cut(&links);
+        sites.persist(async || admin.fail_over(false).await).await;
+        super::mishaps::set(&other, "k").await;
+        sites.sleep(8 * SECOND).await;
+        let request = request(Moment::Time(site.now()), true);
+        sites.sleep(5 * SECOND).await;
+        cluster.network.heal(&links);
+        sites.attach(0).await;
+        site.backed_up().await;
+        let catalog = site.catalog().await;
+        let outcome = restore(&site.database, &catalog, &request, drop).await.map(drop);
+        assert!(
+            matches!(outcome, Err(Error::TimeInDoubt { .. } | Error::TimeUnknown)),
+            "the time is accepted: {outcome:?}"
+        );
+        catalog.version_at(before).await.expect("it was serving then");
+    });
+}
