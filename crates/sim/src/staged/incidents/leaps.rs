@@ -2,12 +2,13 @@
 
 use std::{rc::Rc, time::Duration};
 
+use futures::future::join;
 use ledgerline_backup::{
     job,
     restore::{Import, ImportWriter, Moment, statuses},
 };
 use ledgerline_client::{Database, Leaps, Options, Version};
-use ledgerline_protocol::{KeyRange, Trust, version_line::first_version};
+use ledgerline_protocol::{KeyRange, Trust, stored, version_line::first_version};
 
 use super::{
     SECOND, application, chosen_seed,
@@ -174,6 +175,51 @@ fn repeated_imports_end_no_snapshot_early_and_leave_no_feed_behind() {
         import_for(20 * SECOND).await;
         snapshot.begin().get("other").await.expect("the snapshot has time left");
         database.changes(others, saved).next().await.expect("the feed was not away for long");
+    });
+}
+
+/// Known issue: imports-starve-readers.
+#[test]
+#[should_panic(expected = "every attempt was too old")]
+fn a_read_within_the_window_gets_through_beside_repeated_imports() {
+    let mut scenario = scenario();
+    scenario.settings.window_versions = 5_000_000;
+    stage_at_length(scenario, async |cluster, story| {
+        let (database, reader) = (&story.operator.database, application(cluster));
+        let (exported, time) = (present(database).await, database.runtime().unix_time());
+        import_from(database, exported, time).await;
+        let until = database.runtime().now() + 20 * SECOND;
+        let import = async {
+            while database.runtime().now() < until + 5 * SECOND {
+                import_from(database, exported, time).await;
+            }
+        };
+        let read = async {
+            while database.runtime().now() < until {
+                let tx = reader.begin();
+                tx.read_version().await.unwrap();
+                cluster.sleep(9 * SECOND / 2).await;
+                if tx.get("other").await.is_ok() {
+                    return true;
+                }
+            }
+            false
+        };
+        assert!(join(import, read).await.1, "every attempt was too old");
+    });
+}
+
+/// A node of protocol 11 takes off all that lies beyond the noted present, whatever was noted ahead.
+#[test]
+fn a_leap_that_was_noted_ahead_is_not_there_for_the_last_release_to_note_again() {
+    stage(scenario(), async |_, story| {
+        let system = story.operator.database.with_options(Options::system());
+        for _ in 0..3 {
+            Leaps::leap_past(&system, present(&system).await.plus(30_000_000)).await.unwrap();
+            let value = system.run(|tx| tx.get(Leaps::KEY)).await.unwrap().unwrap();
+            let leaps: Leaps = stored::decode(&value).unwrap();
+            assert!(leaps.skipped.iter().all(|(_, to)| *to <= leaps.noted), "{leaps:?}");
+        }
     });
 }
 
