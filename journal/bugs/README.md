@@ -503,9 +503,9 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [recovery-keeps-grown-timeout](recovery-keeps-grown-timeout.md) | After earlier stalls, two bad machines could stop commits for over ten seconds | fixed |
 | [snapshot-saved-while-erased](snapshot-saved-while-erased.md) | A node kept a snapshot that had ended, until it restarted, if its store saved it again while it was erased | fixed |
 | [import-then-rollback](import-then-rollback.md) | If all disks are put back within a minute of an import, a feed can later accept an undone version, and skip a commit | fixed |
-| [unfinalized-failover-shows-half-import](unfinalized-failover-shows-half-import.md) | After a failover during an import, a standby whose upgrade is not finalized serves the keys half imported | open |
-| [fenced-backup-hides-gap](fenced-backup-hides-gap.md) | The backup of a primary that its witness had fenced restored times at which the other site had served, without its commits | open |
-| [new-import-stops-old-ages](new-import-stops-old-ages.md) | This release's `import` made a distributor of the last take a leap off twice, so snapshots outlasted their time | open |
+| [unfinalized-failover-shows-half-import](unfinalized-failover-shows-half-import.md) | After a failover during an import, a standby whose upgrade is not finalized serves the keys half imported | partly fixed |
+| [fenced-backup-hides-gap](fenced-backup-hides-gap.md) | The backup of a primary that its witness had fenced restored times at which the other site had served, without its commits | fixed |
+| [new-import-stops-old-ages](new-import-stops-old-ages.md) | This release's `import` made a distributor of the last take a leap off twice, so snapshots outlasted their time | fixed |
 | [imports-starve-readers](imports-starve-readers.md) | Beside imports that follow each other within seconds, a transaction that takes over 2.5 s can be too old on every attempt | open |
 | [reseeded-site-not-suspended](reseeded-site-not-suspended.md) | At a site that was seeded again and took over, `force-recover` did not suspend the tenants | fixed |
 | [stop-after-second-handover](stop-after-second-handover.md) | A plain `failover` at a former primary dropped the commits of a site that was stopped during a switchover, although that site answered | fixed |

@@ -24,7 +24,7 @@ Those margins also sent the next cold start to the next line, two years on, sinc
 **Tests.** `no_mixture_of_imports_cold_starts_and_rollbacks_repeats_versions_or_leaves_the_line` draws random sequences of those, and of recoveries. `repeated_imports_end_no_snapshot_early_and_leave_no_feed_behind` fails without either way of counting time.
 The mutants are `import-leaps-beyond-line`, `short-leap-passes-for-time` and `retention-counts-short-leaps`.
 
-**Cost.** Each import leaps, and may take one more commit. Its lock had cost a recovery anyway. Beside an import every two seconds, a snapshot was called 47 s old after 55 s.
+**Cost.** [imports-starve-readers](imports-starve-readers.md) is open. Each import leaps, and may take one more commit. Its lock had cost a recovery anyway. Beside an import every two seconds, a snapshot was called 47 s old after 55 s.
 The day's margin had also allowed for a wrong clock, but only if the source was ahead of the target. Now a clock that is behind by over half the time since the source's last cold start can always leave some of the source's later versions unpassed.
 
 **Limits.** Disks know nothing of an import from a source on a higher line, or beyond its own: one that a failover, `force-recover` or `advance_version_past` has put there. Those versions are refused only until this cluster reaches them, as in [feed-position-reached-again](feed-position-reached-again.md).

@@ -12,4 +12,4 @@ The same test found that a new sequencer beside an old controller asked for its 
 
 **Test.** `an_unfinalized_standby_records_no_import_that_the_last_release_would_leave_unfinished`, and the mutant `standby-locks-before-finalize`.
 
-**Cost.** An import that begins before the standby is finalized is not hidden there, as in the last release.
+**Cost.** An import that begins before the standby is finalized is not hidden there, as in the last release. See [unfinalized-failover-shows-half-import](unfinalized-failover-shows-half-import.md).
