@@ -27,6 +27,8 @@ use crate::{memory::Share, payload_room::RECALL_INTERVAL};
 
 /// The sequencer has better evidence of who holds a commit up, so it gets to complain first.
 const ORDER_TIMEOUTS: f32 = 6.0;
+/// A proxy whose payloads queue up blames no log until it has committed none for this long.
+const BACKLOG_PAUSE_MAX: Duration = Duration::from_millis(1500);
 
 /// Why a payload is not known to have committed.
 pub(super) enum Unordered {
@@ -182,6 +184,7 @@ impl Proxy {
                     let is_in_time = deadline.is_none_or(|last| ordered.batch_id.version <= last);
                     assert!(is_in_time, "committed chunks that the logs may have forgotten");
                     this.raise_watermark(ordered.batch_id);
+                    this.last_committed.set(this.host.runtime.now());
                     if waited >= RECALL_INTERVAL {
                         this.on_recaller_committed(bytes, this.host.runtime.now() - began - waited);
                     }
@@ -193,7 +196,11 @@ impl Proxy {
                 }
                 Ok(Err(Dropped::PastDeadline)) => Err(Unordered::Never),
                 Ok(Err(Dropped::Unstaged(log))) => {
-                    if !this.host.rpc.has_awaited_handshake(&log, this.host.runtime.now() - began) {
+                    let now = this.host.runtime.now();
+                    // If the links are broken and not just full, a later payload will show that.
+                    let is_backlog = this.queue.read(Queue::payloads_in_flight) > 0
+                        && now - this.last_committed.get() < BACKLOG_PAUSE_MAX;
+                    if !is_backlog && !this.host.rpc.has_awaited_handshake(&log, now - began) {
                         this.fail(&this.host.rpc.peer(&log), "gets no payloads, as log".into());
                     }
                     Err(Unordered::Never)

@@ -94,6 +94,8 @@ pub struct Proxy {
     confirming_readers: Signal<Readers>,
     invitations: RefCell<Invitations>,
     queue: Signal<Queue>,
+    /// When the last payload was committed, or else when the proxy started.
+    last_committed: Cell<Instant>,
     last_commit_wait: Cell<Duration>,
     /// How long the last round of read versions took.
     last_confirmation: Cell<Duration>,
@@ -141,6 +143,7 @@ impl Proxy {
             confirming_readers: Signal::default(),
             invitations: RefCell::default(),
             queue: Signal::default(),
+            last_committed: host.runtime.now().into(),
             last_commit_wait: Cell::default(),
             last_confirmation: Cell::default(),
             next_sample: Cell::default(),
