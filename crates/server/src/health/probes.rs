@@ -179,7 +179,22 @@ async fn probe_link(host: Rc<Host>, prober: Rc<RefCell<Prober>>, peer: Address) 
         None
     });
     let given_up = async {
-        while runtime.patiently(limit, until_found_busy(&host, &peer)).await.is_ok() {}
+        let (shared, until_late) = (host.rpc.peer(&peer), async || {
+            while runtime.patiently(limit, until_found_busy(&host, &peer)).await.is_ok() {}
+        });
+        let reached = shared.requests_reached();
+        until_late().await;
+        // The queue may be on the way back. If that is broken, the peer's own probe finds it, but nobody probes a bystander.
+        let may_be_queued = !prober.borrow().is_bystander && shared.requests_reached() > reached;
+        if may_be_queued
+            && runtime
+                .timeout(limit / 4, host.bypass.peer(&peer).ping())
+                .await
+                .is_ok_and(|it| it.is_ok())
+        {
+            probe("health: waited again for a peer that answers");
+            until_late().await;
+        }
         None
     };
     let (answer, was_prompt) = match race(attempts.as_mut().map(Some), given_up).await {
