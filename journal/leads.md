@@ -84,3 +84,15 @@ None of these has a reproducer with a control.
 - After its reseeding, an old primary said that an interrupted import had "failed before it wrote anything", although it had cleared the keys.
 - By reading: a backup that is made before `finalize` has no list of half-written keys.
 - Not run on real processes: the rule for two runs from one generation, and a very long shard map.
+
+## From the tests at 69a356c2 and later
+
+None of these has a reproducer with a control.
+
+- Once, a controller that had just been deposed logged that disks were lost, and advised `force-recover`. Once, a Python worker ended without a message.
+- By reading: a `failover` that is interrupted after the witness's consent leaves the primary unable to go on alone. A witness of 252a0406 still consents with no record.
+- By reading: `standby status --wait` never ends at a standby that the witness has given up. With a dead witness, `attach` advises `--no-witness`, which is refused too.
+- By reading: `import --overwrite`, run again after a command that died just after its last commit, erases later commits. `backup verify` beside an `expire` calls expired files missing.
+- Six failovers took versions to 8.0e15. The next would pass 2^53, where many JSON readers round them.
+- By reading: a file that is put back takes writes before its folder is synced. Files are put back oldest first, and `founding-*` and `copying-*` not at all. `salvage load` does not plan again after its prompt.
+- Messages of protocol 12 have changed since 69a356c2, whose clients time out at snapshots on later nodes. Only 252a0406 is a release to upgrade from.

@@ -492,6 +492,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [rollback-leaves-import-locked](rollback-leaves-import-locked.md) | A standby that went back a release during an import kept its keys locked for good | fixed |
 | [over-size-cannot-clear](over-size-cannot-clear.md) | A tenant over its size could not clear for minutes after a large commit | fixed |
 | [rate-expires-snapshot](rate-expires-snapshot.md) | A tenant's long scan stopped all its transactions, and ended its own snapshot | fixed |
+| [deleted-files-lost-on-stop](deleted-files-lost-on-stop.md) | Files that are deleted under a running node are lost if it stops within three seconds, or if its whole folder is emptied | open |
 | [backlog-blames-log](backlog-blames-log.md) | When the load filled the links of several proxies, a sound log could be blamed, which cost a recovery | fixed |
 | [switchover-breaks-export](switchover-breaks-export.md) | After a switchover, an unfinished export could not go on, and was to be removed | partly fixed |
 | [rebuilt-primary-fails-waiting-clients](rebuilt-primary-fails-waiting-clients.md) | Another cluster at a lost primary's addresses failed the clients that waited for the failover | fixed |
