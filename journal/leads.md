@@ -96,3 +96,6 @@ None of these has a reproducer with a control.
 - Six failovers took versions to 8.0e15. The next would pass 2^53, where many JSON readers round them.
 - By reading: a file that is put back takes writes before its folder is synced. Files are put back oldest first, and `founding-*` and `copying-*` not at all. `salvage load` does not plan again after its prompt.
 - Messages of protocol 12 have changed since 69a356c2, whose clients time out at snapshots on later nodes. Only 252a0406 is a release to upgrade from.
+- By reading: a moved segment stays the live file, so truncating it destroys the log. A refused node that has no cluster state never exits. A node whose disk test fails would displace the files of a folder that is put in its place.
+- With two teams and both proxies on narrow links, clients got about one commit a second for 20 s, with no recovery. Related runs paused for 9.3 and 10.1 s. The fix of [backlog-blames-log](bugs/backlog-blames-log.md) is suspected.
+- Once, swaps found no majority after wiped coordinators had caught up.

@@ -8,6 +8,6 @@
 
 **Fix.** A proxy with more payloads in flight blames no log until it has committed none for 1.5 s. The payload's commits are retried, as before.
 
-**Cost.** Under load, a proxy whose links to the logs break can complain about a second later.
+**Cost.** Under load, a proxy whose links to the logs break can complain about a second later. One whose links are very narrow, but still carry a payload every 1.5 s, blames no log at all: see [the leads](../leads.md#from-the-tests-at-69a356c2-and-later).
 
 **Test.** That story, unchanged, passes on all 40 seeds.
