@@ -13,7 +13,7 @@
 
 ## What the code has passed
 
-A full run of `.ci/run` at bbde8392 failed only in the two stories that are named below. Another began on the final code.
+`.ci/run` passed whole at 383c208a, in 42 minutes. Its one mutant ran out of time, and was skipped. Only documents have changed since. An earlier run, at bbde8392, failed in the two stories that are named below.
 
 | sweep | commit | failed |
 |---|---|---|
