@@ -21,6 +21,7 @@
 | 2,000 of `--progress` | f7c7f3d5 | one: [recovery-keeps-grown-timeout](bugs/recovery-keeps-grown-timeout.md), which is fixed |
 | 2,000 of `--wide` | f7c7f3d5 | four: [snapshot-saved-while-erased](bugs/snapshot-saved-while-erased.md), which is fixed, and three that look like [every-node-starved](bugs/every-node-starved.md) |
 | 4,000 fresh seeds | d70e7bc2 | none |
+| 2,000 fresh seeds, beside CI's 3,200 | 383c208a | none |
 | 200 random sequences of the standby's commands | just before d70e7bc2 | none. Before the fix of [stop-after-second-handover](bugs/stop-after-second-handover.md), two of 300 found it |
 
 All 63 scenarios that CI draws held at 583ec2c8 and f4b64f14. [Independent records](promise-checks.md#an-independent-record-at-583ec2c8) of 1.2 million attempts at 583ec2c8, and of 436,000 at 69a356c2, had no loss and no wrong answer. Nor had one of 147,530 attempts after the last fixes. That test found [swap-waits-behind-payloads](bugs/swap-waits-behind-payloads.md), which is open, and suspects that the fix of backlog-blames-log lets narrow proxies stay.
@@ -29,6 +30,7 @@ The protocol is 12, and the suite upgrades a real build of 252a0406 to it under 
 ## Gaps in the evidence
 
 - 50,000 fresh seeds, 2,000 wide ones and 2,000 of progress have not passed on one commit. Only two stories draw a standby at random, with no backup or import. The outside check has neither a standby nor tenants.
+- Of the 13 bugs that were opened since 69a356c2, six have no test: deleted-files-lost-on-stop, swap-waits-behind-payloads, and the four of the last repairs. The last fixes of cursors and queries have had no independent test.
 - Few of the new mutants have been run, nor has the full model check. The suite checks only that each mutant applies.
 - Many open bugs of overload, damage and old upgrades have no test that is expected to fail.
 - Some tests were never seen to fail without their fixes: many early stories of the standby, and those of commands-hang-at-detached-standby, imports-stop-time, failed-over-backup-hides-gap, stranger-takes-snapshots, check-blames-young-snapshot, salvage-loads-unseen-store, the two bugs of mending headers, and `changes` at `readdress`.
@@ -110,6 +112,8 @@ The latest changes, each with a second reader's verdict:
 | ec220ea4, db55abbf, 62166f56 | Damage to each kind of file; a salvage load must ask, and not for a machine twice | Stricter |
 | 0820b317 | The flapping node's story must now pass | As strict |
 | 38bc4354, c12e604f, 391efef4 | Damage to `since`; a load writes no row of another write-off; two stories of imports finalize the other site | The first is stricter, though a lost `since` still passes. The second is as strict. **391efef4 is narrower:** no story now imports while neither site is finalized |
+
+Three new tests failed at first. The story of revived-run-refuses-successors leaves the seeds on which its setup elects another controller. That of snapshot-saved-while-erased has a less slow disk, since its erasure outlasted the story. `each_kind_of_file_of_a_running_store` is itself unchanged: it failed once under load, and passed after the fix of slow-check-blinds-next, whose cause is known only by reading.
 
 Two stories failed when other changes drew their seeds anew. Both are unchanged, and the system was fixed: [backlog-blames-log](bugs/backlog-blames-log.md) and [short-queues-break-a-link](bugs/short-queues-break-a-link.md).
 
