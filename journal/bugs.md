@@ -335,7 +335,7 @@ Each was shown by a test first. Most are in `sim/src/staged/losses.rs`.
 - **A cluster of three stopped for good if a lost machine was erased and came back under its name,** which is what `declare-lost`
   itself advises. The survivors forgot a declaration only when a generation began, and began none while a coordinator's machine was
   declared lost. So they appointed the newcomer, took it for lost, and appointed it again, without end. The simulator and the fault
-  harness always give a replacement a new name. What is said of a coordinator is now forgotten with its epoch (`server/src/lost.rs`).
+  harness always give a replacement a new name. What is said of a coordinator is now forgotten with its epoch (`host/src/lost.rs`).
 - **The distributor never heard of a declaration that was made without a controller,** which is the usual case, or just before one
   changed. It waited out `replace_after`, and with no room for a third copy kept the logs pinned. Controllers now hand the list on in
   their orders, and a node that is told adds to its own copy of those.

@@ -1,6 +1,6 @@
 # Throttling for a slow disk
 
-**As it stands:** a storage server times its writes to the engine, and reports the backlog for which proxies slow commits to that rate ([`drain_rate.rs`](../crates/server/src/pacing/drain_rate.rs)).
+**As it stands:** a storage server times its writes to the engine, and reports the backlog for which proxies slow commits to that rate ([`drain_rate.rs`](../crates/host/src/pacing/drain_rate.rs)).
 The figures are the simulator's. It has not been measured beside a noisy neighbour on a quiet machine.
 
 ## The problem

@@ -1,7 +1,7 @@
 # One gate erases
 
 **As it stands.** Whatever destroys stored rows takes a `Permit`, and only `judge` in
-[`storage/gate`](../crates/server/src/storage/gate/mod.rs) makes one. It is a pure function, it logs each permit with its grounds, and
+[`storage/gate`](../crates/storage/src/gate/mod.rs) makes one. It is a pure function, it logs each permit with its grounds, and
 [a model](../crates/models/src/erasing.rs) checks it in every interleaving. One request, `Holdings`, says what a node has in any of its stores.
 A write-off erases nothing that is left: stores with such rows are set aside, for `ledgerline salvage`.
 
@@ -98,7 +98,7 @@ The means are 4% and 8% lower, and single seeds differ by more than that either 
 - The records were first read with the map, before the answers. A blank owner can become the new owner in between, and then calls an empty range sound. The model keeps that as `WriteOffsAreReadFirst`.
 - The new owner seemed safe from its own record. But if it crashed after its clear, and its disk still had the range from an earlier stay, it sealed that and had nothing:
   `a_write_off_ends_only_when_its_shards_have_been_copied` failed on seed 7. Before, such a crash lost the shard again unless the disk happened to have it. Now the only owner
-  [replays the range from the logs](../crates/server/src/storage/copy/replay.rs), beginning at the record's version.
+  [replays the range from the logs](../crates/storage/src/copy/replay.rs), beginning at the record's version.
 - With old and unsound answers kept in every scenario, the model of the quarantine did not end within minutes. They are now kept in one scenario, and dropped at once in the others.
 
 ## The model

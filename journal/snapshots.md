@@ -90,7 +90,7 @@ An open snapshot's engine was outside the budget. Three nodes of 256 MiB had 300
 | | the largest node's peak, MiB |
 |---|---|
 | d05f20d9 | 341 |
-| The live engine first frees what each borrows ([`loans.rs`](../crates/server/src/loans.rs)) | 320 and 314 |
+| The live engine first frees what each borrows ([`loans.rs`](../crates/host/src/loans.rs)) | 320 and 314 |
 | Also, all share one set of threads, and a small node gives smaller answers | 230 and 229. With 128 MiB, 119 |
 
 The loan seemed to be the whole cure, and was a fifth of it. With it alone, eight exports of one snapshot took 234 MiB, so the rest was in what each engine had of its own: the allocator keeps megabytes for every thread.

@@ -1,7 +1,7 @@
 # Whose a store is
 
 **As it stands.** A store says whose it is. Its folder has a checksummed header that names its cluster, its node, the founding whose history it has followed, and the folder in which the node has put it.
-One pure function, `judge` in [`storage/header.rs`](../crates/server/src/storage/header.rs), decides from that what becomes of the store, before it is opened:
+One pure function, `judge` in [`storage/header.rs`](../crates/storage/src/header.rs), decides from that what becomes of the store, before it is opened:
 
 | the header | in `storage/live` | in another folder of `storage` |
 |---|---|---|

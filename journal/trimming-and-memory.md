@@ -1,7 +1,7 @@
 # A dead server, the logs, and memory
 
 **As it stands:** a dead owner holds back the trim point until its shards have been given to others, if need be to a *fallback server*, or it is declared lost. Logs are never compacted.
-Backups and change feeds can [hold](log-cursor.md) them for a limited time too. Memory is divided into shares that add up (`server/src/memory.rs`), which have replaced the percentages below.
+Backups and change feeds can [hold](log-cursor.md) them for a limited time too. Memory is divided into shares that add up (`host/src/memory.rs`), which have replaced the percentages below.
 
 ## What a dead server pins
 
@@ -44,7 +44,7 @@ three. Random storms seldom go so far: 26 seeds in 2,000 called on a stand-in. 4
 
 ## Memory
 
-The budget now has one home, `server/src/memory.rs` (72b043f). Its shares had been set in eight files, and added up to 146% of what the roles were given, which was safe only because
+The budget now has one home, `host/src/memory.rs` (72b043f). Its shares had been set in eight files, and added up to 146% of what the roles were given, which was safe only because
 they were given little: a quarter of 256 MiB. They now add up to 100%, of 88% of all but 80 MiB. With 2 GiB storage has about what it had, and with 256 MiB twice as much. We thought of lending
 the shares of roles that a node does not host. But roles arrive within milliseconds, and under one limit for the machine the kernel puts the unused memory to as good a use.
 The rest of this section is the earlier history.

@@ -22,7 +22,7 @@ The simulator's I/O errors failed everything at once, and healed.
 
 **How it showed.** After a restart of all machines, one unreadable block of one log segment kept that log loading for ever, and the recovery waited for it. One in the older copy of `register` or `identity` made the node exit.
 
-**Fix** (`server/src/bad_sectors.rs`). At a node's start, a block that fails ten times while the same disk takes a write in between counts as damaged, just as one that fails its checksum. With over 64 in a file, or if the writes fail too, the node waits as before:
+**Fix** (`host/src/bad_sectors.rs`). At a node's start, a block that fails ten times while the same disk takes a write in between counts as damaged, just as one that fails its checksum. With over 64 in a file, or if the writes fail too, the node waits as before:
 an error that passes, on all machines at once, must not lose commits. A read of another block would prove less than a write, since it may come from the kernel's cache.
 
 **Tests.** `an_unreadable_sector_in_a_log_keeps_no_cluster_down` and `an_unreadable_twin_keeps_no_cluster_down` failed before, and all three cases now pass on real processes. `only_a_block_that_keeps_failing_on_a_disk_that_works_is_given_up` guards the other side.

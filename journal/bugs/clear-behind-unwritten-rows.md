@@ -8,24 +8,24 @@ Commits do not wait for one or two full replicas, so a fast load can fill their 
 
 **Cause.** The persister writes segments in order, and tries the oldest for ever. The clear is in a later one.
 
-**What is fixed.** After a write has failed for want of room, the later segments that are due are merged into it, if that makes it smaller ([`merged.rs`](../../crates/server/src/storage/store/merged.rs)).
+**What is fixed.** After a write has failed for want of room, the later segments that are due are merged into it, if that makes it smaller ([`merged.rs`](../../crates/storage/src/store/merged.rs)).
 So rows that have been cleared since, or whose shard has moved away, need no room. It is one atomic write, whose manifest is that of the last segment, and no format changes.
 
-A range clear of older rows is written early ([`early_clears.rs`](../../crates/server/src/storage/store/early_clears.rs)). The segments that are due are merged, and a first write has only the cleared ranges, exactly as the whole write will leave them.
+A range clear of older rows is written early ([`early_clears.rs`](../../crates/storage/src/store/early_clears.rs)). The segments that are due are merged, and a first write has only the cleared ranges, exactly as the whole write will leave them.
 Its manifest keeps the position, and makes each range a snapshot at the last segment's version, like a copied chunk. So after a crash, older reads of it are refused and older mutations skipped. Dropped ranges go the same way.
 Ranges that have been given over 16 kB since their clear come last, since those rows go along. Before each later attempt, the engine then has three seconds to collect, and what it has done is made durable. No format changes.
 
 Such a range need not be one clear. It is a *span* of neighbouring clears, of ranges or of single keys, that is given at most 16 kB in all. The 64 spans that take most rows from the sample of sizes go first.
 A span may have untouched rows in it. By reading, a forced recovery that ends before its snapshot seals those too.
 
-Behind a full window, a second cursor reads on in the logs ([`look_ahead.rs`](../../crates/server/src/storage/look_ahead.rs)). It keeps the 64 largest ranges that some batch leaves empty, until they free a sixteenth of the window's budget.
+Behind a full window, a second cursor reads on in the logs ([`look_ahead.rs`](../../crates/storage/src/look_ahead.rs)). It keeps the 64 largest ranges that some batch leaves empty, until they free a sixteenth of the window's budget.
 Each is written as an empty snapshot at that batch's version, and the server starts again from its disk, so the window need not forget anything. Keys that the same batch writes after the clear are left out.
 A snapshot one version earlier would spare that, and would answer a read at exactly that version wrongly. The search stops at a write-off.
 
 **Cost.** While it is stuck, storage counts the rows of its window each time that another segment is due. A merged write may have all the deletes of the window at once.
 After an early clear, all that was due must fit in one write, which is a window at most. That is tried every four seconds, and not every second.
 
-**Small clears behind a full window** cannot each be a range of the manifest. So the server *catches up* on whole ranges ([`catch_up`](../../crates/server/src/storage/catch_up/mod.rs)).
+**Small clears behind a full window** cannot each be a range of the manifest. So the server *catches up* on whole ranges ([`catch_up`](../../crates/storage/src/catch_up/mod.rs)).
 The search also reads the disk's sample of sizes, and finds the runs of keys that the stream makes smaller. For a slice of those at a time, the logs are read from the disk's position to one batch, and the net effect is written as a snapshot at that batch.
 New rows and atomic operations go along, so the ranges stay few. The first write has 16 kB of rows, and the amount doubles while writes succeed. No format changes.
 A slice takes a segment's memory, and a pass over the logs. The server answers no read for up to 30 s and one slice, but with a full window it was too far behind to answer current ones.

@@ -8,7 +8,7 @@
 
 **Cause.** Such a cluster cannot tell its start from one after a power cut, and used the same versions again. A cursor is only a version.
 
-**Fix.** Each [run](../runs.md) begins with a leap to twice the time of day, where a new cluster would begin (`server/src/history.rs`). Versions rise no faster than time, so no earlier run from the same disks has got there.
+**Fix.** Each [run](../runs.md) begins with a leap to twice the time of day, where a new cluster would begin (`host/src/history.rs`). Versions rise no faster than time, so no earlier run from the same disks has got there.
 Versions that an import or a failover has put ahead go to [a higher line](rollback-leap-too-short.md). The versions between are a *gap*, and `ClusterState::gaps` lists them with those of failovers and forced recoveries.
 The distributor [records each gap for good](switchover-forgets-forced-recovery.md). A proxy serves no client whose view is from before the run.
 

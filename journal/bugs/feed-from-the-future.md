@@ -7,7 +7,7 @@
 **Cause.** Every cluster counted from zero, and a cursor waited for a future version.
 
 **Fix.** The feed compares the version with a fresh read version, and so does `ledgerline changes`. That alone would fail once the versions had passed the saved one.
-So the first batch has twice the microseconds since 2025 (`server/src/history.rs`), and readers need save nothing new. Version 0 still means the beginning.
+So the first batch has twice the microseconds since 2025 (`host/src/history.rs`), and readers need save nothing new. Version 0 still means the beginning.
 
 **Sibling.** A restore that had to leap went just past the backup's end, where the lost cluster's last seconds lay. It now goes a day further.
 

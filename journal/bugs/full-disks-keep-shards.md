@@ -7,7 +7,7 @@ Fallback servers filled with their shards, and commits stopped even after `decla
 
 **Cause.** A server with a disk error counted as down, so its shards had no source. Free space was looked at only when a shard arrived.
 
-**Fix.** Such a server is asked for its inventory, and may be copied from, though it counts as no copy. [`relief.rs`](../../crates/server/src/distributor/plan/relief.rs) moves shards off a server that has nothing to spare.
+**Fix.** Such a server is asked for its inventory, and may be copied from, though it counts as no copy. [`relief.rs`](../../crates/distributor/src/plan/relief.rs) moves shards off a server that has nothing to spare.
 A fallback server gives them to another, or drops them if every storage machine that is down has been declared lost. For that, the controller remembers a declaration while fallback servers are in use.
 A shard that could stay where it is goes only to a server with twice the reserve free, so none goes to and fro. Status no longer points to `force-recover` when no owner is down.
 

@@ -9,7 +9,7 @@ each node that became the distributor aborted on "a snapshot's versions must not
 
 **Fix.**
 
-- The controller adds one empty batch to the forced generation's tail, 2^48 to 2^49 versions later (`server/src/history.rs`). It is chosen with the new generation, so no failure can lose it.
+- The controller adds one empty batch to the forced generation's tail, 2^48 to 2^49 versions later (`host/src/history.rs`). It is chosen with the new generation, so no failure can lose it.
 - A cursor that starts between two batches that far apart gets `TooFarBehind`. One that starts before the loss goes on.
 - A worker goes on only from a manifest that its own history has announced: see [backup-taken-by-clone](backup-taken-by-clone.md). After a forced recovery, any other manifest gets a gap.
   If the dropped history had itself leapt further, the worker makes the versions leap past that too.

@@ -12,7 +12,7 @@ Those margins also sent the next cold start to the next line, two years on, sinc
 **Fix.** Both margins are gone (`backup/src/restore/target.rs`). The minute was there so that no leap was short enough to pass for time, which is now seen to where time is counted:
 
 - An import notes a leap of up to a minute in `Leaps` before it makes it (`client/src/leaps.rs`).
-- The logs' retention counts versions only as far as the distributor's monotonic clock has gone (`server/src/distributor/plan/trim.rs`).
+- The logs' retention counts versions only as far as the distributor's monotonic clock has gone (`distributor/src/plan/trim.rs`).
 
 | not taken | why |
 |---|---|

@@ -6,7 +6,7 @@
 
 **Cause.** A store that cannot defer a key gives it up once another replica has read it. Both asked at the same time, both answered, and both gave it up. A store that has deferred as many keys as it may goes by the same rule.
 
-**Fix.** A replica does not answer for a key from before it asks until it has decided ([`unreadable.rs`](../../crates/server/src/storage/unreadable.rs)). So whoever answers can begin to ask only later, when the first no longer answers, and the last one keeps the key.
+**Fix.** A replica does not answer for a key from before it asks until it has decided ([`unreadable.rs`](../../crates/storage/src/unreadable.rs)). So whoever answers can begin to ask only later, when the first no longer answers, and the last one keeps the key.
 
 **Wrong guess.** That one more read of its own, after the answer, was enough. That only narrowed the window.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Storage turns an atomic operation into a plain write at once. Without the old value it could only stop all its keys, or drop this one. The ten minutes chose between the two.
 
-**Fix.** A quarantined store *defers* the key ([`deferred.rs`](../../crates/server/src/storage/store/deferred.rs)). The old value stays where it is, and the operations are stored in order, as rows above the key space. The manifest lists the key.
+**Fix.** A quarantined store *defers* the key ([`deferred.rs`](../../crates/storage/src/store/deferred.rs)). The old value stays where it is, and the operations are stored in order, as rows above the key space. The manifest lists the key.
 Reads that reach it are refused, and go to other replicas. The store keeps trying to read it, and then applies the operations. A set or a clear ends the wait. The stream and the trim point go on meanwhile.
 
 A key is not deferred before an upgrade from protocol version 9 is finalized, since the older release would not keep its operations. Nor is it once a megabyte of keys are, which is about 7,000 short ones.

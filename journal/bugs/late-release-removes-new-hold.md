@@ -8,7 +8,7 @@
 
 **Cause.** A client repeats the request at another node after a second of silence. The first node still had its copy, and ran it in a fresh transaction.
 
-**Fix.** Each copy names a read version from just before it was sent. The node makes one attempt, at that version, and reads the hold (`server/src/fence.rs`). A late copy conflicts, or is too old.
+**Fix.** Each copy names a read version from just before it was sent. The node makes one attempt, at that version, and reads the hold (`host/src/fence.rs`). A late copy conflicts, or is too old.
 
 **Test.** `a_late_release_leaves_a_new_hold_alone`. The mutant `late-request-unfenced`.
 

@@ -7,7 +7,7 @@
 **Cause.** A log reads its archive a *span* at a time, and kept the last four for other readers. A span is a megabyte, unless one batch is larger. They were kept by count, and for each generation, until that was trimmed or read again.
 Storage that is behind, and searches for commits, read through every generation of the last half minute.
 
-**Fix.** [`archive.rs`](../../crates/server/src/log/archive.rs). Beside the newest span and those that a reader waits for, 3 MiB are kept at most. Twice a second, all that nobody waits for are freed. The queue `log_read_back_bytes` shows what is held.
+**Fix.** [`archive.rs`](../../crates/log/src/archive.rs). Beside the newest span and those that a reader waits for, 3 MiB are kept at most. Twice a second, all that nobody waits for are freed. The queue `log_read_back_bytes` shows what is held.
 
 **Test.** `a_log_does_not_keep_the_large_batches_that_it_has_read_back`: a log held 42 MB before. It rests on the log's own count.
 

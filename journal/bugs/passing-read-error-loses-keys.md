@@ -9,7 +9,7 @@ When the tables failed instead, no store opened again until the nodes were resta
 and one that is corrupt at opening is never tried again, and holds back no log. Both are right only for damage that cannot pass.
 
 **Fix.** Only the live store takes a bad sector for damage. In quarantine it is a disk error, so opening is tried every second, and the server's inventory holds the trim point meanwhile.
-[`unreadable.rs`](../../crates/server/src/storage/unreadable.rs) gives a key up once another replica has read it. That keeps three replicas with different bad sectors repairing each other.
+[`unreadable.rs`](../../crates/storage/src/unreadable.rs) gives a key up once another replica has read it. That keeps three replicas with different bad sectors repairing each other.
 
 **Tests.** Four stories in `failing_reads.rs`, `a_bad_sector_in_quarantine_is_no_damage_since_it_may_pass`, and the mutants `disk-unreadable-key-given-up` and `disk-unopened-store-holds-nothing`.
 The model's damage never healed, and its errors that healed were never taken for damage.

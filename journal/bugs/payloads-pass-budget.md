@@ -6,7 +6,7 @@
 
 **Cause.** Each proxy bounded what it had in flight, but nothing bounded the sum. The fix of [payloads-overflow-logs](payloads-overflow-logs.md) at first listed this as an exception in [the guide](../../docs/memory.md). That weakened the promise, and was undone.
 
-**Fix.** With several proxies, a payload needs room before any of it is sent ([`payload_room.rs`](../../crates/server/src/payload_room.rs)). The room is half of the log's share on the pipeline's smallest node, and 16 MiB at least. A log's cache gives way to it.
+**Fix.** With several proxies, a payload needs room before any of it is sent ([`payload_room.rs`](../../crates/host/src/payload_room.rs)). The room is half of the log's share on the pipeline's smallest node, and 16 MiB at least. A log's cache gives way to it.
 Half is divided among the proxies. The sequencer lends the other half, and no proxy borrows more than a third of that. A larger payload counts as a third, so three of the largest can be in flight.
 A payload that has waited for 1.25 s is refused as overloaded. When one that had a loan is settled, its logs are told, since one that missed the batch would keep it.
 

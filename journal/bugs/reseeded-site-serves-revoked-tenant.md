@@ -6,7 +6,7 @@
 
 **Cause.** A node's lease bounds the age of its table by the clock. A standby's rows do not follow the clock: they leap ahead between two polls of the table.
 
-**Fix.** At a site the table also ages by versions (`server/src/tenant_horizon.rs`). A standby shows a tenant no row more than a lease beyond the version at which it read the table. A table from a seeding, or from before the site's role began, covers no later version at all. Reads beyond that get `Behind`, which clients retry, and feeds wait. During a seeding each poll reads the whole table, since the stamp proves nothing then.
+**Fix.** At a site the table also ages by versions (`host/src/tenant_horizon.rs`). A standby shows a tenant no row more than a lease beyond the version at which it read the table. A table from a seeding, or from before the site's role began, covers no later version at all. Reads beyond that get `Behind`, which clients retry, and feeds wait. During a seeding each poll reads the whole table, since the stamp proves nothing then.
 
 **Choices.** Serving no tenant during a seeding would keep its clients from learning where the primary is. Pausing the standby after each change of tenants could keep it from ever catching up.
 

@@ -8,7 +8,7 @@
 
 **Cause.** A run leapt to the first [line](../../crates/protocol/src/version_line.rs) above its end. That line had been below the versions when the disks were copied, and had only just overtaken them.
 
-**Fix.** The cluster state says when its generation was chosen, and the disks are no older than that. A run leaps to the first line that is above its end plus all the time since, and that was above the generation when it opened (`server/src/history.rs`).
+**Fix.** The cluster state says when its generation was chosen, and the disks are no older than that. A run leaps to the first line that is above its end plus all the time since, and that was above the generation when it opened (`host/src/history.rs`).
 A cluster that was never ahead leaps just as before.
 
 | not taken | why |

@@ -6,7 +6,7 @@
 
 **Cause.** A new sequencer added the lock and the record at the first notice, also before `finalize`. An old one passed the last notice, and removed neither.
 
-**Fix.** A standby locks the keys of imports only once its upgrade is finalized (`server/src/sequencer/follow.rs`).
+**Fix.** A standby locks the keys of imports only once its upgrade is finalized (`sequencer/src/follow.rs`).
 
 The same test found that a new sequencer beside an old controller asked for its lock for ever, and stalled the standby. That had the same cause.
 

@@ -8,7 +8,7 @@ In new runs one commit took 38 s. Other runs timed the logs' searches, of which 
 **Cause.** A search for an attempt's id looks at every batch since its read version. A log of 256 MiB caches less than one large commit, so it read all of those from its disk, for a few ids.
 The client meanwhile asks one proxy after another, and each starts searches of its own, which are longer, since commits go on. They all take turns at the disk. After 30 s the batches are trimmed, and the outcome is forgotten.
 
-**Fix.** [`recent_ids.rs`](../../crates/server/src/log/recent_ids.rs). When a committed batch leaves the cache, its ids stay in memory, in up to an eighth of the log's share. That is some 6,000 batches on a node of 256 MiB.
+**Fix.** [`recent_ids.rs`](../../crates/log/src/recent_ids.rs). When a committed batch leaves the cache, its ids stay in memory, in up to an eighth of the log's share. That is some 6,000 batches on a node of 256 MiB.
 A search takes them from there, and reads the disk only for older ones. It still looks at every batch, and still stops at a gap.
 
 **Test.** `commits_in_doubt_are_soon_resolved_beside_large_ones` failed before. It allows 5 s, and checks each outcome against the key. No test plays on until the outcome is forgotten.

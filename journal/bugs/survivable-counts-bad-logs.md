@@ -1,6 +1,6 @@
 # survivable-counts-bad-logs
 
-**As it stands:** fixed. `server/src/redundancy.rs` alone decides what counts as a copy, for `failures_survivable`, `vital_zones` and `safe_to_remove`.
+**As it stands:** fixed. `host/src/redundancy.rs` alone decides what counts as a copy, for `failures_survivable`, `vital_zones` and `safe_to_remove`.
 
 **How it showed.** With storage behind, a retired log's disk failed, or two logs found damaged batches. Status said that two more machines could be lost, and losing two lost commits.
 The same went for commits that only a hold still needed: their logs could be lost one by one, with status back at 2 after each.

@@ -7,14 +7,16 @@
 
 use std::cell::Cell;
 
+use ledgerline_host::history::leap_after;
 use ledgerline_protocol::{
     BatchId, ConflictRange, Founding, Key, KeyRange, Mutation, MutationKind, MutationsBuilder,
     Version, Versionstamp,
     early_reads::{Probes, Proof},
     share::{self, Check},
 };
+use ledgerline_proxy::{Partitions, unlisted_writes};
+use ledgerline_resolver::Checker;
 use ledgerline_runtime::{Hooks, set_hooks};
-use ledgerline_server::{Partitions, history::leap_after, resolver::Checker, unlisted_writes};
 use stateright::{Model, Property};
 
 use super::{Checkable, is_full};

@@ -14,7 +14,7 @@ use ledgerline_protocol::{
     messages::storage::{HoldingsReport, InventoryReport, StoreHoldings, StoreState},
     shard_map::{Replica, Shard, WrittenOff},
 };
-use ledgerline_server::storage::parts::{
+use ledgerline_storage::parts::{
     Manifest,
     gate::{ANSWER_AGE_MAX, Case, Evidence, RangeSet, Verdict, judge},
 };
@@ -175,7 +175,7 @@ impl Erasing {
         self.troubles.is_empty()
     }
 
-    /// What `storage/holdings.rs` would say.
+    /// What `storage/src/holdings.rs` would say.
     fn answer_of(&self, node: &Node) -> Option<Answer> {
         let is_sound = (node.is_synced || self.has(Flaw::UnsyncedCopyCounts))
             && (node.is_assigned || self.has(Flaw::UnassignedCopyCounts));

@@ -7,7 +7,7 @@ use ledgerline_protocol::{
     CommitId, ConflictRange, ConflictRanges, Version,
     messages::resolver::{Footprint, Verdict},
 };
-use ledgerline_server::resolver::Checker;
+use ledgerline_resolver::Checker;
 use stateright::{Model, Property};
 
 use super::Checkable;

@@ -12,7 +12,8 @@ use ledgerline_protocol::{
     routing::{self, Duty, Routing},
     share::{self, Check},
 };
-use ledgerline_server::{Partitions, resolver::Checker, split};
+use ledgerline_proxy::{Partitions, split};
+use ledgerline_resolver::Checker;
 use stateright::{Model, Property};
 
 use super::{Checkable, is_full, process};

@@ -9,14 +9,11 @@ use std::{
     sync::Arc,
 };
 
+use ledgerline_controller::paxos::votes::{Progress, Votes};
+use ledgerline_coordinator::{acceptor::Acceptor, tenure::Round};
 use ledgerline_protocol::{
     Ballot, BootId, ClusterState, NodeId,
     messages::coordinator::{Answer, Proposal, Question, Tenure},
-};
-use ledgerline_server::modelled::{
-    acceptor::Acceptor,
-    tenure::Round,
-    votes::{Progress, Votes},
 };
 use stateright::{Model, Property};
 

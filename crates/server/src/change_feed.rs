@@ -11,6 +11,14 @@ use std::{
 use futures::{future::poll_immediate, lock::Mutex};
 use ledgerline_backup::restore::expect_follower;
 use ledgerline_client::{Database, Options};
+use ledgerline_host::{
+    Host,
+    cursor::{CommitReader, NoEntry, change_hold, watermark},
+    fence::run_fenced,
+    pacing::feed_debts::FeedDebts,
+    pause_if_large,
+    redundancy::Redundancy,
+};
 use ledgerline_protocol::{
     GenerationId, KeyRange, Mutation, MutationKind, Mutations, Version,
     holds::FEED_PREFIX,
@@ -25,15 +33,7 @@ use ledgerline_protocol::{
 use ledgerline_rpc::{CallerId, Feed, Incoming, Quota, Rpc, StreamClosed};
 use ledgerline_runtime::{Instant, Tasks, probe, race};
 
-use crate::{
-    cursor::{CommitReader, NoEntry, change_hold, watermark},
-    fence::run_fenced,
-    host::Host,
-    pacing::feed_debts::FeedDebts,
-    pause_if_large,
-    redundancy::Redundancy,
-    tenants::Tenants,
-};
+use crate::tenants::Tenants;
 
 /// Each feed costs the logs as much as a storage server does, so a node serves only so many, and one
 /// connection gets half. Beyond that it drops them, and their clients try other nodes.

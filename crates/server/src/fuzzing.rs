@@ -1,15 +1,15 @@
 //! The way in to this crate's decoders for `ledgerline-fuzz`.
 
+use ledgerline_coordinator::acceptor::Register;
+use ledgerline_host::twin_file;
+use ledgerline_log::{index::Index, segment};
 use ledgerline_protocol::{
     BatchId, MutationKind, Trust, Versionstamp, atomic, codec, messages::proxy::Commit, stored,
 };
+use ledgerline_proxy as proxy;
+use ledgerline_storage as storage;
 
-use crate::{
-    coordinator::acceptor::Register,
-    log::{index::Index, segment},
-    node::Identity,
-    proxy, storage, twin_file,
-};
+use crate::node::Identity;
 
 /// A commit from a client, and all that is done with one that passes the proxy's checks.
 pub fn commit(bytes: &[u8]) {

@@ -21,7 +21,7 @@ struct Arguments {
     /// Runs the seeds from A up to, but not including, B.
     #[arg(long, group = "what", value_name = "A..B", value_parser = parse_seeds)]
     seeds: Option<Range<u64>>,
-    /// Prints what happens: a level, or a list such as `info,ledgerline_server::log=trace`.
+    /// Prints what happens: a level, or a list such as `info,ledgerline_log=trace`.
     #[arg(long, conflicts_with = "seeds", value_name = "FILTER")]
     #[arg(num_args = 0..=1, default_missing_value = "info")]
     trace: Option<Targets>,

@@ -2,7 +2,7 @@
 //!
 //! An attempt is sent once. If its answer is lost it is *in doubt*, and the client asks the
 //! current proxies to *resolve* it: to make sure that it can no longer commit, and then to look for
-//! it in the logs (the server's `proxy/resolve.rs`). Neither a timeout nor a refusal of the
+//! it in the logs (the server's `proxy/src/resolve.rs`). Neither a timeout nor a refusal of the
 //! connection ever decides an outcome.
 
 use std::{collections::BTreeMap, pin::pin, time::Duration};

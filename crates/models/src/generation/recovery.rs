@@ -1,5 +1,6 @@
 //! The controller's steps, in the order of `controller::recovery`.
 
+use ledgerline_controller::ending::{self, SealReplies};
 use ledgerline_protocol::{
     ConflictRange, ConflictRanges, Version,
     limits::WINDOW_VERSIONS,
@@ -8,10 +9,7 @@ use ledgerline_protocol::{
         resolver::{Footprint, Verdict},
     },
 };
-use ledgerline_server::{
-    modelled::ending::{self, SealReplies},
-    resolver::Checker,
-};
+use ledgerline_resolver::Checker;
 
 use super::{
     Action, Flaw, Generations, NEVER_TAKEN_BACK, NO_MISSED_CONFLICT,

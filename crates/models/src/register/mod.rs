@@ -13,13 +13,11 @@ mod tests;
 
 use std::sync::Arc;
 
+use ledgerline_controller::paxos::votes::{self, Progress, Votes};
+use ledgerline_coordinator::acceptor::Acceptor;
 use ledgerline_protocol::{
     Ballot, BootId, ClusterState, Coordinators, NodeId,
     messages::coordinator::{Answer, Proposal, Question},
-};
-use ledgerline_server::modelled::{
-    acceptor::Acceptor,
-    votes::{self, Progress, Votes},
 };
 use stateright::{Model, Property};
 

@@ -5,11 +5,12 @@ use std::{
     sync::Arc,
 };
 
+use ledgerline_controller::paxos::votes::Votes;
+use ledgerline_coordinator::acceptor::Acceptor;
 use ledgerline_protocol::{
     BootId, ClusterState, Machine, NodeId,
     messages::coordinator::{Answer, Proposal, Question},
 };
-use ledgerline_server::modelled::{acceptor::Acceptor, votes::Votes};
 
 const BOOTS_MAX: u64 = 8;
 

@@ -17,11 +17,11 @@ use ledgerline_backup::{
     Error, Result, job,
     manifest::{ClockReading, Entry, Manifest, Page},
 };
+use ledgerline_host::cursor::{LEAP_MIN, Leaps};
 use ledgerline_protocol::{Version, stored};
 use ledgerline_runtime::Instant;
 
 use super::{Backup, time_of_day::TimeOfDay};
-use crate::cursor::{LEAP_MIN, Leaps};
 
 /// A [`Page`] with only readings of the clock.
 const READINGS_KEY: &[u8] = b"\xff/backup/clock";

@@ -32,10 +32,9 @@ use ledgerline_backup::{
     manifest::BackupId,
 };
 use ledgerline_client::{Database, Options};
+use ledgerline_host::{Host, memory::Share, settings::WATCH_POLL};
 use ledgerline_protocol::{Version, status::BackupReport};
 use ledgerline_runtime::{Instant, ObjectStores, probe, race};
-
-use crate::{host::Host, memory::Share, settings::WATCH_POLL};
 
 /// The pause between sessions.
 const RETRY_AFTER: Duration = Duration::from_secs(1);

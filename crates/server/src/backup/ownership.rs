@@ -9,14 +9,13 @@
 
 use ledgerline_backup::Result;
 use ledgerline_client::Transaction;
+use ledgerline_host::history::FORCED_LEAP_MIN;
 use ledgerline_protocol::{
     Founding, Version,
     lineage::BranchPoint,
     stored::{self, Stored},
 };
 use serde::{Deserialize, Serialize};
-
-use crate::history::FORCED_LEAP_MIN;
 
 pub const KEY: &[u8] = b"\xff/backup/announced";
 const EPOCH_STEP_MAX: u64 = 1 << 20;

@@ -7,6 +7,7 @@ use ledgerline_backup::{
     Catalog, Result,
     restore::{self, Restore, Trouble},
 };
+use ledgerline_host::settings::WATCH_POLL;
 use ledgerline_protocol::messages::backup::{RunTask, Task, TaskReport};
 use ledgerline_runtime::race;
 
@@ -14,7 +15,6 @@ use super::{
     Backup, RETRY_AFTER,
     workers::{Placement, Workers},
 };
-use crate::settings::WATCH_POLL;
 
 impl Backup {
     pub(super) async fn lead_restores(&self) -> Infallible {

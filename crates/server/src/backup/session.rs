@@ -18,6 +18,7 @@ use ledgerline_backup::{
     tenants::TenantTable,
 };
 use ledgerline_client::{Leaps, Transaction};
+use ledgerline_host::{Settings, cursor::place_hold, history::FORCED_LEAP_MIN};
 use ledgerline_protocol::{
     Value, Version, holds,
     messages::backup::{RunTask, Task, WriterId},
@@ -31,7 +32,6 @@ use super::{
     ownership::{Announcements, Origin},
     workers::{Placement, Running, Workers},
 };
-use crate::{Settings, cursor::place_hold, history::FORCED_LEAP_MIN};
 
 /// A manifest that lists no new commit and no new snapshot is stored only once in so many ticks.
 pub const IDLE_TICKS: u64 = 3;

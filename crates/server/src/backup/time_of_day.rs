@@ -6,10 +6,9 @@
 use std::{cell::Cell, time::Duration};
 
 use futures::future::join_all;
+use ledgerline_host::Host;
 use ledgerline_protocol::messages::backup::ReadClock;
 use ledgerline_runtime::{Instant, Runtime, probe};
-
-use crate::host::Host;
 
 /// Clocks agree if they are this close. An answer that takes longer says too little.
 const TOLERANCE: Duration = Duration::from_millis(100);

@@ -13,6 +13,11 @@ use ledgerline_backup::{
     page_size::PageSize, restore,
 };
 use ledgerline_client::{Options, Priority, Scan, Transaction};
+use ledgerline_host::{
+    cursor::{CommitReader, NoEntry},
+    memory::Share,
+    settings::SCAN_PAGE_BYTES,
+};
 use ledgerline_protocol::{
     Key, KeyRange, Mutation, MutationKind, Mutations, Version, key_after,
     messages::backup::{Place, RunTask, Task, TaskReport},
@@ -22,11 +27,6 @@ use ledgerline_runtime::{Instant, race};
 use tokio::sync::Semaphore;
 
 use super::{Backup, window};
-use crate::{
-    cursor::{CommitReader, NoEntry},
-    memory::Share,
-    settings::SCAN_PAGE_BYTES,
-};
 
 const LOG_UPLOADS_AT_ONCE: usize = 4;
 const RANGE_UPLOADS_AT_ONCE: usize = 2;

@@ -12,6 +12,7 @@ use std::{
 };
 
 use ledgerline_backup::{Error, Result};
+use ledgerline_host::Host;
 use ledgerline_protocol::{
     Address,
     limits::COPIES,
@@ -25,7 +26,6 @@ use ledgerline_rpc::Replies;
 use ledgerline_runtime::{Instant, probe};
 
 use super::window;
-use crate::host::Host;
 
 /// A worker that copies nothing for this many windows loses its task, and one that has failed gets
 /// none for as long.

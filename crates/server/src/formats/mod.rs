@@ -2,11 +2,11 @@
 //!
 //! | format | where | layout in |
 //! |---|---|---|
-//! | `identity`, `register`, `bookmark`, `overtaken` | [twin files](crate::twin_file) | [`node`], [`cluster_state`], [`lineage`], [`site`] |
-//! | `log-frame`, `log-index` | [log segments](crate::log::segment) | [`log`] |
-//! | `manifest` | the engine's metadata | [`storage`] |
-//! | `store-header` | each store's header | [`storage`] |
-//! | `known-node` | system keys | [`known_node`] |
+//! | `identity`, `register`, `bookmark`, `overtaken` | [twin files](ledgerline_host::twin_file) | [`node`], `coordinator/src/formats.rs`, [`ledgerline_host::formats`] |
+//! | `log-frame`, `log-index` | [log segments](ledgerline_log::segment) | `log/src/formats.rs` |
+//! | `manifest` | the engine's metadata | `storage/src/formats.rs` |
+//! | `store-header` | each store's header | `storage/src/formats.rs` |
+//! | `known-node` | system keys | `controller/src/formats.rs` |
 //! | `shard`, `shard-map` | system keys | [`ledgerline_protocol::shard_map`], as clients read them |
 //!
 //! `samples/` has a file for each version of each format, with its schema and the bytes of some
@@ -19,13 +19,6 @@
 //! 4. If a release has written the old version, keep its sample, and go on reading and writing it:
 //!    see "Changing a stored format" in CONTRIBUTING.md. If none has, delete the sample.
 
-mod cluster_state;
-mod ids;
-mod known_node;
-mod lineage;
-mod log;
 mod node;
-mod site;
-mod storage;
 #[cfg(test)]
 mod tests;

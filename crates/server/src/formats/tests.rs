@@ -14,6 +14,15 @@ use ledgerline_backup::{
     manifest::{BackupId, ClockReading, Entry, Label, LogFile, Object, Page, PageLink},
     restore::{CheckpointLayout, Failure, Goal, Part, Phase, Restore, Sizes, Trouble},
 };
+use ledgerline_coordinator::acceptor::Register;
+use ledgerline_distributor::plan::{Samples, Vacated};
+use ledgerline_host::{cursor::Leaps, twin_file};
+use ledgerline_log::{
+    frame::Frame,
+    index::{Index, Listing},
+    segment,
+    segment_name::SegmentName,
+};
 use ledgerline_protocol::{
     Address, Ballot, BatchId, BatchNumber, BootId, ClusterId, ClusterState, CommitId,
     Configuration, Coordinators, Founding, FoundingId, Generation, GenerationId, KeyRange, LogSet,
@@ -30,23 +39,15 @@ use ledgerline_protocol::{
     site::{Remote, SharedHistory, Site, SiteRole, Witness},
     stored::{self, FormatError, Stored},
 };
+use ledgerline_storage::{
+    StoreHeader,
+    parts::{Manifest, Operations, SizeSample, encode_manifest},
+};
 use serde_reflection::{ContainerFormat, Format, Tracer, TracerConfig};
 
 use crate::{
     backup::ownership::{self, Announcements},
-    coordinator::acceptor::Register,
-    cursor::Leaps,
-    distributor::plan::{Samples, Vacated},
-    log::{
-        frame::Frame,
-        index::{Index, Listing},
-        segment,
-        segment_name::SegmentName,
-    },
     node::{Bookmark, Identity, OvertakenBy},
-    storage::StoreHeader,
-    storage::parts::{Manifest, Operations, SizeSample, encode_manifest},
-    twin_file,
 };
 
 const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/formats/samples");
@@ -428,12 +429,12 @@ fn vacated() {
 
 #[test]
 fn known_node() {
-    let node = crate::controller::KnownNode {
+    let node = ledgerline_controller::KnownNode {
         id: Some(NodeId(7)),
         machine: Machine::new("m"),
         zone: Some(Zone::new("z")),
     };
-    let key = crate::controller::known_nodes::key(&Address::new("m:4500"));
+    let key = ledgerline_controller::known_nodes::key(&Address::new("m:4500"));
     check(&[node], &[("key", key.to_vec())]);
 }
 

@@ -5,10 +5,10 @@
 
 use std::{io, rc::Rc, sync::Arc, time::Duration};
 
+use ledgerline_host::{Host, twin_file::TwinFile};
 use ledgerline_protocol::{BatchId, ClusterState, FoundingId, GenerationId};
 use ledgerline_runtime::Disk;
-
-use crate::{host::Host, storage::Storage, twin_file::TwinFile};
+use ledgerline_storage::Storage;
 
 const NAME: &str = "bookmark";
 /// Well within the window, so that the bookmark is ahead of what the engine has.

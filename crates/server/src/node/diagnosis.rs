@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
 
 use futures::future::{join_all, join3};
 use ledgerline_client::{Error, Options, Transaction};
+use ledgerline_host::{Host, advice};
 use ledgerline_protocol::{
     ClusterState, Descent, Process, Trust,
     limits::COPIES,
@@ -18,7 +19,6 @@ use ledgerline_rpc::{Responder, RpcError};
 use ledgerline_runtime::yield_now;
 
 use super::{runs::first_team, state::Node};
-use crate::{advice, host::Host};
 
 const TIMEOUT: Duration = Duration::from_millis(700);
 /// Long enough to get past two silent replicas, and short of what commands wait for a status.

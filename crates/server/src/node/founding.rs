@@ -11,6 +11,8 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::pending};
 use ledgerline_client::founding;
+use ledgerline_controller::known_nodes::{self, NODES};
+use ledgerline_host::twin_file::TwinFile;
 use ledgerline_protocol::{
     ClusterState,
     messages::{control::DiskContents, storage::StoreState},
@@ -19,10 +21,6 @@ use ledgerline_protocol::{
 use ledgerline_runtime::{Signal, probe, race};
 
 use super::{identity::Identity, state::Node, supersession::note_contacts};
-use crate::{
-    controller::known_nodes::{self, NODES},
-    twin_file::TwinFile,
-};
 
 const SAVE_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// While the seeds know only foundings that are stopped.

@@ -8,21 +8,18 @@
 
 use std::{io, sync::Arc};
 
+use ledgerline_coordinator::acceptor::Register;
 use ledgerline_engine::{Custody, Listing, Place};
+use ledgerline_host::{halt::Unreadable, twin_file::TwinFile};
+use ledgerline_log::segment_name::SegmentName;
 use ledgerline_protocol::{
     Address, ClusterFile, ClusterId, ClusterState, Founding, FoundingId, NodeId, Release,
     stored::FormatError,
 };
 use ledgerline_runtime::{Disk, Runtime};
+use ledgerline_storage::{StoreHeader, Survey, SurveyError};
 
 use super::{address::check_labelled_id, setup::NodeError};
-use crate::{
-    coordinator::acceptor::Register,
-    halt::Unreadable,
-    log::segment_name::SegmentName,
-    storage::{StoreHeader, Survey, SurveyError},
-    twin_file::TwinFile,
-};
 
 const LABEL_PREFIX: &str = "founding-";
 const NODE_INFIX: &str = "-node-";

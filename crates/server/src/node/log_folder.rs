@@ -6,10 +6,10 @@
 
 use std::{io, sync::Arc};
 
+use ledgerline_log as log;
 use ledgerline_runtime::{Disk, File, Runtime};
 
 use super::setup::{LogFolderError, NodeError};
-use crate::log;
 
 const IN_DATA_FOLDER: &str = "has-log-dir-";
 const IN_LOG_FOLDER: &str = "is-log-dir-";

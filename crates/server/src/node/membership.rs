@@ -7,6 +7,10 @@
 use std::{collections::BTreeSet, ops::Range, rc::Rc, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use ledgerline_host::{
+    halt::{OtherRun, Reason},
+    health::verdicts::{self, FAILURE_TIMEOUT_MAX},
+};
 use ledgerline_protocol::{
     Address, ClusterState, Descent, Process,
     messages::control::{
@@ -17,10 +21,6 @@ use ledgerline_rpc::RpcError;
 use ledgerline_runtime::{Instant, TimedOut, race};
 
 use super::state::Node;
-use crate::{
-    halt::{OtherRun, Reason},
-    health::verdicts::{self, FAILURE_TIMEOUT_MAX},
-};
 
 /// How long a node that is not the controller keeps a seeker waiting, in case it becomes it.
 const FIND_CONTROLLER_HOLD: Duration = Duration::from_secs(1);

@@ -31,6 +31,16 @@ use std::{cell::Cell, rc::Rc, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use ledgerline_client::Database;
+use ledgerline_controller as controller;
+use ledgerline_coordinator::Coordinator;
+use ledgerline_distributor as distributor;
+use ledgerline_host::{
+    Host, Settings,
+    halt::{Erased, Reason},
+    health::{probes, stalls, watchdog},
+    memory::Share,
+};
+use ledgerline_log::Log;
 use ledgerline_protocol::{
     BatchNumber, BootId, ClusterState, Process, Release, Trust, View,
     messages::{
@@ -42,8 +52,10 @@ use ledgerline_protocol::{
     },
     status::NodeInfo,
 };
+use ledgerline_proxy::{ClientLines, Inspected};
 use ledgerline_rpc::{Intake, Rpc, serve, serve_movable};
 use ledgerline_runtime::{Accepted, ClientId, Listener, Signal, Socket, Tasks, race};
+use ledgerline_storage::Storage;
 
 pub(crate) use self::{bookmark::Bookmark, identity::Identity, revival::OvertakenBy};
 use self::{load::Load, pipeline::Pipelines, state::Node};
@@ -51,23 +63,7 @@ pub use self::{
     observation::{NodeHandle, Observation},
     setup::{Exit, Hardware, LogFolderError, NodeError, NodeOptions},
 };
-use crate::{
-    Settings,
-    backup::Backup,
-    change_feed::ChangeFeeds,
-    controller::{self},
-    coordinator::Coordinator,
-    distributor,
-    halt::{Erased, Reason},
-    health::{probes, stalls, watchdog},
-    host::Host,
-    log::Log,
-    memory::Share,
-    proxy::{ClientLines, Inspected},
-    standby::SiteService,
-    storage::Storage,
-    tenants::Tenants,
-};
+use crate::{backup::Backup, change_feed::ChangeFeeds, standby::SiteService, tenants::Tenants};
 
 /// A node that cannot hand over its roles in this time stops anyway.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);

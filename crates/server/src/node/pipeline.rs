@@ -3,11 +3,14 @@
 
 use std::{rc::Rc, time::Duration};
 
+use ledgerline_host::Host;
 use ledgerline_protocol::{Generation, GenerationId, Process};
+use ledgerline_proxy::Proxy;
+use ledgerline_resolver::Resolver;
 use ledgerline_runtime::{Scope, Signal, Tasks, yield_now};
+use ledgerline_sequencer::Sequencer;
 
 use super::load;
-use crate::{host::Host, proxy::Proxy, resolver::Resolver, sequencer::Sequencer};
 
 /// How long a request waits for this node to hear of the generation that it names.
 const NEWS_TIMEOUT: Duration = Duration::from_secs(1);

@@ -10,11 +10,11 @@ use ledgerline_protocol::messages::{
     Call,
     proxy::{Abort, Commit, CommitOutcome, GetReadVersion, Refusal, ResolveCommits},
 };
+use ledgerline_proxy::{permitted, validate};
 use ledgerline_rpc::{Peer, Responder, RpcError};
 use ledgerline_runtime::probe;
 
 use super::state::Node;
-use crate::proxy::{permitted, validate};
 
 /// With this much waiting to be sent to the proxy, a relay takes no more.
 const UNSENT_BYTES_MAX: usize = 4 << 20;

@@ -10,6 +10,7 @@
 use std::{collections::BTreeSet, future::pending, io, rc::Rc, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use ledgerline_host::{advice, twin_file::TwinFile};
 use ledgerline_protocol::{
     Address, ClusterState, Process,
     limits::COPIES,
@@ -18,7 +19,6 @@ use ledgerline_protocol::{
 use ledgerline_runtime::{Disk, race};
 
 use super::state::Node;
-use crate::{advice, twin_file::TwinFile};
 
 const FILE: &str = "overtaken";
 const INQUIRY_TIMEOUT: Duration = Duration::from_secs(3);

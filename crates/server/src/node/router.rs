@@ -3,6 +3,10 @@
 
 use std::{rc::Rc, sync::Arc, time::Duration};
 
+use ledgerline_host::{
+    health::{probes, watchdog},
+    link_speed,
+};
 use ledgerline_protocol::{
     View,
     messages::{
@@ -22,14 +26,10 @@ use ledgerline_protocol::{
         tenants::{ConfirmTenants, ReportUsage},
     },
 };
+use ledgerline_proxy::{Inspected, Proxy};
 use ledgerline_rpc::{Feed, Incoming, Responder};
 
 use super::{pipeline::Pipeline, relay::Relayable, state::Node};
-use crate::{
-    health::{probes, watchdog},
-    link_speed,
-    proxy::{Inspected, Proxy},
-};
 
 const BACKED_UP_RETRY: Duration = Duration::from_millis(100);
 

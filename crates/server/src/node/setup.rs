@@ -3,16 +3,15 @@
 use std::{io, rc::Rc, sync::Arc};
 
 use ledgerline_engine::Custody;
+use ledgerline_host::{
+    Settings,
+    halt::{OtherRun, Reason},
+};
 use ledgerline_protocol::{
     Address, ClusterFile, ClusterId, Machine, Zone, release::Incompatible, status::NodeClass,
 };
 use ledgerline_runtime::{Disk, Listener, ObjectStores, Runtime};
-
-use crate::{
-    Settings,
-    halt::{OtherRun, Reason},
-    storage::Stranger,
-};
+use ledgerline_storage::Stranger;
 
 pub struct NodeOptions {
     pub cluster: ClusterFile,

@@ -7,17 +7,20 @@ use std::{
 };
 
 use ledgerline_client::Database;
+use ledgerline_controller::Controller;
+use ledgerline_coordinator::Coordinator;
+use ledgerline_host::Host;
+use ledgerline_log::Log;
 use ledgerline_protocol::{
     Address, BatchId, ClusterFile, ClusterState, FoundingId, Version, messages::control::GetStatus,
 };
+use ledgerline_proxy::ClientLines;
 use ledgerline_rpc::{Responder, Rpc};
 use ledgerline_runtime::{Disk, Instant, Signal, Tasks};
+use ledgerline_storage::Storage;
 
 use super::{disk_test::DiskTester, load::Load, pipeline::Pipelines};
-use crate::{
-    backup::Backup, change_feed::ChangeFeeds, controller::Controller, coordinator::Coordinator,
-    host::Host, log::Log, proxy::ClientLines, storage::Storage, tenants::Tenants,
-};
+use crate::{backup::Backup, change_feed::ChangeFeeds, tenants::Tenants};
 
 pub(super) struct Node {
     pub(super) host: Rc<Host>,

@@ -1,4 +1,4 @@
-//! The way of a [confirmation](crate::site_fence): from any node of the primary to its sequencer's, and from there to the
+//! The way of a [confirmation](ledgerline_host::site_fence): from any node of the primary to its sequencer's, and from there to the
 //! standby or the witness.
 
 use std::{convert::Infallible, future::pending, rc::Rc, sync::Arc, time::Duration};

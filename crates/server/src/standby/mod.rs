@@ -1,7 +1,7 @@
 //! What any node does for another [site](ledgerline_protocol::site): it [ships](ship) a primary's batches, tells of a
 //! standby's progress, and answers as a witness.
 //!
-//! The standby's own side is `sequencer/follow.rs`. `controller/site.rs` changes roles, `proxy/site.rs` enforces
+//! The standby's own side is `sequencer/src/follow.rs`. `controller/src/site.rs` changes roles, `proxy/src/site.rs` enforces
 //! them, and [`primary`] stops one that has been replaced.
 
 mod confirmation;
@@ -12,6 +12,10 @@ use std::{cell::RefCell, future::pending, rc::Rc, time::Duration};
 
 use futures::{FutureExt, lock::Mutex};
 use ledgerline_client::{Database, Options, Transaction};
+use ledgerline_host::{
+    Host,
+    cursor::{place_hold, watermark},
+};
 use ledgerline_protocol::{
     Version, holds,
     messages::{
@@ -28,10 +32,6 @@ use ledgerline_rpc::{Feed, Incoming, Responder, Rpc};
 use ledgerline_runtime::{Signal, Tasks, race};
 
 use self::primary::Primary;
-use crate::{
-    cursor::{place_hold, watermark},
-    host::Host,
-};
 
 /// The other site asks again and again, so its requests must not pile up during an outage.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);

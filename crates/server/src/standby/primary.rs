@@ -1,5 +1,5 @@
 //! What the node of a primary's sequencer does about the other site: it listens for a successor, and with a witness
-//! it gives the confirmations and the limit of the [fence](crate::site_fence).
+//! it gives the confirmations and the limit of the [fence](ledgerline_host::site_fence).
 //!
 //! A failover takes the witness's consent, and then a change of the standby's record. So either of them can confirm
 //! that none has happened. The limit is the standby's progress plus the lag allowed. To raise it further, the primary
@@ -15,6 +15,7 @@ use std::{
 };
 
 use ledgerline_client::{Database, Options, sites::Distant};
+use ledgerline_host::Host;
 use ledgerline_protocol::{
     Generation, LogSet, Version,
     messages::standby::{AskWitness, ConfirmPrimary, FollowLimit},
@@ -24,7 +25,6 @@ use ledgerline_protocol::{
 use ledgerline_runtime::{Signal, probe, race};
 
 use super::ANSWER_TIMEOUT;
-use crate::host::Host;
 
 /// The limit is reviewed this many times within the lag that is allowed.
 const REVIEWS: u32 = 32;

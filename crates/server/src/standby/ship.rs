@@ -8,6 +8,7 @@ use std::{future::pending, time::Duration};
 
 use futures::future::join;
 use ledgerline_client::{RestoreNotice, Scan};
+use ledgerline_host::cursor::{CommitReader, NoEntry};
 use ledgerline_protocol::{
     GenerationId, KEYSPACE_END, Key, KeyRange, Mutation, MutationKind, Mutations, MutationsBuilder,
     Version, codec, key_after,
@@ -22,7 +23,6 @@ use ledgerline_rpc::Feed;
 use ledgerline_runtime::{probe, race};
 
 use super::SiteService;
-use crate::cursor::{CommitReader, NoEntry};
 
 /// A shipment is one round at the standby, whose recovery must copy the rounds in flight.
 const BATCHES_MAX: usize = 32;

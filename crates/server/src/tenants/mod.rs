@@ -27,6 +27,7 @@ use futures::{
     stream,
 };
 use ledgerline_client::{Database, Options, Transaction};
+use ledgerline_host::Host;
 use ledgerline_protocol::{
     Trust, Version,
     messages::{
@@ -41,7 +42,6 @@ use ledgerline_rpc::{Access, Incoming, Meter};
 use ledgerline_runtime::{Accepted, ClientId, Instant, Runtime, Signal, Tasks, race, seldom};
 
 use self::{account::Account, ledger::Ledger};
-use crate::host::Host;
 
 /// The rest of the [`LEASE`] is the longest outage that tenants' connections outlast.
 const POLL_EVERY: Duration = Duration::from_millis(250);

@@ -27,7 +27,7 @@ use ledgerline_protocol::{
     status::NodeClass,
 };
 use ledgerline_runtime::{BLOCK_BYTES, race};
-use ledgerline_server::storage::parts::{decode_manifest, encode_manifest};
+use ledgerline_storage::parts::{decode_manifest, encode_manifest};
 
 use super::{
     incidents::{SECOND, seed},

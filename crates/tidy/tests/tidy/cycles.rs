@@ -1,11 +1,11 @@
-//! No sibling modules of the client or the server depend on each other in a cycle.
+//! No sibling modules of the client, the node or a role depend on each other in a cycle.
 //!
 //! *Siblings* are the modules that one parent declares, each with everything below it. One depends
 //! on another if it names an item that is defined there, in a `use` or in any other path. A name
 //! that the parent only imports or re-exports counts for the module that defines it.
 //!
 //! These do not count: a module's use of what its own ancestors define (`impl Proxy` in
-//! `proxy/commit.rs`), method calls, the insides of macros, links in comments, and test code.
+//! `proxy/src/commit.rs`), method calls, the insides of macros, links in comments, and test code.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -161,7 +161,7 @@ impl Crate {
 
 #[test]
 fn siblings_depend_on_each_other_in_one_direction() {
-    for name in ["client", "server"] {
+    for name in ["client", "host", "server"].iter().chain(&crate::ROLES) {
         let cycles = Crate::read(&crate::root().join("crates").join(name).join("src")).cycles();
         assert!(cycles.is_empty(), "cycles in {name}:\n{}", cycles.join("\n"));
     }

@@ -3,11 +3,23 @@
 
 mod cycles;
 mod documents;
+mod layering;
 
 use std::{
     fs,
     path::{Path, PathBuf},
 };
+
+const ROLES: [&str; 8] = [
+    "proxy",
+    "sequencer",
+    "resolver",
+    "log",
+    "storage",
+    "coordinator",
+    "controller",
+    "distributor",
+];
 
 fn root() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).unwrap()

@@ -9,7 +9,7 @@ use ledgerline_client::{
 };
 use ledgerline_engine::SimpleBatch;
 use ledgerline_protocol::{Key, KeyRange, Value};
-use ledgerline_server::storage::parts::{decode_manifest, encode_manifest};
+use ledgerline_storage::parts::{decode_manifest, encode_manifest};
 
 use super::{SECOND, TIME_LIMIT};
 use crate::{audit, scenario::Scenario, staged::foundings::on_seeds};

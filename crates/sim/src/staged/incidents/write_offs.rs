@@ -13,7 +13,7 @@ use ledgerline_protocol::{
     shard_map::{Shard, shard_key},
 };
 use ledgerline_runtime::race;
-use ledgerline_server::storage::parts::{decode_manifest, encode_manifest};
+use ledgerline_storage::parts::{decode_manifest, encode_manifest};
 
 use super::{
     SECOND, TIME_LIMIT,

@@ -1,0 +1,346 @@
+//! How many proxies, resolvers and teams of logs a cluster should have.
+//!
+//! Every further role lengthens every commit, so the counts follow the load. A small cluster
+//! begins with a *lone front*, where one node is sequencer, proxy and resolver, and one team.
+//! Counts grow on the load of a few seconds, as far as there are spare nodes. They shrink on a longer
+//! average, and the thresholds are far apart.
+//!
+//! That is too slow for a large cluster, whose peak is twenty times what a lone front carries. It is
+//! *provisioned* for the commits that its storage servers and its pipeline nodes can both take. It always
+//! has the roles for a quarter of that, and gets them all at once in a [surge](super::surge).
+//!
+//! Where many nodes share few cores, nothing grows: a node that waits for a core looks busy, and more
+//! roles would only make it wait longer.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use ledgerline_host::{
+    health::probation::Charge,
+    pacing::{
+        rounds::{self, NodeLoad},
+        stream,
+    },
+};
+use ledgerline_protocol::{
+    ClusterState, Generation, Process, limits::LOG_TEAM_SIZE, status::NodeClass,
+};
+
+use super::roster::{Member, Roster};
+
+/// A role's nodes are overworked or underworked beyond these shares of their time.
+pub const LOAD_HIGH: f32 = 0.7;
+const LOAD_LOW: f32 = 0.3;
+/// What a change aims for.
+const LOAD_WANTED: f32 = 0.5;
+/// A resolver away from the sequencer costs a round trip, and another team a recovery, so those wait for this load.
+const LOAD_FULL: f32 = 0.85;
+/// Rounds keep a lone front busy at half of what it can carry, and to part it costs two round trips. So it
+/// parts only on two of four signs: these loads over the short and the long period, several seconds at a
+/// full one, and a queue of commits.
+const LOAD_SATURATED: [f32; 2] = [0.94, 0.9];
+/// A node is no spare if those that share its cores are busy for more than this part of them.
+const SHARED_CORES_LOAD_MAX: f32 = 0.4;
+/// A node with shards takes no role above this load.
+const LOAD_OF_A_SPARE_MAX: f32 = 0.6;
+/// Committed bytes a second, since a network card or a disk can fill before a thread. A proxy sends
+/// each byte four times.
+const PROXY_BYTES: Thresholds = Thresholds { low: 18e6, wanted: 36e6, high: 45e6 };
+const TEAM_BYTES: Thresholds = Thresholds { low: 20e6, wanted: 80e6, high: 110e6 };
+/// The committed bytes a second that one resolver, storage server and pipeline node are provisioned for.
+const RESOLVER_BYTES: f32 = 110e6;
+const STORAGE_SERVER_BYTES: f32 = 6.6e6;
+const PIPELINE_NODE_BYTES: f32 = 11e6;
+/// Where nodes share cores, a storage server counts only for each so many, with its part of the pipeline.
+const CORES_FOR_EACH_SERVER: usize = 3;
+/// The share of the provisioned load that an idle cluster has the roles for.
+const SHARE_KEPT: f32 = 0.25;
+/// A large cluster leaves so many spares, so that a failure puts no role on a storage server.
+const SPARES_KEPT: usize = 2;
+/// No role grows beyond this by itself. The sequencer has messages for each in every round.
+const AUTOMATIC_MAX: usize = 64;
+/// With more nodes than this for each core, and more than [`CROWD_NODES_MIN`] in all, nothing grows.
+const NODES_FOR_EACH_CORE_MAX: usize = 4;
+const CROWD_NODES_MIN: usize = 28;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shape {
+    pub proxies: usize,
+    pub resolvers: usize,
+    pub teams: usize,
+}
+
+impl Shape {
+    const LEAST: Self = Self { proxies: 1, resolvers: 1, teams: 1 };
+
+    pub fn wanted(roster: &Roster, cluster_state: &ClusterState) -> Self {
+        let automatic = cluster_state.generation.as_ref().map_or(Self::LEAST, |generation| {
+            let spares =
+                if is_crowded(roster) { Vec::new() } else { spares(roster, cluster_state) };
+            Load { roster, generation }.shape(&spares)
+        });
+        automatic.unless_configured(cluster_state)
+    }
+
+    /// What the cluster should have whatever load has been measured.
+    fn floor(roster: &Roster) -> Self {
+        let bytes = provisioned_bytes(roster);
+        let kept = Self::for_bytes(bytes * SHARE_KEPT);
+        if roster.surge.is_on() && kept != Self::LEAST { Self::for_bytes(bytes) } else { kept }
+    }
+
+    fn for_bytes(bytes: f32) -> Self {
+        let [proxies, resolvers, teams] = [PROXY_BYTES.wanted, RESOLVER_BYTES, TEAM_BYTES.wanted]
+            .map(|each| ((bytes / each).round() as usize).clamp(1, AUTOMATIC_MAX));
+        Self { proxies, resolvers, teams }
+    }
+
+    /// With an operator's counts in place of its own.
+    pub fn unless_configured(self, ClusterState { configuration, .. }: &ClusterState) -> Self {
+        let count = |configured: Option<u32>, own| configured.map_or(own, |count| count as usize);
+        Self {
+            proxies: count(configuration.proxies, self.proxies),
+            resolvers: count(configuration.resolvers, self.resolvers),
+            teams: count(configuration.log_teams, self.teams),
+        }
+    }
+
+    /// A node has at most one role of a kind, so any more than `fit` would go to unfit nodes.
+    pub fn within(self, fit: usize) -> Self {
+        let count = |wanted: usize| wanted.min(fit).max(1);
+        Self { proxies: count(self.proxies), resolvers: count(self.resolvers), ..self }
+    }
+}
+
+/// Committed bytes a second. Nodes that are down count too, so that a failure changes nothing.
+fn provisioned_bytes(roster: &Roster) -> f32 {
+    let nodes = roster.members().filter(|member| !member.is_given_up);
+    let pipeline = nodes.clone().filter(|it| it.info.class == NodeClass::Pipeline).count();
+    let by_cores =
+        cores(nodes.clone()).map_or(usize::MAX, |it| it as usize / CORES_FOR_EACH_SERVER);
+    let servers = by_cores.min(nodes.count() - pipeline);
+    (servers as f32 * STORAGE_SERVER_BYTES).min(pipeline as f32 * PIPELINE_NODE_BYTES)
+}
+
+/// How many cores the `nodes` have in all, if each of them knows.
+fn cores<'a>(nodes: impl Iterator<Item = &'a Member>) -> Option<u32> {
+    let sets: Option<BTreeSet<_>> = nodes.map(|member| member.report.cores).collect();
+    sets.map(|all| all.iter().map(|it| it.count).sum())
+}
+
+/// Whether, by the last reports, half of the proxies or of the resolvers have more than they can do.
+pub fn is_overloaded(roster: &Roster, cluster_state: &ClusterState) -> bool {
+    let is_full = |process: &&Process| {
+        let report = roster.get(&process.address).map(|member| &member.report);
+        report.is_some_and(|it| it.busy >= LOAD_SATURATED[1] || !it.commit_wait.is_zero())
+    };
+    cluster_state.generation.as_ref().is_some_and(|Generation { proxies, resolvers, .. }| {
+        2 * proxies.iter().filter(is_full).count() >= proxies.len()
+            || 2 * resolvers.iter().map(|it| &it.process).filter(is_full).count() >= resolvers.len()
+    })
+}
+
+/// The nodes that have no role in the pipeline, and could take one.
+pub fn spares<'a>(roster: &'a Roster, cluster_state: &ClusterState) -> Vec<&'a Member> {
+    let employed = BTreeSet::from_iter(cluster_state.pipeline());
+    let mut busy = BTreeMap::<_, f32>::new();
+    roster.up().for_each(|it| *busy.entry(it.report.cores).or_default() += it.recent_load);
+    let has_core = |Member { report, recent_load, .. }: &Member| {
+        let others = busy[&report.cores] - recent_load;
+        report.cores.is_none_or(|cores| others <= SHARED_CORES_LOAD_MAX * cores.count as f32)
+    };
+    let has_time = |member: &Member| {
+        has_core(member)
+            && match member.info.class {
+                NodeClass::Pipeline => true,
+                NodeClass::Any => member.recent_load < LOAD_OF_A_SPARE_MAX,
+                NodeClass::Storage => false,
+            }
+    };
+    let is_well = |member: &Member| {
+        roster.problem_to_avoid(member).is_none()
+            && !member.is_draining(&cluster_state.configuration)
+            && roster.probations.blame_of(&member.process().machine) < Charge::Stuck.blame()
+    };
+    roster
+        .up()
+        .filter(|it| !employed.contains(it.process()) && has_time(it) && is_well(it))
+        .collect()
+}
+
+/// See [`rounds::load_percent`].
+pub fn load_percent(roster: &Roster, cluster_state: &ClusterState) -> u8 {
+    let pipeline = BTreeSet::from_iter(cluster_state.pipeline());
+    // With many roles, short rounds alone fill the sequencer, so its load counts at once.
+    let parted = cluster_state.generation.as_ref().filter(|it| !it.has_lone_front());
+    let busy = |member: &Member| match parted.is_some_and(|it| it.sequencer == *member.process()) {
+        true => member.recent_load.max(member.report.busy),
+        false => member.recent_load,
+    };
+    rounds::load_percent(&Vec::from_iter(roster.up().map(|member| NodeLoad {
+        busy: busy(member),
+        is_in_pipeline: pipeline.contains(member.process()),
+        cores: member.report.cores,
+    })))
+}
+
+/// See [`stream::interval`].
+pub fn stream_interval(roster: &Roster, cluster_state: &ClusterState) -> Duration {
+    let servers = roster.up().filter(|member| member.report.storage.is_some()).count();
+    let teams = cluster_state.generation.as_ref().map_or(1, |it| it.logs.teams.len());
+    stream::interval(servers, teams, cores(roster.up()))
+}
+
+fn is_crowded(roster: &Roster) -> bool {
+    let mut sharing = BTreeMap::<_, usize>::new();
+    roster
+        .up()
+        .filter_map(|it| it.report.cores)
+        .for_each(|it| *sharing.entry(it).or_default() += 1);
+    roster.up().count() > CROWD_NODES_MIN
+        && sharing
+            .iter()
+            .any(|(cores, &nodes)| nodes > NODES_FOR_EACH_CORE_MAX * cores.count as usize)
+}
+
+/// How many of a cluster's nodes to keep free of shards. In a small cluster that would leave too
+/// few for storage, but from ten nodes up, commits that queue behind reads cost more.
+pub fn pipeline_nodes_wanted(nodes: usize) -> usize {
+    // A team, and a front that has parted.
+    const LEAST: usize = LOG_TEAM_SIZE + 3;
+    // About as many as one sequencer can keep busy.
+    const MOST: usize = 94;
+    if nodes < 10 { 0 } else { (nodes / 5).clamp(LEAST, MOST).min(nodes / 2) }
+}
+
+/// For the work of one proxy, resolver or team.
+#[derive(Clone, Copy)]
+struct Thresholds {
+    low: f32,
+    wanted: f32,
+    high: f32,
+}
+
+impl Thresholds {
+    const fn of_time(high: f32) -> Self {
+        Self { low: LOAD_LOW, wanted: LOAD_WANTED, high }
+    }
+
+    /// How many there should be in place of `count`, which have had so much work in all over a short
+    /// and a long period, if that is known.
+    fn count(self, count: usize, [short, long]: [Option<f32>; 2]) -> usize {
+        let fitting = |work: f32| ((work / self.wanted).ceil() as usize).max(1);
+        match (short, long) {
+            (Some(short), _) if short >= self.high * count as f32 => {
+                fitting(short).min(AUTOMATIC_MAX).max(count)
+            }
+            (Some(short), Some(long)) if short.max(long) < self.low * count as f32 => {
+                fitting(short.max(long))
+            }
+            _ => count,
+        }
+    }
+}
+
+struct Load<'a> {
+    roster: &'a Roster,
+    generation: &'a Generation,
+}
+
+impl Load<'_> {
+    fn shape(&self, spares: &[&Member]) -> Shape {
+        let Generation { proxies, resolvers, logs, .. } = self.generation;
+        // A log competes with shards for the disk, so few nodes that have shards count for a team.
+        let with_shards = spares.iter().filter(|it| it.info.class == NodeClass::Any).count();
+        let floor = Shape::floor(self.roster);
+        let mut left =
+            spares.len().saturating_sub(if floor == Shape::LEAST { 0 } else { SPARES_KEPT });
+        let mut within_spares =
+            |[wanted, least]: [usize; 2], count: usize, nodes: usize, kept: usize| {
+                // A count that is nearly at the floor is not worth a change.
+                let least = if 4 * count >= 3 * least { least.min(count) } else { least };
+                let wanted = wanted.max(least).min(count + left.saturating_sub(kept) / nodes);
+                left -= wanted.saturating_sub(count) * nodes;
+                wanted
+            };
+        Shape {
+            resolvers: within_spares([self.resolvers(), floor.resolvers], resolvers.len(), 1, 0),
+            proxies: within_spares([self.proxies(), floor.proxies], proxies.len(), 1, 0),
+            teams: within_spares(
+                [self.teams(), floor.teams],
+                logs.teams.len(),
+                LOG_TEAM_SIZE,
+                with_shards * 3 / 4,
+            ),
+        }
+    }
+
+    /// How busy the `holders` are together, over the short and the long period.
+    fn time_of<'p>(&self, holders: impl Iterator<Item = &'p Process> + Clone) -> [Option<f32>; 2] {
+        let loads = holders.map(|holder| self.roster.get(&holder.address).map(|it| it.load));
+        [loads.clone().map(|it| it?.short()).sum(), loads.map(|it| it?.long()).sum()]
+    }
+
+    /// The committed bytes a second, for each period in which `time` is known.
+    fn bytes(&self, time: [Option<f32>; 2]) -> [Option<f32>; 2] {
+        let rate = self.roster.up().map(|member| member.commit_rate).sum();
+        time.map(|known| known.and(Some(rate)))
+    }
+
+    fn proxies(&self) -> usize {
+        let proxies = &self.generation.proxies;
+        let (count, time) = (proxies.len(), self.time_of(proxies.iter()));
+        let is_under = |load| time.iter().all(|it| it.is_some_and(|it| it < load));
+        if let [only] = &proxies[..] {
+            let Some(member) = self.roster.get(&only.address) else { return 1 };
+            let has_queue = !member.report.commit_wait.is_zero();
+            let signs = [
+                time[0] >= Some(LOAD_SATURATED[0]),
+                time[1] >= Some(LOAD_SATURATED[1]),
+                member.recent_load >= LOAD_FULL,
+                has_queue,
+            ];
+            let is_full = signs.into_iter().filter(|&sign| sign).count() >= 2;
+            return if is_full { PROXY_BYTES.count(2, self.bytes(time)).max(2) } else { 1 };
+        }
+        // The last two may have parted for their networks' sake, so they join only when idle. But
+        // thresholds that are far apart keep a number which load has chosen, not an operator's.
+        if is_under(if self.roster.proxies_given_back.is_some() { LOAD_FULL } else { LOAD_LOW }) {
+            return 1;
+        }
+        let by_time = Thresholds::of_time(LOAD_HIGH).count(count, time);
+        by_time.max(PROXY_BYTES.count(count, self.bytes(time))).max(2)
+    }
+
+    fn resolvers(&self) -> usize {
+        let Generation { sequencer, proxies, resolvers, .. } = self.generation;
+        let (count, holders) = (resolvers.len(), resolvers.iter().map(|it| &it.process));
+        let time = self.time_of(holders.clone());
+        if count == 1 {
+            // It shares the sequencer's node, which first gives up its proxy.
+            return if proxies.len() == 1 {
+                1
+            } else {
+                Thresholds::of_time(LOAD_FULL).count(1, time)
+            };
+        }
+        let [_, both] = self.time_of(holders.chain([sequencer]));
+        let least = if both.is_some_and(|it| it < LOAD_HIGH) { 1 } else { 2 };
+        Thresholds::of_time(LOAD_HIGH).count(count, time).max(least)
+    }
+
+    fn teams(&self) -> usize {
+        let teams = &self.generation.logs.teams;
+        let logs = teams.iter().flatten();
+        let time = self.time_of(logs.clone()).map(|all| Some(all? / LOG_TEAM_SIZE as f32));
+        let by_bytes = TEAM_BYTES.count(teams.len(), self.bytes(time));
+        // The time of a node with shards says nothing of its log.
+        let mut members = logs.filter_map(|log| self.roster.get(&log.address));
+        match members.all(|member| member.info.class == NodeClass::Pipeline) {
+            true => by_bytes.max(Thresholds::of_time(LOAD_FULL).count(teams.len(), time)),
+            false => by_bytes,
+        }
+    }
+}

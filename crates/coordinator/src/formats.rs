@@ -1,0 +1,129 @@
+//! The layout of the register, in the coordinator's twin file.
+
+use std::sync::Arc;
+
+use ledgerline_host::formats::{
+    cluster_state::{AdditionsLayout, ClusterStateLayout},
+    lineage::{FoundingLayout, LoadFounding, SixthFoundingLayout},
+};
+use ledgerline_protocol::{
+    Ballot, BootId, ProtocolVersion, codec,
+    messages::coordinator::{Proposal, Tenure},
+    stored::{FormatError, Stored},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::acceptor::Register;
+
+/// The version of the format that is only its base layout.
+const BASE_VERSION: u8 = 7;
+const TENURES_SINCE: ProtocolVersion = 12;
+
+#[derive(Serialize, Deserialize)]
+pub struct RegisterLayout {
+    base: BaseRegisterLayout,
+    appointment: AdditionsLayout,
+    accepted_state: AdditionsLayout,
+    tenures: Vec<TenureLayout>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct TenureLayout {
+    number: u64,
+    boot: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct BaseRegisterLayout<F: LoadFounding = FoundingLayout> {
+    appointment: ClusterStateLayout<F>,
+    promised: BallotLayout,
+    accepted_ballot: BallotLayout,
+    accepted_state: ClusterStateLayout<F>,
+    is_blank: bool,
+}
+
+impl<F: LoadFounding> BaseRegisterLayout<F> {
+    fn load(self) -> Option<Register> {
+        let Self { appointment, promised, accepted_ballot, accepted_state, is_blank } = self;
+        let appointment = Arc::new(appointment.load()?);
+        Some(Register {
+            tenures: vec![Tenure::default(); appointment.coordinators.members.len()],
+            appointment,
+            promised: promised.into(),
+            accepted: Proposal {
+                ballot: accepted_ballot.into(),
+                cluster_state: Arc::new(accepted_state.load()?),
+            },
+            is_blank,
+        })
+    }
+}
+
+impl Stored for Register {
+    const NAME: &'static str = "register";
+    const VERSION: u8 = 8;
+    type Layout = RegisterLayout;
+
+    fn to_layout(&self) -> RegisterLayout {
+        let Self { appointment, promised, accepted, is_blank, tenures } = self;
+        let Proposal { ballot, cluster_state } = accepted;
+        let base = BaseRegisterLayout {
+            appointment: (&**appointment).into(),
+            promised: (*promised).into(),
+            accepted_ballot: (*ballot).into(),
+            accepted_state: (&**cluster_state).into(),
+            is_blank: *is_blank,
+        };
+        let (appointment, accepted_state) = ((&**appointment).into(), (&**cluster_state).into());
+        let tenures = tenures.iter().map(|it| TenureLayout { number: it.number, boot: it.boot.0 });
+        RegisterLayout { base, appointment, accepted_state, tenures: tenures.collect() }
+    }
+
+    fn from_layout(layout: RegisterLayout) -> Option<Self> {
+        let mut register = layout.base.load()?;
+        layout.appointment.add_to(Arc::make_mut(&mut register.appointment));
+        layout.accepted_state.add_to(Arc::make_mut(&mut register.accepted.cluster_state));
+        let load = |TenureLayout { number, boot }| Tenure { number, boot: BootId(boot) };
+        register.tenures = layout.tenures.into_iter().map(load).collect();
+        (register.tenures.len() == register.appointment.coordinators.members.len())
+            .then_some(register)
+    }
+
+    fn encode_earlier(&self) -> Option<Vec<u8>> {
+        let RegisterLayout { base, appointment, accepted_state, tenures } = self.to_layout();
+        // While the release before may have to read the register, tenures last only as long as the node runs.
+        let needs_tenures = self.accepted.cluster_state.cluster_version >= TENURES_SINCE
+            && tenures.iter().any(|it| it.number > 0);
+        let is_base = appointment.is_empty() && accepted_state.is_empty() && !needs_tenures;
+        is_base.then(|| codec::encode(&(BASE_VERSION, base)))
+    }
+
+    fn decode_earlier(version: u8, layout: &[u8]) -> Option<Result<Self, FormatError>> {
+        let register = match version {
+            6 => {
+                codec::decode(layout).ok().and_then(BaseRegisterLayout::<SixthFoundingLayout>::load)
+            }
+            BASE_VERSION => codec::decode(layout).ok().and_then(<BaseRegisterLayout>::load),
+            _ => return None,
+        };
+        Some(register.ok_or(FormatError::Malformed { name: Self::NAME, version }))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct BallotLayout {
+    round: u64,
+    boot: u64,
+}
+
+impl From<Ballot> for BallotLayout {
+    fn from(Ballot { round, boot }: Ballot) -> Self {
+        Self { round, boot: boot.0 }
+    }
+}
+
+impl From<BallotLayout> for Ballot {
+    fn from(BallotLayout { round, boot }: BallotLayout) -> Self {
+        Self { round, boot: BootId(boot) }
+    }
+}

@@ -1,0 +1,66 @@
+//! Which recent batches stay in memory. The batches themselves are kept by their generations'
+//! replicas.
+
+use std::collections::VecDeque;
+
+use ledgerline_host::memory::Share;
+use ledgerline_protocol::{BatchNumber, GenerationId, messages::log::Batch};
+
+use super::Log;
+
+/// The most that the cache holds. Only a subscriber that has fallen behind wants older batches, and
+/// it can have them from disk. But each then reads them whole, and a backup's many workers start seconds behind.
+const BYTES_MAX: usize = 1 << 30;
+/// The ids of batches that have left the cache get up to this part of the log's share.
+const IDS_DIVISOR: usize = 8;
+/// What a cached batch costs beyond its mutations and ids.
+const OVERHEAD_BYTES: usize = 256;
+
+#[derive(Default)]
+pub struct BatchCache {
+    /// The cached batches, oldest first, with their sizes.
+    batches: VecDeque<(GenerationId, BatchNumber, usize)>,
+    bytes: usize,
+}
+
+impl BatchCache {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn add(&mut self, generation: GenerationId, batch: &Batch) {
+        let bytes = batch.bytes() + size_of_val(&batch.commits[..]) + OVERHEAD_BYTES;
+        self.batches.push_back((generation, batch.batch_id.number, bytes));
+        self.bytes += bytes;
+    }
+}
+
+impl Log {
+    /// Lets go of the batches that are trimmed or do not fit, unless their replica must keep them.
+    pub(super) fn shrink_cache(&self) {
+        let settings = &self.host.settings;
+        let share = settings.memory(Share::LogCache);
+        let staged = self.staged_bytes().min(settings.staged_bytes_max());
+        // Only the last run that was begun can pass half of the share. It counts among the node's few large transactions.
+        let kept = self.unsent_runs.bytes.get().min(share / 2);
+        let mut ids = self.recent_ids.borrow_mut();
+        let bytes_max = BYTES_MAX.min((share - staged - kept).saturating_sub(ids.bytes()));
+        let mut cache = self.cache.borrow_mut();
+        for _ in 0..cache.batches.len() {
+            let oldest @ (generation, number, bytes) = cache.batches[0];
+            if cache.bytes <= bytes_max && number > self.trim.get() {
+                break;
+            }
+            cache.batches.pop_front();
+            let replica = self.replica_with(generation, number);
+            let batch = replica.as_ref().and_then(|replica| replica.cached(number));
+            if replica.is_none_or(|replica| replica.uncache(number)) {
+                cache.bytes -= bytes;
+                batch.inspect(|batch| ids.add(generation, batch));
+            } else {
+                cache.batches.push_back(oldest);
+            }
+        }
+        ids.shrink(self.trim.get(), (share / IDS_DIVISOR).min(BYTES_MAX));
+    }
+}

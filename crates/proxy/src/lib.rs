@@ -1,0 +1,289 @@
+//! The proxy: the clients' entry point to one generation's pipeline.
+//!
+//! It hands out read versions ([`read_version`]), gathers commits into payloads ([`queue`]) for the
+//! logs and the sequencer ([`commit`]), and finds out what became of commits whose answer was lost
+//! ([`resolve`]). Under load, [`admission`] decides who waits, and very large commits go as
+//! [`chunked_commit`].
+//!
+//! A proxy never retries. The first thing that goes wrong *fails* it: it complains to the
+//! controller, refuses new work, and answers "unknown" for the commits that are under way.
+
+mod admission;
+mod chunked_commit;
+mod commit;
+mod pieces;
+mod probes;
+mod queue;
+mod read_version;
+mod resolve;
+mod room;
+mod routes;
+mod shares;
+mod site;
+mod transaction;
+
+use std::{
+    cell::{Cell, RefCell},
+    convert::Infallible,
+    fmt::Display,
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
+
+use ledgerline_host::{
+    Host,
+    health::Complainer,
+    link_speed::LinkTest,
+    pacing::rounds::{self, Invitations},
+    payload_room::PARTS_OF_A_PROXY_MAX,
+};
+use ledgerline_protocol::{
+    BatchId, Generation, GenerationId,
+    limits::ROLES_MAX,
+    messages::proxy::{Abort, CommitOutcome, Refusal},
+};
+use ledgerline_rpc::Peer;
+use ledgerline_runtime::{Instant, Pacer, Signal, Tasks, race, seldom};
+use tokio::sync::{Mutex, Semaphore};
+
+use self::{
+    admission::AdmissionQueues, queue::Queue, read_version::Readers, routes::Routes,
+    transaction::Transaction,
+};
+pub use self::{
+    admission::permitted,
+    probes::unlisted_writes,
+    resolve::ClientLines,
+    shares::{Partitions, split},
+    transaction::{Inspected, validate},
+};
+
+const CONGESTED_CONFIRMATION: Duration = Duration::from_millis(10);
+
+pub struct Proxy {
+    host: Rc<Host>,
+    /// The node's own, because commits under way are answered after the generation has ended.
+    tasks: Tasks,
+    generation: GenerationId,
+    site: Option<Arc<ledgerline_protocol::site::Site>>,
+    /// No other proxy of the generation has this number, or ever had.
+    index: usize,
+    complainer: Complainer,
+    sequencer: Peer,
+    routes: Routes,
+    log_teams: Vec<Vec<Peer>>,
+    /// For each log, the connection for [`pieces`], and the line of the payloads that wait for it.
+    transfer_lines: Vec<Vec<(Peer, Mutex<()>)>>,
+    /// How much of its own part of the [`room`] is taken.
+    own_room_used: Signal<usize>,
+    /// The parts that it may yet ask the sequencer for.
+    borrowable: Arc<Semaphore>,
+    /// Whether the last payload that went in pieces, or may have had loans recalled, was slow.
+    is_slow: Cell<bool>,
+    link_test: LinkTest,
+    rounds: Cell<usize>,
+    failed: Signal<bool>,
+    /// The highest that the sequencer has told this proxy of.
+    watermark: Cell<BatchId>,
+    admission_queues: AdmissionQueues,
+    resolve_lines: ClientLines,
+    fence_line: resolve::ResolveLine,
+    readers: Signal<Readers>,
+    /// Those who ask the logs themselves.
+    confirming_readers: Signal<Readers>,
+    invitations: RefCell<Invitations>,
+    queue: Signal<Queue>,
+    /// When the last payload was committed, or else when the proxy started.
+    last_committed: Cell<Instant>,
+    last_commit_wait: Cell<Duration>,
+    /// How long the last round of read versions took.
+    last_confirmation: Cell<Duration>,
+    next_sample: Cell<Instant>,
+}
+
+/// The proxy has failed, and has already complained.
+struct Failed;
+
+impl Proxy {
+    /// It has this `place` among the proxies in the cluster state of `revision`.
+    pub fn start(
+        host: Rc<Host>,
+        tasks: Tasks,
+        generation: &Generation,
+        revision: u64,
+        place: usize,
+    ) -> Rc<Self> {
+        let peer = |process: &ledgerline_protocol::Process| host.rpc.peer(&process.address);
+        let (teams, bulk) = (generation.logs.teams.iter(), host.rpc.separate());
+        let this = Rc::new(Self {
+            tasks: tasks.clone(),
+            generation: generation.id(),
+            site: host.site(),
+            index: revision as usize * ROLES_MAX + place,
+            complainer: Complainer { host: host.clone(), generation: generation.id() },
+            sequencer: peer(&generation.sequencer),
+            routes: Routes::new(&host, generation, revision),
+            transfer_lines: teams
+                .clone()
+                .map(|it| it.iter().map(|log| (bulk.peer(&log.address), Mutex::new(()))).collect())
+                .collect(),
+            log_teams: teams.map(|team| team.iter().map(peer).collect()).collect(),
+            own_room_used: Signal::default(),
+            borrowable: Semaphore::new(PARTS_OF_A_PROXY_MAX as usize).into(),
+            is_slow: Cell::default(),
+            link_test: LinkTest::default(),
+            rounds: Cell::default(),
+            failed: Signal::new(false),
+            watermark: generation.logs.opening.into(),
+            resolve_lines: ClientLines::new(resolve::RESOLVES_AT_ONCE),
+            fence_line: Default::default(),
+            admission_queues: AdmissionQueues::new(host.runtime.now()),
+            readers: Signal::default(),
+            confirming_readers: Signal::default(),
+            invitations: RefCell::default(),
+            queue: Signal::default(),
+            last_committed: host.runtime.now().into(),
+            last_commit_wait: Cell::default(),
+            last_confirmation: Cell::default(),
+            next_sample: Cell::default(),
+            host,
+        });
+        tasks.spawn(this.clone().run());
+        this
+    }
+
+    async fn run(self: Rc<Self>) {
+        let work = async {
+            let rounds = race(seldom(self.serve_confirming_readers()), seldom(self.begin_rounds()));
+            let upkeep = race(seldom(self.drive_admission_queues()), seldom(self.follow_routes()));
+            match race(rounds, upkeep).await {}
+        };
+        let failed = self.failed.wait_until(|failed| *failed);
+        race(seldom(race(self.host.superseded(self.id()), failed)), work).await;
+        self.failed.set(true);
+        self.clear_admission_queues();
+        let lines = [&self.readers, &self.confirming_readers].into_iter();
+        for reader in lines.flat_map(|line| line.update(|it| std::mem::take(&mut it.waiting))) {
+            reader.reply.send(&Err(Refusal::Unavailable));
+        }
+        for transaction in self.queue.update(Queue::take_all) {
+            transaction.answer(&self.host, refused(Refusal::Unavailable));
+        }
+    }
+
+    /// A round takes the read versions and the commits that wait, so that both share their writes to
+    /// the sequencer and the logs.
+    async fn begin_rounds(self: &Rc<Self>) -> Infallible {
+        let mut pacer = Pacer::new(&self.host.runtime, Duration::ZERO);
+        loop {
+            let full_bytes = self.host.settings.batch_bytes.min(self.payload_bytes_max());
+            let commits = self.queue.wait_until(|queue| queue.can_send(full_bytes));
+            race(self.readers.wait_until(Readers::can_begin_round), commits).await;
+            let load_percent = self.host.directives.read(|directives| directives.load_percent);
+            pacer.set_interval(rounds::of_proxy(self.routes.proxies.get(), load_percent));
+            pacer.wait_unless(self.queue.wait_until(|queue| queue.must_send(full_bytes))).await;
+            self.rounds.update(|rounds| rounds + 1);
+            if self.readers.read(Readers::can_begin_round) {
+                self.tasks.spawn(self.serve_readers(Some(self.team_in_turn())));
+            }
+            if self.queue.read(|queue| queue.can_send(full_bytes)) {
+                let transactions = self.queue.update(|queue| queue.take(full_bytes));
+                self.observe_ages(&transactions);
+                self.tasks.spawn(self.commit(transactions));
+            }
+        }
+    }
+
+    /// How long the oldest commit that waits for a payload has done so, now or when last asked,
+    /// whichever is less: one slow sync is no backlog. Nor is what the next payload will clear,
+    /// however long commits take: letting in less would not make them quicker.
+    pub fn commit_wait(&self) -> Duration {
+        let oldest = self.queue.read(|queue| {
+            let waiting = queue.transactions.iter().filter(|t| !t.holds_turn);
+            let is_backlog = queue.bytes > self.host.settings.batch_bytes;
+            waiting.filter_map(Transaction::arrival).next().filter(|_| is_backlog)
+        });
+        let wait = oldest.map_or(Duration::ZERO, |arrival| self.host.runtime.now() - arrival);
+        wait.min(self.last_commit_wait.replace(wait))
+    }
+
+    /// The least load that its node should report, from 0 to 1, since a thread with time may have a
+    /// full network. A full load brings a second proxy, and half of one keeps it.
+    ///
+    /// Confirmations need no disk, but queue behind the payloads on their way to the logs. With
+    /// several proxies, slow ones may as well be the fault of the sequencer or the logs.
+    pub fn network_load(&self) -> f32 {
+        let is_sending =
+            self.queue.read(Queue::bytes_in_flight) > self.host.settings.batch_bytes / 2;
+        let is_slow = self.last_confirmation.get() > CONGESTED_CONFIRMATION;
+        match is_sending {
+            true if is_slow && self.routes.proxies.get() == 1 => 1.0,
+            true => 0.5,
+            false => 0.0,
+        }
+    }
+
+    pub fn queues(&self) -> [(&'static str, usize); 3] {
+        let (commits, payloads) =
+            self.queue.read(|q| (q.transactions.len(), q.payloads_in_flight()));
+        let readers =
+            self.readers.read(|readers| readers.waiting.len()) + self.admission_queues.readers();
+        [("proxy_commits", commits), ("proxy_payloads", payloads), ("proxy_read_versions", readers)]
+    }
+
+    fn id(&self) -> GenerationId {
+        self.generation
+    }
+
+    /// The team that this round's messages go to.
+    fn team_in_turn(&self) -> usize {
+        (self.index + self.rounds.get()) % self.log_teams.len()
+    }
+
+    fn raise_watermark(&self, watermark: BatchId) {
+        self.watermark.update(|known| known.max(watermark));
+    }
+
+    async fn unless_failed<T>(
+        &self,
+        work: impl Future<Output = Result<T, Failed>>,
+    ) -> Result<T, Failed> {
+        race(work, async {
+            self.failed.wait_until(|failed| *failed).await;
+            Err(Failed)
+        })
+        .await
+    }
+
+    /// Waits for `peer`'s `reply`, complaining if it is late, and failing the proxy if it is bad.
+    async fn expect<T, E: Display>(
+        &self,
+        peer: &Peer,
+        role: &'static str,
+        timeouts: f32,
+        reply: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, Failed> {
+        let late = format_args!("keeps a proxy waiting, as {role}");
+        let (done, reached) = (|| self.watermark.get().number.0, || peer.requests_reached());
+        let late = self.complainer.watch_queue(peer.address(), late, timeouts, done, reached);
+        let reply = race(reply, async { match late.await {} }).await;
+        reply.map_err(|error| self.fail(peer, format!("{error}, as {role}")))
+    }
+
+    fn fail(&self, accused: &Peer, symptom: String) -> Failed {
+        if !self.failed.update(|failed| std::mem::replace(failed, true)) {
+            let (complainer, accused) = (self.complainer.clone(), accused.address().clone());
+            tracing::debug!(generation = %self.id(), %accused, symptom, "proxy has failed");
+            self.tasks.spawn(async move {
+                let over = complainer.host.superseded(complainer.generation);
+                race(over, async { match complainer.repeat(&accused, &symptom).await {} }).await;
+            });
+        }
+        Failed
+    }
+}
+
+fn refused(refusal: Refusal) -> CommitOutcome {
+    CommitOutcome::NotCommitted(Abort::Refused(refusal))
+}

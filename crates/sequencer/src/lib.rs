@@ -1,0 +1,354 @@
+//! The sequencer: puts payloads in order, sees each batch through the resolvers and logs, and owns
+//! the watermark.
+//!
+//! Whatever has a number is waited for by everything after it. So a payload gets one only when
+//! nothing is left for its proxy to do: its conflict ranges are here, and three logs hold its
+//! mutations ([`pending`]). From then on, only small messages move ([`round`]), and the first three
+//! logs of each team to sync are enough. A slow proxy delays only its own clients, and a slow log
+//! nobody. The sequencer also lends the proxies room for large payloads ([`loans`]), and moves
+//! key ranges between [`resolvers`]. That of a standby [`follow`]s the primary.
+//!
+//! Invariants:
+//!
+//! - Batch numbers have no gaps, and versions rise with them. A payload is in at most one batch.
+//! - The watermark is the last batch such that it and all before it are durable on three logs.
+//!   Nothing above it is acknowledged, read or delivered to storage, so no recovery ever has to
+//!   take anything back.
+
+mod follow;
+mod loans;
+mod own_payloads;
+mod pending;
+mod resolvers;
+mod round;
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::VecDeque,
+    rc::Rc,
+    time::Duration,
+};
+
+use ledgerline_host::{
+    Host,
+    health::{Complainer, Laggards},
+    pacing::rounds,
+};
+use ledgerline_protocol::{
+    Address, BatchId, Generation, GenerationId, LogSet, Process, Version,
+    limits::{ROLES_MAX, UNCONFIRMED_BATCHES_MAX},
+    messages::{
+        log::{Advance, FollowStaged},
+        sequencer::{AdvanceVersion, Dropped, FollowWatermark, GetWatermark, Order, Ordered},
+    },
+    routing::Routing,
+    version_line,
+};
+use ledgerline_rpc::{Feed, Peer, Responder};
+use ledgerline_runtime::{Instant, Pacer, Signal, Tasks, probe, provoke};
+
+use self::{
+    loans::Loans,
+    pending::{Pending, Request},
+    resolvers::Resolvers,
+};
+
+/// An idle cluster still commits, to keep versions moving and to notice faults.
+const IDLE_INTERVAL: Duration = Duration::from_millis(250);
+/// An empty batch takes a block of each log. While the logs save their last room, such batches follow
+/// a commit only for this many windows, in which storage makes it durable.
+const SETTLING_WINDOWS: u64 = 3;
+/// Bounds the batches that a recovery must copy. The proxies bound their bytes.
+const ROUNDS_IN_FLIGHT_MAX: usize = 32;
+// A round has one batch for each team, or at a standby those of one shipment, which are fewer.
+const _: () = assert!((ROUNDS_IN_FLIGHT_MAX * ROLES_MAX) as u64 <= UNCONFIRMED_BATCHES_MAX);
+/// A batch takes no more payloads once it has the bytes of so many full ones.
+const FULL_PAYLOADS_IN_A_BATCH: usize = 4;
+/// With so many teams, a message to every log costs more than storage gains by it. So while appends are
+/// less than this far apart, the watermark waits for the next ones.
+const TEAMS_TOO_MANY_TO_TELL: usize = 4;
+const APPENDS_FREQUENT: Duration = Duration::from_millis(20);
+const REFOLLOW_DELAY: Duration = Duration::from_millis(50);
+/// A proxy that has lost its role serves the clients that have not heard so, for about this long.
+const PROXY_LINGERS_FOR: Duration = Duration::from_secs(2);
+
+pub struct Sequencer {
+    host: Rc<Host>,
+    tasks: Tasks,
+    logs: LogSet,
+    complainer: Complainer,
+    resolvers: RefCell<Resolvers>,
+    teams: Vec<Vec<Peer>>,
+    /// By each log of each team.
+    batches_appended: Vec<Vec<Cell<u64>>>,
+    pending: Signal<Pending<Responder<Order>>>,
+    loans: Loans,
+    /// The rounds above the watermark, oldest first.
+    in_flight: Signal<VecDeque<InFlight>>,
+    watermark: Signal<BatchId>,
+    /// The highest watermark that the logs have been sent.
+    announced: Cell<BatchId>,
+    /// When a decision last went to the logs.
+    last_append: Cell<Instant>,
+    /// The least version to give out, in a new cluster or if an operator has asked for a leap.
+    version_min: Cell<Version>,
+    laggards: RefCell<Laggards>,
+    /// The first node to have made this generation unfit to go on, and how.
+    fault: Signal<Option<(Address, String)>>,
+}
+
+struct InFlight {
+    /// Its last batch.
+    end: BatchId,
+    /// Set once all its batches are durable.
+    answers: Option<Vec<Answer>>,
+}
+
+/// What a proxy is told once its payload's batch is committed.
+struct Answer {
+    reply: Responder<Order>,
+    ordered: Ordered,
+    durable_since: Instant,
+}
+
+impl Sequencer {
+    /// `revision` is that of the cluster state which has `generation`.
+    pub fn start(host: Rc<Host>, tasks: Tasks, generation: &Generation, revision: u64) -> Rc<Self> {
+        let peer = |process: &Process| host.rpc.peer(&process.address);
+        let logs = generation.logs.clone();
+        let batch_bytes = FULL_PAYLOADS_IN_A_BATCH * host.settings.batch_bytes;
+        let is_local = generation.has_lone_front();
+        let pending = Pending::new(logs.teams.len(), batch_bytes, is_local);
+        let routing = Routing::first(revision, generation.resolvers.clone(), logs.opening.version);
+        let version_min = match logs.opening {
+            BatchId::ORIGIN => version_line::first_version(host.runtime.unix_time()),
+            _ => Version(0),
+        };
+        let this = Rc::new(Self {
+            tasks: tasks.clone(),
+            complainer: Complainer { host: host.clone(), generation: generation.id() },
+            resolvers: Resolvers::new(routing).into(),
+            teams: logs.teams.iter().map(|team| team.iter().map(peer).collect()).collect(),
+            batches_appended: logs.teams.iter().map(|it| vec![Cell::default(); it.len()]).collect(),
+            pending: Signal::new(pending),
+            loans: Loans::default(),
+            in_flight: Signal::default(),
+            watermark: Signal::new(logs.opening),
+            announced: logs.opening.into(),
+            last_append: Cell::default(),
+            version_min: version_min.into(),
+            laggards: Laggards::new(
+                logs.teams.iter().flatten().map(|log| &log.address),
+                IDLE_INTERVAL,
+            )
+            .into(),
+            fault: Signal::default(),
+            logs,
+            host,
+        });
+        tasks.spawn(this.clone().follow_proxies());
+        tasks.spawn(this.clone().follow_maps());
+        match this.host.site().filter(|site| site.is_standby()) {
+            Some(site) => tasks.spawn(this.clone().follow_primary(site)),
+            None => tasks.spawn(this.clone().begin_rounds()),
+        }
+        tasks.spawn(this.clone().expire_unstaged());
+        tasks.spawn(this.clone().report_fault());
+        this
+    }
+
+    pub fn watermark(&self) -> BatchId {
+        self.watermark.get()
+    }
+
+    pub fn slow_logs(&self) -> Vec<Address> {
+        self.laggards.borrow().slow_logs()
+    }
+
+    pub fn on_order(&self, order: Order, reply: Responder<Order>) {
+        let request = Request { order, reply, arrival: self.host.runtime.now() };
+        self.pending.update(|pending| pending.on_order(request));
+    }
+
+    pub fn on_advance_version(&self, to: Version, responder: Responder<AdvanceVersion>) {
+        self.version_min.update(|old| old.max(to.min(AdvanceVersion::MAX)));
+        responder.send(&());
+    }
+
+    pub fn on_get_watermark(&self, responder: Responder<GetWatermark>) {
+        responder.send(&self.announce_watermark());
+    }
+
+    pub fn on_follow(self: &Rc<Self>, feed: Feed<FollowWatermark>) {
+        let this = self.clone();
+        self.tasks.spawn(async move {
+            loop {
+                let sent = this.announce_watermark();
+                let advanced = this.watermark.wait_until(|batch_id| *batch_id > sent);
+                if feed.send(&sent).await.is_err() || feed.while_open(advanced).await.is_err() {
+                    return;
+                }
+            }
+        });
+    }
+
+    /// Sends the logs the watermark, so that storage has it before anyone can ask to read at it.
+    ///
+    /// Under load this waits until somebody is given it, and so shares a write with other messages.
+    fn announce_watermark(&self) -> BatchId {
+        let watermark = self.watermark.get();
+        let goes_with_appends = self.teams.len() >= TEAMS_TOO_MANY_TO_TELL
+            && !self.in_flight.read(VecDeque::is_empty)
+            && self.host.runtime.now() - self.last_append.get() < APPENDS_FREQUENT;
+        if !goes_with_appends && self.announced.replace(watermark) < watermark {
+            let advance = Advance { generation: self.generation(), watermark };
+            Peer::notify(self.teams.iter().flatten(), &advance);
+        }
+        watermark
+    }
+
+    fn generation(&self) -> GenerationId {
+        self.logs.generation
+    }
+
+    /// Has the logs tell of the payloads that they hold, whenever there are proxies on other nodes.
+    async fn follow_proxies(self: Rc<Self>) {
+        let (host, id) = (&self.host, self.generation());
+        let front_is = |lone: bool| {
+            host.wait_for_generation(id, move |it| (it.has_lone_front() == lone).then_some(()))
+        };
+        loop {
+            if self.pending.read(|pending| pending.is_local) {
+                front_is(false).await;
+            }
+            self.pending.update(|pending| pending.is_local = false);
+            let scope = self.tasks.scope();
+            for (team, logs) in self.teams.iter().enumerate() {
+                (0..logs.len()).for_each(|at| scope.spawn(self.clone().follow_staged(team, at)));
+            }
+            front_is(true).await;
+            host.runtime.sleep(PROXY_LINGERS_FOR).await;
+            self.pending.update(Pending::make_local);
+        }
+    }
+
+    async fn follow_staged(self: Rc<Self>, team: usize, member: usize) {
+        let request = FollowStaged { generation: self.generation() };
+        loop {
+            let mut staged = self.teams[team][member].stream(&request);
+            while let Ok(payloads) = staged.next().await {
+                self.pending
+                    .update(|it| payloads.into_iter().for_each(|id| it.on_staged(id, member)));
+            }
+            self.host.runtime.sleep(REFOLLOW_DELAY).await;
+        }
+    }
+
+    /// A *round* is one batch for each team, empty or not, so that no team's number is skipped.
+    async fn begin_rounds(self: Rc<Self>) {
+        let runtime = &self.host.runtime;
+        let mut pacer = Pacer::new(runtime, Duration::ZERO);
+        let mut clock = VersionClock {
+            last: self.logs.opening,
+            read: runtime.now(),
+            step_max: self.host.settings.window_versions / 8,
+        };
+        // With a longer pause, the versions of an idle cluster would fall behind the clock.
+        let idle_interval = IDLE_INTERVAL.min(Duration::from_micros(clock.step_max));
+        let settling = Duration::from_micros(SETTLING_WINDOWS * self.host.settings.window_versions);
+        let mut last_payload = runtime.now();
+        loop {
+            let ready = runtime.timeout(idle_interval, self.pending.wait_until(Pending::has_ready));
+            if ready.await.is_ok() {
+                last_payload = runtime.now();
+            } else if runtime.now() - last_payload > settling
+                && self.host.directives.read(|directives| directives.admission.is_saving_room)
+            {
+                continue;
+            }
+            let load_percent = self.host.directives.read(|directives| directives.load_percent);
+            pacer.set_interval(rounds::of_sequencer(self.teams.len(), load_percent));
+            pacer.wait_unless(self.pending.wait_until(Pending::is_urgent)).await;
+            let rounds_max =
+                if provoke("sequencer: held a round back") { 1 } else { ROUNDS_IN_FLIGHT_MAX };
+            self.in_flight.wait_until(|rounds| rounds.len() < rounds_max).await;
+            let (now, window_versions) = (runtime.now(), self.host.settings.window_versions);
+            self.resolvers.borrow_mut().update_routing(clock.last.version, window_versions);
+            let previous = clock.last.version;
+            let batch_ids = self.teams.iter().map(|_| clock.next(now, self.version_min.get()));
+            let batches = self.pending.update(|pending| {
+                batch_ids
+                    .map(|batch_id| match self.ends_gap(batch_id) {
+                        true => (batch_id, Vec::new()),
+                        false => (batch_id, pending.take(self.logs.team_of(batch_id.number))),
+                    })
+                    .collect()
+            });
+            let round = InFlight { end: clock.last, answers: None };
+            self.in_flight.update(|rounds| rounds.push_back(round));
+            self.tasks.spawn(self.commit_round(previous, batches));
+        }
+    }
+
+    /// Takes the watermark as far as it can go, now that the round which ends at `end` is durable.
+    fn on_durable(&self, end: BatchId, answers: Vec<Answer>) {
+        let committed = self.in_flight.update(|rounds| {
+            let round = rounds.iter_mut().find(|round| round.end == end);
+            round.expect("a round is in flight until it is durable").answers = Some(answers);
+            Vec::from_iter(std::iter::from_fn(|| rounds.pop_front_if(|it| it.answers.is_some())))
+        });
+        let Some(&InFlight { end: watermark, .. }) = committed.last() else { return };
+        assert!(watermark > self.watermark.get(), "the watermark went back");
+        self.watermark.set(watermark);
+        if self.in_flight.read(VecDeque::is_empty) {
+            self.announce_watermark();
+        }
+        let now = self.host.runtime.now();
+        for answer in committed.into_iter().flat_map(|round| round.answers).flatten() {
+            self.host.metrics.stages.watermark.record(now - answer.durable_since);
+            assert!(answer.ordered.batch_id <= watermark, "acknowledged an uncommitted batch");
+            answer.reply.send(&Ok(answer.ordered));
+        }
+    }
+
+    /// The proxy then complains. It may be the one at fault, and if it is frozen, no log is blamed.
+    async fn expire_unstaged(self: Rc<Self>) {
+        loop {
+            let timeout = self.host.directives.read(|directives| directives.failure_timeout);
+            self.host.runtime.sleep_patiently(timeout).await;
+            for (request, member) in self.pending.update(Pending::expire) {
+                probe("sequencer: gave up on a payload that too few logs had");
+                let log = self.teams[request.order.team][member].address().clone();
+                request.reply.send(&Err(Dropped::Unstaged(log)));
+            }
+        }
+    }
+
+    fn on_fault(&self, node: &Peer, symptom: String) {
+        self.fault.update(|first| _ = first.get_or_insert((node.address().clone(), symptom)));
+    }
+
+    async fn report_fault(self: Rc<Self>) {
+        let (node, symptom) = self.fault.wait_for(Option::clone).await;
+        match self.complainer.repeat(&node, &symptom).await {}
+    }
+}
+
+/// Gives out versions at the pace of the clock, which no promise rests on.
+struct VersionClock {
+    last: BatchId,
+    read: Instant,
+    /// A leap of the clock must not make every transaction too old.
+    step_max: u64,
+}
+
+impl VersionClock {
+    fn next(&mut self, now: Instant, version_min: Version) -> BatchId {
+        let elapsed = now - std::mem::replace(&mut self.read, now);
+        let step = (elapsed.as_micros() as u64).min(self.step_max).max(1);
+        let version = self.last.version.plus(step).max(version_min);
+        assert!(version > self.last.version, "versions must rise with numbers");
+        self.last = BatchId { number: self.last.number.next(), version };
+        self.last
+    }
+}

@@ -1,0 +1,119 @@
+//! What one storage server spends on a save: processor time, disk writes, disk reads and space.
+//!
+//!     cargo bench -p ledgerline-storage --features rocksdb --bench storage -- --help
+//!
+//! Versions advance as if saves arrived at `--rate`, however fast they are in fact applied. Files go
+//! where `TMPDIR` says. Linux only: it asks /proc about its threads and its I/O.
+#![allow(clippy::disallowed_methods, reason = "it runs on the real clock")]
+
+mod job;
+mod meter;
+mod server;
+
+use std::path::Path;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use bytesize::ByteSize;
+use clap::Parser;
+use job::Job;
+use ledgerline_engine::{Engine, NativeEngine};
+use ledgerline_host::memory::{Share, roles_bytes};
+use meter::Reading;
+use server::{BATCHES_PER_SECOND, Server, wait};
+
+/// As in the `ledgerline` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+struct Options {
+    /// How much to load
+    #[arg(long, default_value = "100MB")]
+    data: ByteSize,
+    /// The node's memory budget
+    #[arg(long, default_value = "2GiB")]
+    memory: ByteSize,
+    /// Saves a second. The default is one of ten servers' share of 20,000
+    #[arg(long, default_value_t = 6000)]
+    rate: u64,
+    /// How long to run, in the job's time
+    #[arg(long, default_value_t = 120)]
+    seconds: u64,
+    /// Print a line for every so many of those seconds
+    #[arg(long, default_value_t = 40)]
+    interval: u64,
+    /// Run at most this many times as fast as the job's time, so that background work keeps up
+    #[arg(long, default_value_t = 20)]
+    speed: u32,
+    /// Leave out the job's reads
+    #[arg(long)]
+    writes_only: bool,
+    /// Cargo passes this
+    #[arg(long, hide = true)]
+    bench: bool,
+}
+
+fn main() {
+    let options = Options::parse();
+    let folder = tempfile::tempdir().expect("a temporary folder");
+    let memory = roles_bytes(options.memory.as_u64());
+    let engine = Rc::new(NativeEngine::new(folder.path(), Share::Engine.of(memory), 0));
+    let mut server = Server::new(engine.clone(), Share::Cache.of(memory), Share::Window.of(memory));
+
+    let folders = options.data.as_u64() as usize / job::FOLDER_BYTES;
+    let mut job = Job::new(folders);
+    let before = Reading::take(&server);
+    (0..folders).for_each(|turn| server.commit(|version, out| job.fill(turn, version, out)));
+    println!("load, for each folder: {}", before.until_now(&server, folders as u64));
+
+    let mut turns = Vec::new();
+    for second in (0..options.seconds).step_by(options.interval as usize) {
+        let before = Reading::take(&server);
+        let space = run(&options, &mut server, &mut job, folder.path(), &mut turns);
+        let costs = before.until_now(&server, options.interval * options.rate);
+        println!("from {second:4} s: files at most {space:.2} times the data; {costs}");
+    }
+    turns.sort();
+    if let Some(longest) = turns.last() {
+        let [median, rare] = [0.5, 0.999].map(|rank| turns[(turns.len() as f64 * rank) as usize]);
+        println!("an event loop's turn: p50 {median:.1?}, p99.9 {rare:.1?}, longest {longest:.1?}");
+    }
+
+    drop(server);
+    // The first time, it also has to end its background work.
+    wait(engine.open());
+    meter::drop_from_page_cache(folder.path());
+    let began = Instant::now();
+    wait(engine.open());
+    let took = began.elapsed();
+    println!("opening again from the disk: {took:.1?}");
+}
+
+/// Runs one interval. Adds each batch's processor time to `turns`, and returns the highest ratio of
+/// files to data.
+fn run(
+    options: &Options,
+    server: &mut Server,
+    job: &mut Job,
+    folder: &Path,
+    turns: &mut Vec<Duration>,
+) -> f64 {
+    let (start, mut space) = (Instant::now(), 0.0);
+    for batch in 0..options.interval * BATCHES_PER_SECOND {
+        let saves_until = |batch| batch * options.rate / BATCHES_PER_SECOND;
+        let saves = saves_until(batch)..saves_until(batch + 1);
+        let began = meter::own_time();
+        server.commit(|version, out| saves.clone().for_each(|_| job.save(version, out)));
+        for read in saves.filter(|_| !options.writes_only).flat_map(|_| job.reads()) {
+            server.read(read);
+        }
+        turns.push(meter::own_time() - began);
+        if batch.is_multiple_of(BATCHES_PER_SECOND) {
+            space = f64::max(space, meter::file_bytes(folder) as f64 / server.data_bytes() as f64);
+            let due = Duration::from_secs(batch / BATCHES_PER_SECOND) / options.speed;
+            std::thread::sleep(due.saturating_sub(start.elapsed()));
+        }
+    }
+    space
+}

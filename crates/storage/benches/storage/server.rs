@@ -1,0 +1,128 @@
+//! A storage server's data structures over the real engine, driven without tasks or a network.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::executor::block_on;
+use ledgerline_engine::{Cached, Engine, Limit, NativeEngine, Pending, Rows};
+use ledgerline_protocol::limits::{VERSIONS_PER_SECOND, WINDOW_VERSIONS};
+use ledgerline_protocol::messages::log::Entry;
+use ledgerline_protocol::{BatchId, KeyRange, MutationsBuilder, Version};
+use ledgerline_storage::parts::{Bases, Manifest, Progress, Scan, SizeSample, Store, Unwritten};
+
+use crate::job::Read;
+
+pub const BATCHES_PER_SECOND: u64 = 1_000;
+/// How many steps of a write a real event loop would find time for between two batches.
+const STEPS_IN_A_TURN: usize = 4;
+
+pub struct Server {
+    store: Store,
+    engine: Rc<NativeEngine>,
+    writing: Option<(Unwritten, Pending<()>)>,
+    freeing: Option<Box<dyn Iterator<Item = ()>>>,
+    synced: Version,
+    pub cold_reads: u64,
+    pub sent_bytes: u64,
+}
+
+pub fn wait<T>(pending: Pending<T>) -> T {
+    block_on(pending).expect("the engine works")
+}
+
+impl Server {
+    pub fn new(engine: Rc<NativeEngine>, cache_bytes: usize, window_bytes: usize) -> Self {
+        engine.set_cache_bytes(cache_bytes);
+        wait(engine.open());
+        let held = [KeyRange::ALL].into_iter().collect();
+        let manifest = Manifest { position: BatchId::ORIGIN, held, ..Manifest::default() };
+        let store = Store::new(manifest, SizeSample::new(), WINDOW_VERSIONS, window_bytes);
+        let (writing, freeing, synced) = Default::default();
+        Self { store, engine, writing, freeing, synced, cold_reads: 0, sent_bytes: 0 }
+    }
+
+    /// The keys and values that it holds.
+    pub fn data_bytes(&self) -> u64 {
+        self.store.sizes.total()
+    }
+
+    pub fn commit(&mut self, build: impl FnOnce(Version, &mut MutationsBuilder)) {
+        let BatchId { number, version } = self.store.applied();
+        let batch_id = BatchId {
+            number: number.next(),
+            version: version.plus(VERSIONS_PER_SECOND / BATCHES_PER_SECOND),
+        };
+        let mut mutations = MutationsBuilder::default();
+        build(batch_id.version, &mut mutations);
+        let entries = [Entry { chunked_commit: None, batch_id, mutations: mutations.finish() }];
+        self.sent_bytes += entries[0].bytes() as u64;
+        let mut bases = Bases::default();
+        loop {
+            let cold =
+                self.store.gather(&entries, &*self.engine, &mut bases).expect("the engine works");
+            if cold.is_empty() {
+                break;
+            }
+            self.cold_reads += cold.len() as u64;
+            let values = wait(self.engine.get(cold.iter().map(|key| key.to_vec()).collect()));
+            cold.into_iter().zip(values).for_each(|(key, value)| bases.insert(key, value));
+        }
+        self.store.apply(&entries, &bases);
+        self.persist();
+    }
+
+    /// A real server would have seconds for each write, so this one waits after one of its own.
+    fn persist(&mut self) {
+        self.freeing.take_if(|steps| steps.next().is_none());
+        let is_late = self.store.is_full()
+            || self.store.applied().number.0.is_multiple_of(BATCHES_PER_SECOND);
+        if let Some((unwritten, mut write)) = self.writing.take() {
+            match (0..STEPS_IN_A_TURN).find_map(|_| (&mut write).now_or_never()) {
+                Some(result) => result.expect("the engine works"),
+                None if is_late => wait(write),
+                None => return self.writing = Some((unwritten, write)),
+            }
+            self.store.finish_write(&unwritten);
+            self.freeing = Arc::into_inner(unwritten.segment)
+                .map(|segment| Box::new(segment.dismantle()) as _);
+        }
+        if let Some(unwritten) = self.store.begin_write() {
+            let (engine, write) =
+                (self.engine.clone(), self.engine.write(unwritten.segment.clone(), Vec::new()));
+            let version = self.store.applied().version;
+            let must_sync = version.since(self.synced) >= WINDOW_VERSIONS;
+            self.synced = if must_sync { version } else { self.synced };
+            let write = async move {
+                write.await?;
+                if must_sync { engine.make_durable().await } else { Ok(()) }
+            };
+            self.writing = Some((unwritten, write.boxed_local()));
+        }
+    }
+
+    pub fn read(&mut self, read: Read) {
+        let version = self.store.applied().version;
+        match read {
+            Read::Get(key) => {
+                if self.store.window.get(&key, version).is_none()
+                    && self.engine.get_cached(&key, &mut Vec::new()) == Ok(Cached::Cold)
+                {
+                    self.cold_reads += 1;
+                    wait(self.engine.get(vec![key]));
+                }
+            }
+            Read::Scan(range, direction, rows) => {
+                let (limit, mut rows) = (Limit { rows, bytes: 1 << 20 }, Rows::default());
+                let mut scan = Scan::new(&range.start..&range.end, direction, version, limit);
+                let mut progress = scan.run(&mut self.store.window, &*self.engine, &mut rows);
+                while progress == Ok(Progress::Cold) {
+                    self.cold_reads += 1;
+                    let found = wait(self.engine.scan(scan.rest(), direction, limit));
+                    progress =
+                        scan.resume(&mut self.store.window, &*self.engine, &found, &mut rows);
+                }
+            }
+        }
+    }
+}
