@@ -2,7 +2,7 @@
 
 **As it stands:** RocksDB is an **index**: it has every key, the values under 256 bytes, and pointers. Larger values are appended to **value files**, with
 direct I/O, and take no part in compaction. A **sample** of each file's keys says how much of it is still live. The emptiest files are
-emptied by a **sweep** of the index in key order, which advances with the writes (a9f1d31; `crates/engine/src/rocks/`).
+emptied by a **sweep** of the index in key order, which advances with the writes (a9f1d31; `crates/rocks/src/`).
 
 With Quillbox a server then writes about 2.4 bytes for each that it is sent, and its files stay under 1.5 times its data, [also at saturation](#keeping-up-and-compacting-less).
 [cold-reads.md](cold-reads.md) has what clients get from that.

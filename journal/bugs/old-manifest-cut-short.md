@@ -7,7 +7,7 @@ That lost data if the store was the last copy.
 
 **Cause.** A MANIFEST that is cut short is, byte for byte, one that a crash has left, and a crash also leaves files that the index does not know.
 
-**Fix.** [`set_aside.rs`](../../crates/engine/src/rocks/set_aside.rs). If there is a whole table that the index does not know, all unknown tables and value files are renamed into `storage/set-aside-N`, and a value file with an unknown end is linked there and not cut.
+**Fix.** [`set_aside.rs`](../../crates/rocks/src/set_aside.rs). If there is a whole table that the index does not know, all unknown tables and value files are renamed into `storage/set-aside-N`, and a value file with an unknown end is linked there and not cut.
 The store then opens as before, and catches up from the logs or is quarantined. The folder is discarded by the quarantine's rule: when this node holds all that is assigned to it, durably and up to date.
 As with a store whose MANIFEST is known to be damaged, nothing is served from those files. If they are the last copy, it takes a person and RocksDB's tools to read them.
 
@@ -19,7 +19,7 @@ As with a store whose MANIFEST is known to be damaged, nothing is served from th
 | Refusing it only with two unknown flushes, which no one crash leaves | The last flush alone may have been durable, and trimmed from the logs |
 | Setting aside unfinished tables too | They hold nothing that was durable, and may be what has filled the disk |
 
-**Tests.** `an_old_store_whose_manifest_is_cut_short_keeps_its_files`, which failed before, and the three after it in `crates/engine/tests/opening.rs`.
+**Tests.** `an_old_store_whose_manifest_is_cut_short_keeps_its_files`, which failed before, and the three after it in `crates/rocks/tests/old_stores/opening.rs`.
 `what_a_cut_manifest_has_lost_is_kept_until_the_node_has_caught_up` runs real nodes on folders of 3cd6cf4. The simulator's engine has no files, so it cannot see this.
 
 **Cost.** One more small sync at a start. A store that 3cd6cf4 left in the middle of a compaction keeps that compaction's tables until it has caught up. If its disk has no room even for the folder, it is only read until there is.

@@ -15,6 +15,6 @@ File systems with a journal probably keep those in order, but none promises to. 
 
 **Not chosen.** To cut at any bad record: `DURABLE` is only a lower bound, so a flipped bit should stay damage. To cut first and look afterwards: that changes a damaged store.
 
-**Tests.** The last three of `engine/tests/opening.rs`, and `power_cuts` and `leftovers` of the conformance tests.
+**Tests.** The last three of `rocks/tests/old_stores/opening.rs`, and `power_cuts` and `leftovers` of the conformance tests.
 
 **Left.** A store with such a hole and no intact `DURABLE`, as 3cd6cf4 leaves it, is still called corrupt. The trial needs room for a copy of the MANIFEST, so on a full disk such a store does not open until there is some.

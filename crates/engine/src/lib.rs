@@ -8,7 +8,7 @@
 //! It is driven from an event loop, so nothing here blocks. Each kind of read comes in two forms:
 //! a `_cached` one that answers inline or reports [`Cached::Cold`], and one that awaits the disk.
 //!
-//! `NativeEngine` (feature `rocksdb`, with which it converts old stores) is the real one, and [`ModelDisk`] gives the simulator's.
+//! [`NativeEngine`] is the real one, and [`ModelDisk`] gives the simulator's.
 //! An engine knows only its own store: [`Custody`] keeps a node's stores apart, and moves or erases them.
 
 mod custody;
@@ -16,12 +16,9 @@ pub mod files;
 mod model;
 mod native;
 mod pool;
-#[cfg(feature = "rocksdb")]
-mod rocks;
 mod rows;
 mod snapshots;
 pub mod values;
-#[cfg(feature = "rocksdb")]
 mod volume;
 
 use std::ops::{ControlFlow, Range};
@@ -29,12 +26,12 @@ use std::sync::Arc;
 
 use futures::future::LocalBoxFuture;
 
-#[cfg(feature = "folders")]
 pub use custody::folders::{Folders, create_leftovers};
 pub use custody::{Custody, Header, Listing, Place};
 pub use model::{Fault, Immediate, ModelDisk, Operation, Timing};
-#[cfg(feature = "rocksdb")]
-pub use native::NativeEngine;
+pub use native::{
+    Entry, NativeEngine, OldIndex, OldLayout, OldTables, OldVisitor, remove_old_index,
+};
 pub use rows::{Rows, SimpleBatch};
 pub use snapshots::{SNAPSHOT_MEMORY_DIVISOR, Snapshots};
 
@@ -42,7 +39,7 @@ pub use snapshots::{SNAPSHOT_MEMORY_DIVISOR, Snapshots};
 pub const KEY_END: &[u8] = b"\xff\xff\xff";
 
 /// The layout of the stores that this release writes. Layouts 1 and 2 were RocksDB's.
-const LAYOUT: u8 = 3;
+pub const LAYOUT: u8 = 3;
 
 /// Sorted by what the owner should do next.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

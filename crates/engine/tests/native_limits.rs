@@ -1,26 +1,25 @@
-//! `NativeEngine` where it is short of disk or memory, is damaged, or meets a store of RocksDB's.
+//! `NativeEngine` where it is short of disk or memory, or is damaged.
 #![allow(clippy::disallowed_methods, reason = "these run on the real clock")]
 
-mod old_store;
+mod numbered_rows;
 mod volume;
 
 use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
-use std::rc::Rc;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::executor::block_on;
 use ledgerline_engine::{
-    Custody, Direction, Engine, EngineError, KEY_END, Limit, NativeEngine, Place, Result,
-    SimpleBatch,
+    Custody, Direction, Engine, EngineError, KEY_END, Limit, NativeEngine, Place, SimpleBatch,
 };
-use old_store::OldStore;
+use numbered_rows::{
+    MIB, files, first_key, flip_a_bit, key, quarantine, set, unless_corrupt, write,
+};
 use parking_lot::RwLock;
 use peak_alloc::PeakAlloc;
-use rustix::fs::IFlags;
 use tempfile::TempDir;
 use volume::Volume;
 
@@ -28,50 +27,6 @@ use volume::Volume;
 static HEAP: PeakAlloc = PeakAlloc;
 /// A test that measures the heap runs alone.
 static TURN: RwLock<()> = RwLock::new(());
-
-const MIB: usize = 1 << 20;
-
-fn key(row: u32) -> Vec<u8> {
-    row.to_be_bytes().into()
-}
-
-/// Durably sets each row to so many random bytes, or deletes it.
-fn write(engine: &dyn Engine, rows: impl Iterator<Item = u32>, value_bytes: Option<usize>) {
-    for rows in Vec::from_iter(rows).chunks(2000) {
-        let value = |bytes| rand::random_iter().take(bytes).collect();
-        let rows = rows.iter().map(|row| (key(*row), value_bytes.map(value))).collect();
-        block_on(engine.write(Arc::new(SimpleBatch { rows, clears: vec![] }), vec![])).unwrap();
-    }
-    block_on(engine.make_durable()).unwrap();
-}
-
-/// Opens the store, and reads its first row.
-fn first_key(engine: &dyn Engine) -> Result<Option<Vec<u8>>> {
-    block_on(engine.open())?;
-    let scan = engine.scan(b""..KEY_END, Direction::Forward, Limit { rows: 1, bytes: 1 });
-    Ok(block_on(scan)?.last_key().map(Vec::from))
-}
-
-fn files(folder: &Path, kind: &str) -> impl Iterator<Item = PathBuf> {
-    let paths = fs::read_dir(folder.join("live")).unwrap().map(|it| it.unwrap().path());
-    paths.filter(move |path| path.extension() == Some(kind.as_ref()))
-}
-
-fn quarantine(stores: &dyn Custody) -> Rc<dyn Engine> {
-    block_on(stores.live().close()).unwrap();
-    block_on(stores.rename(Place::Live, Place::Quarantine(1))).unwrap();
-    stores.damaged(Place::Quarantine(1), 1)
-}
-
-fn flip_a_bit(path: &Path, offset: usize) {
-    let mut bytes = fs::read(path).unwrap();
-    bytes[offset] ^= 1;
-    fs::write(path, bytes).unwrap();
-}
-
-fn free_bytes(folder: &Path) -> u64 {
-    rustix::fs::statvfs(folder).map(|it| it.f_bavail * it.f_frsize).unwrap()
-}
 
 /// Has `fill` write to an engine whose disk is below twice its reserve, and deletes `rows`.
 fn check_deletes_free(
@@ -113,73 +68,6 @@ fn deleting_a_third_of_the_resident_rows_frees_a_full_disk() {
 }
 
 #[test]
-fn a_store_that_is_too_damaged_to_convert_is_read_in_quarantine() {
-    let (_turn, folder) = (TURN.read(), tempfile::tempdir().unwrap());
-    let old = OldStore::new(&folder);
-    block_on(old.open()).unwrap();
-    write(&old, 0..5000, Some(200));
-    block_on(old.close()).unwrap();
-    let table = files(folder.path(), "sst").max_by_key(|it| it.metadata().unwrap().len());
-    flip_a_bit(&table.unwrap(), 500_000);
-    let stores = NativeEngine::new(folder.path(), 8 * MIB, 0).into_custody();
-    assert!(matches!(first_key(&*stores.live()), Err(EngineError::Corrupt(_))));
-    let damaged = quarantine(&stores);
-    for row in 0..2 {
-        assert_eq!(first_key(&*damaged), Ok(Some(key(row))));
-        write(&*damaged, row..=row, None);
-        write(&*damaged, 10_000..30_000, Some(200));
-    }
-    let served = (2..5000).filter_map(|row| unless_corrupt(block_on(damaged.get(vec![key(row)]))));
-    assert!(matches!(served.inspect(|it| assert!(it[0].is_some())).count(), 4900..4998));
-    block_on(damaged.close()).unwrap();
-    block_on(stores.rename(Place::Quarantine(1), Place::Live)).unwrap();
-    assert!(matches!(first_key(&*stores.live()), Err(EngineError::Corrupt(_))));
-}
-
-/// A table that cannot be released stops the conversion half way.
-#[test]
-fn an_index_is_converted_in_a_third_of_its_size_and_again_after_a_crash() {
-    const ROWS: u32 = 150_000;
-    let _turn = TURN.read();
-    let Some(volume) = Volume::in_memory(512) else { return };
-    let (root, old) = (volume.root(), OldStore::new(volume.root()));
-    block_on(old.open()).unwrap();
-    write(&old, 0..ROWS, Some(200));
-    write(&old, 0..1, Some(200));
-    old.compact();
-    drop(old);
-    let ballast = free_bytes(&root) - 10 * MIB as u64;
-    assert!(volume.shell(&format!("fallocate -l {ballast} root/ballast")));
-    let tables = BTreeSet::from_iter(files(&root, "sst"));
-    let (first, middle) = (tables.first().unwrap(), tables.iter().nth(tables.len() / 2).unwrap());
-    let (middle, engine) = (fs::File::open(middle).unwrap(), NativeEngine::new(&root, 4 * MIB, 0));
-    rustix::fs::ioctl_setflags(
-        &middle,
-        IFlags::IMMUTABLE | rustix::fs::ioctl_getflags(&middle).unwrap(),
-    )
-    .unwrap();
-    assert!(matches!(block_on(engine.open()), Err(EngineError::Io(_))));
-    assert_eq!(first.metadata().unwrap().len(), 0);
-    rustix::fs::ioctl_setflags(
-        &middle,
-        rustix::fs::ioctl_getflags(&middle).unwrap() - IFlags::IMMUTABLE,
-    )
-    .unwrap();
-    let check = |engine: &dyn Engine| {
-        block_on(engine.open()).unwrap();
-        let all = Limit { rows: usize::MAX, bytes: usize::MAX };
-        let rows = block_on(engine.scan(b""..KEY_END, Direction::Reverse, all)).unwrap();
-        assert!(rows.iter().map(|row| row.0).eq((0..ROWS).rev().map(key)), "rows are missing");
-        block_on(engine.close()).unwrap();
-    };
-    let stores = engine.into_custody();
-    check(&*quarantine(&stores));
-    block_on(stores.rename(Place::Quarantine(1), Place::Live)).unwrap();
-    check(&*stores.live());
-    assert_eq!(files(&root, "sst").count(), 0);
-}
-
-#[test]
 fn no_stale_file_rolls_a_store_back() {
     let (_turn, folder) = (TURN.read(), tempfile::tempdir().unwrap());
     let (engine, live) = (NativeEngine::new(folder.path(), MIB / 4, 0), folder.path().join("live"));
@@ -207,44 +95,6 @@ fn no_stale_file_rolls_a_store_back() {
         }
     }
     assert!(refusals > 0);
-}
-
-/// Random values fill the old index, so that the lack of room is foreseen. Equal ones are compressed there.
-#[test]
-fn a_store_serves_from_its_old_index_until_there_is_room_to_convert_it() {
-    let _turn = TURN.read();
-    for is_random in [true, false] {
-        let Some(volume) = Volume::in_memory(512) else { return };
-        let (root, old) = (volume.root(), OldStore::new(volume.root()));
-        block_on(old.open()).unwrap();
-        match is_random {
-            true => write(&old, 0..50_000, Some(200)),
-            false => set(&old, 0..50_000, 0),
-        }
-        block_on(old.close()).unwrap();
-        let ballast = free_bytes(&root) - 4 * MIB as u64;
-        assert!(volume.shell(&format!("fallocate -l {ballast} root/ballast")));
-
-        let engine = NativeEngine::new(&root, 8 * MIB, 0);
-        for row in 0..2 {
-            assert_eq!(first_key(&engine), Ok(Some(key(row))));
-            write(&engine, row..=row, None);
-        }
-        assert!(volume.shell("sync -f root"));
-        assert!(free_bytes(&root) > 3 * MIB as u64, "{} bytes are free", free_bytes(&root));
-        assert!(files(&root, "sst").count() > 0);
-
-        assert!(volume.shell("rm root/ballast && sync -f root"));
-        assert_eq!(first_key(&engine), Ok(Some(key(2))));
-        assert_eq!(files(&root, "sst").count(), 0);
-    }
-}
-
-/// Durably sets the metadata to `round`, and each row to 200 times that.
-fn set(engine: &dyn Engine, rows: impl Iterator<Item = u32>, round: u8) {
-    let rows = rows.map(|row| (key(row), Some(vec![round; 200]))).collect();
-    block_on(engine.write(Arc::new(SimpleBatch { rows, clears: vec![] }), vec![round])).unwrap();
-    block_on(engine.make_durable()).unwrap();
 }
 
 /// A closed store whose rows have been overwritten, and the last round of each.
@@ -300,10 +150,6 @@ impl Overwritten {
         assert_eq!(counts, [counts[0]; 3]);
         counts[0]
     }
-}
-
-fn unless_corrupt<T>(outcome: Result<T>) -> Option<T> {
-    (!matches!(outcome, Err(EngineError::Corrupt(_)))).then(|| outcome.unwrap())
 }
 
 #[test]

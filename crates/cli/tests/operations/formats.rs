@@ -53,7 +53,7 @@ fn copy_files(from: &Path, prefix: &str, to: &Path) {
 }
 
 fn engine(folder: &Path) -> NativeEngine {
-    NativeEngine::new(folder.join("storage"), 16 << 20, 0)
+    NativeEngine::new(folder.join("storage"), 16 << 20, 0).converting(ledgerline_rocks::OLD_LAYOUT)
 }
 
 async fn check_refuses(plan: &Plan, words: &[&str]) {

@@ -3,9 +3,7 @@
 //! None of this depends on how an engine lays out its files. [`Custody`] only does as it is told: which
 //! stores are the node's own, and which may go, is for its caller to decide.
 
-#[cfg(feature = "folders")]
 pub(crate) mod folders;
-#[cfg(feature = "folders")]
 mod header_files;
 
 use std::fmt;

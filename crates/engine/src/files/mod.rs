@@ -3,12 +3,9 @@
 //! The surface is small so that a faulty one in memory is cheap to write. A power cut may lose or tear
 //! whatever [`File::sync`] has not covered, and may undo any change of names that [`Folder::sync`] has not.
 
-#[cfg(feature = "folders")]
 pub(crate) mod descriptors;
 mod memory;
-#[cfg(feature = "folders")]
 mod pace;
-#[cfg(feature = "folders")]
 mod real;
 
 use std::io::{self, ErrorKind};
@@ -16,9 +13,7 @@ use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 
 pub use memory::MemoryFolder;
-#[cfg(feature = "folders")]
 pub use pace::Pace;
-#[cfg(feature = "folders")]
 pub use real::RealFolder;
 
 /// The alignment of a file that cannot say what its own is.

@@ -17,10 +17,6 @@
 //! 2. Runs and the journal are synced before a [`checkpoint`] names them.
 //! 3. A file is removed only after a durable checkpoint has stopped needing it.
 //! 4. A sector with durable rows is never written again.
-#![cfg_attr(
-    not(feature = "rocksdb"),
-    allow(dead_code, reason = "some calls are only for `threads`")
-)]
 
 #[cfg(test)]
 mod bounds_tests;
@@ -29,9 +25,7 @@ mod census;
 mod change;
 mod checkpoint;
 mod collector;
-#[cfg(feature = "rocksdb")]
 mod conversion;
-#[cfg(feature = "rocksdb")]
 mod file_age;
 mod flush;
 #[cfg(test)]
@@ -50,23 +44,22 @@ mod purge;
 mod records;
 mod recovery;
 mod run;
-#[cfg(feature = "rocksdb")]
 mod scrub;
 mod snapshot;
-#[cfg(feature = "rocksdb")]
 mod snapshot_folders;
 mod start_check;
 mod store;
 mod streams;
 #[cfg(test)]
 mod tests;
-#[cfg(feature = "rocksdb")]
 mod threads;
 mod twin;
 mod upkeep;
 mod usage;
 mod writer;
 
-#[cfg(feature = "rocksdb")]
+pub use conversion::{OldLayout, OldTables, remove_old_index};
+pub use leaf::Entry;
+pub use old_index::{OldIndex, OldVisitor};
 pub use threads::NativeEngine;
 pub use twin::Twin;

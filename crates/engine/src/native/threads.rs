@@ -15,7 +15,7 @@ use parking_lot::RwLock;
 use tokio::sync::Semaphore;
 
 use super::budget::Budget;
-use super::conversion;
+use super::conversion::{self, OldLayout};
 use super::file_age;
 use super::index::{Get, Query, Scan, ScanStep};
 use super::records::{Diagnose, Reach};
@@ -59,6 +59,8 @@ struct Slot {
     cache_bytes: AtomicUsize,
     /// See [`Engine::lend`].
     lent_bytes: AtomicUsize,
+    /// All stores of a folder share it.
+    old_layout: Arc<OnceLock<OldLayout>>,
     purge_after: OnceLock<Duration>,
     scrub_rest: OnceLock<Duration>,
     /// Locked for writing only to open and close.
@@ -79,7 +81,13 @@ impl NativeEngine {
     pub fn new(folder: impl Into<PathBuf>, memory_bytes: usize, disk_reserve_bytes: u64) -> Self {
         let (path, budget) =
             (path_of(&folder.into(), Place::Live), Budget { memory_bytes, disk_reserve_bytes });
-        Self::over(path, Condition::Sound, budget)
+        Self::over(Slot::new(path, Condition::Sound, budget, Arc::default()))
+    }
+
+    /// Lets the stores of this folder be RocksDB's. Otherwise such a store is refused, and left as it is.
+    pub fn converting(self, layout: OldLayout) -> Self {
+        self.slot.old_layout.get_or_init(|| layout);
+        self
     }
 
     /// Has the live store [purged](super::purge) whenever one of its files is this old.
@@ -99,8 +107,11 @@ impl NativeEngine {
     pub(super) fn for_snapshots(&self) -> Box<dyn Fn(PathBuf) -> Self> {
         let (live, condition) = (self.slot.own_budget, Condition::Damaged);
         let budget = Budget { memory_bytes: live.memory_bytes / SNAPSHOT_MEMORY_DIVISOR, ..live };
-        let shared = Self::over(PathBuf::new(), condition, budget);
-        Box::new(move |path| Self { slot: Slot::new(path, condition, budget), ..shared.clone() })
+        let shared = Self::over(self.slot.beside(PathBuf::new(), condition, budget));
+        Box::new(move |path| Self {
+            slot: shared.slot.beside(path, condition, budget),
+            ..shared.clone()
+        })
     }
 
     pub(super) fn between_writes(
@@ -110,9 +121,10 @@ impl NativeEngine {
         self.change(|slot| slot.blocking(|running| job(&running.store)))
     }
 
-    fn over(path: PathBuf, condition: Condition, budget: Budget) -> Self {
+    fn over(slot: Arc<Slot>) -> Self {
+        let budget = slot.own_budget;
         Self {
-            slot: Slot::new(path, condition, budget),
+            slot,
             values: Reader::default(),
             answer_room: Semaphore::new(budget.answer_bytes()).into(),
             readers: Pool::new("engine-read", READER_THREADS_MAX).into(),
@@ -132,7 +144,7 @@ impl NativeEngine {
                 _ => Condition::Damaged,
             };
             let budget = budget.for_quarantine(sharers);
-            Rc::new(Self { slot: Slot::new(path, condition, budget), ..self.clone() })
+            Rc::new(Self { slot: self.slot.beside(path, condition, budget), ..self.clone() })
         };
         Folders::new(root, live, Box::new(damaged))
     }
@@ -289,17 +301,28 @@ impl Engine for NativeEngine {
 }
 
 impl Slot {
-    fn new(path: PathBuf, condition: Condition, budget: Budget) -> Arc<Self> {
+    fn new(
+        path: PathBuf,
+        condition: Condition,
+        budget: Budget,
+        old_layout: Arc<OnceLock<OldLayout>>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             path,
             condition,
             own_budget: budget,
             cache_bytes: 0.into(),
             lent_bytes: 0.into(),
+            old_layout,
             purge_after: OnceLock::new(),
             scrub_rest: OnceLock::new(),
             open: RwLock::default(),
         })
+    }
+
+    /// Another store of the same folder.
+    fn beside(&self, path: PathBuf, condition: Condition, budget: Budget) -> Arc<Self> {
+        Self::new(path, condition, budget, self.old_layout.clone())
     }
 
     fn open(&self) -> Result<Option<Vec<u8>>> {
@@ -308,7 +331,7 @@ impl Slot {
         if self.condition == Condition::Sound {
             create_store(&self.path)?;
         }
-        let store = conversion::open(&self.path, self.setting()?)?;
+        let store = conversion::open(&self.path, self.setting()?, self.old_layout.get())?;
         let metadata = store.metadata();
         let mut running = Running::start(store)?;
         if let Some(&age) = self.purge_after.get() {

@@ -13,11 +13,9 @@
 
 mod append;
 mod cache;
-#[cfg(feature = "folders")]
 mod reactor;
 mod read;
 mod reader;
-#[cfg(feature = "folders")]
 mod ring;
 mod wave;
 mod write_behind;

@@ -63,7 +63,6 @@ impl Reads {
     fn each(self, mut deliver: impl FnMut(&Read, &[u8])) -> Result<()> {
         let mut reads = self.sorted();
         while let Some(mut wave) = reads.next_wave() {
-            #[cfg(feature = "folders")]
             if wave.extents.len() > 1 && wave.has_descriptors() {
                 wave = super::ring::read_blocking(wave)?;
             }

@@ -12,18 +12,13 @@ const THREADS_MAX: usize = 16;
 
 #[derive(Clone)]
 pub struct Reader {
-    #[cfg(feature = "folders")]
     reactor: Rc<std::cell::OnceCell<Option<super::reactor::Reactor>>>,
     threads: Rc<Pool>,
 }
 
 impl Default for Reader {
     fn default() -> Self {
-        Self {
-            #[cfg(feature = "folders")]
-            reactor: Rc::default(),
-            threads: Pool::new("engine-values", THREADS_MAX).into(),
-        }
+        Self { reactor: Rc::default(), threads: Pool::new("engine-values", THREADS_MAX).into() }
     }
 }
 
@@ -45,7 +40,6 @@ impl Reader {
     }
 
     async fn read(&self, mut wave: Wave) -> Result<Wave> {
-        #[cfg(feature = "folders")]
         if wave.has_descriptors()
             && let Some(reactor) = self.reactor.get_or_init(super::reactor::Reactor::start)
         {

@@ -96,7 +96,6 @@ impl Wave {
     }
 
     /// Whether a ring can read it.
-    #[cfg(feature = "folders")]
     pub fn has_descriptors(&self) -> bool {
         self.extents.iter().all(|extent| extent.file.file.descriptor().is_some())
     }

@@ -55,6 +55,7 @@ pub struct Survival {
 
 impl Survival {
     pub const NONE: Self = Self { entry: 0.0, length: 0.0, sector: 0.0, lost: (0, 0) };
+    #[allow(dead_code, reason = "the tests of old stores share this file")]
     pub const ALL: Self = Self { entry: 1.0, length: 1.0, sector: 1.0, lost: (0, 0) };
     /// Files have grown, but have holes.
     pub const TORN: Self = Self { entry: 1.0, length: 1.0, sector: 0.5, lost: (0, 0) };

@@ -1,6 +1,6 @@
 //! What one storage server spends on a save: processor time, disk writes, disk reads and space.
 //!
-//!     cargo bench -p ledgerline-storage --features rocksdb --bench storage -- --help
+//!     cargo bench -p ledgerline-storage --bench storage -- --help
 //!
 //! Versions advance as if saves arrived at `--rate`, however fast they are in fact applied. Files go
 //! where `TMPDIR` says. Linux only: it asks /proc about its threads and its I/O.

@@ -634,7 +634,6 @@ fn segment_of(batch: &[(MutationKind, Vec<u8>, Vec<u8>)]) -> Unwritten {
     Unwritten { segment: Arc::new(segment), source }
 }
 
-#[cfg(feature = "rocksdb")]
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(12))]
 

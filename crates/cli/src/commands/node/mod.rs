@@ -200,6 +200,7 @@ impl Node {
         let engine_bytes = settings.memory(Share::Engine);
         let (folder, reserve) = (self.data_dir.join("storage"), settings.disk_reserve_bytes);
         let stores = NativeEngine::new(folder, engine_bytes, reserve)
+            .converting(ledgerline_rocks::OLD_LAYOUT)
             .purging_after(settings.purge_after)
             .into_custody();
         let (handle, mut disk) = (NodeHandle::default(), Arc::new(disk) as Arc<dyn Disk>);

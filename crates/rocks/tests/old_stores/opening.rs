@@ -1,7 +1,5 @@
 //! Opening a store of RocksDB's that is damaged, or whose layout is unknown, loses nothing in it.
 
-mod old_store;
-
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -9,7 +7,9 @@ use std::sync::Arc;
 
 use futures::executor::block_on;
 use ledgerline_engine::{Custody, Engine, EngineError, Header, NativeEngine, Place, SimpleBatch};
-use old_store::{OldStore, known_tables};
+
+use crate::converting;
+use crate::old_store::{OldStore, known_tables};
 
 const MEMORY_BYTES: usize = 32 << 20;
 const RESERVE_BYTES: u64 = MEMORY_BYTES as u64 / 2;
@@ -56,15 +56,13 @@ async fn open_in_quarantine(engine: NativeEngine) -> Result<Option<Vec<u8>>, Eng
 /// The folders of leftovers, with their headers.
 fn leftovers(folder: &Path) -> Vec<(Place, Result<Option<Header>, EngineError>)> {
     let listing =
-        block_on(NativeEngine::new(folder, MEMORY_BYTES, RESERVE_BYTES).into_custody().list())
-            .unwrap();
+        block_on(converting(folder, MEMORY_BYTES, RESERVE_BYTES).into_custody().list()).unwrap();
     listing.stores.into_iter().filter(|(place, _)| matches!(place, Place::Leftovers(_))).collect()
 }
 
 /// Opens the store as storage does, with a quarantine if it is corrupt, and closes it again.
 async fn check_that_opening_deletes_nothing(folder: &Path) {
-    let (before, engine) =
-        (data_files(folder), NativeEngine::new(folder, MEMORY_BYTES, RESERVE_BYTES));
+    let (before, engine) = (data_files(folder), converting(folder, MEMORY_BYTES, RESERVE_BYTES));
     let known = known_tables(folder);
     let opened = engine.open().await;
     if let Err(EngineError::Corrupt(_)) = opened {
@@ -117,7 +115,7 @@ fn contents(store: &Path) -> BTreeMap<std::ffi::OsString, Vec<u8>> {
 /// Opens the store, and then the same in quarantine. Returns the errors.
 fn open_without_change(folder: &Path) -> [EngineError; 2] {
     let (before, engine) =
-        (contents(&folder.join("live")), NativeEngine::new(folder, MEMORY_BYTES, RESERVE_BYTES));
+        (contents(&folder.join("live")), converting(folder, MEMORY_BYTES, RESERVE_BYTES));
     let sound = block_on(engine.open()).unwrap_err();
     let damaged = block_on(open_in_quarantine(engine)).unwrap_err();
     assert!(contents(&folder.join("quarantine")) == before, "a file has changed");
@@ -200,7 +198,7 @@ fn an_old_store_whose_manifest_a_crash_has_torn_is_sound() {
             bytes.truncate(records[records.len() - 1] + kept);
         });
         assert!(
-            block_on(NativeEngine::new(folder.path(), MEMORY_BYTES, RESERVE_BYTES).open())
+            block_on(converting(folder.path(), MEMORY_BYTES, RESERVE_BYTES).open())
                 .unwrap()
                 .is_some()
         );
@@ -226,9 +224,9 @@ fn what_a_cut_manifest_has_lost_outlasts_later_writes_until_it_is_discarded() {
         });
         let (before, known) = (data_files(folder.path()), known_tables(folder.path()));
         let header = |place| Header { place, owner: b"mine".into() };
-        let stores = NativeEngine::new(folder.path(), MEMORY_BYTES, RESERVE_BYTES).into_custody();
+        let stores = converting(folder.path(), MEMORY_BYTES, RESERVE_BYTES).into_custody();
         block_on(stores.write_header(Place::Live, header(Place::Live))).unwrap();
-        let engine = NativeEngine::new(folder.path(), MEMORY_BYTES, RESERVE_BYTES);
+        let engine = converting(folder.path(), MEMORY_BYTES, RESERVE_BYTES);
         let has_lost = block_on(engine.open()).unwrap() != Some(vec![4]);
         let aside = Place::Leftovers(1);
         let expected = Vec::from_iter(has_lost.then(|| (aside, Ok(Some(header(aside))))));
@@ -239,13 +237,13 @@ fn what_a_cut_manifest_has_lost_outlasts_later_writes_until_it_is_discarded() {
         block_on(engine.make_durable()).unwrap();
         drop(engine);
 
-        let engine = NativeEngine::new(folder.path(), MEMORY_BYTES, RESERVE_BYTES);
+        let engine = converting(folder.path(), MEMORY_BYTES, RESERVE_BYTES);
         assert_eq!(block_on(engine.open()).unwrap(), Some(vec![9]));
         assert_eq!(leftovers(folder.path()), expected);
         drop(engine);
         let folders = || fs::read_dir(folder.path()).unwrap().flatten();
         check_kept(&before, &known, folder.path());
-        let engine = NativeEngine::new(folder.path(), MEMORY_BYTES, RESERVE_BYTES);
+        let engine = converting(folder.path(), MEMORY_BYTES, RESERVE_BYTES);
         block_on(engine.open()).unwrap();
         block_on(stores.erase(aside)).unwrap();
         assert!(leftovers(folder.path()).is_empty() && folders().count() == 1);
@@ -279,7 +277,7 @@ fn a_crash_while_files_are_set_aside_loses_none() {
         let (live, aside) = (folder.path().join("live"), folder.path().join("set-aside-1"));
         let before = contents(&live);
         let (data, known) = (data_files(folder.path()), known_tables(folder.path()));
-        block_on(NativeEngine::new(folder.path(), MEMORY_BYTES, RESERVE_BYTES).open()).unwrap();
+        block_on(converting(folder.path(), MEMORY_BYTES, RESERVE_BYTES).open()).unwrap();
         let mut names = Vec::from_iter(contents(&aside).into_keys().map(PathBuf::from));
         names.sort_by_key(|name| name.extension().unwrap() == "sst");
 
@@ -294,7 +292,7 @@ fn a_crash_while_files_are_set_aside_loses_none() {
             }
             .unwrap();
         }
-        let engine = NativeEngine::new(folder.path(), MEMORY_BYTES, RESERVE_BYTES);
+        let engine = converting(folder.path(), MEMORY_BYTES, RESERVE_BYTES);
         block_on(engine.open()).unwrap();
         assert!(!leftovers(folder.path()).is_empty());
         drop(engine);
@@ -326,7 +324,7 @@ fn a_manifest_that_is_cut_short_just_after_an_upgrade_costs_no_files() {
 fn an_unfinished_table_of_an_old_store_is_not_set_aside() {
     let folder = of_the_last_release(|_, _| {});
     fs::write(folder.path().join("live/000099.sst"), [7; 5000]).unwrap();
-    block_on(NativeEngine::new(folder.path(), MEMORY_BYTES, RESERVE_BYTES).open()).unwrap();
+    block_on(converting(folder.path(), MEMORY_BYTES, RESERVE_BYTES).open()).unwrap();
     assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
 }
 
@@ -361,7 +359,7 @@ fn a_hole_in_the_manifest_is_cut_off_unless_it_hides_a_durable_write() {
             let errors = open_without_change(folder.path());
             assert!(errors.iter().all(|it| matches!(it, EngineError::Corrupt(_))), "{errors:?}");
         } else {
-            let engine = NativeEngine::new(folder.path(), MEMORY_BYTES, RESERVE_BYTES);
+            let engine = converting(folder.path(), MEMORY_BYTES, RESERVE_BYTES);
             assert_eq!(block_on(engine.open()), Ok(Some(vec![4])));
             assert_eq!(
                 block_on(engine.get(vec![numbered_key(499)])),
@@ -376,7 +374,7 @@ fn a_hole_in_the_manifest_is_cut_off_unless_it_hides_a_durable_write() {
 fn a_manifest_that_a_power_cut_has_taken_back_costs_nothing() {
     let folder = tempfile::tempdir().unwrap();
     let (store, engine) =
-        (folder.path().join("live"), NativeEngine::new(folder.path(), MEMORY_BYTES, RESERVE_BYTES));
+        (folder.path().join("live"), converting(folder.path(), MEMORY_BYTES, RESERVE_BYTES));
     fs::create_dir(&store)
         .and_then(|()| fs::write(store.join("CURRENT"), "MANIFEST-000001\n"))
         .unwrap();

@@ -13,7 +13,7 @@ const HEADER_BYTES: usize = 7;
 const TYPES: std::ops::RangeInclusive<u8> = 1..=4;
 
 /// Whether RocksDB would ignore a record that is whole.
-pub(super) fn hides_records(manifest: &[u8]) -> bool {
+pub(crate) fn hides_records(manifest: &[u8]) -> bool {
     let mut rest = manifest.chunks(BLOCK_BYTES).last().unwrap_or_default();
     while let Some((checksum, length, body)) = parse(rest) {
         match rest.get(HEADER_BYTES + length..) {
@@ -28,7 +28,7 @@ pub(super) fn hides_records(manifest: &[u8]) -> bool {
 }
 
 /// Where the first record that is not whole begins, if its part of some sector has only zeros.
-pub(super) fn first_hole(manifest: &[u8]) -> Option<usize> {
+pub(crate) fn first_hole(manifest: &[u8]) -> Option<usize> {
     let mut at = 0;
     loop {
         // What is too little for a header is padding.

@@ -1,6 +1,5 @@
 //! Writes stores of layout 2, as 7f152596 did, for the tests of their conversion. The command line's tests open
 //! folders that the releases themselves wrote.
-#![allow(dead_code, reason = "no test uses all of it")]
 
 use std::cell::RefCell;
 use std::fs;

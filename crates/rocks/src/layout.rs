@@ -15,10 +15,11 @@
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 
+use ledgerline_engine::values::FileNumber;
+use ledgerline_engine::{Direction, EngineError, Entry, KEY_END, Result};
 use rust_rocksdb::{BlockBasedOptions, BlockBasedPinningTier, Cache, DB, Options, ReadOptions};
 
-use crate::values::{FileNumber, Pointer};
-use crate::{Direction, EngineError, KEY_END, Result};
+use crate::judge;
 
 pub const METADATA_KEY: &[u8] = KEY_END;
 const COUNT_KEY: &[u8] = b"\xff\xff\xffc";
@@ -31,8 +32,6 @@ pub const LAYOUT: u8 = 2;
 const INLINE: u8 = 0;
 const POINTER: u8 = 1;
 
-/// A value, or else the pointer to it.
-pub type Value<'a> = std::result::Result<&'a [u8], Pointer>;
 pub type ValueFileLengths = BTreeMap<FileNumber, u64>;
 
 pub fn options(cache_bytes: usize) -> Options {
@@ -48,13 +47,20 @@ pub fn options(cache_bytes: usize) -> Options {
     options
 }
 
-pub fn decode(bytes: &[u8]) -> Result<Value<'_>> {
+pub fn decode(bytes: &[u8]) -> Result<Entry<'_>> {
     match bytes {
-        [] => Ok(Ok(bytes)),
-        [INLINE, value @ ..] => Ok(Ok(value)),
-        [POINTER, pointer @ ..] => Ok(Err(postcard::from_bytes(pointer)?)),
+        [] => Ok(Entry::Inline(bytes)),
+        [INLINE, value @ ..] => Ok(Entry::Inline(value)),
+        [POINTER, pointer @ ..] => Ok(Entry::Pointer(parse(pointer)?)),
         _ => Err(EngineError::Corrupt("a row of the index has an unknown tag".into())),
     }
+}
+
+/// RocksDB has checked the row, so a failure is no damage that it could notice.
+fn parse<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(|error| {
+        EngineError::Corrupt(format!("a row of the index does not decode: {error}"))
+    })
 }
 
 /// Visits the rows of `range` as they are stored.
@@ -79,14 +85,14 @@ pub fn scan(
             Direction::Reverse => cursor.prev(),
         }
     }
-    Ok(cursor.status()?)
+    cursor.status().map_err(judge)
 }
 
 pub fn value_files(db: &DB) -> Result<ValueFileLengths> {
     let mut files = BTreeMap::new();
     scan(db, FILE_KEYS, Direction::Forward, |key, stored| {
-        let number = postcard::from_bytes(&key[FILE_KEYS.start.len()..])?;
-        files.insert(number, postcard::from_bytes(stored)?);
+        let number = parse(&key[FILE_KEYS.start.len()..])?;
+        files.insert(number, parse(stored)?);
         Ok(ControlFlow::Continue(()))
     })?;
     Ok(files)
@@ -94,5 +100,5 @@ pub fn value_files(db: &DB) -> Result<ValueFileLengths> {
 
 /// How many times the index has been changed. Older releases did not count.
 pub fn count_of_changes(db: &DB) -> Result<u64> {
-    Ok(db.get(COUNT_KEY)?.map(|stored| postcard::from_bytes(&stored)).transpose()?.unwrap_or(0))
+    Ok(db.get(COUNT_KEY).map_err(judge)?.map(|stored| parse(&stored)).transpose()?.unwrap_or(0))
 }

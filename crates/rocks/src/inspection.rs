@@ -13,19 +13,18 @@
 //!
 //! An older release does not keep that file, and begins a new MANIFEST when it opens a store. So `DURABLE`
 //! *vouches* only for the MANIFEST under which it was written. Of another, only the [`manifest`]
-//! itself can tell of damage, and what it does not know of is [set aside](super::set_aside).
+//! itself can tell of damage, and what it does not know of is [set aside](crate::set_aside).
 
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
+use ledgerline_engine::{EngineError, Result, values};
 use rust_rocksdb::DB;
 use twox_hash::XxHash3_64;
 
-use super::layout::{self, LAYOUT, LAYOUT_KEY, METADATA_KEY};
-use super::manifest;
-use crate::values;
-use crate::{EngineError, Result};
+use crate::layout::{self, LAYOUT, LAYOUT_KEY, METADATA_KEY};
+use crate::{judge, manifest};
 
 const CURRENT: &str = "CURRENT";
 const DURABLE: &str = "DURABLE";
@@ -33,7 +32,7 @@ const DURABLE: &str = "DURABLE";
 const TRIAL: &str = "trial";
 
 /// Whether there is no store in `folder` yet, or only the beginnings of one.
-pub(super) fn is_blank(folder: &Path) -> Result<bool> {
+pub(crate) fn is_blank(folder: &Path) -> Result<bool> {
     let has_current = folder.join(CURRENT).try_exists()?;
     // A power cut can keep the first `CURRENT` and lose the MANIFEST that it names.
     if has_current && (folder.join(DURABLE).try_exists()? || !manifests(folder)?.is_empty()) {
@@ -50,7 +49,7 @@ pub(super) fn is_blank(folder: &Path) -> Result<bool> {
 
 /// Takes back a change of the MANIFEST that a power cut has left half done, if that loses nothing durable.
 /// Otherwise the store is corrupt, and stays as it is.
-pub(super) fn undo_torn_change(folder: &Path, cache_bytes: usize) -> Result<()> {
+pub(crate) fn undo_torn_change(folder: &Path, cache_bytes: usize) -> Result<()> {
     let trial = folder.join(TRIAL);
     _ = fs::remove_dir_all(&trial);
     // Opening the index reports what cannot be read.
@@ -103,15 +102,15 @@ fn manifest_name(folder: &Path) -> io::Result<String> {
 }
 
 /// Opens the index for reading, unless it is another release's, or has lost durable changes.
-pub(super) fn open_index(folder: &Path, cache_bytes: usize) -> Result<DB> {
-    let db = DB::open_for_read_only(&layout::options(cache_bytes), folder, false)?;
-    let found = match db.get(LAYOUT_KEY)? {
+pub(crate) fn open_index(folder: &Path, cache_bytes: usize) -> Result<DB> {
+    let db = DB::open_for_read_only(&layout::options(cache_bytes), folder, false).map_err(judge)?;
+    let found = match db.get(LAYOUT_KEY).map_err(judge)? {
         Some(layout) => layout.first().copied().unwrap_or(0),
-        None if db.get(METADATA_KEY)?.is_some() => 1,
+        None if db.get(METADATA_KEY).map_err(judge)?.is_some() => 1,
         None => LAYOUT,
     };
     if found != LAYOUT {
-        return Err(EngineError::UnknownLayout { found, known: crate::LAYOUT });
+        return Err(EngineError::UnknownLayout { found, known: ledgerline_engine::LAYOUT });
     }
     if !is_vouched_for(folder) {
         check_manifest(folder)?;
@@ -125,7 +124,7 @@ pub(super) fn open_index(folder: &Path, cache_bytes: usize) -> Result<DB> {
     Ok(db)
 }
 
-pub(super) fn is_vouched_for(folder: &Path) -> bool {
+pub(crate) fn is_vouched_for(folder: &Path) -> bool {
     read_durable(folder).is_some_and(|(_, current)| Some(current) == hash_of_current(folder))
 }
 
@@ -137,7 +136,7 @@ fn check_manifest(folder: &Path) -> Result<()> {
 }
 
 /// A checkpoint is about to rely on the MANIFEST as it is now.
-pub(super) fn sync_manifest(folder: &Path) -> io::Result<()> {
+pub(crate) fn sync_manifest(folder: &Path) -> io::Result<()> {
     File::open(folder.join(manifest_name(folder)?))?.sync_all()
 }
 

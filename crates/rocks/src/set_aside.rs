@@ -1,6 +1,6 @@
 //! Keeping what the index does not know of, while it may be more than the leftovers of a crash.
 //!
-//! Unless [`inspection`](super::inspection) can vouch for a MANIFEST, one that has lost its end is
+//! Unless [`inspection`](crate::inspection) can vouch for a MANIFEST, one that has lost its end is
 //! exactly what a crash in a flush leaves. To refuse the store would stop all replicas after a power
 //! cut. So it is opened, but what that would delete goes to a folder beside it first, and stays there
 //! until the owner has all its data again.
@@ -14,20 +14,19 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use ledgerline_engine::files::RealFolder;
+use ledgerline_engine::values::{ValueFiles, file_name};
+use ledgerline_engine::{Result, create_leftovers};
 use rust_rocksdb::DB;
 
-use super::layout;
-use crate::Result;
-use crate::custody::folders;
-use crate::files::RealFolder;
-use crate::values::{ValueFiles, file_name};
+use crate::{judge, layout};
 
 /// The last bytes of a table.
 const TABLE_MAGIC: u64 = 0x88e2_41b7_85f4_cff7;
 
-pub(super) fn unknown_tables(index: &DB, store: &Path) -> Result<Vec<PathBuf>> {
-    let known = index.live_files()?.into_iter();
-    let known = BTreeSet::from_iter(known.map(|it| super::path_of(store, &it)));
+pub(crate) fn unknown_tables(index: &DB, store: &Path) -> Result<Vec<PathBuf>> {
+    let known = index.live_files().map_err(judge)?.into_iter();
+    let known = BTreeSet::from_iter(known.map(|it| crate::path_of(store, &it)));
     let mut tables = Vec::new();
     for entry in fs::read_dir(store)? {
         let path = entry?.path();
@@ -40,12 +39,12 @@ pub(super) fn unknown_tables(index: &DB, store: &Path) -> Result<Vec<PathBuf>> {
 
 /// Sets aside the tables and values of `store` that `index` does not know. It only renames and links, so it needs no
 /// room for them.
-pub(super) fn unknown_files(index: &DB, store: &Path) -> Result<()> {
+pub(crate) fn unknown_files(index: &DB, store: &Path) -> Result<()> {
     let tables = unknown_tables(index, store)?;
     if tables.iter().all(|table| is_whole(table).is_ok_and(|is_whole| !is_whole)) {
         return Ok(());
     }
-    let folder = folders::create_leftovers(store)?;
+    let folder = create_leftovers(store)?;
     let there = |path: &Path| folder.join(path.file_name().expect("it is a file"));
     let (known, values) = (layout::value_files(index)?, ValueFiles::open(RealFolder::new(store))?);
     for (number, bytes) in values.list()? {
