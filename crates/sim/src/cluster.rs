@@ -131,7 +131,6 @@ impl Cluster {
     }
 
     /// Starts the nodes of another cluster, on new machines of the same network.
-    #[cfg(test)]
     pub fn start_another(&self, machines: usize) -> Rc<Self> {
         let (id, seeds) = (ClusterId(self.rng.u64()), Vec::new());
         let other = Rc::new(Self {
@@ -208,7 +207,6 @@ impl Cluster {
     }
 
     /// From a machine of its own, with a release that speaks `protocols`.
-    #[cfg(test)]
     pub fn connect_as_operator(&self, protocols: ProtocolRange) -> Database {
         let (network, trust) = (&self.network, Trust::Operator);
         let runtime =

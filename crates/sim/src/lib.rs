@@ -21,31 +21,31 @@
 //! each lasts a *spell*. A *lasting fault* is one more fault, which stays until the cluster has worked around
 //! it. A *probe* marks a rare path in the code, and an *ambush* is a fault that waits for one.
 
-mod audit;
-mod backup;
+pub mod audit;
+pub mod backup;
 mod change_feed;
 mod clients;
-mod cluster;
+pub mod cluster;
 mod dares;
-mod dropped_history;
-mod faults;
-mod mistakes;
-mod model;
-mod operator;
+pub mod dropped_history;
+pub mod faults;
+pub mod mistakes;
+pub mod model;
+pub mod operator;
 mod performance;
-mod probes;
-mod run;
-mod scenario;
+pub mod probes;
+pub mod run;
+pub mod scenario;
 mod snapshot_drill;
 mod staged;
 mod stale_proxy;
-mod story;
-mod sweep;
+pub mod story;
+pub mod sweep;
 mod tenant_drill;
 mod trace;
-mod untested;
-mod workloads;
-mod world;
+pub mod untested;
+pub mod workloads;
+pub mod world;
 
 pub use mistakes::Mistake;
 pub use performance::Experiment;
@@ -59,3 +59,7 @@ pub use staged::{
 };
 pub use sweep::{Summary, sweep};
 pub use trace::print_traces;
+
+/// It is here, and not in `main.rs`, so that the stories and the tests of seeds have it too.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -8,9 +8,6 @@ use ledgerline_sim::{
 };
 use tracing_subscriber::filter::Targets;
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// Runs Ledgerline on simulated hardware, under faults, and checks every answer.
 #[derive(Parser)]
 #[command(version, group(ArgGroup::new("what").required(true)))]

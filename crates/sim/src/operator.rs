@@ -126,7 +126,6 @@ impl Operator {
     }
 
     /// Sets the counts of roles, and waits until the cluster has them and has had time to place them.
-    #[cfg(test)]
     pub async fn reshape(&self, proxies: u32, log_teams: u32) {
         assert!(self.configure(Configure::Proxies(Some(proxies))).await);
         assert!(self.configure(Configure::LogTeams(Some(log_teams))).await);

@@ -51,7 +51,6 @@ pub async fn provoking<T>(rng: SimRng, work: impl Future<Output = T>) -> T {
 }
 
 /// From now on, provokes these places alone, each with its chance.
-#[cfg(test)]
 pub fn provoke_only(rng: SimRng, chances: impl Into<BTreeMap<&'static str, f64>>) {
     PROVOCATIONS.set(Some(Provocations { rng, share: 0.0, chances: chances.into() }));
 }
@@ -70,7 +69,6 @@ fn should_provoke(name: &'static str) -> bool {
 }
 
 /// How often this run has reached a probe so far.
-#[cfg(test)]
 pub fn count(name: &str) -> u64 {
     COUNTS.with_borrow(|counts| counts.get(name).copied().unwrap_or(0))
 }

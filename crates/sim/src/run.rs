@@ -8,6 +8,8 @@ use std::{
     time::Duration,
 };
 
+use futures::future::LocalBoxFuture;
+
 use crate::{
     cluster::Cluster,
     mistakes::Mistake,
@@ -67,10 +69,23 @@ pub fn run_wide_seed(seed: u64) -> Report {
     Report { hash: first.hash ^ second.hash, ..second }
 }
 
-pub(crate) fn run(
+pub fn run(
     seed: u64,
     scenario: Scenario,
     story: impl AsyncFnOnce(Rc<Cluster>, History) -> Result<(), String> + 'static,
+) -> Report {
+    let story =
+        |cluster, history| Box::pin(async move { story(cluster, history).await }) as Verdict;
+    run_boxed(seed, scenario, Box::new(story))
+}
+
+type Verdict = LocalBoxFuture<'static, Result<(), String>>;
+
+/// It is not generic, or it would be compiled once for each story.
+fn run_boxed(
+    seed: u64,
+    scenario: Scenario,
+    story: Box<dyn FnOnce(Rc<Cluster>, History) -> Verdict>,
 ) -> Report {
     let rng = SimRng::new(!seed);
     let (executor, history) = (Executor::new(rng.fork()), History::default());
@@ -92,10 +107,7 @@ pub(crate) fn run(
     }
 }
 
-fn drive(
-    cluster: &Cluster,
-    story: impl Future<Output = Result<(), String>> + 'static,
-) -> Result<(), String> {
+fn drive(cluster: &Cluster, story: Verdict) -> Result<(), String> {
     let verdict = Rc::new(RefCell::new(None));
     let told = verdict.clone();
     cluster.executor.spawn(&cluster.director, async move { _ = told.replace(Some(story.await)) });

@@ -16,7 +16,7 @@ use crate::{Report, probes};
 
 /// A seed that takes this long in real time has a loop that never yields.
 const HUNG_AFTER: Duration = Duration::from_secs(300);
-pub(crate) const STACK_BYTES: usize = 16 << 20;
+pub const STACK_BYTES: usize = 16 << 20;
 
 #[derive(Default)]
 pub struct Summary {

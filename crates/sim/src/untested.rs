@@ -8,6 +8,7 @@ use ledgerline_client::{
 use ledgerline_protocol::{ClusterFile, Machine};
 use ledgerline_rpc::Rpc;
 
+#[allow(async_fn_in_trait, reason = "a run has one thread")]
 pub trait CarryOut<Client> {
     async fn carry_out(&self, client: &Client, file: &ClusterFile) -> Result<(), AdminError>;
 }

@@ -28,7 +28,6 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::probe;
 
-#[cfg(test)]
 pub use self::absence::links_out_of;
 use crate::{
     audit,

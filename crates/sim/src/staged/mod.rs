@@ -5,31 +5,12 @@
 //! - `throttling`: machines are starved of processor time for minutes.
 //! - `scale`: a cluster of up to a thousand nodes forms, works and loses a log.
 //! - `two_bad_machines`: the promise of progress, against anything that two machines can do.
-//! - The others: many short ones by subject, as tests.
+//!
+//! The many short ones are the tests of the crate `stories`.
 
 mod bad_blocks;
 mod dead_owner;
-#[cfg(test)]
-mod failure_detection;
-#[cfg(test)]
-mod foundings;
-#[cfg(test)]
-mod histories;
-#[cfg(test)]
-mod incidents;
-#[cfg(test)]
-mod inspect;
-#[cfg(test)]
-mod losses;
-#[cfg(test)]
-mod partial_foundings;
-#[cfg(test)]
-mod progress;
 mod scale;
-#[cfg(test)]
-mod status;
-#[cfg(test)]
-mod supersession;
 mod throttling;
 mod two_bad_machines;
 

@@ -64,19 +64,16 @@ impl Bucket {
     }
 
     /// Further reads of range files and log files wait until the limit is raised.
-    #[cfg(test)]
     pub fn limit_file_reads(&self, count: Option<usize>) {
         self.file_reads_left.set(count);
     }
 
     /// A strict bucket refuses to delete, and to write a name twice within a second.
-    #[cfg(test)]
     pub fn set_strict(&self, is_strict: bool) {
         self.written_at.set(is_strict.then(BTreeMap::new));
     }
 
     /// As with a shared folder, whoever has opened it must do so again.
-    #[cfg(test)]
     pub fn mount_anew(&self) {
         self.mounts.update(|mounts| *mounts += 1);
     }

@@ -159,7 +159,6 @@ impl Drive {
     }
 
     /// Those of the quarantined stores, and then that of the live one.
-    #[cfg(test)]
     pub fn engines(&self) -> Vec<Rc<dyn Engine>> {
         let stores = self.quarantined_stores().into_iter().chain([self.engine.clone()]);
         stores.map(|store| store.engine(self.timing())).collect()
@@ -215,7 +214,6 @@ impl Drive {
         self.set_trouble(self.trouble());
     }
 
-    #[cfg(test)]
     pub fn count_files(&self, prefix: &str) -> usize {
         self.file_names(prefix).len()
     }
@@ -226,7 +224,6 @@ impl Drive {
     }
 
     /// Whether any file, apart from the engine's, contains `bytes`.
-    #[cfg(test)]
     pub fn has_file_with(&self, bytes: &[u8]) -> bool {
         let files = &self.folder.0.lock().files;
         files.values().any(|file| file.lock().windows(bytes.len()).any(|it| it == bytes))
@@ -236,7 +233,6 @@ impl Drive {
         self.folder.0.lock().files.retain(|name, _| !name.starts_with(prefix));
     }
 
-    #[cfg(test)]
     pub fn rename_file(&self, from: &str, to: &str) {
         let files = &mut self.folder.0.lock().files;
         let file = files.remove(from).expect("the file is there");
@@ -339,17 +335,14 @@ impl Drive {
         self.engine.inject(fault);
     }
 
-    #[cfg(test)]
     pub fn quarantined_stores(&self) -> Vec<ModelDisk> {
         self.engine.quarantined()
     }
 
-    #[cfg(test)]
     pub fn all_stores(&self) -> Vec<ModelDisk> {
         [self.engine.stores(|_| true), vec![self.engine.clone()]].concat()
     }
 
-    #[cfg(test)]
     pub fn disowned_stores(&self) -> Vec<ModelDisk> {
         self.engine.stores(|place| matches!(place, ledgerline_engine::Place::Unknown(_)))
     }
@@ -377,7 +370,6 @@ impl Drive {
     }
 
     /// See [`ModelDisk::remove_headers`]. Only while no process has the drive mounted.
-    #[cfg(test)]
     pub fn remove_headers(&self, owner_files: &[String]) {
         self.engine.remove_headers(owner_files);
     }

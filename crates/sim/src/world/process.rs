@@ -178,7 +178,6 @@ impl Process {
     }
 
     /// Keeps only the event loop from running, as a scheduler or a deadlock does.
-    #[cfg(test)]
     pub fn stall_event_loop(&self, length: Duration) {
         self.0.state.lock().stalled_until = self.0.timeline.now() + length;
     }
@@ -202,7 +201,6 @@ impl Process {
     }
 
     /// Sets the time of day ahead, and leaves the monotonic clock alone.
-    #[cfg(test)]
     pub fn step_time_of_day(&self, by: Duration) {
         self.0.state.lock().time_of_day_error += by;
     }

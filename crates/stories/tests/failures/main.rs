@@ -1,0 +1,11 @@
+//! Finding failed and slow machines and links, reporting them, and going on without them.
+
+mod busy_peers;
+mod crowds;
+mod failure_detection;
+mod grown_timeout;
+mod links;
+mod partial_links;
+mod progress;
+mod slow_disks;
+mod status;

@@ -1,0 +1,12 @@
+//! The commit pipeline under large commits, hot keys and overload.
+
+mod deferred_keys;
+mod growing_front;
+mod large_commits;
+mod large_loads;
+mod many_resolvers;
+mod overload;
+mod recalled_loans;
+mod recent_ids;
+mod slow_resolvers;
+mod turns;
