@@ -197,9 +197,8 @@ pub trait Transaction {
     fn add_without_conflict(&self, key: Vec<u8>, amount: i64) {
         self.add(key, amount);
     }
-    /// Sets an eight-byte little-endian integer, unless it is lower already. Layers need it only where
-    /// [`Self::get_if_allowed`] hides keys, so any other store may leave it out.
-    fn lower_to(&self, _key: Vec<u8>, _number: u64) {}
+    /// Sets an eight-byte little-endian integer, unless it is lower already.
+    fn lower_to(&self, key: Vec<u8>, number: u64);
     /// The last four bytes of `key` say where in the rest of it the versionstamp goes.
     fn set_versionstamped_key(&self, key: Vec<u8>, value: Vec<u8>);
     /// The last four bytes of `value` say where in the rest of it the versionstamp goes.

@@ -151,8 +151,7 @@ async fn quillbox_audit_notices_a_flipped_bit_or_a_lost_row_anywhere() {
     run.drive(Pace::Open { rate: 5000.0, in_flight_max: 50, burst: None }, 100).await.unwrap();
     let everything = Scan::of(range_of(run.workload.space()));
     for (key, value) in run.store.begin().scan(everything).await.unwrap() {
-        // A store that only earlier releases have written lacks this row.
-        let may_be_absent = key.ends_with(b"\x15\x04\x15\x04\x02since\0");
+        let is_counter = !key.ends_with(b"since\0");
         let mut flipped = value.to_vec();
         *flipped.last_mut().unwrap_or(&mut 0) ^= 1;
         let versions = [None, Some(flipped), Some(value.to_vec())];
@@ -164,8 +163,7 @@ async fn quillbox_audit_notices_a_flipped_bit_or_a_lost_row_anywhere() {
             }
             tx.commit().await.unwrap();
             // A counter without a row is zero.
-            let is_intact =
-                may_be_absent && planted.is_none() || planted.unwrap_or(vec![0; 8]) == value;
+            let is_intact = planted.or(is_counter.then(|| vec![0; 8])) == Some(value.to_vec());
             assert_eq!(run.audit().await.is_ok(), is_intact, "{key:?}");
         }
     }
@@ -187,8 +185,7 @@ async fn quillbox_has_the_shape_of_the_job() {
     println!(
         "{loaded:?}; a save: {mutations} mutations, {bytes} bytes; {empty_syncs} of syncs empty"
     );
-    // The job has 13, and the record store adds one for its row "since".
-    assert!((13.0..15.0).contains(&mutations));
+    assert!((13.0..14.0).contains(&mutations));
     assert!((2600.0..3400.0).contains(&bytes));
     assert!((0.4..0.6).contains(&empty_syncs));
 }

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use ledgerline_protocol::Version;
+
 use super::{
     COUNTERS, Entries, HEADER, Head, MARKS, RECORDS, RECOUNT, Record, RecordId, RecordStore, SINCE,
     Slot, Stored, Usage, history::since_in, index_state::VERSION_COUNTERS,
@@ -16,7 +18,8 @@ impl<R: Record> RecordStore<R> {
     /// change and counter, and nothing more.
     pub async fn audit(&self, transaction: &impl Transaction) -> Result<Vec<Slot<R>>> {
         let rows = transaction.scan(Scan::of(range_of(&self.space))).await?;
-        let [parts, marks @ ..] = [RECORDS, HEADER, RECOUNT].map(|it| self.key(&it));
+        let [parts, marks @ ..] =
+            [self.key(&RECORDS), self.key(&HEADER), self.key(&RECOUNT), self.key(&SINCE)];
         let versions = self.key(&(COUNTERS, VERSION_COUNTERS));
         let ignored = self.key(&MARKS);
         let since = self.key(&SINCE);
@@ -30,14 +33,7 @@ impl<R: Record> RecordStore<R> {
             let why = format!("part {number} of record {id} is left over: see `recount`");
             return Err(Error::Inconsistent(why));
         }
-        // A store that only earlier releases have written lacks this row.
-        if let Some(since) = since {
-            let newest = slots.iter().filter_map(Slot::change).map(|it| it.at.stamp.version).max();
-            ensure!(
-                since.is_some() && since <= newest,
-                "the row \"since\" holds {since:?}, and the last change is at {newest:?}"
-            );
-        }
+        self.check_since(since, &slots)?;
 
         let mut expected = self.derived_rows(&slots)?;
         for (key, value) in derived {
@@ -58,6 +54,18 @@ impl<R: Record> RecordStore<R> {
             }
             None => Ok(slots),
         }
+    }
+
+    /// A store that only earlier releases have written lacks that row.
+    fn check_since(&self, row: Option<Option<Version>>, slots: &[Slot<R>]) -> Result<()> {
+        let version = |slot: &Slot<R>| slot.change().map(|it| it.at.stamp.version);
+        let covered = slots.iter().filter(|it| it.stored.is_covered()).filter_map(version).min();
+        let latest = covered.or(slots.iter().filter_map(version).max());
+        ensure!(
+            row.map_or(covered.is_none(), |since| since.is_some() && since <= latest),
+            "the row \"since\" holds {row:?}, and must be no later than {latest:?}"
+        );
+        Ok(())
     }
 
     /// The records in `rows`, and the first part that belongs to none, by its id and number.

@@ -3,6 +3,9 @@
 //! Three things bear witness. The cluster tells of restores, imports, write-offs, failovers and forced
 //! recoveries ([`Continuity`]). `destroy` leaves its stamp. And a record's first row is never removed,
 //! and its stamp only rises, so a cursor is of another history if its record is missing or older.
+//!
+//! Most syncs need not look for that stamp. No `destroy` would have left the cursor's own change, nor a row
+//! [`SINCE`] that is older than the cursor, and the page of changes brings one or the other.
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -10,8 +13,8 @@ use ledgerline_client::Restores;
 use ledgerline_protocol::{KeyRange, Version, Versionstamp, key_after};
 
 use super::{
-    CHANGES, Change, Cursor, DESTROYED, HEADER, Record, RecordId, RecordStore, SINCE, WRITERS,
-    restore_tag::RestoreTag,
+    CHANGES, Change, Cursor, DESTROYED, FORMER_SINCE, HEADER, Record, RecordId, RecordStore, SINCE,
+    WRITERS, restore_tag::RestoreTag,
 };
 use crate::{Continuity, Error, Result, Scan, Transaction, tuple};
 
@@ -43,11 +46,8 @@ impl<R: Record> RecordStore<R> {
     pub(super) async fn destroyed_at(
         &self,
         tx: &impl Transaction,
-        (cursor, synced_at): (Option<Cursor>, Option<Version>),
+        (cursor, synced_at): (Cursor, Option<Version>),
     ) -> Result<Option<Versionstamp>> {
-        let Some(cursor) = cursor.filter(|cursor| cursor.stamp.version > Version(0)) else {
-            return Ok(None);
-        };
         if tx.exclusively(|_, claims| self.is_destroyed(claims)) {
             return Ok(Some(OWN_STAMP));
         }
@@ -79,8 +79,9 @@ impl<R: Record> RecordStore<R> {
         let restored_at = tx.restored_at(&self.own_keys()).await?;
         let restored_at = restored_at.filter(|&it| RestoreTag(it).is_on(cursor));
         let version = cursor.stamp.version.max(synced_at.max(restored_at).unwrap_or_default());
-        let row = tx.scan(Scan::of(KeyRange::single(&self.key(&SINCE))).snapshot()).await?.pop();
-        Ok(row.and_then(|(_, value)| since_in(&value)).is_some_and(|since| since <= version))
+        let read = |key: Vec<u8>| tx.scan(Scan::of(KeyRange::single(&key)).snapshot());
+        let rows = try_join_all([self.key(&SINCE), self.key(&FORMER_SINCE)].map(read)).await?;
+        Ok(rows.iter().flatten().filter_map(|row| since_in(&row.1)).any(|since| since <= version))
     }
 
     pub(super) async fn last_destruction(

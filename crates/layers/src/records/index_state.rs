@@ -112,7 +112,7 @@ impl<R: Record> RecordStore<R> {
     }
 
     async fn counters(&self, tx: &impl Transaction) -> Result<Counters> {
-        let scan = Scan::of(KeyRange::new(self.key(&COUNTERS), self.key(&MARKS))).snapshot();
+        let scan = Scan::of(KeyRange::new(self.key(&RECORD_COUNT), self.key(&MARKS))).snapshot();
         let rows = BTreeMap::from_iter(tx.scan(scan).await?);
         let count = |(counter, _)| decode_counter(rows.get(&self.key(&(COUNTERS, counter))[..]));
         let [records, bytes, _] = Usage::default().counters().map(count);

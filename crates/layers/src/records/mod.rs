@@ -7,10 +7,11 @@
 //! (RECORDS, id, 1..)         further parts of a long record, which ends in a list of its entries
 //! (INDEXES, index, value, id)
 //! (CHANGES, stamp, id)       (revision, deleted); only each record's latest change is kept
+//! (COUNTERS, "since")        a version after which the store has not been destroyed
 //! (COUNTERS, counter)        changed by atomic add, so writers of different records never conflict
 //! (COUNTERS, 3, index, version)  how many records were saved with that version of the index
 //! (COUNTERS, 4, "destroyed") the stamp of the last `destroy`
-//! (COUNTERS, 4, "since")     a version after which the store has not been destroyed
+//! (COUNTERS, 4, "since")     the same, where releases up to protocol 12 kept it; only read
 //! (RECOUNT)                  a mark, while `recount` runs
 //! (WRITERS, index, version, .., writer)  no row: only for conflicts between releases
 //! ```
@@ -59,7 +60,9 @@ const WRITERS: u16 = 7;
 /// The audit of protocol 11 passes over these keys, where its unfinished `reindex` leaves rows.
 const MARKS: (u16, u16) = (COUNTERS, 4);
 const DESTROYED: (u16, u16, &str) = (MARKS.0, MARKS.1, "destroyed");
-const SINCE: (u16, u16, &str) = (MARKS.0, MARKS.1, "since");
+/// The first key after the change log, so that a sync which catches up reads it in the same scan.
+const SINCE: (u16, &str) = (COUNTERS, "since");
+const FORMER_SINCE: (u16, u16, &str) = (MARKS.0, MARKS.1, "since");
 const RECORD_COUNT: (u16, u16) = (COUNTERS, 0);
 /// Each save or delete makes the readers of this counter conflict. Only those of protocol 11 and earlier do that to
 /// the readers of any other, which is how a query tells them.

@@ -36,7 +36,7 @@ pub(super) struct Stored {
 /// | 10 | the stamp |
 /// | 8 | the revision |
 /// | 4 | the record's length |
-/// | 4 | one more than the length of its list of entries, or zero if it has no list |
+/// | 4 | one more than the length of its list of entries, or zero if it has no list. The top bit is [`Self::is_covered`] |
 ///
 /// A deleted record has all ones in both lengths. Builds up to 3cd6cf4 wrote no list, and read the two
 /// as one number. So they refuse a record that has a list, and cannot leave its entries behind.
@@ -46,6 +46,9 @@ pub(super) struct Head {
     revision: u64,
     length: Option<usize>,
     list_length: Option<usize>,
+    /// Whether the store's row [`SINCE`](super::SINCE) is known to be no later than the stamp. A save of
+    /// such a record need not write that row.
+    is_covered: bool,
 }
 
 impl<R> Slot<R> {
@@ -117,6 +120,10 @@ impl Stored {
         Some(self.body.slice(..self.length()?))
     }
 
+    pub fn is_covered(&self) -> bool {
+        self.head.is_some_and(|head| head.is_covered)
+    }
+
     pub fn parts(&self) -> usize {
         self.head.map_or(0, Head::parts)
     }
@@ -143,16 +150,19 @@ impl Stored {
 impl Head {
     const BYTES: usize = Versionstamp::BYTES + 16;
     const DELETED: (u32, u32) = (u32::MAX, u32::MAX);
+    const COVERED: u32 = 1 << 31;
 
     /// A first row for `set_versionstamped_value`, given the lengths of the record and of its list.
     /// No transaction can commit one whose lengths do not fit.
     pub fn template(
         revision: u64,
         lengths: Option<(usize, usize)>,
+        is_covered: bool,
         first_part: impl Buf,
     ) -> Vec<u8> {
-        let (length, list) =
-            lengths.map_or(Self::DELETED, |(record, list)| (record as u32, list as u32 + 1));
+        let flag = if is_covered { Self::COVERED } else { 0 };
+        let (length, list) = lengths
+            .map_or(Self::DELETED, |(record, list)| (record as u32, (list as u32 + 1) | flag));
         let mut row = Vec::with_capacity(Self::BYTES + first_part.remaining() + 4);
         row.put_bytes(0, Versionstamp::BYTES);
         row.put_u64_le(revision);
@@ -168,11 +178,17 @@ impl Head {
         let mut stamp = [0; Versionstamp::BYTES];
         row.copy_to_slice(&mut stamp);
         let revision = row.get_u64_le();
-        let (length, list_length) = match (row.get_u32_le(), row.get_u32_le()) {
-            Self::DELETED => (None, None),
-            (length, list) => (Some(length as usize), (list as usize).checked_sub(1)),
+        let (length, list) = match (row.get_u32_le(), row.get_u32_le()) {
+            Self::DELETED => (None, 0),
+            (length, list) => (Some(length as usize), list),
         };
-        Ok(Self { stamp: Versionstamp::from_bytes(stamp), revision, length, list_length })
+        Ok(Self {
+            stamp: Versionstamp::from_bytes(stamp),
+            revision,
+            length,
+            list_length: ((list & !Self::COVERED) as usize).checked_sub(1),
+            is_covered: list & Self::COVERED != 0,
+        })
     }
 
     fn body_bytes(self) -> usize {

@@ -1,9 +1,11 @@
 //! Reading the change log for a device.
 
-use futures::future::{join, try_join3};
+use futures::future::{join, try_join};
 use ledgerline_protocol::{KeyRange, Version, key_after};
 
-use super::{CHANGES, Change, Cursor, Record, RecordStore, restore_tag::RestoreTag};
+use super::{
+    CHANGES, Change, Cursor, Record, RecordStore, SINCE, history::since_in, restore_tag::RestoreTag,
+};
 use crate::{Error, Result, Scan, Transaction, tuple};
 
 impl<R: Record> RecordStore<R> {
@@ -70,14 +72,17 @@ impl<R: Record> RecordStore<R> {
         (cursor, synced_at): (Option<Cursor>, Option<Version>),
         limit: usize,
     ) -> Result<Vec<Change>> {
-        // With `bypass_unreadable`, this transaction's own changes would show from the end on.
-        let end = self.key(&(CHANGES, tuple::Versionstamp::complete([0xff; 10], 0)));
         // Until the client has the read version, a change of this transaction might sort anywhere.
         // Without such a change, the scan need not wait, and can be an early read.
         let has_written = tx.exclusively(|_, claims| !claims.is_empty());
-        if has_written {
+        let since_key = self.key(&SINCE);
+        let end = if has_written {
             tx.read_version().await?;
-        }
+            // With `bypass_unreadable`, this transaction's own changes would show from here on.
+            self.key(&(CHANGES, tuple::Versionstamp::complete([0xff; 10], 0)))
+        } else {
+            key_after(&since_key).into()
+        };
         let (begin, rows_max) = match cursor {
             // The cursor's own change vouches for it. After a write, one row more might be unreadable.
             Some(cursor) if cursor.is_of_a_change() && !has_written => {
@@ -88,11 +93,17 @@ impl<R: Record> RecordStore<R> {
         };
         let rows = tx
             .scan(isolation(Scan::of(KeyRange::new(begin.min(end.clone()), end)).limit(rows_max)));
-        let (rows, past, destroyed) =
-            try_join3(rows, self.past(tx), self.destroyed_at(tx, (cursor, synced_at))).await?;
+        let (mut rows, past) = try_join(rows, self.past(tx)).await?;
+        let since = rows.pop_if(|(key, _)| *key == since_key).and_then(|row| since_in(&row.1));
         let mut changes: Vec<_> =
             rows.iter().map(|row| self.decode_change(row)).collect::<Result<_>>()?;
         if let Some(cursor) = cursor {
+            let has_lasted = since.unwrap_or(Version(u64::MAX)) <= cursor.stamp.version
+                || changes.first().is_some_and(|change| change.at == cursor);
+            let destroyed = match has_lasted || cursor.stamp.version == Version(0) {
+                true => None,
+                false => Box::pin(self.destroyed_at(tx, (cursor, synced_at))).await?,
+            };
             self.check_cursor(tx, (cursor, synced_at), destroyed, &changes).await?;
             changes.retain(|change| change.at != cursor);
             changes.truncate(limit);

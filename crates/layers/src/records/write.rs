@@ -255,7 +255,10 @@ impl<R: Record> RecordStore<R> {
         let since = |it: &Replacement| {
             it.old.change(it.id).map_or(read_version, |old| old.at.stamp.version)
         };
-        let Some(since) = changes.iter().map(since).min() else { return Ok(()) };
+        let since = changes.iter().filter(|it| !it.old.is_covered()).map(since).min();
+        if changes.is_empty() {
+            return Ok(());
+        }
         let mut ids = BTreeSet::new();
         for &Replacement { id, .. } in &changes {
             self.check_unclaimed(claims, id)?;
@@ -276,7 +279,7 @@ impl<R: Record> RecordStore<R> {
             claims.insert(first_row);
             // Tells a query in this transaction which changes it no longer sees.
             claims.extend(change.old.change(change.id).map(|old| self.change_key(old.at)));
-            self.write_parts(transaction, &change);
+            self.write_parts(transaction, &change, !is_destroyed);
             self.move_index_entries(transaction, &change);
             self.move_change(transaction, &change);
             let [old, new] = [change.old.length(), change.length];
@@ -290,10 +293,11 @@ impl<R: Record> RecordStore<R> {
         for (version, amount) in version_growth {
             transaction.add_without_conflict(self.version_counter(version), amount);
         }
-        match is_destroyed {
+        if is_destroyed {
             // That may have marked only an enclosing store.
-            true => self.mark_destroyed(transaction),
-            false => transaction.lower_to(self.key(&SINCE), since.0),
+            self.mark_destroyed(transaction);
+        } else if let Some(since) = since {
+            transaction.lower_to(self.key(&SINCE), since.0);
         }
         self.count(transaction, growth);
         Ok(())
@@ -323,11 +327,12 @@ impl<R: Record> RecordStore<R> {
         if claims.contains(&self.part_key(id, 0)) { Err(written_twice(id)) } else { Ok(()) }
     }
 
-    fn write_parts(&self, transaction: &impl Transaction, change: &Replacement) {
+    fn write_parts(&self, transaction: &impl Transaction, change: &Replacement, is_covered: bool) {
         let Replacement { id, old, length, record, list, .. } = change;
         let mut body = Buf::chain(&record[..], &list[..]);
         let lengths = length.map(|length| (length, list.len()));
-        let template = Head::template(old.revision() + 1, lengths, (&mut body).take(PART_BYTES));
+        let template =
+            Head::template(old.revision() + 1, lengths, is_covered, (&mut body).take(PART_BYTES));
         transaction.set_versionstamped_value(self.part_key(*id, 0), template);
         let count = 1 + body.remaining().div_ceil(PART_BYTES);
         for number in 1..count {

@@ -11,7 +11,7 @@ use ledgerline_client::{BodyError, Error as ClientError};
 use ledgerline_layers::{
     Error, Store, Transaction,
     memory::{CommitFault, MemoryStore},
-    records::{IndexEntries, Record, RecordStore},
+    records::{Cursor, IndexEntries, Record, RecordStore},
 };
 
 fn run(case: impl AsyncFnOnce(MemoryStore) + 'static) {
@@ -62,6 +62,27 @@ fn a_client_compares_a_record_with_an_index_only_once() {
             assert_eq!([second, after_a_save].map(|it| (it.requests, it.rows)), [(3, 4), (4, 6)]);
         });
     }
+}
+
+#[test]
+fn a_sync_that_catches_up_takes_one_read_and_an_edit_writes_no_row_since() {
+    run(async |store| {
+        let texts = cases::Texts::with(&store, &["a", "b"]).await;
+        let last = texts.1.changes(&store.begin(), None, 9).await.unwrap()[1].at;
+        for is_edited in [false, true] {
+            if is_edited {
+                let before = store.written().mutations;
+                texts.save(1, "b").await;
+                // The record, its old change and its new one, and the counter of changes.
+                assert_eq!(store.written().mutations - before, 4);
+            }
+            for cursor in [last, Cursor::through(last.stamp.version)] {
+                store.take_read();
+                let page = texts.1.changes(&store.begin(), Some(cursor), 9).await.unwrap();
+                assert_eq!((page.len(), store.take_read().requests), (is_edited.into(), 1));
+            }
+        }
+    });
 }
 
 #[test]
