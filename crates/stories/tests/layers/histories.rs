@@ -361,11 +361,7 @@ fn a_tenants_cursor_outlives_the_edit_of_all_records_behind_it() {
         set_tenant(story, "own", &writer_of("notes/")).await;
         let own = &connect(cluster, "own");
         let notes = notes(own);
-        notes.save(1, "milk").await;
-        // As if an earlier release had saved it.
-        let tx = own.begin();
-        tx.clear(Subspace::from_bytes(PREFIX).pack(&(4, 4, "since")));
-        tx.commit().await.unwrap();
+        save_as_earlier_release(own, "milk").await;
         for text in ["eggs", "tea"] {
             let tx = own.begin();
             let cursor = notes.1.changes(&tx, None, 9).await.unwrap()[0].at;
@@ -379,10 +375,30 @@ fn a_tenants_cursor_outlives_the_edit_of_all_records_behind_it() {
 
 /// Saves record 1 as the layers of protocol 11 do, which write no row "since".
 async fn save_as_earlier_release(database: &Database, text: &str) {
-    let tx = database.begin();
-    notes(database).1.save(&tx, 1, &Text(text.into())).await.unwrap();
-    tx.clear(Subspace::from_bytes(PREFIX).pack(&(4, 4, "since")));
+    notes(database).save(1, text).await;
+    let (tx, space) = (database.begin(), Subspace::from_bytes(PREFIX));
+    let mut first = Vec::from(tx.get(space.pack(&(1, 1, 0))).await.unwrap().unwrap());
+    // This bit says that the row is there.
+    first[25] &= 0x7f;
+    tx.set(space.pack(&(1, 1, 0)), first);
+    tx.clear(space.pack(&(4, "since")));
     tx.commit().await.unwrap();
+}
+
+#[test]
+fn a_tenants_cursor_outlives_the_edits_of_a_release_that_kept_the_row_since_elsewhere() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        set_tenant(story, "own", &writer_of("notes/")).await;
+        let own = &connect(cluster, "own");
+        let device = Device::after_saving(own, 1).await;
+        save_as_earlier_release(own, "eggs").await;
+        let tx = own.begin();
+        tx.set(Subspace::from_bytes(PREFIX).pack(&(4, 4, "since")), device.0.0.to_le_bytes());
+        tx.commit().await.unwrap();
+        assert_eq!(device.sync(own).await.unwrap().len(), 1);
+        notes(own).save(1, "tea").await;
+        assert_eq!(device.sync(own).await.unwrap().len(), 1);
+    });
 }
 
 #[test]
