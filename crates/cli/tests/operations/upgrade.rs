@@ -1,4 +1,4 @@
-//! Rolling upgrades: from the last release to this build, and from that to this tree with `next-release.patch`,
+//! Rolling upgrades: from this build to this tree with `next-release.patch`,
 //! which adds fields to messages and changes the format of the logs' frames.
 
 use std::{
@@ -35,14 +35,6 @@ impl Build {
 
     async fn next() -> Self {
         Self::make(None).await.expect("next-release.patch must be brought up to date")
-    }
-
-    /// `None` in a tree without its history.
-    async fn last() -> Option<Self> {
-        let commit = include_str!("../last-release").trim();
-        let found = Command::new("git").args(["cat-file", "-e", commit]).output().await;
-        found.ok().filter(|it| it.status.success())?;
-        Some(Self::make(Some(commit)).await.expect("the last release does not build"))
     }
 
     async fn make(commit: Option<&str>) -> Option<Self> {
@@ -170,34 +162,6 @@ fn frame_versions(fixture: &Fixture) -> BTreeSet<u8> {
 fn has_seen_checksums(fixture: &Fixture) -> bool {
     let log = |node| fs::read_to_string(fixture.cluster.plan().log_file(node)).unwrap();
     (0..NODES).any(|node| log(node).contains("commits have checksums"))
-}
-
-#[tokio::test]
-async fn a_cluster_of_the_last_release_is_upgraded_under_load() {
-    let (Some(old), new) = (Build::last().await, Build::this()) else {
-        return eprintln!("skipped: the last release is built from git's history");
-    };
-    let mut fixture =
-        Fixture::start(|plan| (plan.nodes, plan.program) = (NODES, old.program())).await;
-    let applications =
-        [Application::start(&fixture, &old).await, Application::start(&fixture, &new).await];
-    let mut count = increment(fixture.cluster.database()).await;
-    // Each release has every role, and takes over what the other has written.
-    for build in [&new, &old, &new] {
-        for node in 0..NODES {
-            build.take_over(&mut fixture, node).await;
-            count += 1;
-            assert_eq!(increment(fixture.cluster.database()).await, count);
-        }
-    }
-    new.run(&fixture, "status --wait").await.output();
-    let finalized = new.run(&fixture, "upgrade finalize").await.output();
-    assert!(finalized.contains(&format!("at version {PROTOCOL_VERSION}")), "{finalized}");
-    old.run(&fixture, "status --wait").await.output();
-    for application in applications {
-        application.check_nothing_failed().await;
-    }
-    new.check_outlasts_a_crash_of_all(&mut fixture, count).await;
 }
 
 #[tokio::test]

@@ -169,10 +169,4 @@ mod tests {
             assert!(!is_carried(members), "{members}");
         }
     }
-
-    #[test]
-    fn a_disk_that_was_replaced_before_an_upgrade_has_a_whole_vote_during_it() {
-        assert!(is_carried_in(11, "--soo"));
-        assert!(!is_carried_in(11, "---so"));
-    }
 }

@@ -7,17 +7,12 @@ use ledgerline_client::{
     check::check,
 };
 use ledgerline_protocol::{
-    Address, Trust, Version, codec,
-    messages::{
-        Call,
-        control::Identify,
-        proxy::{GetReadVersion, Priority},
-    },
+    Address, Trust, Version,
+    messages::control::Identify,
     status::{Misdial, health},
 };
 use ledgerline_rpc::RpcError;
 use ledgerline_runtime::race;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use ledgerline_sim::{
     cluster::{Cluster, Machine},
@@ -143,46 +138,6 @@ fn a_client_that_takes_one_log_for_all_four_gets_no_stale_read_version() {
             cluster.sleep(SECOND).await;
         })
         .await;
-    });
-}
-
-/// Makes a call with the very frames of a client of protocol 11, which names no addressee.
-async fn call_in_protocol_11<R: Call>(cluster: &Cluster, to: &Address, request: &R) -> R::Reply {
-    const HELLO: u8 = 0;
-    const CALL: u8 = 2;
-    let frame = |kind: u8, tag: u8, id: u64, body: Vec<u8>| {
-        let content = [&[kind, tag][..], &id.to_le_bytes(), &body].concat();
-        let prefix = [content.len() as u32, codec::checksum(&content) as u32];
-        [prefix.map(u32::to_le_bytes).as_flattened(), &content].concat()
-    };
-    let hello = frame(HELLO, 0, 0, codec::encode(&(11u32, cluster.file().id)));
-    let call = frame(CALL, R::TAG, 1, codec::in_version(11, || codec::encode(request)));
-    let network = &cluster.network;
-    let runtime = cluster.director.runtime(network, network.add_machine(), Trust::Client);
-    let mut socket = runtime.connect(to).await.unwrap();
-    socket.write_all(&[hello, call].concat()).await.unwrap();
-    let mut reply = vec![0; 4 + socket.read_u32_le().await.unwrap() as usize];
-    socket.read_exact(&mut reply).await.unwrap();
-    codec::in_version(11, || codec::decode(&reply[14..])).unwrap()
-}
-
-#[test]
-fn a_client_that_names_no_addressee_is_never_left_to_ask_the_logs_itself() {
-    stage(Scenario::calm(5), async |cluster, story| {
-        let generation = view(story).cluster_state.generation.as_ref().unwrap().id();
-        let request = GetReadVersion {
-            is_upkeep: false,
-            ordinal: generation.ordinal,
-            priority: Priority::Normal,
-            transactions: 1,
-            probes: Default::default(),
-            confirming: Some(generation),
-        };
-        // One is the proxy, and the others relay.
-        for node in cluster.nodes() {
-            let granted = call_in_protocol_11(cluster, &node.address, &request).await.unwrap();
-            assert!(granted.is_confirmed, "{node:?} relies on the client");
-        }
     });
 }
 

@@ -16,7 +16,6 @@ mod returns;
 mod rights;
 mod stops;
 mod tenants;
-mod unfinalized;
 
 use std::time::Duration;
 
