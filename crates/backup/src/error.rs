@@ -54,11 +54,6 @@ pub enum Error {
     )]
     TimeUnknown,
     #[error(
-        "until its upgrade is finalized, this cluster's backup could record its rows half seeded: \
-         `ledgerline backup stop` it, and start another once the standby is ready"
-    )]
-    WouldBeHalfSeeded,
-    #[error(
         "that time lies between version {from} and version {to}, but an outage, a leap of the \
          versions or a wrong clock hides where: choose with --version"
     )]

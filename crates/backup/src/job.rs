@@ -202,16 +202,6 @@ pub async fn status(database: &Database) -> Result<Option<Status>> {
     as_system(database).try_run(async |tx| Status::read(&tx).await).await
 }
 
-/// Fails if this cluster's backup may be copied by nodes of protocol 11, which leave no gap for a seeding.
-pub async fn check_may_be_seeded(database: &Database) -> Result<()> {
-    let view = database.view().wait_for(Clone::clone).await;
-    let may_be_old = view.cluster_state.cluster_version < 12;
-    match may_be_old && status(database).await?.is_some_and(|it| it.job.is_running) {
-        true => Err(Error::WouldBeHalfSeeded),
-        false => Ok(()),
-    }
-}
-
 /// Starts a backup in an empty place, or goes on with the cluster's last one. If that is running,
 /// this only changes its schedule, or the URL by which it is reached.
 pub async fn start(
@@ -271,9 +261,7 @@ pub async fn start(
 pub async fn secure(database: &Database) -> Result<Version> {
     let ask = async |tx: Transaction| {
         let present = tx.read_version().await?;
-        if database.view().get().is_some_and(|view| view.cluster_state.cluster_version >= 12) {
-            tx.set(SECURING_KEY, present.0.to_be_bytes());
-        }
+        tx.set(SECURING_KEY, present.0.to_be_bytes());
         Ok(present)
     };
     as_system(database).try_run(ask).await

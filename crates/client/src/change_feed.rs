@@ -182,30 +182,22 @@ impl Database {
         self.change_hold(hold_request(name, None)).await
     }
 
-    /// Like [`Self::release_changes`], but returns false if there is known to be no such hold.
+    /// Like [`Self::release_changes`], but returns false if there is no such hold.
     pub async fn release_existing_hold(&self, name: &str) -> Result<bool, ChangeFeedError> {
         match self.change_hold(hold_inquiry(name)).await {
             Err(ChangeFeedError::Hold(HoldError::Exists(_) | HoldError::Broken(_))) => {
                 self.release_changes(name).await.map(|()| true)
             }
-            outcome => outcome.map(|()| !self.answers_inquiries()),
+            outcome => outcome.map(|()| false),
         }
     }
 
-    /// Why a hold was broken, if it was and the cluster can tell.
+    /// Why a hold was broken, if it was.
     pub async fn broken_hold(&self, name: &str) -> Option<HoldError> {
-        if !self.answers_inquiries() {
-            return None;
-        }
         match self.change_hold(hold_inquiry(name)).await {
             Err(ChangeFeedError::Hold(broken @ HoldError::Broken(_))) => Some(broken),
             _ => None,
         }
-    }
-
-    /// A node of protocol 11 takes an inquiry for a release.
-    fn answers_inquiries(&self) -> bool {
-        self.view().get().is_some_and(|it| it.cluster_state.cluster_version >= 12)
     }
 
     async fn change_hold(&self, mut request: HoldChanges) -> Result<(), ChangeFeedError> {
@@ -217,7 +209,7 @@ impl Database {
         let mut retries = Retries::default();
         loop {
             let node = self.feed_node(&KeyRange::single(request.name.as_bytes()), &retries).await?;
-            request.sent_at = Some(self.run(|tx| tx.read_version()).await?);
+            request.sent_at = self.run(|tx| tx.read_version()).await?;
             if let Some(outcome) =
                 retries.answer(self, &node, self.rpc().call(&node, &request)).await
             {
@@ -260,7 +252,7 @@ impl Database {
 }
 
 fn hold_request(name: &str, version: Option<Version>) -> HoldChanges {
-    HoldChanges { name: name.into(), version, sent_at: None, spares_existing: false }
+    HoldChanges { name: name.into(), version, sent_at: Version(0), spares_existing: false }
 }
 
 fn hold_inquiry(name: &str) -> HoldChanges {

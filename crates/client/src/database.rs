@@ -121,9 +121,7 @@ impl Database {
         // The site that a failover has replaced may have used any of those versions.
         let site = view.cluster_state.site().filter(|it| it.dropped_stretches().next().is_some());
         let landing = site.map(|it| it.landing_beyond(past)).filter(|to| *to < AdvanceVersion::MAX);
-        if let Some((site, to)) = site.filter(|it| it.began_by_failover()).zip(landing)
-            && view.cluster_state.cluster_version >= 12
-        {
+        if let Some((site, to)) = site.filter(|it| it.began_by_failover()).zip(landing) {
             let request = Configure::Site(SiteChange::Leap { attachment: site.attachment, to });
             return self.rpc().call(view.controller.as_ref()?, &request).await.err();
         }

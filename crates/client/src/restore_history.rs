@@ -83,11 +83,14 @@ pub(crate) struct Known {
     pub notices: Vec<(Version, RestoreNotice)>,
     /// For a tenant, the ranges whose notices it was shown.
     pub readable: Option<Vec<KeyRange>>,
-    /// The client is known to be no tenant. Nodes of protocol 11 show a tenant no ranges either, so they cannot tell it that.
-    pub is_no_tenant: bool,
 }
 
 impl Known {
+    /// Whether the client is known to be no tenant.
+    pub fn is_no_tenant(&self) -> bool {
+        self.through.is_some() && self.readable.is_none()
+    }
+
     /// Any tenant may follow the empty key, and is shown nothing of it.
     pub fn is_readable(&self, range: &KeyRange) -> bool {
         *range == KeyRange::single(b"")

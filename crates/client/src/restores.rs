@@ -11,8 +11,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::{Buf, BufMut};
 use ledgerline_protocol::{
-    Gap, ProtocolVersion, View, codec, key_after, limits::VERSIONS_PER_SECOND,
-    tenants::RESTORE_NOTICES,
+    Gap, View, codec, key_after, limits::VERSIONS_PER_SECOND, tenants::RESTORE_NOTICES,
 };
 
 use crate::{
@@ -122,20 +121,13 @@ impl Restores {
                 }
             };
             let rows = Box::pin(read(notices_after(after))).await?;
-            self.learn(rows, after, at, None).ok_or(Error::CorruptRestoreNotice)?;
+            self.learn(rows, after, at).ok_or(Error::CorruptRestoreNotice)?;
             has_read = true;
         }
     }
 
     /// Takes in the `rows` that were committed between `after` and `at`. `None` if one cannot be decoded.
-    /// The cluster was known to have `cluster_version` before they were read.
-    fn learn(
-        &self,
-        mut rows: Rows,
-        after: Option<Version>,
-        at: Version,
-        cluster_version: Option<ProtocolVersion>,
-    ) -> Option<()> {
+    fn learn(&self, mut rows: Rows, after: Option<Version>, at: Version) -> Option<()> {
         let readable = rows.pop_if(|(key, _)| *key == RestoreNotice::READABLE_KEY);
         let readable = readable.map(|(_, ranges)| codec::decode(&ranges)).transpose().ok()?;
         let news: Vec<_> = rows.into_iter().map(RestoreNotice::decode).collect::<Option<_>>()?;
@@ -143,7 +135,6 @@ impl Restores {
         if known.readable != readable {
             *known = Known { readable, ..Known::default() };
         }
-        known.is_no_tenant |= known.readable.is_none() && cluster_version >= Some(12);
         if known.through >= after {
             known.notices.extend(news.into_iter().filter(|it| Some(it.0) > known.through));
             known.through = known.through.max(Some(at));
@@ -187,7 +178,7 @@ impl Database {
     ) -> Result<T> {
         let (restores, mut has_read) = (&self.connection.restores, false);
         loop {
-            let view = restores.forget_dropped(&self.connection.cluster).await;
+            restores.forget_dropped(&self.connection.cluster).await;
             let after = {
                 let known = restores.0.lock();
                 if known.through >= Some(version) && known.is_readable(range) {
@@ -205,9 +196,7 @@ impl Database {
                 Ok((tx.read_notices(notices_after(after), at).await?, at))
             });
             let (rows, at) = read.await?;
-            restores
-                .learn(rows, after, at, Some(view.cluster_state.cluster_version))
-                .ok_or(Error::CorruptRestoreNotice)?;
+            restores.learn(rows, after, at).ok_or(Error::CorruptRestoreNotice)?;
         }
     }
 }
@@ -252,24 +241,5 @@ impl Transaction {
             history.0 = Continuity::Rewound;
         }
         Ok(history)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_nodes_of_protocol_12_show_that_a_client_is_no_tenant() {
-        let restores = Restores::default();
-        let is_no_tenant = |rows, cluster_version| {
-            restores.learn(rows, None, Version(1), cluster_version).unwrap();
-            restores.0.lock().is_no_tenant
-        };
-        assert!(!is_no_tenant(Vec::new(), Some(11)), "a tenant trusts a view without locks");
-        assert!(!is_no_tenant(Vec::new(), None));
-        assert!(is_no_tenant(Vec::new(), Some(12)));
-        let ranges = codec::encode(&vec![KeyRange::prefix(b"own/")]);
-        assert!(!is_no_tenant(vec![(RestoreNotice::READABLE_KEY.into(), ranges.into())], Some(12)));
     }
 }

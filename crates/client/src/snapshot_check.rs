@@ -23,9 +23,6 @@ pub(crate) async fn read_back_all(database: &Database) -> Result<Vec<String>> {
     let status =
         ask_any_node(&database.connection.cluster, |_| GetStatus { forwarded: false }).await?;
     let mut unreadable = Vec::new();
-    if status.cluster_version.is_some_and(|version| version < 12) {
-        return Ok(unreadable);
-    }
     for snapshot in readable(database).await? {
         if status.distribution.is_none() {
             unreadable.push(format!("the cluster cannot say yet which nodes have {snapshot}"));

@@ -180,7 +180,7 @@ impl Database {
     ) -> Result<snapshots::Snapshot> {
         snapshots::check_range(&range).map_err(Error::Snapshot)?;
         let nonce = self.runtime().random();
-        let create = ManageSnapshots::Create { nonce, name, range, keep, sent_at: None };
+        let create = ManageSnapshots::Create { nonce, name, range, keep, sent_at: Version(0) };
         let all = self.manage_snapshots(create).await?;
         let record = all.into_iter().map(|it| it.snapshot).find(|it| it.id.nonce == nonce);
         let gone = || Error::Snapshot("the new snapshot has been deleted at once".into());

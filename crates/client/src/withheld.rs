@@ -87,7 +87,7 @@ impl Withheld {
         let cluster_state = &view.cluster_state;
         let Changes { through, generation, .. } = self.changes;
         let current = cluster_state.generation.as_ref().map(|it| it.id().attempt);
-        database.connection.restores.0.lock().is_no_tenant
+        database.connection.restores.0.lock().is_no_tenant()
             && cluster_state.site().is_none()
             && generation.is_some_and(|it| Some(it.attempt) == current)
             && cluster_state.configuration.hidden_at(through).next().is_none()

@@ -101,9 +101,6 @@ impl Controller {
         if let Some(version) = finalize.filter(|&version| self.objection_to(version).is_none()) {
             next.cluster_version = version;
         }
-        if !next.records_runs() {
-            next.recovered_at_micros = 0;
-        }
         let copied = self.host.runtime.now();
         let generation = next.ordinal();
         probe("controller: about to swap the cluster state");
@@ -230,7 +227,6 @@ impl Controller {
             .or(failover.map(|version| BatchId { number: ending.end().number.next(), version }));
         // A standby's versions are its primary's.
         let may_reuse_versions = ending.rests_on_disks
-            && cluster_state.records_runs()
             && site.as_ref().or(cluster_state.site()).is_none_or(|site| site.is_primary());
         let unix_time = self.host.runtime.unix_time();
         let into_run = || history::leap_into_run(cluster_state, ending.end(), unix_time);

@@ -108,7 +108,7 @@ impl Controller {
     /// Records the zones that a new controller must know before it can read the list of known nodes.
     pub(super) fn with_shared_zones(&self, cluster_state: &ClusterState) -> Option<ClusterState> {
         let shared_zones = self.roster.read(Roster::shared_zones)?;
-        (cluster_state.cluster_version >= 12 && shared_zones != cluster_state.shared_zones)
+        (shared_zones != cluster_state.shared_zones)
             .then(|| ClusterState { shared_zones, ..cluster_state.clone() })
     }
 

@@ -7,7 +7,7 @@ use ledgerline_host::formats::{
     lineage::{FoundingLayout, LoadFounding, SixthFoundingLayout},
 };
 use ledgerline_protocol::{
-    Ballot, BootId, ProtocolVersion, codec,
+    Ballot, BootId, codec,
     messages::coordinator::{Proposal, Tenure},
     stored::{FormatError, Stored},
 };
@@ -17,7 +17,6 @@ use crate::acceptor::Register;
 
 /// The version of the format that is only its base layout.
 const BASE_VERSION: u8 = 7;
-const TENURES_SINCE: ProtocolVersion = 12;
 
 #[derive(Serialize, Deserialize)]
 pub struct RegisterLayout {
@@ -87,15 +86,6 @@ impl Stored for Register {
         register.tenures = layout.tenures.into_iter().map(load).collect();
         (register.tenures.len() == register.appointment.coordinators.members.len())
             .then_some(register)
-    }
-
-    fn encode_earlier(&self) -> Option<Vec<u8>> {
-        let RegisterLayout { base, appointment, accepted_state, tenures } = self.to_layout();
-        // While the release before may have to read the register, tenures last only as long as the node runs.
-        let needs_tenures = self.accepted.cluster_state.cluster_version >= TENURES_SINCE
-            && tenures.iter().any(|it| it.number > 0);
-        let is_base = appointment.is_empty() && accepted_state.is_empty() && !needs_tenures;
-        is_base.then(|| codec::encode(&(BASE_VERSION, base)))
     }
 
     fn decode_earlier(version: u8, layout: &[u8]) -> Option<Result<Self, FormatError>> {

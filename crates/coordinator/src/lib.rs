@@ -88,12 +88,8 @@ impl Coordinator {
             .cluster_state()
             .is_some_and(|it| it.founding.has_begun() && it.coordinators.includes(host.address()));
         let acceptor = register.clone().map(|mut register| {
-            for state in [&mut register.appointment, &mut register.accepted.cluster_state] {
-                // The node halts when it learns a version that it cannot open.
-                if let Ok(version) = host.info.release.open(state.cluster_version) {
-                    Arc::make_mut(state).cluster_version = version;
-                }
-            }
+            host.info.release.raise(&mut register.appointment);
+            host.info.release.raise(&mut register.accepted.cluster_state);
             host.adopt(register.appointment.clone());
             Acceptor::restarted(register, host.info.process.boot)
         });

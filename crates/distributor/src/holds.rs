@@ -158,7 +158,7 @@ impl Holds {
                     self.database.run(|tx| self.break_unless_moved(tx, host, &leaps, key));
                 version = host.runtime.timeout(BREAK_TIMEOUT, breaking).await.ok()?.ok()??;
             }
-            Some(NamedHold { name: name_in(key), version, age: Some(leaps.age(version)) })
+            Some(NamedHold { name: name_in(key), version, age: leaps.age(version) })
         };
         let holds = join_all(rows.iter().map(judge)).await.into_iter().flatten();
         let oldest = holds.min_by_key(|hold| hold.version);

@@ -8,13 +8,12 @@ use ledgerline_client::{Database, Result, Transaction};
 use ledgerline_protocol::Version;
 
 /// Commits `change`, which must read what it writes. After an error the client should get no answer,
-/// so that it sends a new copy. A client of protocol 11 names no version.
+/// so that it sends a new copy.
 pub async fn run_fenced<T, F: Future<Output = Result<T>>>(
     database: &Database,
-    sent_at: Option<Version>,
-    mut change: impl FnMut(Transaction) -> F,
+    sent_at: Version,
+    change: impl FnOnce(Transaction) -> F,
 ) -> Result<T> {
-    let Some(sent_at) = sent_at else { return database.run(change).await };
     let tx = database.begin();
     tx.set_read_version(sent_at);
     let outcome = change(tx.clone()).await?;

@@ -150,7 +150,7 @@ impl<'a> Redundancy<'a> {
         let has_room =
             |it: &NodeStatus| it.report.disk_free_bytes >= self.status.disk_reserve_bytes;
         let substitutes =
-            voters.clone().filter(|it| self.cluster_state.has_partial_vote(it.0, it.1)).count();
+            voters.clone().filter(|it| coordinators.is_substitute(it.0, it.1)).count();
         let (voters, needed) = (voters.count(), coordinators.votes_needed());
         // Partial votes count only while no member is missing.
         let has_all = voters >= needed.max(coordinators.members.len());

@@ -18,8 +18,7 @@ pub use self::{
 };
 use crate::{
     Address, BatchId, BatchNumber, BootId, Founding, Key, Machine, NodeId, Process,
-    ProtocolVersion, Version, Zone,
-    codec::{self, Since},
+    ProtocolVersion, Version, Zone, codec,
     limits::{COPIES, LOG_TEAM_SIZE},
     shard_map::Replica,
     site::Site,
@@ -56,24 +55,15 @@ pub struct ClusterState {
     /// The current commit pipeline. `None` until a new cluster has recruited its first.
     pub generation: Option<Generation>,
     /// The latest runs of this founding, oldest first.
-    #[serde(with = "Since::<12>")]
     pub runs: Vec<Run>,
     /// The zone of each machine on which only some nodes name it.
-    #[serde(with = "Since::<12>")]
     pub shared_zones: BTreeMap<Machine, Zone>,
-    /// When the current generation was chosen, in microseconds since 1970 by its controller's clock.
-    #[serde(with = "Since::<12>")]
+    /// When the current generation was chosen, in microseconds since 1970 by its controller's clock. Zero
+    /// if a release before protocol 12 chose it.
     pub recovered_at_micros: u64,
 }
 
 impl ClusterState {
-    /// Whether the coordinator at `place`, which answers as `boot`, is a [substitute](Coordinators::is_substitute)
-    /// that must wait for a new epoch. A controller of protocol 11 begins none for it, so until the upgrade is
-    /// finalized only its tenure keeps out the machine that it has replaced.
-    pub fn has_partial_vote(&self, place: usize, boot: BootId) -> bool {
-        self.cluster_version >= 12 && self.coordinators.is_substitute(place, boot)
-    }
-
     /// The cluster state that founds an empty cluster.
     pub fn first(coordinators: Coordinators) -> Self {
         Self {

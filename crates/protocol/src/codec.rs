@@ -9,9 +9,9 @@ use crate::ProtocolVersion;
 
 /// The newest [protocol version](crate::release) that this build speaks. The first change to a
 /// message or a stored format after a release raises it: CONTRIBUTING.md has the recipe.
-pub const PROTOCOL_VERSION: ProtocolVersion = 12;
+pub const PROTOCOL_VERSION: ProtocolVersion = 13;
 /// The oldest: that of the release before, if a rolling upgrade from it is supported.
-pub const PROTOCOL_VERSION_MIN: ProtocolVersion = 11;
+pub const PROTOCOL_VERSION_MIN: ProtocolVersion = 13;
 
 thread_local! {
     /// Serde has no way to pass a context down to a field.
@@ -27,7 +27,7 @@ pub fn in_version<T>(version: ProtocolVersion, work: impl FnOnce() -> T) -> T {
     output
 }
 
-/// Marks a message's field as added in protocol version `V`: `#[serde(with = "Since::<12>")]`.
+/// Marks a message's field as added in protocol version `V`: `#[serde(with = "Since::<V>")]`.
 /// Earlier versions leave it out, and it then decodes as its default.
 pub struct Since<const V: ProtocolVersion>;
 

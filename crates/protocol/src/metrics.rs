@@ -50,7 +50,6 @@ pub struct Usage {
     pub written_bytes: u64,
     pub conflicts: u64,
     /// Attempts that were too old or refused, or whose outcome is unknown.
-    #[serde(with = "crate::codec::Since::<12>")]
     pub other_failures: u64,
     /// Requests that were beyond its rights.
     pub denials: u64,

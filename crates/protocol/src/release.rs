@@ -15,16 +15,19 @@
 //!
 //! What a release *opens* reaches further back than what it speaks: see [`Release::open`].
 
-use std::{fmt, ops::RangeInclusive};
+use std::{fmt, ops::RangeInclusive, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{PROTOCOL_VERSION, PROTOCOL_VERSION_MIN};
+use crate::{
+    ClusterState,
+    codec::{PROTOCOL_VERSION, PROTOCOL_VERSION_MIN},
+};
 
 pub type ProtocolVersion = u32;
 
 /// The cluster versions whose data folders every later release opens, although none speaks them.
-const OPENED_ONLY: RangeInclusive<ProtocolVersion> = 9..=10;
+const OPENED_ONLY: RangeInclusive<ProtocolVersion> = 9..=12;
 
 /// The protocol versions that a build speaks, both ends included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -89,6 +92,14 @@ impl Release {
         match OPENED_ONLY.contains(&stored) && stored < self.protocols.oldest {
             true => Ok(self.protocols.oldest),
             false => self.check(stored).map(|()| stored),
+        }
+    }
+
+    /// Gives a cluster state from the data folder the version with which it is [opened](Self::open). One that cannot
+    /// be opened keeps its own, and the node halts when it learns that.
+    pub fn raise(&self, stored: &mut Arc<ClusterState>) {
+        if let Ok(version) = self.open(stored.cluster_version) {
+            Arc::make_mut(stored).cluster_version = version;
         }
     }
 }

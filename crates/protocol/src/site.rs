@@ -19,8 +19,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Address, ClusterFile, ClusterId, Founding, FoundingId, GenerationId, KeyRange, Mutation,
-    MutationKind, SYSTEM_BEGIN, Version, codec::Since, lineage::BranchKind,
-    messages::sequencer::AdvanceVersion, tenants::RESTORE_NOTICES,
+    MutationKind, SYSTEM_BEGIN, Version, lineage::BranchKind, messages::sequencer::AdvanceVersion,
+    tenants::RESTORE_NOTICES,
 };
 
 const FEED_HOLDS: KeyRange = KeyRange::of_static(b"\xff/holds/feed/", b"\xff/holds/feed0");
@@ -165,7 +165,6 @@ pub enum SiteChange {
         attachment: u64,
         epoch: u64,
         /// The witness would not confirm the new primary, which could then serve nobody.
-        #[serde(with = "Since::<12>")]
         drops_witness: bool,
     },
     /// The record of the cluster `from`.
@@ -178,8 +177,7 @@ pub enum SiteChange {
     },
     /// New addresses for the peer or the witness.
     Readdress(Remote),
-    /// Keeps a standby from taking over, so that the site which has handed over can take the role back. Since
-    /// protocol 12, as are the next ones.
+    /// Keeps a standby from taking over, so that the site which has handed over can take the role back.
     CallOff {
         attachment: u64,
         epoch: u64,

@@ -69,7 +69,6 @@ pub struct NodeReport {
     pub stalls: Stalls,
     pub links: Links,
     /// Some of its misdials of the last few seconds.
-    #[serde(with = "crate::codec::Since::<12>")]
     pub misdials: Vec<Misdial>,
     pub disk_free_bytes: u64,
     /// The same for nodes that share their free space, if that is known.
@@ -98,9 +97,7 @@ pub struct NodeReport {
     pub commit_wait: Duration,
     /// The mutations that the node has committed as a proxy, since the process started.
     pub committed_bytes: u64,
-    /// `None` from a node that does not say.
-    #[serde(with = "crate::codec::Since::<12>")]
-    pub commit_rates: Option<CommitRates>,
+    pub commit_rates: CommitRates,
     pub storage: Option<StorageReport>,
     pub resolver: Option<ResolverReport>,
     /// From the node that runs the backup, if one is running.
@@ -291,7 +288,6 @@ pub struct StorageReport {
     /// The snapshots that it has saved, each with the disk space that the live store does not share.
     pub snapshots: Vec<(SnapshotId, u64)>,
     /// Those in which it has met damage. They count as no copies, but may be the last of some rows.
-    #[serde(with = "crate::codec::Since::<12>")]
     pub damaged_snapshots: Vec<SnapshotId>,
     pub bytes: u64,
     /// Whether the server holds far more data than it can cache.
@@ -365,10 +361,8 @@ pub struct Distribution {
     /// Whether some shard may ever have been written off. Then any old store may have the last of its rows.
     pub may_have_write_offs: bool,
     /// The revision of the cluster state whose exclusions the distributor had taken in.
-    #[serde(with = "crate::codec::Since::<12>")]
     pub exclusions_as_of: Option<u64>,
-    /// The boots of the servers in use that it goes by. A later boot may have another store. Empty if not told.
-    #[serde(with = "crate::codec::Since::<12>")]
+    /// The boots of the servers in use that it goes by. A later boot may have another store.
     pub boots: Vec<crate::BootId>,
 }
 
@@ -386,8 +380,7 @@ pub struct NamedHold {
     pub name: String,
     pub version: Version,
     /// For how long the cluster has run since that version.
-    #[serde(with = "crate::codec::Since::<12>")]
-    pub age: Option<Duration>,
+    pub age: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -442,18 +435,13 @@ pub struct Status {
     /// The last few recoveries, oldest first.
     pub recoveries: Vec<RecoveryStatus>,
     /// Only a tenant's status has this: whether the whole one was [healthy](health::is_healthy).
-    #[serde(with = "crate::codec::Since::<12>")]
     pub redacted_health: Option<bool>,
     /// Disks are so full that an application's commits are refused, unless they only clear.
-    #[serde(with = "crate::codec::Since::<12>")]
     pub refuses_writes: bool,
-    #[serde(with = "crate::codec::Since::<12>")]
     pub silent_keepers: Vec<SilentKeeper>,
     /// The snapshots that have too few copies of some key on running nodes, each with that number.
-    #[serde(with = "crate::codec::Since::<12>")]
     pub short_snapshots: Vec<(SnapshotId, u32)>,
     /// The machines that an operator has declared lost, for as long as the map or the coordinators name them.
-    #[serde(with = "crate::codec::Since::<12>")]
     pub declared_lost: Vec<Machine>,
 }
 

@@ -7,7 +7,7 @@
 //! Rounds overlap instead.
 //!
 //! A client can ask the logs itself, and save a round trip. Its request then needs only roles of this
-//! node, and waits for no round. A client of protocol 11 could count one log twice, so it may not.
+//! node, and waits for no round.
 
 use std::{convert::Infallible, rc::Rc, time::Duration};
 
@@ -82,7 +82,6 @@ impl Proxy {
         let arrival = self.host.runtime.now();
         let load_percent = self.host.directives.read(|directives| directives.load_percent);
         let is_invited = self.invitations.borrow_mut().on_request(arrival, load_percent)
-            && reply.caller_names_addressees()
             && priority == Priority::Normal
             && self.network_load() < 1.0
             && self.sequencer.address() == self.host.address();
@@ -90,13 +89,10 @@ impl Proxy {
         if is_sample {
             self.next_sample.set(arrival + SAMPLE_INTERVAL);
         }
-        let is_confirming =
-            confirming == Some(self.id()) && reply.caller_names_addressees() && !is_sample;
-        // Before protocol 12, a node does not say so.
-        let is_unsaid = || self.host.cluster_state().is_some_and(|it| it.cluster_version < 12);
+        let is_confirming = confirming == Some(self.id()) && !is_sample;
         let is_upkeep = priority == Priority::System
             && reply.trust() != ledgerline_protocol::Trust::Client
-            && (is_upkeep || is_unsaid());
+            && is_upkeep;
         Reader { reply, probes, arrival, is_confirming, is_invited, is_upkeep }
     }
 

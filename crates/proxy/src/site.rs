@@ -42,11 +42,6 @@ impl Proxy {
     /// Asks now for a [confirmation](ledgerline_host::site_fence), unless the site needs none.
     pub(super) fn confirm_site(&self) -> Option<LocalBoxFuture<'static, bool>> {
         let site = self.site.as_ref().filter(|site| site.needs_confirmation())?;
-        // A sequencer of protocol 11 confirms without asking anybody, so only the limit stops its site.
-        let may_be_unasked = self.host.cluster_state().is_some_and(|it| it.cluster_version < 12);
-        if may_be_unasked && self.limit().is_some_and(|it| it < self.watermark.get().version) {
-            return Some(std::future::ready(false).boxed_local());
-        }
         Some(self.host.fence.confirm(&self.host.runtime, site).boxed_local())
     }
 

@@ -25,7 +25,7 @@ use crate::{
     frame::{Header, Kind},
 };
 
-/// The frame that names the addressee. No request has its tag, so a node of protocol 11 passes over it.
+/// The frame that names the addressee. No request has its tag.
 pub(crate) const ADDRESSEE: Header = Header { kind: Kind::Notice, tag: 0, id: 0 };
 /// Names the address that a [`Seed`] has dialled. Another node says so under this id, and goes on.
 pub(crate) const SEED: Header = Header { id: 1, ..ADDRESSEE };

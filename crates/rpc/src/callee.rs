@@ -136,8 +136,6 @@ struct Session {
     silent_ticks: AtomicU32,
     /// By its certificate, or without TLS, by a request that only nodes make.
     is_node: AtomicBool,
-    /// The caller has named this node as its addressee.
-    is_addressed: AtomicBool,
     /// The caller is a node, and has sent a request that the [`Intake`] favours.
     is_vital: AtomicBool,
     /// The [`Intake`] wants this connection's memory back.
@@ -199,7 +197,6 @@ impl Closing {
             input: Mutex::default(),
             silent_ticks: AtomicU32::new(0),
             is_node: AtomicBool::new(trust == Trust::Node && client == ClientId::NODES),
-            is_addressed: AtomicBool::new(false),
             is_vital: AtomicBool::new(false),
             evicted: Signal::new(false),
             closed: Signal::new(false),
@@ -319,7 +316,6 @@ impl Session {
                     if !self.is_own_address(&body)? {
                         return Err(Box::pin(self.end_misdial(reader)).await);
                     }
-                    self.is_addressed.store(true, Relaxed);
                 }
                 Some((Header { kind: Kind::Founding, .. }, body)) => {
                     founding = Some(codec::decode(&body).map_err(io::Error::other)?);
@@ -938,11 +934,6 @@ impl<R: Request> Responder<R> {
 
     pub fn caller(&self) -> CallerId {
         self.ticket.session.caller
-    }
-
-    /// Whether the caller makes sure whom it has reached. One of protocol 11 does not.
-    pub fn caller_names_addressees(&self) -> bool {
-        self.ticket.session.is_addressed.load(Relaxed)
     }
 
     /// Whether the caller has gone, or has so much unread that a new request would not be read now.

@@ -103,7 +103,7 @@ impl Header {
         Self { kind, tag: 0, id }
     }
 
-    /// No request has its tag, so a node of protocol 11 passes over it. Lower ids name [addressees](crate::addressee).
+    /// No request has its tag. Lower ids name [addressees](crate::addressee).
     fn is_announcement(self) -> bool {
         (self.kind, self.tag) == (Kind::Notice, 0) && self.id >= ANNOUNCEMENT_BYTES as u64
     }

@@ -165,10 +165,6 @@ impl Follower {
     fn note_source(&self, batch: &mut Mirrored) {
         if self.source_at(batch.version) != batch.source {
             self.sources.borrow_mut().push((batch.version, batch.source));
-            // A sequencer of protocol 11 would go on without changing the note, which would then be wrong.
-            if self.sequencer.host.cluster_state().is_none_or(|it| it.cluster_version < 12) {
-                return;
-            }
             let mut value = self.source_prefix();
             let id = batch.source.iter().flat_map(|it| [it.ordinal, it.attempt]);
             value.extend(id.flat_map(u64::to_be_bytes));
@@ -266,12 +262,6 @@ impl Follower {
 
     /// Keys that the primary imports are locked here too, before the first batch that changes them.
     async fn mirror_under_locks(&self, mut batches: Vec<Mirrored>) {
-        // A sequencer of protocol 11 may get the last notice, and would leave the lock and the record for good.
-        let may_be_rolled_back =
-            self.sequencer.host.cluster_state().is_none_or(|it| it.cluster_version < 12);
-        if may_be_rolled_back && self.locks.held().count() == 0 {
-            return self.mirror(batches).await;
-        }
         // A seeding shows nothing, and does not end during an import.
         let checked = if self.site.exact_from.is_some() { batches.len() } else { 0 };
         let mut reached = self.last.get().version;

@@ -20,7 +20,7 @@ use ledgerline_host::{
     redundancy::Redundancy,
 };
 use ledgerline_protocol::{
-    GenerationId, KeyRange, Mutation, MutationKind, Mutations, Version,
+    KeyRange, Mutation, MutationKind, Mutations, Version,
     holds::FEED_PREFIX,
     limits::{KEY_BYTES_MAX, TRANSACTION_BYTES_MAX, VERSIONS_PER_SECOND},
     messages::{
@@ -314,13 +314,7 @@ impl ChangeFeeds {
     fn stretch(&self, commits: Vec<Committed>, through: Version) -> Changes {
         let generation = self.host.cluster_state().and_then(|state| {
             let own = state.generation_at(through)?;
-            let named = state.site().map_or(own, |site| site.history_at(through, own));
-            // Readers store their positions, and one of protocol 11 cannot parse a local mark.
-            Some(if state.cluster_version < 12 {
-                GenerationId { ordinal: 0, ..named }
-            } else {
-                named
-            })
+            Some(state.site().map_or(own, |site| site.history_at(through, own)))
         });
         Changes { commits, through, generation }
     }

@@ -5,7 +5,6 @@
 //! | another, of overlapping keys | The later is refused, unless it replaces an import, or a restore replaces one that was cut short | [`admit`] |
 //! | a site that is not the primary | Refused, or ended before it writes | [`check_site`], and the controller's refusal of the lock |
 //! | a primary that has a standby | Likewise for a restore, whose rows may pass the logs. An import goes on, and [locks both sites](super::mirrored) | the same |
-//! | an upgrade that neither the primary nor its standby has finalized | An import is refused | [`check_standby_locks`] |
 //! | `standby attach`, once the keys are locked | The attach is refused | the controller |
 //! | a seeding of its site | Ended, since its rows are replaced | [`end_if_seeded`] |
 //! | a write-off of its keys | It fails at its end | [`finish`](super::target::finish) |
@@ -14,11 +13,8 @@
 //!
 //! None waits for the other to end, so none can act long after its operator has given up on it.
 
-use std::time::Duration;
-
-use ledgerline_client::{Database, Scan, Transaction, sites::Distant};
+use ledgerline_client::{Database, Scan, Transaction};
 use ledgerline_protocol::Version;
-use ledgerline_runtime::{Signal, race};
 
 use super::state::{Failure, Phase, Restore};
 use crate::{Catalog, Error, Result, job::as_system};
@@ -26,7 +22,6 @@ use crate::{Catalog, Error, Result, job::as_system};
 pub(super) const UNFINISHED_MAX: usize = 32;
 /// The cluster remembers this many restores that have ended.
 const ENDED_KEPT: usize = 32;
-const STANDBY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Records a new restore or import, or says why it may not begin. Safe to repeat.
 pub(super) async fn admit(database: &Database, tx: &Transaction, restore: &Restore) -> Result<()> {
@@ -81,21 +76,6 @@ pub(super) fn check_site(database: &Database, restore: &Restore) -> Result<()> {
         _ => return Ok(()),
     };
     Err(Error::CannotRestore(why.into()))
-}
-
-/// Fails unless the standby locks an import's keys, as it does from protocol 12 on. A standby is upgraded
-/// first, so only a primary that is not finalized has to ask.
-pub(super) async fn check_standby_locks(database: &Database) -> Result<()> {
-    let state = database.view().wait_for(Clone::clone).await.cluster_state.clone();
-    let site = state.site().filter(|it| it.is_primary() && state.cluster_version < 12);
-    let Some(peer) = site.and_then(|it| it.peer.as_ref()) else { return Ok(()) };
-    let (standby, locks) = (Distant::new(database.runtime(), peer), Signal::new(false));
-    let follow = standby.follow_views(|view| locks.set(view.cluster_state.cluster_version >= 12));
-    let heard = race(locks.wait_until(|it| *it), async { match follow.await {} });
-    let why = "the standby's upgrade is not finalized, or it does not answer, so a failover could show the \
-        keys half imported: first run `ledgerline upgrade finalize` there, or `ledgerline standby detach`";
-    let outcome = database.runtime().timeout(STANDBY_TIMEOUT, heard).await;
-    outcome.map_err(|_| Error::CannotRestore(why.into()))
 }
 
 /// Ends `restore` if the site has become a standby since it began.

@@ -9,7 +9,7 @@ use ledgerline_client::{Database, Options, Priority, RestoreNotice, Transaction}
 use ledgerline_protocol::{Key, KeyRange, Value, Version};
 
 use super::{
-    exclusions::{admit, check_site, check_standby_locks, check_unclaimed},
+    exclusions::{admit, check_site, check_unclaimed},
     lock,
     plan::{Goal, Sizes},
     state::{Failure, Phase, Restore, settle},
@@ -40,7 +40,6 @@ impl Import {
         let all = database.try_run(async |tx| Restore::read_all(&tx).await).await?;
         let record = self.record(database).await?;
         check_site(database, &record)?;
-        check_standby_locks(database).await?;
         check_unclaimed(&all, &record)
     }
 
@@ -52,7 +51,6 @@ impl Import {
     ) -> Result<T, E> {
         let database = &database.with_options(Options::system());
         let record = &self.record(database).await?;
-        check_standby_locks(database).await?;
         settle(database, async |tx| admit(database, &tx, record).await).await?;
         let options = Options { priority: Priority::Normal, ..Options::system() };
         let writer = ImportWriter { database: database.with_options(options), id: record.id };

@@ -154,10 +154,6 @@ impl Attach {
         let (runtime, site) = open(&self.cluster)?;
         let primary = SiteAdmin::new(&runtime, remote(&self.primary)?);
         let plan = site.plan_attachment(&primary).await?;
-        let own =
-            ledgerline_client::Database::connect_to_site(runtime.clone(), &self.cluster.load()?.0);
-        let options = ledgerline_client::Options { timeout: Some(RESTART_MAX), ..*own.options() };
-        ledgerline_backup::job::check_may_be_seeded(&own.with_options(options)).await?;
         if plan.replaces_data() {
             say!(
                 "All rows of this site will be replaced by the primary's. Commits that only this \

@@ -21,7 +21,7 @@ pub(crate) async fn manage(
     let copy = |version| {
         let mut copy = request.clone();
         if let ManageSnapshots::Create { sent_at, .. } = &mut copy {
-            *sent_at = Some(version);
+            *sent_at = version;
         }
         copy
     };

@@ -6,7 +6,7 @@
 //! that restarts after that will catch up from a set that includes one of the others.
 //!
 //! Two boots of one member could each complete a majority. So a vote does not count if another names a later
-//! tenure of its seat. A [partial vote](ClusterState::has_partial_vote) counts only if all
+//! tenure of its seat. A [substitute's](Coordinators::is_substitute) vote counts only if all
 //! members vote that are not declared lost.
 
 use std::sync::Arc;
@@ -62,7 +62,9 @@ impl Votes {
         let places = Vec::from_iter(places.iter().copied().filter(|&it| !self.is_superseded(it)));
         let meets_all_others = |(known, survivors): &(Arc<ClusterState>, Vec<usize>)| {
             let is_whole = |&&place: &&usize| {
-                self.votes[place].iter().any(|vote| !known.has_partial_vote(place, vote.boot))
+                self.votes[place]
+                    .iter()
+                    .any(|vote| !known.coordinators.is_substitute(place, vote.boot))
             };
             places.iter().filter(is_whole).count() >= known.coordinators.majority()
                 || survivors.iter().all(|place| places.contains(place))
@@ -116,16 +118,12 @@ pub fn unfinished(known: &ClusterState, latest: Proposal) -> Option<Arc<ClusterS
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_protocol::{Address, BootId, NodeId, Process, ProtocolVersion};
+    use ledgerline_protocol::{Address, BootId, NodeId, Process};
 
     use super::*;
 
-    fn is_carried(members: &str) -> bool {
-        is_carried_in(12, members)
-    }
-
     /// One letter for each member: it votes on its `o`wn disk or as a `s`ubstitute, is silent (`-`), or is `l`ost.
-    fn is_carried_in(cluster_version: ProtocolVersion, members: &str) -> bool {
+    fn is_carried(members: &str) -> bool {
         let (mut coordinators, mut lost) = (Coordinators::new(1, []), Vec::new());
         let mut boots = Vec::new();
         for (place, letter) in members.chars().enumerate() {
@@ -141,7 +139,7 @@ mod tests {
             coordinators.disks.push(disk);
         }
         let ballot = Ballot::default();
-        let known = Arc::new(ClusterState { cluster_version, ..ClusterState::first(coordinators) });
+        let known = Arc::new(ClusterState::first(coordinators));
         let mut votes = Votes::new(ballot, &known, &lost);
         let accepted = Proposal { ballot, cluster_state: known };
         let answer = |boot| Answer {

@@ -66,16 +66,8 @@ mod tests {
     use super::*;
     use crate::{
         Address, BootId, ClusterState, Coordinators, Machine,
-        codec::{self, DecodeError, PROTOCOL_VERSION_MIN, in_version},
+        codec::{decode, encode},
     };
-
-    fn encode(value: &impl serde::Serialize) -> Vec<u8> {
-        in_version(PROTOCOL_VERSION_MIN, || codec::encode(value))
-    }
-
-    fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
-        in_version(PROTOCOL_VERSION_MIN, || codec::decode(bytes))
-    }
 
     fn with_retired(teams: impl IntoIterator<Item = Vec<u64>>) -> ClusterState {
         let process = |node: u64| Process {
@@ -111,7 +103,7 @@ mod tests {
         assert!(!decodes(&packed(&[1, 2])));
         let mut bytes = packed(&[1, 2, 3]);
         assert!(decodes(&bytes));
-        let last_index = bytes.len() - 2;
+        let last_index = bytes.len() - 5;
         bytes[last_index] += 1;
         assert!(!decodes(&bytes));
     }

@@ -11,9 +11,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterState, GenerationId};
-use crate::{BatchId, ProtocolVersion, limits::UNCONFIRMED_BATCHES_MAX};
+use crate::{BatchId, limits::UNCONFIRMED_BATCHES_MAX};
 
-const RECORDED_SINCE: ProtocolVersion = 12;
 /// A folder that has missed more power cuts than this is taken to be merely old.
 const RUNS_MAX: usize = 32;
 
@@ -60,16 +59,9 @@ impl ClusterState {
         self.runs.iter().any(|it| it.first_generation == run)
     }
 
-    /// False while the release before may have to read the cluster state.
-    pub fn records_runs(&self) -> bool {
-        self.cluster_version >= RECORDED_SINCE
-    }
-
     pub fn begin_run(&mut self, run: Run) {
-        if self.records_runs() {
-            self.runs.push(run);
-            self.runs.drain(..self.runs.len().saturating_sub(RUNS_MAX));
-        }
+        self.runs.push(run);
+        self.runs.drain(..self.runs.len().saturating_sub(RUNS_MAX));
     }
 
     /// Whether one of our runs began from a generation that `other` had already replaced, in the last run that both
@@ -85,7 +77,6 @@ impl ClusterState {
             (ordinal, end.saturating_sub(UNCONFIRMED_BATCHES_MAX))
         });
         self.founding.id == other.founding.id
-            && other.records_runs()
             && (shared.is_some() || self.runs.len().max(other.runs.len()) < RUNS_MAX)
             && left_at(self).is_some_and(|own| own < reached)
     }

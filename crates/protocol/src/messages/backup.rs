@@ -78,6 +78,6 @@ pub struct Object {
     pub content_bytes: u64,
 }
 
-/// To any node, for its time of day since 1970. From protocol version 12 on.
+/// To any node, for its time of day since 1970.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadClock;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{GenerationId, KeyRange, Mutations, Version, codec::Since};
+use crate::{GenerationId, KeyRange, Mutations, Version};
 
 /// Every commit above `after` that touches `range`, in order. A node that cannot go on just ends
 /// the stream, and the client asks another. Once it has found `after` in the logs, it sends an empty
@@ -44,10 +44,8 @@ pub struct HoldChanges {
     pub version: Option<Version>,
     /// A read version from just before this copy of the request was sent. The copy does nothing if the
     /// hold has been written since.
-    #[serde(with = "Since::<12>")]
-    pub sent_at: Option<Version>,
+    pub sent_at: Version,
     /// A hold that exists is left as it is, and reported as [`HoldError::Exists`] unless it is at `version`.
-    #[serde(with = "Since::<12>")]
     pub spares_existing: bool,
 }
 

@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Address, Ballot, BatchNumber, BootId, ClusterState, FoundingId, GenerationId, KeyRange,
     Machine, NodeId, Process, ProtocolVersion, Standing, StateId, Version, View,
-    codec::Since,
     messages::coordinator::Answer,
     status::{Distribution, NodeInfo, NodeReport, NodeStatus},
 };
@@ -70,7 +69,6 @@ pub struct DiskContents {
     /// The ranges that reach into the shard map, and that the node's stores may be able to serve.
     pub shard_map_parts: Vec<KeyRange>,
     /// The cluster's list of nodes, as far as this node's store has it on disk.
-    #[serde(with = "crate::codec::Since::<12>")]
     pub listed_nodes: Vec<(Address, Machine)>,
 }
 
@@ -146,7 +144,6 @@ pub enum Configure {
         range: crate::KeyRange,
         present: crate::Version,
         /// All of an import's rows go through the logs, so a standby gets them.
-        #[serde(with = "crate::codec::Since::<12>")]
         is_import: bool,
     },
     /// Lifts it for the versions from `at` on.
@@ -202,10 +199,8 @@ pub struct Heartbeat {
     /// The node is about to stop, and wants its roles moved first.
     pub leaving: bool,
     /// That of the node's cluster state.
-    #[serde(with = "Since::<12>")]
     pub state: Option<StateId>,
     /// The last [`HeartbeatReply::copy_of`] that this boot has had, for the next controller.
-    #[serde(with = "Since::<12>")]
     pub copy_of: Option<Address>,
 }
 
@@ -217,10 +212,8 @@ pub struct HeartbeatReply {
     /// The highest version that the controller knows to be committed.
     pub committed: Version,
     /// The node's folder is of another run, and the cluster goes on without it. The rest is not for this node.
-    #[serde(with = "Since::<12>")]
     pub is_refused: bool,
     /// Where the node runs of whose folder this one has a copy.
-    #[serde(with = "Since::<12>")]
     pub copy_of: Option<Address>,
 }
 

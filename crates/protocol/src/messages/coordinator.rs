@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, BootId, ClusterState, Machine, codec::Since};
+use crate::{Ballot, BootId, ClusterState, Machine};
 
 /// Any question to a coordinator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -15,7 +15,6 @@ pub struct AskCoordinator {
     pub question: Question,
     pub asker: Machine,
     /// Those that the asker knows, if it is a member that has a claim to make or to pass on.
-    #[serde(with = "Since::<12>")]
     pub tenures: Vec<Tenure>,
 }
 
@@ -68,13 +67,11 @@ pub struct Answer {
     pub promised: Ballot,
     pub accepted: Proposal,
     /// The highest that it knows for each seat. A voter's own is among them.
-    #[serde(with = "Since::<12>")]
     pub tenures: Vec<Tenure>,
 }
 
 impl Answer {
     /// Whether `tenures` show that a later boot has claimed the seat at `place`, for which this one has answered.
-    /// That cannot be told of a node of protocol 11, which makes no claims.
     pub fn is_superseded(&self, place: usize, tenures: &[Tenure]) -> bool {
         self.tenures.get(place).is_some_and(|own| Some(own) < tenures.get(place))
     }

@@ -43,7 +43,6 @@ pub struct GetReadVersion {
     /// The client is itself asking this generation's logs whether they are unsealed.
     pub confirming: Option<GenerationId>,
     /// It is for a node's own work, which goes on even at a primary that may have been replaced.
-    #[serde(with = "crate::codec::Since::<12>")]
     pub is_upkeep: bool,
 }
 

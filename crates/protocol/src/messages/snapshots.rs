@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::storage::Scan;
-use crate::{Key, KeyRange, Version, codec::Since, snapshots::SnapshotId};
+use crate::{Key, KeyRange, Version, snapshots::SnapshotId};
 
 /// Each is answered with all records as they are afterwards, oldest first, and may be repeated. Changing a named
 /// snapshot takes an operator's certificate.
@@ -19,8 +19,7 @@ pub enum ManageSnapshots {
         keep: Duration,
         /// A read version from just before this copy of the request was sent. The copy does nothing if any
         /// record has changed since.
-        #[serde(with = "Since::<12>")]
-        sent_at: Option<Version>,
+        sent_at: Version,
     },
     Renew(SnapshotId),
     Delete(SnapshotId),
@@ -52,7 +51,7 @@ pub struct ReadSnapshot {
 }
 
 /// Has the node read one page of its copy of a snapshot from the disk, and say where the next begins, if any does. A copy
-/// that is damaged or gone gives [`NotHere`](super::storage::ReadError::NotHere). Since protocol 12.
+/// that is damaged or gone gives [`NotHere`](super::storage::ReadError::NotHere).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadBackSnapshot {
     pub id: SnapshotId,

@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ClusterState, CommitId, GenerationId, Key, KeyRange, Mutations, Version,
-    codec::Since,
     site::{Claim, Site},
 };
 
@@ -34,7 +33,6 @@ pub enum Shipment {
         batches: Vec<Mirrored>,
         seeded_to: Key,
         /// The [`Mirrored::source`] of the batch before these.
-        #[serde(with = "Since::<12>")]
         follows: Option<GenerationId>,
     },
     /// The primary has handed over at this version, and all up to there has been shipped.
@@ -59,7 +57,6 @@ pub struct Mirrored {
     pub mutations: Mutations,
     /// The primary's generation that committed it. A primary whose disks have gone back uses versions again, but
     /// never a generation's id.
-    #[serde(with = "Since::<12>")]
     pub source: Option<GenerationId>,
 }
 
@@ -93,7 +90,6 @@ pub struct Progress {
     /// Why it is not following, if it is not. It names no key.
     pub trouble: Option<String>,
     /// The [`Mirrored::source`] of the batch at `version`, if that is of this epoch.
-    #[serde(with = "Since::<12>")]
     pub source: Option<GenerationId>,
 }
 
@@ -121,7 +117,6 @@ pub struct FollowLimit {
     pub attachment: u64,
     pub epoch: u64,
     /// No earlier generation's sequencer may answer.
-    #[serde(with = "Since::<12>")]
     pub ordinal: u64,
 }
 

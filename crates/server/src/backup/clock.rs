@@ -60,9 +60,7 @@ impl Readings {
             // A node that is cut off from the controller may have been replaced without knowing.
             host.controller.wait_until(Option::is_some).await;
             let began = host.runtime.now();
-            if backup.is_upgraded() {
-                self.time_of_day.vote(host).await;
-            }
+            self.time_of_day.vote(host).await;
             let pause = interval.saturating_sub(host.runtime.now() - began);
             if let Err(error) = self.read(backup).await {
                 tracing::debug!(%error, "the backup could not read the clock");

@@ -87,7 +87,7 @@ impl LockNews {
         }
     }
 
-    /// A standby's sequencer of protocol 11 places no locks.
+    /// A standby may lack the lock of an import that began under protocol 11.
     fn is_held(&self, LockedStretch { range, from, .. }: &LockedStretch) -> bool {
         let follows =
             |site: &Site| site.is_standby() && site.began < *from && site.is_exact_at(*from);

@@ -73,11 +73,6 @@ impl Backup {
         (self.host.settings.memory(Share::Backup) / worker::FILES_IN_MEMORY).min(FILE_BYTES_MAX)
     }
 
-    /// Whether no node can be rolled back to protocol 11 any more.
-    fn is_upgraded(&self) -> bool {
-        self.host.cluster_state().is_some_and(|it| it.cluster_version >= 12)
-    }
-
     /// Until a standby is seeded, its logs have rows that nobody committed, and lack earlier commits.
     fn is_seeded_at(&self, version: Version) -> bool {
         self.host.site().is_none_or(|site| site.is_exact_at(version))

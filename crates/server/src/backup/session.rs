@@ -59,7 +59,7 @@ pub struct Session<'a> {
     /// The number of the last snapshot that was usable in the manifest last stored, or else found.
     last_usable: Cell<Option<u64>>,
     /// The stamp of the table of tenants that this session has stored.
-    tenants_stamp: RefCell<Option<((Value, bool), bool)>>,
+    tenants_stamp: RefCell<Option<(Value, bool)>>,
     /// The manifest has the locks of restores up to this version.
     locks_noted: Cell<Version>,
     /// Whether the keys that are half written have been listed since the session or its log began.
@@ -349,10 +349,6 @@ impl Session<'_> {
         stamp: Option<(Value, bool)>,
         manifest: &mut Manifest,
     ) -> Result<()> {
-        let is_upgraded = self.backup.is_upgraded();
-        // Protocol 11 could not read that a table is suspended.
-        let stamp = stamp.filter(|(_, is_suspended)| is_upgraded || !is_suspended);
-        let stamp = stamp.map(|stamp| (stamp, is_upgraded));
         if stamp.is_some() && self.tenants_stamp.replace(stamp.clone()) != stamp {
             let read = async |tx: Transaction| {
                 let is_suspended = self.backup.database.are_tenants_suspended(&tx);
@@ -364,28 +360,23 @@ impl Session<'_> {
                     tx.tenants_starts()
                 )
             };
-            let (version, tenants, mut revoked, is_suspended, mut starts) =
+            let (version, tenants, revoked, is_suspended, starts) =
                 self.backup.database.run(read).await?;
-            revoked.retain(|_| is_upgraded);
-            starts.retain(|_, _| is_upgraded);
             let table = TenantTable { tenants, revoked, is_suspended, starts };
             let object = self.writer.put_tenants(version, &table).await?;
             self.manifest.borrow_mut().tenants = Some(object.name);
         }
-        manifest.tenants =
-            self.manifest.borrow().tenants.clone().filter(|_| self.backup.is_upgraded());
+        manifest.tenants = self.manifest.borrow().tenants.clone();
         Ok(())
     }
 
     async fn note_locks(&self, manifest: &mut Manifest) -> Result<()> {
         let through = manifest.highest_version();
         let since = self.locks_noted.replace(through.max(self.locks_noted.get()));
-        if self.backup.is_upgraded() {
-            let is_listed = self.is_half_written_listed.replace(true);
-            let news = LockNews::read(self.backup, since, through, is_listed).await?;
-            news.add_to(manifest);
-            news.add_to(&mut self.manifest.borrow_mut());
-        }
+        let is_listed = self.is_half_written_listed.replace(true);
+        let news = LockNews::read(self.backup, since, through, is_listed).await?;
+        news.add_to(manifest);
+        news.add_to(&mut self.manifest.borrow_mut());
         Ok(())
     }
 

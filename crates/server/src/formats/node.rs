@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::node::{Bookmark, Identity, OvertakenBy};
 
-/// The version of the identity that is only their base layout.
+/// The earlier version of the identity that is only its base layout.
 const BASE_VERSION: u8 = 7;
 
 #[derive(Serialize, Deserialize)]
@@ -91,11 +91,6 @@ impl Stored for Identity {
             None => additions.is_empty().then_some(())?,
         }
         Some(identity)
-    }
-
-    fn encode_earlier(&self) -> Option<Vec<u8>> {
-        let IdentityLayout { base, additions } = self.to_layout();
-        additions.is_empty().then(|| codec::encode(&(BASE_VERSION, base)))
     }
 
     fn decode_earlier(version: u8, layout: &[u8]) -> Option<Result<Self, FormatError>> {

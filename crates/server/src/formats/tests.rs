@@ -275,18 +275,6 @@ fn identity() {
 }
 
 #[test]
-fn an_identity_or_a_register_that_version_7_can_hold_is_written_in_that() {
-    fn check_unchanged<T: Stored>() {
-        let sample = fs::read_to_string(sample_path::<T>(7)).unwrap();
-        for bytes in sample.lines().filter_map(|line| line.strip_prefix("value ")).map(unhex) {
-            assert_eq!(stored::encode(&stored::decode::<T>(&bytes).unwrap()), bytes);
-        }
-    }
-    check_unchanged::<Identity>();
-    check_unchanged::<Register>();
-}
-
-#[test]
 fn an_identity_of_version_6_keeps_its_parent_and_the_rest_of_its_cluster_state() {
     let sample = fs::read_to_string(sample_path::<Identity>(6)).unwrap();
     let value = sample.lines().rev().find_map(|line| line.strip_prefix("value ")).unwrap();

@@ -129,7 +129,7 @@ impl Node {
                     latest = std::cmp::max_by_key(it, latest, |it| it.revision);
                 }
                 Ok(Ok(CoordinatorReply::Answer(answer)))
-                    if cluster_state.has_partial_vote(place, answer.boot) =>
+                    if cluster_state.coordinators.is_substitute(place, answer.boot) =>
                 {
                     substitutes += 1
                 }

@@ -90,7 +90,7 @@ pub async fn run(
         pairing.save(&runtime, &*disk, log_disk).await.map_err(LogFolderError::Disk)?;
     }
     let bookmark = Bookmark::load(&*disk).await?;
-    let overtaken_by = OvertakenBy::load(&*disk).await?;
+    let overtaken_by = OvertakenBy::load(&*disk, &release).await?;
     let disks = Vec::from_iter(log_disk.iter().chain([&disk]).cloned());
     let (rpc, mut loopback, own_callers) =
         Rpc::with_loopback(runtime.clone(), cluster.id, address.clone());

@@ -38,8 +38,7 @@ impl Relayable for GetReadVersion {
     const UNAVAILABLE: Self::Reply = Err(Refusal::Unavailable);
 
     fn authorized(self, caller: &Responder<Self>) -> Result<Self, Self::Reply> {
-        let confirming = self.confirming.filter(|_| caller.caller_names_addressees());
-        Ok(Self { priority: permitted(self.priority, caller.trust()), confirming, ..self })
+        Ok(Self { priority: permitted(self.priority, caller.trust()), ..self })
     }
 }
 

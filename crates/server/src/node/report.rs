@@ -53,7 +53,7 @@ impl Node {
                 .map(|proxy| proxy.commit_wait())
                 .unwrap_or_default(),
             committed_bytes: self.host.metrics.committed_bytes.get(),
-            commit_rates: Some(self.host.metrics.commits.rates(self.host.runtime.now())),
+            commit_rates: self.host.metrics.commits.rates(self.host.runtime.now()),
             storage,
             backup: self.backup.report(),
             resolver: pipeline.resolver.as_ref().map(|resolver| resolver.report()),

@@ -12,7 +12,7 @@ use std::{collections::BTreeSet, future::pending, io, rc::Rc, sync::Arc, time::D
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use ledgerline_host::{advice, twin_file::TwinFile};
 use ledgerline_protocol::{
-    Address, ClusterState, Process,
+    Address, ClusterState, Process, Release,
     limits::COPIES,
     messages::control::{Identify, Learn},
 };
@@ -30,8 +30,13 @@ const LOOK_EVERY: Duration = Duration::from_secs(2);
 pub(crate) struct OvertakenBy(pub Arc<ClusterState>);
 
 impl OvertakenBy {
-    pub(super) async fn load(disk: &dyn Disk) -> io::Result<Option<Arc<ClusterState>>> {
-        Ok(TwinFile::<Self>::load(disk, FILE).await?.map(|it| it.0))
+    pub(super) async fn load(
+        disk: &dyn Disk,
+        release: &Release,
+    ) -> io::Result<Option<Arc<ClusterState>>> {
+        let mut later = TwinFile::<Self>::load(disk, FILE).await?.map(|it| it.0);
+        later.iter_mut().for_each(|state| release.raise(state));
+        Ok(later)
     }
 
     async fn save(&self, disk: &dyn Disk) -> io::Result<()> {
@@ -89,7 +94,7 @@ impl Node {
         for turn in 0.. {
             host.runtime.tick(LOOK_EVERY).await;
             let own = host.cluster_state().filter(|it| it.coordinators.includes(host.address()));
-            let Some(own) = own.filter(|it| it.records_runs()) else { continue };
+            let Some(own) = own else { continue };
             let mut former = self.contacts.borrow().clone();
             former.retain(|at| own.processes().all(|it| it.address != *at));
             let Some(at) = former.get(turn % former.len().max(1)) else { continue };

@@ -14,7 +14,7 @@ use ledgerline_runtime::{Pacer, race};
 
 use super::{
     ANSWER_TIMEOUT, SiteService,
-    primary::{Primary, is_confirmed_by, review_interval},
+    primary::{Primary, review_interval},
 };
 
 /// Rounds overlap, and each costs the standby and the witness a transaction.
@@ -89,7 +89,12 @@ impl SiteService {
         ask: ConfirmPrimary,
         reply: Responder<ConfirmPrimary>,
     ) {
-        if is_confirmed_by(&self.database, &ask).await {
+        // Only a client that knows its site's present record gets a read version.
+        let tx = self.database.begin();
+        if let Ok(Ok(_)) = self.host.runtime.timeout(ANSWER_TIMEOUT, tx.read_version()).await
+            && let Some(view) = self.database.view().get()
+            && view.cluster_state.site().is_some_and(|it| it.confirms(ask.attachment, ask.epoch))
+        {
             reply.send(&());
         }
     }

@@ -6,15 +6,9 @@
 //! must first tell the witness that it goes on *alone*. The witness then refuses a failover, so nobody need be asked.
 //! If it has allowed one already, it refuses the primary instead.
 
-use std::{
-    cell::{Cell, RefCell},
-    convert::Infallible,
-    future::pending,
-    sync::Arc,
-    time::Duration,
-};
+use std::{cell::Cell, convert::Infallible, future::pending, sync::Arc, time::Duration};
 
-use ledgerline_client::{Database, Options, sites::Distant};
+use ledgerline_client::sites::Distant;
 use ledgerline_host::Host;
 use ledgerline_protocol::{
     Generation, LogSet, Version,
@@ -24,8 +18,6 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::{Signal, probe, race};
 
-use super::ANSWER_TIMEOUT;
-
 /// The limit is reviewed this many times within the lag that is allowed.
 const REVIEWS: u32 = 32;
 
@@ -34,8 +26,6 @@ pub(super) struct Primary {
     site: Arc<Site>,
     generation: Generation,
     standby: Option<Distant>,
-    /// A client of the standby, while that may have nodes of protocol 11, which lack [`ConfirmPrimary`].
-    old_standby: RefCell<Option<Database>>,
     witness: Option<Distant>,
     /// The standby's progress.
     replicated: Cell<Option<Version>>,
@@ -53,21 +43,12 @@ fn lag_versions_max(site: &Site) -> u64 {
     site.witness.as_ref().map_or(0, |witness| witness.lag_versions_max)
 }
 
-/// Only a client that knows its site's present record gets a read version.
-pub(super) async fn is_confirmed_by(standby: &Database, ask: &ConfirmPrimary) -> bool {
-    let tx = standby.begin();
-    matches!(standby.runtime().timeout(ANSWER_TIMEOUT, tx.read_version()).await, Ok(Ok(_)))
-        && standby.view().get().is_some_and(|view| {
-            view.cluster_state.site().is_some_and(|site| site.confirms(ask.attachment, ask.epoch))
-        })
-}
-
 impl Primary {
     pub fn new(host: &Host, site: Arc<Site>, generation: Generation) -> Self {
         let standby = site.peer.as_ref().map(|peer| Distant::new(&host.runtime, peer));
         let witness = site.witness.as_ref().map(|it| Distant::new(&host.runtime, &it.cluster));
-        let (old_standby, replicated, testified, covered) = Default::default();
-        Self { site, generation, standby, old_standby, witness, replicated, testified, covered }
+        let (replicated, testified, covered) = Default::default();
+        Self { site, generation, standby, witness, replicated, testified, covered }
     }
 
     pub async fn run(&self, host: &Host) -> Infallible {
@@ -78,7 +59,7 @@ impl Primary {
             let witness = race(self.consult_witness(host), self.check_testimony(host));
             match race(self.follow_standby(host), witness).await {}
         };
-        stop(host, &self.generation.logs, race(self.hear_of_successor(host), limit).await).await
+        stop(host, &self.generation.logs, race(self.hear_of_successor(), limit).await).await
     }
 
     /// The limit, once it is sure that this site had not been replaced when it was asked. It may never end.
@@ -103,10 +84,7 @@ impl Primary {
     }
 
     async fn ask_standby(&self, ask: ConfirmPrimary) -> Option<()> {
-        let Some(standby) = self.old_standby.borrow().clone() else {
-            return self.standby.as_ref()?.call(&ask).await;
-        };
-        is_confirmed_by(&standby, &ask).await.then_some(())
+        self.standby.as_ref()?.call(&ask).await
     }
 
     async fn ask_witness(&self, claim: Claim) -> Option<Result<Testimony, Testimony>> {
@@ -117,20 +95,12 @@ impl Primary {
         self.ask_witness(Claim::INQUIRY).await.map(|(Ok(known) | Err(known))| known)
     }
 
-    async fn hear_of_successor(&self, host: &Host) -> SiteChange {
+    async fn hear_of_successor(&self) -> SiteChange {
         let (Some(standby), Some(peer)) = (&self.standby, &self.site.peer) else {
             return pending().await;
         };
         let news = Signal::new(None);
         let listen = standby.follow_views(|view| {
-            let connect = || {
-                Database::connect_to_site(host.runtime.clone(), &peer.file())
-                    .with_options(Options::system())
-            };
-            match view.cluster_state.cluster_version < 12 {
-                true => _ = self.old_standby.borrow_mut().get_or_insert_with(connect),
-                false => drop(self.old_standby.take()),
-            }
             let Some(theirs) = view.cluster_state.site() else { return };
             let heard = SiteChange::Heard { from: peer.id, theirs: theirs.clone().into() };
             if heard.is_due(Some(&self.site)) == Ok(true) {

@@ -169,7 +169,7 @@ pub fn unknown_folders(node: &NodeStatus) -> Option<String> {
 /// The oldest hold, in words, if it is further behind than a reader that keeps up would leave it.
 pub fn old_hold(status: &Status) -> Option<String> {
     let hold = status.distribution.as_ref()?.oldest_hold.as_ref()?;
-    let is_old = hold.age.unwrap_or(status.version.time_since(hold.version)) > HOLD_AGE_USUAL;
+    let is_old = hold.age > HOLD_AGE_USUAL;
     is_old.then(|| format!("the hold {:?} at version {}", hold.name, hold.version))
 }
 

@@ -111,23 +111,11 @@ impl Report<'_> {
         self.0.nodes.iter().filter(|node| node.down_for.is_none())
     }
 
-    /// Only proxies know outcomes. Under protocol 11 they do not say, and the resolvers' counts give an estimate.
-    fn commits_and_conflicts(&self) -> (u64, u64) {
-        if let Some(rates) =
-            self.up().map(|node| node.report.commit_rates).collect::<Option<Vec<_>>>()
-        {
-            let commits = rates.iter().map(|one| one.committed_per_second).sum();
-            return (commits, rates.iter().map(|one| one.conflicts_per_second).sum());
-        }
-        let resolvers = self.up().filter_map(|node| node.report.resolver.as_ref());
-        let conflicts = resolvers.clone().map(|one| one.conflicts_per_second).sum();
-        let attempts: u64 = resolvers.map(|one| one.transactions_per_second).sum();
-        (attempts.saturating_sub(conflicts), conflicts)
-    }
-
     fn load(&self) -> String {
         let storage = self.up().filter_map(|node| node.report.storage.as_ref());
-        let (commits, conflicts) = self.commits_and_conflicts();
+        let rates = self.up().map(|node| node.report.commit_rates);
+        let commits: u64 = rates.clone().map(|one| one.committed_per_second).sum();
+        let conflicts: u64 = rates.map(|one| one.conflicts_per_second).sum();
         format!(
             "{commits} commits/s, {conflicts} conflicts/s, {} reads/s, {}/s written with copies",
             storage.clone().map(|one| one.reads_per_second).sum::<u64>(),

@@ -345,10 +345,6 @@ impl SiteAdmin {
         };
         let look = self.runtime.timeout(VIEW_TIMEOUT, look).await.ok().flatten();
         let (site, serves_tenants) = look.ok_or(AdminError::NoController)?;
-        // Nodes of protocol 11 would leave the suspension in place through a later seeding.
-        if serves_tenants && self.has_old_nodes().await {
-            return refuse("this site's nodes must first be upgraded");
-        }
         // By its read, this commits in no generation of a later role.
         let suspend = async |tx: Transaction| {
             if !database.are_tenants_suspended(&tx).await?
@@ -371,25 +367,11 @@ impl SiteAdmin {
     }
 
     async fn stop(&self, site: &Site) -> Result<()> {
-        if site.is_standby() && !self.can_stop().await? {
-            return refuse("this site's upgrade must first be finalized");
-        }
         let stop = SiteChange::Stop { attachment: site.attachment, epoch: site.epoch };
         if site.is_standby() {
             self.change(stop, CHANGE_TIMEOUT).await?;
         }
         Ok(())
-    }
-
-    async fn has_old_nodes(&self) -> bool {
-        let status = super::status(&self.nodes.rpc().unaffiliated(), &self.file()).await;
-        status.is_ok_and(|it| it.nodes.iter().any(|node| node.info.release.protocols.newest < 12))
-            && !self.can_stop().await.unwrap_or(true)
-    }
-
-    async fn can_stop(&self) -> Result<bool> {
-        let view = super::newest_view(&self.nodes.rpc().unaffiliated(), &self.file()).await?;
-        Ok(view.cluster_state.cluster_version >= 12)
     }
 
     pub async fn are_tenants_suspended(&self) -> Result<bool> {

@@ -26,7 +26,6 @@ struct Sighting {
     admin: SiteAdmin,
     site: Arc<Site>,
     is_running: bool,
-    can_call_off: bool,
 }
 
 impl SiteAdmin {
@@ -164,8 +163,7 @@ impl SiteAdmin {
 
         // The site to which this one has handed over must not take over meanwhile.
         let call_off = SiteChange::CallOff { attachment, epoch: epoch.saturating_sub(1) };
-        if let Some(other) =
-            running.filter(|it| it.can_call_off && site.role == SiteRole::HandedOver)
+        if let Some(other) = running.filter(|_| site.role == SiteRole::HandedOver)
             && call_off.is_due(Some(&other.site)) == Ok(true)
         {
             other.admin.change(call_off, CHANGE_TIMEOUT).await?;
@@ -185,7 +183,7 @@ impl SiteAdmin {
     async fn suspend_tenants(&self, site: &Site) -> Result<()> {
         let database = self.database();
         let table = self.runtime.timeout(VIEW_TIMEOUT, database.tenants()).await;
-        if matches!(table, Ok(Ok(table)) if table.is_empty()) || !self.can_stop().await? {
+        if matches!(table, Ok(Ok(table)) if table.is_empty()) {
             return Ok(());
         }
         self.stop(site).await?;
@@ -212,8 +210,8 @@ impl SiteAdmin {
             pause.await;
         }
         let status = last?;
-        let (is_running, can_call_off) = (is_running(&status), status.cluster_version >= Some(12));
-        Some(Sighting { admin, site: status.configuration.site?, is_running, can_call_off })
+        let is_running = is_running(&status);
+        Some(Sighting { admin, site: status.configuration.site?, is_running })
     }
 
     /// Gives this site, whose record is `own`, that of the `other`, which may not reach it. Returns its record then.
