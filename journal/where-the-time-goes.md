@@ -2,6 +2,7 @@
 
 **As it stands:** eca5f8b1 holds 150,000 saves a second of the peak's 250,000, at 111 ms a save against a limit of 13. Its machines mostly wait for each other, above all for the sequencer's network and the slowest resolver.
 So the roles must coordinate differently, and tuning will not do. [A skeleton](pipeline-experiments/README.md) shows which pattern does better.
+[`scripts/machines`](../docs/benchmarks.md#on-separate-machines) makes these tables.
 
 ## eca5f8b1
 

@@ -114,6 +114,12 @@ impl Step {
         }
     }
 
+    pub fn summary(&self, counted: &str) -> String {
+        let times = self.kinds.get(counted).map(|it| (it.p50_ms, it.p99_ms));
+        let (Self { rate, errors, .. }, (p50, p99)) = (self, times.unwrap_or((f64::NAN, f64::NAN)));
+        format!("{rate:.0} {counted}s a second, p50 {p50:.1} and p99 {p99:.0} ms, {errors} errors")
+    }
+
     /// Works out the rest, once the figures by kind are in.
     pub fn conclude(
         &mut self,

@@ -5,6 +5,7 @@
 
 mod cpu;
 mod session;
+mod step_lines;
 
 use std::{num::NonZeroUsize, path::PathBuf, sync::Arc, time::Duration};
 
@@ -161,6 +162,10 @@ struct Options {
     /// Step up from --rate [default: 1000] to find the top rate within --p99-ms
     #[arg(long, conflicts_with_all = ["clients", "burst_rate"])]
     find_top: bool,
+    /// After loading, run a step for each line RATE SECONDS of standard input, until it ends or says `end`.
+    /// The load and each step are reported as they end
+    #[arg(long, requires = "json", conflicts_with_all = ["rate", "clients", "find_top", "seconds"])]
+    steps_from_input: bool,
     /// The latency within which a rate counts as sustained
     #[arg(long, default_value_t = 25.0, value_parser = positive)]
     p99_ms: f64,

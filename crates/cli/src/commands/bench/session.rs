@@ -15,8 +15,8 @@ use ledgerline_runtime::race;
 use ledgerline_workloads::{Burst, Error, Kind, Pace, Plan, Workload};
 use tokio::{signal::ctrl_c, time::sleep};
 
-use super::{Options, cpu::Meter};
-use crate::terminal::{Progress, note};
+use super::{Options, cpu::Meter, step_lines};
+use crate::terminal::{Progress, note, say};
 
 /// How long a cluster may make no headway before we give up on it.
 const TIME_LIMIT: Duration = Duration::from_secs(60);
@@ -90,10 +90,13 @@ impl<'a> Session<'a> {
 
     async fn steps(&mut self) -> Result<()> {
         let options = self.options;
+        if options.steps_from_input {
+            return self.steps_from_input().await;
+        }
         if options.find_top {
             return self.find_top(options.rate.first().copied().unwrap_or(1000.0)).await;
         }
-        let open = options.rate.iter().map(|&rate| self.open(rate));
+        let open = options.rate.iter().map(|&rate| self.open(rate, options.seconds));
         let closed = options.clients.iter().map(|clients| Pace::Closed { clients: clients.get() });
         let mut paces: Vec<_> = open.chain(closed).collect();
         if paces.is_empty() {
@@ -101,17 +104,36 @@ impl<'a> Session<'a> {
         }
         for pace in paces {
             if !self.is_stopped() {
-                self.step(pace).await?;
+                self.step(pace, options.seconds).await?;
             }
         }
         Ok(())
     }
 
+    async fn steps_from_input(&mut self) -> Result<()> {
+        say!("{}", serde_json::to_string(&self.report)?)?;
+        let mut lines = step_lines::read();
+        loop {
+            let stopped = async {
+                while !self.is_stopped() {
+                    sleep(LOOK_EVERY).await;
+                }
+                None
+            };
+            let Some((rate, seconds)) = race(stopped, lines.recv()).await else { return Ok(()) };
+            self.step(self.open(rate, seconds), seconds).await?;
+            let step = self.report.steps.pop().expect("a step has just ended");
+            note(step.summary(self.report.counted));
+            say!("{}", serde_json::to_string(&step)?)?;
+        }
+    }
+
     async fn find_top(&mut self, first: f64) -> Result<()> {
+        let seconds = self.options.seconds;
         let (mut sustained, mut failed) = (None, None);
         let (mut rate, mut halvings) = (first, 0);
         while halvings <= SEARCH_HALVINGS && rate >= first / 8.0 && !self.is_stopped() {
-            match self.step(self.open(rate)).await? {
+            match self.step(self.open(rate, seconds), seconds).await? {
                 true => sustained = Some(rate),
                 false => failed = Some(rate),
             }
@@ -128,16 +150,16 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    fn open(&self, rate: f64) -> Pace {
-        let Options { warm_up, seconds, burst_rate, in_flight_max, .. } = *self.options;
+    fn open(&self, rate: f64, seconds: Duration) -> Pace {
+        let Options { warm_up, burst_rate, in_flight_max, .. } = *self.options;
         let (from, until) = (warm_up + seconds / 4, warm_up + seconds * 3 / 4);
         let burst = burst_rate.map(|rate| Burst { rate, from, until });
         Pace::Open { rate, in_flight_max: in_flight_max.get(), burst }
     }
 
     /// Returns whether the pace was sustained.
-    async fn step(&mut self, pace: Pace) -> Result<bool> {
-        let Options { warm_up, seconds, interval, p99_ms, .. } = *self.options;
+    async fn step(&mut self, pace: Pace, seconds: Duration) -> Result<bool> {
+        let Options { warm_up, interval, p99_ms, .. } = *self.options;
         let plan = Plan { pace, length: warm_up + seconds, grace: TIME_LIMIT };
         let mut step = Step::new(pace);
         note(step.title(self.report.counted));
