@@ -12,7 +12,7 @@ use ledgerline_protocol::{
 use ledgerline_runtime::provoke;
 
 use super::{
-    placement::resolver_begins,
+    placement::in_new_ranges,
     roster::{Health, Member, Roster},
     shape::{self, LOAD_HIGH, Shape},
     state::Controller,
@@ -72,9 +72,7 @@ impl Controller {
             let holders = Vec::from_iter(resolvers.iter().map(|it| it.process.clone()));
             let mut holders = resized(holders, wanted.resolvers, sequencer, spares);
             holders.rotate_left(usize::from(is_provoked));
-            let begins = resolver_begins(roster, cluster_state, holders.len());
-            let partition = |(begin, process)| ResolverPartition { begin, process };
-            next.resolvers = begins.into_iter().zip(holders).map(partition).collect();
+            next.resolvers = in_new_ranges(roster, cluster_state, holders);
         }
         next.proxies = resized(proxies.clone(), wanted.proxies, sequencer, spares);
         Some(next)

@@ -1,4 +1,7 @@
 //! Which nodes get which roles. Pure functions of the roster.
+//!
+//! A role that moves needs new connections, from every client or storage server. So of equally good nodes, a
+//! role goes to the one that has it, and otherwise to one that has none, so that no other role must move.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -84,9 +87,8 @@ impl Placement {
         time_limit: Duration,
         now: Instant,
     ) -> Option<Self> {
-        let incumbents = cluster_state.generation.iter().flat_map(Generation::processes);
-        let incumbents: BTreeSet<_> = incumbents.collect();
-        let mut assignment = Assignment::new(roster, controller, &incumbents);
+        let held = cluster_state.generation.as_ref().map(seats).unwrap_or_default();
+        let mut assignment = Assignment::new(roster, controller, held);
         assignment.stand_ins.extend(roster.possible_stand_ins(cluster_state));
         let blame = |member: &Member| roster.probations.blame_of(&member.process().machine);
         let is_worse_than_stalls = |problem| problem != Problem::Stalls;
@@ -119,7 +121,7 @@ impl Placement {
         let together = shape.proxies == 1;
         // Logs are placed first, to get the best disks, unless the front's one node is the busier.
         let early = (together && has_heavy_front(roster, cluster_state))
-            .then(|| assignment.assign(1, rank, |_| true))
+            .then(|| assignment.assign(Seat::Sequencer, 1, rank, |_| true))
             .flatten();
         // Each node that shares a hung disk would fail one more attempt to recover.
         let stuck = roster.machines_with_stuck_disks(time_limit);
@@ -151,21 +153,23 @@ impl Placement {
         assignment.sort(rank);
         assignment.spread();
         let front = match together {
-            true => Some(early.or_else(|| assignment.assign(1, rank, |_| true))?.pop()?),
+            true => Some(
+                early.or_else(|| assignment.assign(Seat::Sequencer, 1, rank, |_| true))?.pop()?,
+            ),
             false => None,
         };
         // Everybody waits for the sequencer and the resolvers, so they are placed before the proxies.
         let resolvers = match &front {
             Some(front) if shape.resolvers == 1 => vec![front.clone()],
-            _ => assignment.assign(shape.resolvers, rank, |_| true)?,
+            _ => assignment.assign(Seat::Resolver, shape.resolvers, rank, |_| true)?,
         };
         let sequencer = match (&front, &resolvers[..]) {
             (Some(only), _) | (None, [only]) => only.clone(),
-            _ => assignment.assign(1, rank, |_| true)?.pop()?,
+            _ => assignment.assign(Seat::Sequencer, 1, rank, |_| true)?.pop()?,
         };
         let proxies = match front {
             Some(front) => vec![front],
-            None => assignment.assign(shape.proxies, rank, |_| true)?,
+            None => assignment.assign(Seat::Proxy, shape.proxies, rank, |_| true)?,
         };
         // A fourth log is never on the sequencer's node, and on a resolver's only if no other is
         // left. Commits wait for those nodes anyway, so there it covers only for a slow disk.
@@ -173,10 +177,11 @@ impl Placement {
         let rank_as_fourth =
             |it: &Member, roles| (resolvers.contains(it.process()), rank_as_log(it, roles));
         assignment.add_fourth_logs(&mut teams, rank_as_fourth, is_candidate);
-        let begins = resolver_begins(roster, cluster_state, resolvers.len());
-        let resolvers = begins.into_iter().zip(resolvers);
-        let resolvers =
-            resolvers.map(|(begin, process)| ResolverPartition { begin, process }).collect();
+        let resolvers = match cluster_state.generation.as_ref().map(|it| &it.resolvers) {
+            // Reports are partial around a recovery, and lopsided ranges are cut anew without one.
+            Some(old) if old.len() == resolvers.len() => in_same_ranges(old, &resolvers),
+            _ => in_new_ranges(roster, cluster_state, resolvers),
+        };
         Some(Self { sequencer, proxies, resolvers, teams })
     }
 
@@ -234,25 +239,53 @@ fn has_heavy_front(roster: &Roster, cluster_state: &ClusterState) -> bool {
     })
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Seat {
+    Sequencer,
+    Resolver,
+    Proxy,
+    /// In this team, to which its proxies and storage servers are connected.
+    Log(usize),
+}
+
+/// The roles of each node.
+fn seats(generation: &Generation) -> BTreeMap<&Process, Vec<Seat>> {
+    let Generation { sequencer, proxies, resolvers, logs } = generation;
+    let mut seats = BTreeMap::<_, Vec<_>>::new();
+    let teams = logs.teams.iter().enumerate();
+    let logs = teams.flat_map(|(team, logs)| logs.iter().map(move |it| (it, Seat::Log(team))));
+    logs.chain(proxies.iter().map(|it| (it, Seat::Proxy)))
+        .chain(resolvers.iter().map(|it| (&it.process, Seat::Resolver)))
+        .chain([(sequencer, Seat::Sequencer)])
+        .for_each(|(process, seat)| seats.entry(process).or_default().push(seat));
+    seats
+}
+
 /// The nodes that are up, each with the number of roles that it has been given so far.
 struct Assignment<'a> {
     candidates: Vec<(&'a Member, usize)>,
     controller: &'a Address,
     stand_ins: BTreeSet<&'a Address>,
+    /// The [`seats`] of the generation that ends.
+    held: BTreeMap<&'a Process, Vec<Seat>>,
 }
 
 impl<'a> Assignment<'a> {
     /// Lines the nodes up in the order that decides among equals.
-    fn new(roster: &'a Roster, controller: &'a Address, incumbents: &BTreeSet<&Process>) -> Self {
+    fn new(
+        roster: &'a Roster,
+        controller: &'a Address,
+        held: BTreeMap<&'a Process, Vec<Seat>>,
+    ) -> Self {
         let mut members: Vec<_> = roster.up().collect();
         members.sort_by(|a, b| a.recent_load.total_cmp(&b.recent_load));
-        members.sort_by_key(|m| {
-            (m.process().address == *controller, !incumbents.contains(m.process()))
-        });
+        members
+            .sort_by_key(|m| (m.process().address == *controller, !held.contains_key(m.process())));
         let mut this = Self {
             candidates: members.into_iter().map(|member| (member, 0)).collect(),
             controller,
             stand_ins: roster.stand_ins(),
+            held,
         };
         this.spread();
         this
@@ -279,11 +312,15 @@ impl<'a> Assignment<'a> {
     /// Gives one more role to the best `count` nodes that `suits` accepts, asking it in rank order.
     fn assign<K: Ord>(
         &mut self,
+        seat: Seat,
         count: usize,
         rank: impl Fn(&Member, usize) -> K,
         mut suits: impl FnMut(&Member) -> bool,
     ) -> Option<Vec<Process>> {
-        self.sort(rank);
+        self.candidates.sort_by_cached_key(|(member, roles)| {
+            let held = self.held.get(member.process());
+            (rank(member, *roles), !held.is_some_and(|it| it.contains(&seat)), held.is_some())
+        });
         let suited = self.candidates.iter_mut().filter(|(member, _)| suits(member));
         let chosen: Vec<_> = suited.take(count).collect();
         let give = |(member, roles): &mut (&Member, usize)| {
@@ -313,7 +350,8 @@ impl<'a> Assignment<'a> {
             };
             // Zones count for more than classes, but not for more than health.
             let mut members = Vec::new();
-            let spread = self.assign(COPIES, &rank, |member| {
+            let seat = Seat::Log(teams.len());
+            let spread = self.assign(seat, COPIES, &rank, |member| {
                 let suits = is_free(member)
                     && is_spare(member)
                     && zones::may_join(&members, &member.info)
@@ -327,7 +365,7 @@ impl<'a> Assignment<'a> {
                     |it: &Member| are_stand_ins_last && stand_ins.contains(&it.process().address);
                 let rank = |member: &Member, roles| (is_last(member), rank(member, roles));
                 let mut members = Vec::<NodeInfo>::new();
-                self.assign(COPIES, rank, |member| {
+                self.assign(seat, COPIES, rank, |member| {
                     let suits = is_free(member)
                         && (teams.is_empty() && !must_be_spare || is_spare(member))
                         && members.iter().all(|it| it.process.machine != member.process().machine)
@@ -358,7 +396,7 @@ impl<'a> Assignment<'a> {
             let nodes = self.candidates.iter().map(|(member, _)| &member.info);
             let members: Vec<_> =
                 nodes.filter(|it| teams[team].contains(&it.process)).cloned().collect();
-            let fourth = self.assign(LOG_TEAM_SIZE - COPIES, &rank, |member| {
+            let fourth = self.assign(Seat::Log(team), LOG_TEAM_SIZE - COPIES, &rank, |member| {
                 member.report.disk_error.is_none()
                     && is_spare(member)
                     && !teams.iter().flatten().any(|log| log == member.process())
@@ -370,12 +408,28 @@ impl<'a> Assignment<'a> {
     }
 }
 
-/// Cuts the key space so that each resolver gets an equal part of the recent work.
-pub(super) fn resolver_begins(
+/// The `old` ranges, each with its old resolver if that is among the as many `resolvers`.
+fn in_same_ranges(old: &[ResolverPartition], resolvers: &[Process]) -> Vec<ResolverPartition> {
+    let mut newcomers = resolvers.iter().filter(|&new| old.iter().all(|it| it.process != *new));
+    let mut partitions = old.to_vec();
+    for vacant in partitions.iter_mut().filter(|it| !resolvers.contains(&it.process)) {
+        vacant.process = newcomers.next().expect("one has come for each that left").clone();
+    }
+    partitions
+}
+
+pub(super) fn in_new_ranges(
     roster: &Roster,
     cluster_state: &ClusterState,
-    resolvers: usize,
-) -> Vec<Key> {
+    resolvers: Vec<Process>,
+) -> Vec<ResolverPartition> {
+    let begins = resolver_begins(roster, cluster_state, resolvers.len());
+    let partition = |(begin, process)| ResolverPartition { begin, process };
+    begins.into_iter().zip(resolvers).map(partition).collect()
+}
+
+/// Cuts the key space so that each resolver gets an equal part of the recent work.
+fn resolver_begins(roster: &Roster, cluster_state: &ClusterState, resolvers: usize) -> Vec<Key> {
     let partitions = cluster_state.generation.iter().flat_map(|generation| &generation.resolvers);
     let reports =
         partitions.clone().filter_map(|s| roster.get(&s.process.address)?.report.resolver.as_ref());

@@ -8,5 +8,6 @@ mod many_resolvers;
 mod overload;
 mod recalled_loans;
 mod recent_ids;
+mod roles_in_place;
 mod slow_resolvers;
 mod turns;
