@@ -1,7 +1,7 @@
 # The peak with default settings
 
 **As it stands:** not held. Two runs on 120 storage machines did 235,000 and 215,000 of 250,000 saves a second, and never worked off the backlog of their start. Both held 150,000, at over 50 pings a save.
-Nothing was lost or wrong, through seven power cuts. A large cluster now keeps a quarter of its roles, and gets them all in a surge. [The capacity page](../docs/capacity.md#measured-on-120-storage-machines) has the machines and the main figures.
+Nothing was lost or wrong, through seven power cuts. A large cluster then kept a quarter of its roles, and got them all in a surge. It now [keeps them all](roles-in-place.md). [The capacity page](../docs/capacity.md#measured-on-120-storage-machines) has the machines and the main figures.
 
 ## Questions for 120 machines
 

@@ -1,6 +1,6 @@
 # Roles that follow the load
 
-**As it stands:** a small cluster begins with one front and one team of logs. Proxies, resolvers and their key ranges follow the load without a recovery, in steps 2.5 s apart. Teams follow bytes, by a recovery. A large cluster also has [a floor, and surges](peak.md).
+**As it stands:** a small cluster begins with one front and one team of logs. Proxies, resolvers and their key ranges follow the load without a recovery, in steps 2.5 s apart. Teams follow bytes, by a recovery. A large cluster's counts [no longer follow the load](roles-in-place.md).
 
 ## The problem
 

@@ -14,12 +14,14 @@ use ledgerline_runtime::provoke;
 use super::{
     placement::in_new_ranges,
     roster::{Health, Member, Roster},
-    shape::{self, LOAD_HIGH, Shape},
+    shape::{self, Shape},
     state::Controller,
 };
 
-/// The ranges are cut anew when an overworked resolver has this many times its share of the work.
-const LOPSIDED: f64 = 1.4;
+/// The ranges are cut anew when a resolver has this many times its share of the work, and spends this much of
+/// its time on the excess.
+const LOPSIDED: f32 = 1.4;
+const EXCESS_LOAD_MAX: f32 = 0.2;
 /// A provoked change comes at one in so many of the controller's passes, and has up to so many of a role.
 const PROVOKED_ONE_IN: usize = 8;
 const PROVOKED_COUNT_MAX: usize = 3;
@@ -44,11 +46,11 @@ impl Controller {
     ) -> Option<Generation> {
         let Generation { sequencer, proxies, resolvers, logs } = generation;
         let (runtime, teams) = (&self.host.runtime, logs.teams.len());
-        let present = Shape { proxies: proxies.len(), resolvers: resolvers.len(), teams };
+        let present = Shape::of(generation);
         let is_provoked = provoke("controller: changed the front for no reason")
             && runtime.random_below(PROVOKED_ONE_IN) == 0;
         let any_count = || 1 + runtime.random_below(PROVOKED_COUNT_MAX);
-        // Even in a surge, maps must be a period apart, so that those which are kept span the window.
+        // Maps must be a period apart, so that those which are kept span the window.
         let has_rested = roster.get(&sequencer.address)?.load.short().is_some();
         let wanted = match is_provoked {
             true => Shape { proxies: any_count(), resolvers: any_count(), teams },
@@ -56,11 +58,15 @@ impl Controller {
             false => Shape { resolvers: present.resolvers, ..Shape::wanted(roster, cluster_state) },
         };
         let configuration = &cluster_state.configuration;
-        let wanted = Shape {
+        let mut wanted = Shape {
             proxies: configuration.proxies.map_or(wanted.proxies, |_| present.proxies),
             resolvers: configuration.resolvers.map_or(wanted.resolvers, |_| present.resolvers),
             teams,
         };
+        if wanted.resolvers > present.resolvers && !is_provoked {
+            let spares = self.spares_in_order(roster, cluster_state).len();
+            wanted.resolvers = wanted.resolvers.min(present.resolvers + spares);
+        }
         let is_recut =
             wanted.resolvers != present.resolvers || is_lopsided(roster, resolvers) || is_provoked;
         if wanted == present && !is_recut {
@@ -120,15 +126,19 @@ fn resized(
     holders.into_iter().chain(spares).chain([sequencer.clone()]).take(count).collect()
 }
 
-/// Whether an overworked resolver has far more than its share, and of keys that can be divided.
+/// Whether a resolver has far more than its share, and of keys that can be divided.
 fn is_lopsided(roster: &Roster, resolvers: &[ResolverPartition]) -> bool {
     let members = resolvers.iter().filter_map(|it| roster.get(&it.process.address));
-    let work =
-        members.filter_map(|it: &Member| Some((it.report.resolver.as_ref()?, it.load.short()?)));
-    let total = work.clone().map(|(report, _)| report.ranges_per_second).sum::<u64>() as f64;
+    // A load that has only just begun counts at once.
+    let work = members.filter_map(|Member { report, load, .. }: &Member| {
+        Some((report.resolver.as_ref()?, load.short()?.max(report.busy)))
+    });
+    let total = work.clone().map(|(report, _)| report.ranges_per_second).sum::<u64>();
+    let share = total as f32 / resolvers.len() as f32;
     work.into_iter().any(|(report, load)| {
-        load >= LOAD_HIGH
-            && report.ranges_per_second as f64 > LOPSIDED * total / resolvers.len() as f64
+        let ranges = report.ranges_per_second as f32;
+        ranges > LOPSIDED * share
+            && load * (1.0 - share / ranges) >= EXCESS_LOAD_MAX
             && 2 * BTreeSet::from_iter(&report.quantiles).len() > report.quantiles.len()
     })
 }

@@ -47,7 +47,6 @@ mod stand_ins;
 mod state;
 mod status;
 mod succession;
-mod surge;
 #[cfg(test)]
 mod tests;
 mod upgrade;

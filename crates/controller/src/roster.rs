@@ -19,8 +19,6 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::Instant;
 
-use super::surge::Surge;
-
 /// A cluster that is starting or growing is left to settle before any optional recovery.
 const SETTLE: Duration = Duration::from_secs(1);
 /// Nodes that come and go for longer than this are no longer waited for, since one may never stop.
@@ -40,6 +38,7 @@ const AUTOMATIC_AFRESH: Duration = Duration::from_secs(60);
 const LOAD_PERIODS: [Duration; 2] = [Duration::from_millis(2500), Duration::from_secs(10)];
 /// A node's recent load is averaged over about this long, so a pause in commits hardly shows in it.
 const LOAD_RECENT: Duration = Duration::from_secs(3);
+const PEAK_HALF_LIFE: Duration = Duration::from_mins(10);
 
 #[derive(Default)]
 pub struct Roster {
@@ -58,7 +57,8 @@ pub struct Roster {
     pub committed: BatchId,
     pub last_commit: Option<Instant>,
     pub steadiness: Steadiness,
-    pub surge: Surge,
+    /// How much work the logs have had, in full teams.
+    pub team_work: FadingPeak,
     /// When a node last came or went.
     last_change: Instant,
     /// The first change that followed a quiet time of [`SETTLE`].
@@ -156,6 +156,20 @@ impl LoadAverage {
         if now - *self.since.get_or_insert(now) >= period {
             *self = Self { last: Some(self.sum / self.reports as f32), ..Self::default() };
         }
+    }
+}
+
+/// The highest of a measurement, which counts for half as much after each [`PEAK_HALF_LIFE`].
+#[derive(Default)]
+pub struct FadingPeak {
+    pub value: f32,
+    observed: Instant,
+}
+
+impl FadingPeak {
+    pub fn observe(&mut self, value: f32, now: Instant) {
+        let half_lives = (now - self.observed).div_duration_f32(PEAK_HALF_LIFE);
+        *self = Self { value: value.max(self.value * 0.5f32.powf(half_lives)), observed: now };
     }
 }
 
@@ -392,6 +406,11 @@ impl Roster {
 
     pub fn has_inherited(&self) -> bool {
         self.unheard.is_some()
+    }
+
+    /// How many nodes are expected that this controller has not heard from, once it knows.
+    pub fn unheard_count(&self) -> Option<usize> {
+        self.unheard.as_ref().map(BTreeMap::len)
     }
 
     /// Every node that is up, or is expected back.

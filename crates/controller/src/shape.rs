@@ -1,13 +1,12 @@
 //! How many proxies, resolvers and teams of logs a cluster should have.
 //!
-//! Every further role lengthens every commit, so the counts follow the load. A small cluster
-//! begins with a *lone front*, where one node is sequencer, proxy and resolver, and one team.
-//! Counts grow on the load of a few seconds, as far as there are spare nodes. They shrink on a longer
-//! average, and the thresholds are far apart.
+//! A *wide* cluster, with [`WIDE_FROM`] nodes for the pipeline, uses them whether or not it has load. Its
+//! peak is twenty times what one node carries, and roles that are added under load come seconds too late.
 //!
-//! That is too slow for a large cluster, whose peak is twenty times what a lone front carries. It is
-//! *provisioned* for the commits that its storage servers and its pipeline nodes can both take. It always
-//! has the roles for a quarter of that, and gets them all at once in a [surge](super::surge).
+//! In any other, the counts follow the load, since every further role lengthens every commit. It begins
+//! with a *lone front*, where one node is sequencer, proxy and resolver, and one team. Counts grow on the
+//! load of a few seconds, as far as there are spare nodes. They shrink on a longer average, and the
+//! thresholds are far apart. A change of teams takes a recovery, so those go by a peak that fades slowly.
 //!
 //! Where many nodes share few cores, nothing grows: a node that waits for a core looks busy, and more
 //! roles would only make it wait longer.
@@ -25,13 +24,15 @@ use ledgerline_host::{
     },
 };
 use ledgerline_protocol::{
-    ClusterState, Generation, Process, limits::LOG_TEAM_SIZE, status::NodeClass,
+    ClusterState, Configuration, Generation, Process,
+    limits::LOG_TEAM_SIZE,
+    status::{Cores, NodeClass},
 };
 
 use super::roster::{Member, Roster};
 
 /// A role's nodes are overworked or underworked beyond these shares of their time.
-pub const LOAD_HIGH: f32 = 0.7;
+const LOAD_HIGH: f32 = 0.7;
 const LOAD_LOW: f32 = 0.3;
 /// What a change aims for.
 const LOAD_WANTED: f32 = 0.5;
@@ -48,17 +49,13 @@ const LOAD_OF_A_SPARE_MAX: f32 = 0.6;
 /// Committed bytes a second, since a network card or a disk can fill before a thread. A proxy sends
 /// each byte four times.
 const PROXY_BYTES: Thresholds = Thresholds { low: 18e6, wanted: 36e6, high: 45e6 };
-const TEAM_BYTES: Thresholds = Thresholds { low: 20e6, wanted: 80e6, high: 110e6 };
-/// The committed bytes a second that one resolver, storage server and pipeline node are provisioned for.
-const RESOLVER_BYTES: f32 = 110e6;
-const STORAGE_SERVER_BYTES: f32 = 6.6e6;
-const PIPELINE_NODE_BYTES: f32 = 11e6;
-/// Where nodes share cores, a storage server counts only for each so many, with its part of the pipeline.
-const CORES_FOR_EACH_SERVER: usize = 3;
-/// The share of the provisioned load that an idle cluster has the roles for.
-const SHARE_KEPT: f32 = 0.25;
-/// A large cluster leaves so many spares, so that a failure puts no role on a storage server.
-const SPARES_KEPT: usize = 2;
+const TEAM_BYTES_FULL: f32 = 110e6;
+/// In full teams.
+const TEAM_WORK: Thresholds = Thresholds { low: 0.2, wanted: 0.72, high: 1.0 };
+/// Each of these nodes must have a core to itself.
+const WIDE_FROM: usize = 20;
+/// What a wide cluster has for each [`WIDE_FROM`] nodes. That leaves three for the sequencer and as spares.
+const WIDE_UNIT: Shape = Shape { proxies: 6, resolvers: 3, teams: 2 };
 /// No role grows beyond this by itself. The sequencer has messages for each in every round.
 const AUTOMATIC_MAX: usize = 64;
 /// With more nodes than this for each core, and more than [`CROWD_NODES_MIN`] in all, nothing grows.
@@ -77,24 +74,48 @@ impl Shape {
 
     pub fn wanted(roster: &Roster, cluster_state: &ClusterState) -> Self {
         let automatic = cluster_state.generation.as_ref().map_or(Self::LEAST, |generation| {
-            let spares =
-                if is_crowded(roster) { Vec::new() } else { spares(roster, cluster_state) };
-            Load { roster, generation }.shape(&spares)
+            Self::wide(roster, &cluster_state.configuration, Self::of(generation)).unwrap_or_else(
+                || {
+                    let spares =
+                        if is_crowded(roster) { Vec::new() } else { spares(roster, cluster_state) };
+                    Load { roster, generation }.shape(&spares)
+                },
+            )
         });
         automatic.unless_configured(cluster_state)
     }
 
-    /// What the cluster should have whatever load has been measured.
-    fn floor(roster: &Roster) -> Self {
-        let bytes = provisioned_bytes(roster);
-        let kept = Self::for_bytes(bytes * SHARE_KEPT);
-        if roster.surge.is_on() && kept != Self::LEAST { Self::for_bytes(bytes) } else { kept }
+    pub fn of(Generation { proxies, resolvers, logs, .. }: &Generation) -> Self {
+        Self { proxies: proxies.len(), resolvers: resolvers.len(), teams: logs.teams.len() }
     }
 
-    fn for_bytes(bytes: f32) -> Self {
-        let [proxies, resolvers, teams] = [PROXY_BYTES.wanted, RESOLVER_BYTES, TEAM_BYTES.wanted]
-            .map(|each| ((bytes / each).round() as usize).clamp(1, AUTOMATIC_MAX));
-        Self { proxies, resolvers, teams }
+    /// `None` unless the cluster is wide. Its `present` counts grow by the nodes that are well, and shrink
+    /// only by those that are gone for good, so that neither a failure nor a new controller changes them.
+    fn wide(roster: &Roster, configuration: &Configuration, present: Self) -> Option<Self> {
+        let sharing = nodes_by_cores(roster.members().filter(|member| !member.is_given_up));
+        let core_share = |member: &Member| {
+            member.report.cores.map_or(1.0, |it| (it.count as f32 / sharing[&it] as f32).min(1.0))
+        };
+        let kept = roster.members().filter(|it| {
+            it.info.class == NodeClass::Pipeline
+                && !it.is_given_up
+                && !configuration.excluded.contains(&it.process().machine)
+        });
+        let well = kept.clone().filter(|it| it.is_up() && is_well(roster, configuration, it));
+        let [well, kept] = [well.map(core_share).sum(), kept.map(core_share).sum()]
+            .map(|cores: f32| cores.round() as usize);
+        // A tenth more, so that a machine can be excluded for a while.
+        let at_most = roster.unheard_count().map_or(usize::MAX, |it| (kept + it) * 11 / 10);
+        let count = |role: fn(Self) -> usize| {
+            let on = |nodes: usize| nodes.saturating_mul(role(WIDE_UNIT)) / WIDE_FROM;
+            role(present).clamp(on(well), on(at_most)).min(AUTOMATIC_MAX)
+        };
+        let was_wide = present.teams >= WIDE_UNIT.teams && present.resolvers >= WIDE_UNIT.resolvers;
+        (well >= WIDE_FROM || was_wide && at_most >= WIDE_FROM).then(|| Self {
+            proxies: count(|it| it.proxies),
+            resolvers: count(|it| it.resolvers),
+            teams: count(|it| it.teams),
+        })
     }
 
     /// With an operator's counts in place of its own.
@@ -114,14 +135,11 @@ impl Shape {
     }
 }
 
-/// Committed bytes a second. Nodes that are down count too, so that a failure changes nothing.
-fn provisioned_bytes(roster: &Roster) -> f32 {
-    let nodes = roster.members().filter(|member| !member.is_given_up);
-    let pipeline = nodes.clone().filter(|it| it.info.class == NodeClass::Pipeline).count();
-    let by_cores =
-        cores(nodes.clone()).map_or(usize::MAX, |it| it as usize / CORES_FOR_EACH_SERVER);
-    let servers = by_cores.min(nodes.count() - pipeline);
-    (servers as f32 * STORAGE_SERVER_BYTES).min(pipeline as f32 * PIPELINE_NODE_BYTES)
+/// How many of the `nodes` share each set of cores.
+fn nodes_by_cores<'a>(nodes: impl Iterator<Item = &'a Member>) -> BTreeMap<Cores, usize> {
+    let mut sharing = BTreeMap::new();
+    nodes.filter_map(|it| it.report.cores).for_each(|it| *sharing.entry(it).or_default() += 1);
+    sharing
 }
 
 /// How many cores the `nodes` have in all, if each of them knows.
@@ -130,16 +148,16 @@ fn cores<'a>(nodes: impl Iterator<Item = &'a Member>) -> Option<u32> {
     sets.map(|all| all.iter().map(|it| it.count).sum())
 }
 
-/// Whether, by the last reports, half of the proxies or of the resolvers have more than they can do.
-pub fn is_overloaded(roster: &Roster, cluster_state: &ClusterState) -> bool {
-    let is_full = |process: &&Process| {
-        let report = roster.get(&process.address).map(|member| &member.report);
-        report.is_some_and(|it| it.busy >= LOAD_SATURATED[1] || !it.commit_wait.is_zero())
-    };
-    cluster_state.generation.as_ref().is_some_and(|Generation { proxies, resolvers, .. }| {
-        2 * proxies.iter().filter(is_full).count() >= proxies.len()
-            || 2 * resolvers.iter().map(|it| &it.process).filter(is_full).count() >= resolvers.len()
-    })
+/// How much the logs have lately had to do, in full teams.
+pub fn team_work(roster: &Roster, cluster_state: &ClusterState) -> f32 {
+    let work = |generation| Load { roster, generation }.team_work()[0];
+    cluster_state.generation.as_ref().and_then(work).unwrap_or(0.0)
+}
+
+pub fn is_well(roster: &Roster, configuration: &Configuration, member: &Member) -> bool {
+    roster.problem_to_avoid(member).is_none()
+        && !member.is_draining(configuration)
+        && roster.probations.blame_of(&member.process().machine) < Charge::Stuck.blame()
 }
 
 /// The nodes that have no role in the pipeline, and could take one.
@@ -159,11 +177,7 @@ pub fn spares<'a>(roster: &'a Roster, cluster_state: &ClusterState) -> Vec<&'a M
                 NodeClass::Storage => false,
             }
     };
-    let is_well = |member: &Member| {
-        roster.problem_to_avoid(member).is_none()
-            && !member.is_draining(&cluster_state.configuration)
-            && roster.probations.blame_of(&member.process().machine) < Charge::Stuck.blame()
-    };
+    let is_well = |member| is_well(roster, &cluster_state.configuration, member);
     roster
         .up()
         .filter(|it| !employed.contains(it.process()) && has_time(it) && is_well(it))
@@ -194,13 +208,8 @@ pub fn stream_interval(roster: &Roster, cluster_state: &ClusterState) -> Duratio
 }
 
 fn is_crowded(roster: &Roster) -> bool {
-    let mut sharing = BTreeMap::<_, usize>::new();
-    roster
-        .up()
-        .filter_map(|it| it.report.cores)
-        .for_each(|it| *sharing.entry(it).or_default() += 1);
     roster.up().count() > CROWD_NODES_MIN
-        && sharing
+        && nodes_by_cores(roster.up())
             .iter()
             .any(|(cores, &nodes)| nodes > NODES_FOR_EACH_CORE_MAX * cores.count as usize)
 }
@@ -254,22 +263,17 @@ impl Load<'_> {
         let Generation { proxies, resolvers, logs, .. } = self.generation;
         // A log competes with shards for the disk, so few nodes that have shards count for a team.
         let with_shards = spares.iter().filter(|it| it.info.class == NodeClass::Any).count();
-        let floor = Shape::floor(self.roster);
-        let mut left =
-            spares.len().saturating_sub(if floor == Shape::LEAST { 0 } else { SPARES_KEPT });
-        let mut within_spares =
-            |[wanted, least]: [usize; 2], count: usize, nodes: usize, kept: usize| {
-                // A count that is nearly at the floor is not worth a change.
-                let least = if 4 * count >= 3 * least { least.min(count) } else { least };
-                let wanted = wanted.max(least).min(count + left.saturating_sub(kept) / nodes);
-                left -= wanted.saturating_sub(count) * nodes;
-                wanted
-            };
+        let mut left = spares.len();
+        let mut within_spares = |wanted: usize, count: usize, nodes: usize, kept: usize| {
+            let wanted = wanted.min(count + left.saturating_sub(kept) / nodes);
+            left -= wanted.saturating_sub(count) * nodes;
+            wanted
+        };
         Shape {
-            resolvers: within_spares([self.resolvers(), floor.resolvers], resolvers.len(), 1, 0),
-            proxies: within_spares([self.proxies(), floor.proxies], proxies.len(), 1, 0),
+            resolvers: within_spares(self.resolvers(), resolvers.len(), 1, 0),
+            proxies: within_spares(self.proxies(), proxies.len(), 1, 0),
             teams: within_spares(
-                [self.teams(), floor.teams],
+                self.teams(),
                 logs.teams.len(),
                 LOG_TEAM_SIZE,
                 with_shards * 3 / 4,
@@ -285,8 +289,11 @@ impl Load<'_> {
 
     /// The committed bytes a second, for each period in which `time` is known.
     fn bytes(&self, time: [Option<f32>; 2]) -> [Option<f32>; 2] {
-        let rate = self.roster.up().map(|member| member.commit_rate).sum();
-        time.map(|known| known.and(Some(rate)))
+        time.map(|known| known.map(|_| self.rate()))
+    }
+
+    fn rate(&self) -> f32 {
+        self.roster.up().map(|member| member.commit_rate).sum()
     }
 
     fn proxies(&self) -> usize {
@@ -332,15 +339,19 @@ impl Load<'_> {
     }
 
     fn teams(&self) -> usize {
-        let teams = &self.generation.logs.teams;
-        let logs = teams.iter().flatten();
-        let time = self.time_of(logs.clone()).map(|all| Some(all? / LOG_TEAM_SIZE as f32));
-        let by_bytes = TEAM_BYTES.count(teams.len(), self.bytes(time));
+        let [short, long] = self.team_work();
+        let remembered = long.map(|it| it.max(self.roster.team_work.value));
+        TEAM_WORK.count(self.generation.logs.teams.len(), [short, remembered])
+    }
+
+    /// In full teams, over the short and the long period.
+    fn team_work(&self) -> [Option<f32>; 2] {
+        let logs = self.generation.logs.teams.iter().flatten();
         // The time of a node with shards says nothing of its log.
-        let mut members = logs.filter_map(|log| self.roster.get(&log.address));
-        match members.all(|member| member.info.class == NodeClass::Pipeline) {
-            true => by_bytes.max(Thresholds::of_time(LOAD_FULL).count(teams.len(), time)),
-            false => by_bytes,
-        }
+        let mut members = logs.clone().filter_map(|log| self.roster.get(&log.address));
+        let is_timed = members.all(|member| member.info.class == NodeClass::Pipeline);
+        let by_time =
+            |all: f32| if is_timed { all / LOG_TEAM_SIZE as f32 / LOAD_FULL } else { 0.0 };
+        self.time_of(logs).map(|all| Some(by_time(all?).max(self.rate() / TEAM_BYTES_FULL)))
     }
 }

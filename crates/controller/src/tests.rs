@@ -16,7 +16,11 @@ use ledgerline_protocol::{
 use ledgerline_runtime::Instant;
 
 use super::{
-    assessment::problems, ending, placement::Placement, roster::Roster, shape::Shape,
+    assessment::problems,
+    ending,
+    placement::Placement,
+    roster::{KnownNodes, Roster},
+    shape::Shape,
     upkeep::configured,
 };
 
@@ -338,14 +342,15 @@ fn a_resolver_returns_to_the_sequencer_only_if_one_node_has_room_for_both() {
     assert_eq!([0.1, 0.5].map(resolvers_after), [1, 2]);
 }
 
-/// What a cluster of 200 nodes wants that has the `present` shape, once every node has been reporting so.
+/// What a cluster of 200 nodes, none for the pipeline, wants that has the `present` shape, once every node has been reporting so.
 fn shape_after(present: [u32; 3], report: impl Fn(&mut NodeReport, u64, bool, u64)) -> [usize; 3] {
     let [proxies, resolvers, log_teams] = present.map(Some);
     let mut roster = roster(200, 200);
+    roster.inherit(KnownNodes::new());
     let configuration = Configuration { proxies, resolvers, log_teams, ..Default::default() };
     let placement = place(&roster, configuration).unwrap();
     for (second, node) in (1..=40).flat_map(|second| (0..200).map(move |node| (second, node))) {
-        let mut heartbeat = heartbeat(process(node, node), NodeClass::Pipeline);
+        let mut heartbeat = heartbeat(process(node, node), NodeClass::Any);
         let is_in_front = placement.front().any(|it| *it == heartbeat.info.process);
         report(&mut heartbeat.report, node, is_in_front, second);
         roster.hear(heartbeat, Instant(Duration::from_secs(second)));
@@ -359,7 +364,7 @@ fn shape_after(present: [u32; 3], report: impl Fn(&mut NodeReport, u64, bool, u6
 }
 
 #[test]
-fn an_idle_cluster_of_any_size_has_one_of_each_role() {
+fn an_idle_cluster_without_nodes_for_the_pipeline_has_one_of_each_role() {
     for present in [[1, 1, 1], [9, 4, 3]] {
         assert_eq!(shape_after(present, |_, _, _, _| ()), [1, 1, 1]);
     }
@@ -402,32 +407,74 @@ fn a_lone_front_that_stays_nearly_full_parts_without_a_queue() {
 }
 
 #[test]
-fn a_large_cluster_keeps_a_quarter_of_its_roles_and_gets_all_in_a_surge() {
-    let shapes = |servers: u64, pipeline: u64, cores: Option<Cores>| {
-        let mut roster = Roster::default();
-        for node in 0..servers + pipeline {
-            let class = if node < servers { NodeClass::Storage } else { NodeClass::Pipeline };
-            let mut heartbeat = heartbeat(process(node, node), class);
-            heartbeat.report.cores = cores;
-            roster.hear(heartbeat, Instant::default());
-        }
-        let Placement { sequencer, proxies, resolvers, teams } =
-            place(&roster, Configuration::default()).unwrap();
-        let generation =
-            Some(Generation { sequencer, proxies, resolvers, logs: LogSet { teams, ..logs(1) } });
-        let cluster_state = ClusterState { generation, ..cluster_state(Configuration::default()) };
-        [false, true].map(|is_overloaded| {
-            (1..9).for_each(|it| {
-                roster.surge.observe(is_overloaded, Instant(Duration::from_secs(it)))
-            });
-            let Shape { proxies, resolvers, teams } = Shape::wanted(&roster, &cluster_state);
-            [proxies, resolvers, teams]
-        })
+fn a_wide_cluster_uses_its_pipeline_nodes_without_load() {
+    let shape = |servers, pipeline, cores| {
+        counts_wanted(&with_classes(servers, pipeline, cores), [1, 1, 1], Vec::new())
     };
-    assert_eq!(shapes(120, 80, None), [[6, 2, 2], [22, 7, 10]]);
-    assert_eq!(shapes(120, 30, None), [[2, 1, 1], [9, 3, 4]]);
-    assert_eq!(shapes(12, 80, None), [[1, 1, 1]; 2]);
-    assert_eq!(shapes(90, 30, Some(Cores { id: 0, count: 32 })), [[1, 1, 1]; 2]);
+    assert_eq!(shape(120, 80, None), [24, 12, 8]);
+    assert_eq!(shape(120, 30, None), [9, 4, 3]);
+    assert_eq!([shape(80, 20, None), shape(80, 19, None)], [[6, 3, 2], [1, 1, 1]]);
+    assert_eq!(shape(90, 30, Some(Cores { id: 0, count: 32 })), [1, 1, 1]);
+}
+
+#[test]
+fn a_wide_cluster_gives_up_roles_only_for_machines_that_are_gone_for_good() {
+    let (full, machines) = ([24, 12, 8], |count| (0..count).map(|n| process(n, n)));
+    let mut roster = with_classes(120, 80, None);
+    let excluding = |count| counts_wanted(&roster, full, machines(count).collect());
+    assert_eq!([5, 40].map(excluding), [full, [13, 6, 4]]);
+    machines(40).for_each(|it| roster.mark_down(&it, Instant::default()));
+    assert_eq!(counts_wanted(&roster, full, Vec::new()), full);
+
+    let mut newly_elected = Roster::default();
+    for node in 0..10 {
+        newly_elected.hear(heartbeat(process(node, node), NodeClass::Pipeline), Instant::default());
+    }
+    assert_eq!(counts_wanted(&newly_elected, full, Vec::new()), full);
+    newly_elected.inherit(roster.known_nodes());
+    assert_eq!(counts_wanted(&newly_elected, full, Vec::new()), full);
+}
+
+#[test]
+fn teams_that_a_load_has_called_for_outlast_it_by_minutes() {
+    let teams_after = |minutes: u64| {
+        let mut roster = with_classes(30, 0, None);
+        roster.team_work.observe(1.1, Instant::default());
+        let now = Instant(Duration::from_mins(minutes));
+        (0..30).for_each(|it| _ = roster.hear(heartbeat(process(it, it), NodeClass::Any), now));
+        roster.team_work.observe(0.0, now);
+        counts_wanted(&roster, [1, 1, 2], Vec::new())[2]
+    };
+    assert_eq!([1, 10, 20].map(teams_after), [2, 2, 1]);
+}
+
+/// The first nodes are those for the pipeline.
+fn with_classes(servers: u64, pipeline: u64, cores: Option<Cores>) -> Roster {
+    let mut roster = Roster::default();
+    for node in 0..pipeline + servers {
+        let class = if node < pipeline { NodeClass::Pipeline } else { NodeClass::Storage };
+        let mut heartbeat = heartbeat(process(node, node), class);
+        heartbeat.report.cores = cores;
+        roster.hear(heartbeat, Instant::default());
+    }
+    roster.inherit(KnownNodes::new());
+    roster
+}
+
+fn counts_wanted(roster: &Roster, present: [usize; 3], excluded: Vec<Process>) -> [usize; 3] {
+    let nodes = |count| (0..count as u64).map(|node| process(node, node));
+    let partition = |process| ResolverPartition { begin: Key::new(), process };
+    let generation = Some(Generation {
+        sequencer: process(0, 0),
+        proxies: nodes(present[0]).collect(),
+        resolvers: nodes(present[1]).map(partition).collect(),
+        logs: logs(present[2]),
+    });
+    let excluded = excluded.into_iter().map(|it| it.machine).collect();
+    let state = cluster_state(Configuration { excluded, ..Configuration::default() });
+    let Shape { proxies, resolvers, teams } =
+        Shape::wanted(roster, &ClusterState { generation, ..state });
+    [proxies, resolvers, teams]
 }
 
 #[test]

@@ -1,0 +1,37 @@
+# Roles stay in place
+
+**As it stands:** a recovery moves only the roles that have failed. A cluster with twenty pipeline nodes or more has all its roles whether or not it has load.
+
+## The problem
+
+[At full size](where-the-time-goes.md) there were 24 recoveries in 25 minutes, for two faults. Fifteen only rearranged roles, and a recovery for one machine moved 22 to 44 of them.
+A quiet cluster gave up three quarters of its roles, and the next load had a median of 200 to 700 ms for 2 to 14 s.
+
+## A recovery moves only what failed
+
+Placement preferred nodes that had *some* role, least loaded first, and dealt the logs before the front. So one new node shifted most roles along, the sequencer always among them.
+Every client and storage server then made new connections, and the resolvers' ranges were cut anew from partial reports.
+
+The role that a node had is now the last key of its rank, after health, class and the number of its roles. It only breaks ties, so no placement gets a flaw by it, and no later recovery mends one.
+A node with another role comes after a spare, or one failure would move two roles. A log's role includes its team, and a resolver's its range.
+
+An earlier build of this rule ran on 38 pipeline and 12 storage VMs, with 10 proxies, 3 resolvers and 5 teams, and lost a proxy under load. It moved one role of 34, where 252a0406 moved 11 or 12.
+Neither build's rate dipped, so that cluster was too small to show what the rule gains in time. That build exempted a lone front, which we found no need for.
+
+## Counts by machines, not by load
+
+| option | verdict |
+|---|---|
+| A quarter of the roles at rest, and all after 0.4 s of overload | What we had. Each surge and each pause took a recovery, the first at the worst moment |
+| The same, but keeping roles for minutes | The first load after a cold start or a quiet night still meets a recovery |
+| Counts by machines as a floor, with growth by load above it | At the peak, eight teams take 100 MB/s each, where 110 adds one. So overload would still bring recoveries, and use up the spares |
+| **Counts by machines alone, from 20 pipeline nodes** | Chosen. Who keeps 80 machines for the pipeline wants them used. The price is a longer commit at low load |
+| Counts by machines for all clusters | Sixteen nodes would lose their lone front, and pay two more round trips for each save |
+
+The counts grow by the nodes that are well, and shrink only by those that are excluded or lost, with a tenth of slack. Nodes that a new controller has not heard yet count as present.
+So neither a failure, nor an election, nor one machine's maintenance changes them. Nodes that share cores count by their share, so a large cluster on one host stays narrow.
+
+Smaller clusters follow the load as before, since their proxies and resolvers change with no recovery. Their teams go by a peak that halves in ten minutes: a bulk load's pauses used to cost two recoveries each.
+
+Twelve resolvers that begin without load have even cuts of the key space, so one may get all the work. Ranges were cut anew only for a resolver that was 70% busy over 2.5 s, which no event loop reached on the VMs.
+Now it is enough that a fifth of its time goes on more than its share, by its latest report.
