@@ -148,20 +148,18 @@ fn hand_overs_in_quick_succession_with_frozen_proxies_keep_transactions_in_one_o
     });
 }
 
-/// Steps that each double the proxies would take five seconds to get as far.
+/// The load is more than two proxies can bear. A quiet time that follows costs no role either.
 #[test]
-fn a_large_cluster_meets_a_sudden_load_with_all_its_roles_at_once() {
+fn a_sudden_load_finds_the_roles_of_a_large_cluster_in_place() {
     let mut scenario = Scenario::calm(66);
     scenario.machines[..28].fill(vec![NodeClass::Pipeline]);
     scenario.hardware.costs = Some(Costs { cpu: CpuCosts::default(), bytes_per_second: 1 << 30 });
     stage(scenario, async move |cluster, story| {
         let generation = || view(story).cluster_state.generation.clone().unwrap();
-        let counts = || {
-            let generation = generation();
-            [generation.proxies.len(), generation.resolvers.len(), generation.logs.teams.len()]
-        };
         cluster.sleep(3 * SECOND).await;
-        assert_eq!(counts(), [2, 1, 1], "at rest");
+        let at_rest = generation();
+        let counts = [at_rest.proxies.len(), at_rest.resolvers.len(), at_rest.logs.teams.len()];
+        assert_eq!(counts, [8, 4, 2]);
         let cpu = CpuCosts { received_kilobyte: Duration::from_millis(1), ..CpuCosts::default() };
         for proxy in generation().proxies {
             cluster.machine_at(&proxy.address).unwrap().processes()[0].charge_for_cpu(cpu);
@@ -174,9 +172,14 @@ fn a_large_cluster_meets_a_sudden_load_with_all_its_roles_at_once() {
                 transaction.clear("key");
                 Ok::<_, Error>(())
             };
+            let began = cluster.timeline().now();
             databases[worker % databases.len()].run(write).await.unwrap();
+            let took = cluster.timeline().now() - began;
+            assert!(took < SECOND / 2, "a commit took {took:?}");
         };
         race(cluster.sleep(2 * SECOND), async { _ = join_all((0..64).map(work)).await }).await;
-        assert_eq!(counts(), [7, 2, 3], "under load");
+        assert_eq!(generation(), at_rest, "under load");
+        cluster.sleep(30 * SECOND).await;
+        assert_eq!(generation(), at_rest, "after the load");
     });
 }
