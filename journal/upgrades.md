@@ -1,8 +1,8 @@
 # Rolling upgrades
 
-**As it stands:** a release speaks its own protocol version and the last one's. A *cluster version* in the cluster state says which is in use,
+**As it stands:** a release can speak the last one's protocol version beside its own, although [protocol 13 does not](stop-and-restart.md). A *cluster version* in the cluster state says which is in use,
 and `upgrade finalize` raises it, in a recovery. Requests are encoded in the cluster version, and replies in the newest that both ends speak. A field
-is marked with the version that added it. A stored value is written in the earliest format that can hold it. The rules are in
+is marked with the version that added it. For such an upgrade, a stored value is written in the earliest format that can hold it. The rules are in
 `crates/protocol/src/release.rs`, the recipes in CONTRIBUTING.md, and the steps in [the operator's guide](../docs/upgrades.md).
 
 ## The problem

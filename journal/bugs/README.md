@@ -493,7 +493,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [over-size-cannot-clear](over-size-cannot-clear.md) | A tenant over its size could not clear for minutes after a large commit | fixed |
 | [rate-expires-snapshot](rate-expires-snapshot.md) | A tenant's long scan stopped all its transactions, and ended its own snapshot | fixed |
 | [swap-waits-behind-payloads](swap-waits-behind-payloads.md) | With narrow links from the controller's node and a dead coordinator, commits stopped for 11 to 18 s | open |
-| [failover-refuses-import](failover-refuses-import.md) | After a failover to a site whose upgrade is not finalized, `import` is refused until the lost site is detached | open |
+| [failover-refuses-import](failover-refuses-import.md) | After a failover to a site whose upgrade is not finalized, `import` is refused until the lost site is detached | fixed |
 | [linked-segment-needs-room](linked-segment-needs-room.md) | With under 64 MiB free, a log whose segments have second hard links cannot reuse them, and writes stop | open |
 | [symlinked-log-is-ignored](symlinked-log-is-ignored.md) | A log's file that is replaced by a symbolic link passes `check`, and the next start does not find it | open |
 | [renamed-back-log-stops-start](renamed-back-log-stops-start.md) | A log's file that is renamed within its folder, and back, under a running node keeps that node from starting | open |
@@ -510,7 +510,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [recovery-keeps-grown-timeout](recovery-keeps-grown-timeout.md) | After earlier stalls, two bad machines could stop commits for over ten seconds | fixed |
 | [snapshot-saved-while-erased](snapshot-saved-while-erased.md) | A node kept a snapshot that had ended, until it restarted, if its store saved it again while it was erased | fixed |
 | [import-then-rollback](import-then-rollback.md) | If all disks are put back within a minute of an import, a feed can later accept an undone version, and skip a commit | fixed |
-| [unfinalized-failover-shows-half-import](unfinalized-failover-shows-half-import.md) | After a failover during an import, a standby whose upgrade is not finalized serves the keys half imported | partly fixed |
+| [unfinalized-failover-shows-half-import](unfinalized-failover-shows-half-import.md) | After a failover during an import, a standby whose upgrade is not finalized serves the keys half imported | fixed |
 | [fenced-backup-hides-gap](fenced-backup-hides-gap.md) | The backup of a primary that its witness had fenced restored times at which the other site had served, without its commits | fixed |
 | [new-import-stops-old-ages](new-import-stops-old-ages.md) | This release's `import` made a distributor of the last take a leap off twice, so snapshots outlasted their time | fixed |
 | [imports-starve-readers](imports-starve-readers.md) | Beside imports that follow each other within seconds, a transaction that takes over 2.5 s can be too old on every attempt | open |

@@ -1,6 +1,6 @@
 # unfinalized-failover-shows-half-import
 
-**As it stands:** partly fixed. After a failover during an import, a standby whose upgrade is not finalized serves the keys half imported.
+**As it stands:** gone with protocol 11, since [protocol 13](../stop-and-restart.md#protocol-13) has no such state. Its guard and its tests went too. After a failover during an import, a standby at cluster version 11 served the keys half imported.
 
 **Found by** an independent test of the fix of [rollback-leaves-import-locked](rollback-leaves-import-locked.md), on real processes. The new primary served none of 3,000 rows that both the old state and the import had.
 `status` was healthy, a feed of those keys stood still, and `restore --abandon` found nothing to abandon. Release 252a0406 did not lock either.
@@ -9,7 +9,7 @@
 
 **Fix.** A primary that is not finalized refuses an import, unless its standby answers that it is (`backup/src/restore/exclusions.rs`). That covers every step of an upgrade that takes the standby first, as the guide says.
 
-**What is open.** A primary that was finalized before its standby does not ask, and the last release's command line never does.
+**What stayed open.** A primary that was finalized before its standby does not ask, and the last release's command line never does.
 
 | not taken | why |
 |---|---|
